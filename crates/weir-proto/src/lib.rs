@@ -1,0 +1,1 @@
+//! Weir's protocol logic, free of sockets, clocks and threads.
