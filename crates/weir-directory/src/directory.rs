@@ -1,0 +1,272 @@
+//! The signed, versioned directory, its deltas, and the admission and access rules that it defines.
+
+use aws_lc_rs::digest::{SHA256, digest};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AdmissionError, Credential, GroupId, KeyChain, Name, PublicKeys, Role, Signature, SignedCredential, Table,
+    UnixSeconds,
+};
+
+pub(crate) const HEAD_CONTEXT: &str = "weir/1 directory";
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relay {
+    pub region: Name,
+    /// `HOST:PORT` entries, where a host is a DNS name or an IP address.
+    pub addresses: Vec<String>,
+    /// `None` until the relay has enrolled.
+    pub keys: Option<PublicKeys>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Connector {
+    pub site: Name,
+    /// `None` until the connector has enrolled.
+    pub keys: Option<PublicKeys>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Service {
+    pub site: Name,
+    /// The port that applications are told to use. The target's address is in the connector's configuration.
+    pub port: u16,
+    /// Members of any of these groups may connect. Nobody else may.
+    pub allowed_groups: Vec<GroupId>,
+}
+
+/// What has changed about an identity since credentials were issued for it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdentityOverride {
+    /// Credentials of a lower generation are revoked.
+    pub minimum_generation: u64,
+    /// Replaces the groups in the credential.
+    pub groups: Option<Vec<GroupId>>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contents {
+    pub regions: Table<()>,
+    pub sites: Table<()>,
+    pub groups: Table<GroupId>,
+    pub relays: Table<Relay>,
+    pub connectors: Table<Connector>,
+    pub services: Table<Service>,
+    /// Withheld from clients.
+    pub identities: Table<IdentityOverride>,
+}
+
+/// Applies one `Table` method to every table, so that the list of tables is written once.
+macro_rules! for_each_table {
+    ($operation:ident) => {
+        $operation!(regions, sites, groups, relays, connectors, services, identities)
+    };
+}
+
+impl Contents {
+    pub(crate) fn stamp_edits(&mut self, version: u64) {
+        macro_rules! stamp { ($($table:ident),*) => { $(self.$table.stamp_edits(version);)* } }
+        for_each_table!(stamp);
+    }
+
+    fn select_changes(&self, base_version: u64) -> Self {
+        macro_rules! select { ($($table:ident),*) => { Self { $($table: self.$table.select_changes(base_version)),* } } }
+        for_each_table!(select)
+    }
+
+    fn merge_changes(&mut self, changes: Self) {
+        macro_rules! merge { ($($table:ident),*) => { $(self.$table.merge_changes(changes.$table);)* } }
+        for_each_table!(merge);
+    }
+
+    pub(crate) fn compute_public_hash(&self) -> [u8; 32] {
+        compute_hash(&(&self.regions, &self.sites, &self.groups, &self.relays, &self.connectors, &self.services))
+    }
+
+    pub(crate) fn compute_private_hash(&self) -> [u8; 32] {
+        compute_hash(&self.identities)
+    }
+}
+
+fn compute_hash(value: &impl Serialize) -> [u8; 32] {
+    digest(&SHA256, &crate::encode(value)).as_ref().try_into().expect("a SHA-256 digest has 32 bytes")
+}
+
+/// The signed part of a directory. Its hashes cover the contents.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub version: u64,
+    pub issued_at: UnixSeconds,
+    pub expires_at: UnixSeconds,
+    /// `HOST:PORT` of each controller.
+    pub controllers: Vec<String>,
+    pub chain: KeyChain,
+    /// Credentials signed by a key with a lower index are refused.
+    pub oldest_key_index: u32,
+    pub public_hash: [u8; 32],
+    pub private_hash: [u8; 32],
+}
+
+/// Which tables a copy of the directory holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Scope {
+    /// Everything except [`Contents::identities`].
+    Public,
+    Full,
+}
+
+impl From<Role> for Scope {
+    fn from(role: Role) -> Self {
+        if role == Role::Client { Self::Public } else { Self::Full }
+    }
+}
+
+/// The entries that changed after `base_version`. With a `base_version` of 0 it is a whole directory.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Update {
+    pub head: Head,
+    signature: Signature,
+    pub base_version: u64,
+    changes: Contents,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum DirectoryError {
+    #[error("directory version {offered} is not newer than version {current}")]
+    NotNewer { offered: u64, current: u64 },
+    #[error("the directory update starts at version {base}, but version {current} is held")]
+    MissingBase { base: u64, current: u64 },
+    #[error("the directory is not signed by this network's newest key")]
+    InvalidSignature,
+    #[error("the directory's contents do not match its signed hash")]
+    HashMismatch,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum AccessError {
+    #[error("no such service")]
+    UnknownService,
+    #[error("policy does not allow access to the service")]
+    Denied,
+}
+
+/// A directory whose signature and hashes have been verified.
+#[derive(Debug, Clone)]
+pub struct Directory {
+    pub(crate) head: Head,
+    pub(crate) signature: Signature,
+    pub(crate) contents: Contents,
+}
+
+impl Directory {
+    /// Verifies `update` and applies it to `current`. Without a current directory, `chain` is the trust anchor.
+    pub fn apply_update(
+        current: Option<&Self>,
+        chain: &KeyChain,
+        scope: Scope,
+        update: Update,
+    ) -> Result<Self, DirectoryError> {
+        let Update { head, signature, base_version, changes } = update;
+        let current_version = current.map_or(0, Self::version);
+        if head.version <= current_version {
+            return Err(DirectoryError::NotNewer { offered: head.version, current: current_version });
+        }
+        if base_version > current_version {
+            return Err(DirectoryError::MissingBase { base: base_version, current: current_version });
+        }
+        let is_trusted = head.chain.extends(current.map_or(chain, |directory| &directory.head.chain));
+        if !is_trusted || !head.chain.newest_key().verify(HEAD_CONTEXT, &head, &signature) {
+            return Err(DirectoryError::InvalidSignature);
+        }
+        let base = current.filter(|_| base_version > 0);
+        let mut contents = base.map(|directory| directory.contents.clone()).unwrap_or_default();
+        contents.merge_changes(changes);
+        if scope == Scope::Public {
+            contents.identities = Table::default();
+        }
+        if contents.compute_public_hash() != head.public_hash
+            || (scope == Scope::Full && contents.compute_private_hash() != head.private_hash)
+        {
+            return Err(DirectoryError::HashMismatch);
+        }
+        Ok(Self { head, signature, contents })
+    }
+
+    /// Returns what a node that holds `base_version` needs to reach this version.
+    pub fn create_update(&self, base_version: u64, scope: Scope) -> Update {
+        let mut changes = self.contents.select_changes(base_version);
+        if scope == Scope::Public {
+            changes.identities = Table::default();
+        }
+        Update { head: self.head.clone(), signature: self.signature, base_version, changes }
+    }
+
+    pub fn head(&self) -> &Head {
+        &self.head
+    }
+
+    pub fn version(&self) -> u64 {
+        self.head.version
+    }
+
+    pub fn contents(&self) -> &Contents {
+        &self.contents
+    }
+
+    /// Iterates over the relays that have enrolled.
+    pub fn enrolled_relays(&self) -> impl Iterator<Item = (&Name, &Relay)> {
+        self.contents.relays.iter().filter(|(_, relay)| relay.keys.is_some())
+    }
+
+    /// Returns the role and keys of an enrolled relay or connector.
+    pub fn get_node(&self, name: &str) -> Option<(Role, PublicKeys)> {
+        match self.contents.relays.get(name) {
+            Some(relay) => Some((Role::Relay, relay.keys?)),
+            None => Some((Role::Connector, self.contents.connectors.get(name)?.keys?)),
+        }
+    }
+
+    /// Decides whether the holder of `signed` may use the network. The caller checks possession of the keys.
+    pub fn admit(&self, signed: &SignedCredential, now: UnixSeconds) -> Result<(), AdmissionError> {
+        signed.verify(&self.head.chain)?;
+        if now >= signed.credential.expires_at {
+            return Err(AdmissionError::Expired);
+        }
+        // Relays stay admitted under an expired directory, because they are how a newer one arrives.
+        if now >= self.head.expires_at && signed.credential.role == Role::Client {
+            return Err(AdmissionError::DirectoryExpired);
+        }
+        self.check_revocation(signed)
+    }
+
+    /// Decides whether an identity that was admitted under an older directory may stay.
+    pub fn check_revocation(&self, signed: &SignedCredential) -> Result<(), AdmissionError> {
+        let credential = &signed.credential;
+        if signed.key_index < self.head.oldest_key_index {
+            return Err(AdmissionError::RetiredKey);
+        }
+        let identity = self.contents.identities.get(credential.name.as_str());
+        if identity.is_some_and(|identity| credential.generation < identity.minimum_generation) {
+            return Err(AdmissionError::Revoked);
+        }
+        if credential.role != Role::Client
+            && self.get_node(credential.name.as_str()) != Some((credential.role, credential.keys))
+        {
+            return Err(AdmissionError::NotListed);
+        }
+        Ok(())
+    }
+
+    /// Returns the groups that the holder of `credential` is in now.
+    pub fn get_groups<'a>(&'a self, credential: &'a Credential) -> &'a [GroupId] {
+        let identity = self.contents.identities.get(credential.name.as_str());
+        identity.and_then(|identity| identity.groups.as_deref()).unwrap_or(&credential.groups)
+    }
+
+    /// Applies the policy, which denies by default.
+    pub fn authorize(&self, groups: &[GroupId], service: &str) -> Result<&Service, AccessError> {
+        let service = self.contents.services.get(service).ok_or(AccessError::UnknownService)?;
+        let is_allowed = service.allowed_groups.iter().any(|group| groups.contains(group));
+        if is_allowed { Ok(service) } else { Err(AccessError::Denied) }
+    }
+}

@@ -1,0 +1,109 @@
+//! Path selection: three distinct relays with the lowest estimated RTT, randomized by spare capacity.
+
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+
+use crate::{Directory, Name, RelayStatus, StatusBody, StatusTable};
+
+/// Assumed between two regions until a relay has measured it.
+const UNKNOWN_RTT: Duration = Duration::from_millis(150);
+/// The mean random cost of an idle relay. Paths that differ by less than a few of these share the load.
+const LOAD_COST_SCALE: Duration = Duration::from_millis(1);
+/// Above any real RTT, so a standby path shares a relay with the active one only when there is no other way.
+const SHARED_RELAY_COST: Duration = Duration::from_secs(20);
+const SHARED_REGION_COST: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Path {
+    pub relays: [Name; 3],
+    pub connector: Name,
+    /// From the entry relay to the connector.
+    pub estimated_rtt: Duration,
+}
+
+pub struct PathRequest<'a> {
+    pub directory: &'a Directory,
+    pub statuses: &'a StatusTable,
+    pub connector: &'a Name,
+    /// The usable entry relays, each with the client's RTT to it.
+    pub entries: &'a [(Name, Duration)],
+    /// The path that this one is a standby for.
+    pub active: Option<&'a Path>,
+    /// The extra cost of a relay that failed recently, or `None` if it must not be used.
+    pub get_penalty: &'a dyn Fn(&Name) -> Option<Duration>,
+}
+
+struct Candidate<'a> {
+    name: &'a Name,
+    region: &'a Name,
+    status: &'a RelayStatus,
+    cost: Duration,
+}
+
+impl Candidate<'_> {
+    fn estimate_rtt(&self, other: &Self) -> Duration {
+        let measured = self.status.region_rtts.get(other.region).or_else(|| other.status.region_rtts.get(self.region));
+        match measured {
+            Some(&microseconds) => Duration::from_micros(microseconds.into()),
+            None if self.region == other.region => Duration::ZERO,
+            None => UNKNOWN_RTT,
+        }
+    }
+}
+
+/// Draws a cost such that, among equally distant nodes, each is lowest in proportion to its spare capacity.
+pub fn draw_load_cost(load_percent: u8, rng: &mut impl Rng) -> Duration {
+    let spare_capacity = f64::from(100u8.saturating_sub(load_percent).max(1)) / 100.0;
+    LOAD_COST_SCALE.mul_f64(-(1.0 - rng.random::<f64>()).ln() / spare_capacity)
+}
+
+pub fn select_path(request: &PathRequest<'_>, rng: &mut impl Rng) -> Option<Path> {
+    let candidates = collect_candidates(request, rng);
+    let mut best: Option<(Duration, [&Candidate; 3], Duration)> = None;
+    for (entry_name, entry_rtt) in request.entries {
+        let Some(entry) = candidates.iter().find(|candidate| candidate.name == entry_name) else { continue };
+        // Leave the other entry relay out of the path, so that a disjoint standby can start there.
+        let get_cost = |candidate: &Candidate| {
+            let is_entry = request.entries.iter().any(|(name, _)| name == candidate.name);
+            candidate.cost + if is_entry { SHARED_REGION_COST } else { Duration::ZERO }
+        };
+        for last in candidates.iter().filter(|last| last.name != entry.name) {
+            let Some(&connector_rtt) = last.status.connector_rtts.get(request.connector) else { continue };
+            let fixed_cost = *entry_rtt + entry.cost + get_cost(last);
+            for middle in candidates.iter().filter(|middle| middle.name != entry.name && middle.name != last.name) {
+                let rtt = entry.estimate_rtt(middle)
+                    + middle.estimate_rtt(last)
+                    + Duration::from_micros(connector_rtt.into());
+                let cost = fixed_cost + get_cost(middle) + rtt;
+                if best.is_none_or(|(best_cost, ..)| cost < best_cost) {
+                    best = Some((cost, [entry, middle, last], rtt));
+                }
+            }
+        }
+    }
+    best.map(|(_, relays, estimated_rtt)| Path {
+        relays: relays.map(|relay| relay.name.clone()),
+        connector: request.connector.clone(),
+        estimated_rtt,
+    })
+}
+
+fn collect_candidates<'a>(request: &PathRequest<'a>, rng: &mut impl Rng) -> Vec<Candidate<'a>> {
+    let relays = &request.directory.contents().relays;
+    let active_relays = request.active.map_or(&[][..], |path| &path.relays);
+    let active_regions: Vec<_> = active_relays.iter().filter_map(|name| relays.get(name.as_str())).collect();
+    let create_candidate = |status: &'a crate::Status| {
+        let StatusBody::Relay(relay_status) = &status.body else { return None };
+        let relay = relays.get(status.name.as_str()).filter(|relay| relay.keys.is_some() && !status.is_draining)?;
+        let mut cost = (request.get_penalty)(&status.name)? + draw_load_cost(status.load_percent, rng);
+        if active_relays.contains(&status.name) {
+            cost += SHARED_RELAY_COST;
+        }
+        if active_regions.iter().any(|active| active.region == relay.region) {
+            cost += SHARED_REGION_COST;
+        }
+        Some(Candidate { name: &status.name, region: &relay.region, status: relay_status, cost })
+    };
+    request.statuses.iter().filter_map(create_candidate).collect()
+}

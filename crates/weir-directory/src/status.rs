@@ -1,0 +1,117 @@
+//! Soft state: what each relay and connector says about itself.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Directory, Identity, Name, Role, Signature};
+
+const STATUS_CONTEXT: &str = "weir/1 status";
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub name: Name,
+    /// Orders one node's statuses. It starts from the wall clock, so that it also rises across a restart.
+    pub sequence: u64,
+    /// The share in use of the node's scarcest resource.
+    pub load_percent: u8,
+    pub is_draining: bool,
+    pub body: StatusBody,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StatusBody {
+    Relay(RelayStatus),
+    Connector(ConnectorStatus),
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayStatus {
+    /// RTT in microseconds to a relay of each region.
+    pub region_rtts: BTreeMap<Name, u32>,
+    /// RTT in microseconds to each attached connector.
+    pub connector_rtts: BTreeMap<Name, u32>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConnectorStatus {
+    pub unhealthy_services: Vec<Name>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedStatus {
+    pub status: Status,
+    signature: Signature,
+}
+
+impl SignedStatus {
+    pub fn new(identity: &Identity, status: Status) -> Self {
+        Self { signature: identity.keys.signing.sign(STATUS_CONTEXT, &status), status }
+    }
+
+    fn verify(&self, directory: &Directory) -> bool {
+        let expected_role = match self.status.body {
+            StatusBody::Relay(_) => Role::Relay,
+            StatusBody::Connector(_) => Role::Connector,
+        };
+        directory.get_node(self.status.name.as_str()).is_some_and(|(role, keys)| {
+            role == expected_role && keys.signing.verify(STATUS_CONTEXT, &self.status, &self.signature)
+        })
+    }
+}
+
+/// The newest verified status of each node. Times are offsets on the holder's monotonic clock, and a status travels
+/// with its age, so expiry does not depend on any wall clock.
+#[derive(Debug, Clone, Default)]
+pub struct StatusTable {
+    entries: BTreeMap<Name, Entry>,
+    change_count: u64,
+}
+
+#[derive(Debug, Clone)]
+struct Entry {
+    signed: Arc<SignedStatus>,
+    expires_at: Duration,
+    change_index: u64,
+}
+
+impl StatusTable {
+    /// A status that is this old is dropped. Sources publish several times per lifetime.
+    pub const LIFETIME: Duration = Duration::from_secs(150);
+
+    /// Stores `signed` if it is new and authentic, and returns whether it did.
+    pub fn insert(&mut self, directory: &Directory, signed: Arc<SignedStatus>, age: Duration, now: Duration) -> bool {
+        let is_stale =
+            self.get(signed.status.name.as_str()).is_some_and(|held| held.sequence >= signed.status.sequence);
+        if is_stale || age >= Self::LIFETIME || !signed.verify(directory) {
+            return false;
+        }
+        self.change_count += 1;
+        let entry = Entry { expires_at: now + Self::LIFETIME - age, change_index: self.change_count, signed };
+        self.entries.insert(entry.signed.status.name.clone(), entry);
+        true
+    }
+
+    pub fn remove_expired(&mut self, now: Duration) {
+        self.entries.retain(|_, entry| entry.expires_at > now);
+    }
+
+    pub fn get(&self, name: &str) -> Option<&Status> {
+        self.entries.get(name).map(|entry| &entry.signed.status)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Status> {
+        self.entries.values().map(|entry| &entry.signed.status)
+    }
+
+    /// How many statuses have been stored. It serves as a cursor for [`Self::select_changes`].
+    pub fn change_count(&self) -> u64 {
+        self.change_count
+    }
+
+    /// Iterates over the statuses stored after `cursor`, each with its age.
+    pub fn select_changes(&self, cursor: u64, now: Duration) -> impl Iterator<Item = (&Arc<SignedStatus>, Duration)> {
+        let changes = self.entries.values().filter(move |entry| entry.change_index > cursor);
+        changes.map(move |entry| (&entry.signed, (now + Self::LIFETIME).saturating_sub(entry.expires_at)))
+    }
+}

@@ -1,0 +1,102 @@
+//! The files that a node keeps between runs.
+
+use std::{
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Directory, DirectoryError, Identity, KeyChain, Scope, Update};
+
+const MAGIC: &[u8; 4] = b"weir";
+const FORMAT_VERSION: u8 = 1;
+const IDENTITY_FILE: &str = "identity";
+const DIRECTORY_FILE: &str = "directory";
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("cannot access {}: {error}", path.display())]
+    Io { path: PathBuf, error: io::Error },
+    #[error("{} is not a valid Weir state file", path.display())]
+    Malformed { path: PathBuf },
+    #[error("{} has format version {version}; this release reads version {FORMAT_VERSION}", path.display())]
+    UnsupportedVersion { path: PathBuf, version: u8 },
+    #[error("{}: {error}", path.display())]
+    Directory { path: PathBuf, error: DirectoryError },
+}
+
+/// A node's state directory. Every file in it is owner-only and is replaced atomically.
+#[derive(Debug, Clone)]
+pub struct StateDirectory(PathBuf);
+
+impl StateDirectory {
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// Returns `None` if the node has not enrolled.
+    pub fn load_identity(&self) -> Result<Option<Identity>, StoreError> {
+        self.load_file(IDENTITY_FILE)
+    }
+
+    pub fn save_identity(&self, identity: &Identity) -> Result<(), StoreError> {
+        self.save_file(IDENTITY_FILE, identity)
+    }
+
+    /// Loads the cached directory and verifies it again.
+    pub fn load_directory(&self, identity: &Identity) -> Result<Option<Directory>, StoreError> {
+        // A renewal can bring a longer key chain than the cached directory has, so only the root is required.
+        let root = KeyChain::new(identity.chain.root());
+        self.load_file::<Update>(DIRECTORY_FILE)?
+            .map(|update| Directory::apply_update(None, &root, identity.credential().role.into(), update))
+            .transpose()
+            .map_err(|error| StoreError::Directory { path: self.0.join(DIRECTORY_FILE), error })
+    }
+
+    pub fn save_directory(&self, directory: &Directory) -> Result<(), StoreError> {
+        self.save_file(DIRECTORY_FILE, &directory.create_update(0, Scope::Full))
+    }
+
+    /// Reads a file that [`Self::save_file`] wrote. Returns `None` if it does not exist.
+    pub fn load_file<T: DeserializeOwned>(&self, file_name: &str) -> Result<Option<T>, StoreError> {
+        let path = self.0.join(file_name);
+        let bytes = match fs::read(&path) {
+            Ok(bytes) => bytes,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(error) => return Err(StoreError::Io { path, error }),
+        };
+        match bytes.strip_prefix(MAGIC) {
+            Some([FORMAT_VERSION, payload @ ..]) => {
+                crate::decode(payload).map(Some).ok_or(StoreError::Malformed { path })
+            }
+            Some([version, ..]) => Err(StoreError::UnsupportedVersion { path, version: *version }),
+            _ => Err(StoreError::Malformed { path }),
+        }
+    }
+
+    pub fn save_file(&self, file_name: &str, value: &impl Serialize) -> Result<(), StoreError> {
+        let path = self.0.join(file_name);
+        write_private_file(&path, &crate::encode(&(MAGIC, FORMAT_VERSION, value)))
+            .map_err(|error| StoreError::Io { path, error })
+    }
+}
+
+/// Replaces `path` with an owner-only file, so that a power loss leaves either the old contents or the new.
+pub fn write_private_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let parent = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
+    fs::create_dir_all(parent)?;
+    let mut file = tempfile::NamedTempFile::new_in(parent)?;
+    file.write_all(contents)?;
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    #[cfg(unix)]
+    fs::File::open(parent)?.sync_all()?;
+    Ok(())
+}
