@@ -1,0 +1,238 @@
+//! Compares the histories of both ends, and optionally the node logs, with Weir's delivery promise.
+
+mod node_log;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use serde::Serialize;
+
+pub use self::node_log::{BreakEvent, BreakKind, NodeLog};
+use crate::history::{Ending, Side, StreamRecord};
+use crate::protocol::HEADER_SIZE;
+
+#[derive(Debug, Default, Serialize)]
+pub struct CheckReport {
+    pub stream_count: usize,
+    /// Streams that an application saw reset. A reset is not a violation.
+    pub reset_stream_count: usize,
+    pub event_count: usize,
+    /// Events that match no single stream of the histories, so that their offsets were not checked.
+    pub unjoined_event_count: usize,
+    pub violations: Vec<Violation>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Violation {
+    pub kind: ViolationKind,
+    /// The id in the histories, if known.
+    pub id: Option<u64>,
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum ViolationKind {
+    WrongBytes,
+    TruncatedEof,
+    DuplicateConnection,
+    MissingRecord,
+    OneSidedReset,
+    FalseConfirmedOffset,
+    OneSidedInterruption,
+    UnresolvedInterruption,
+    UnloggedBreak,
+}
+
+/// Checks the `records` of generators and services. Both ends must learn of a break within `report_timeout`.
+pub fn check_history(records: &[StreamRecord], logs: &[NodeLog], report_timeout: Duration) -> CheckReport {
+    let mut checker = Checker {
+        by_id: HashMap::new(),
+        by_socket: HashMap::new(),
+        logged_ids: HashSet::new(),
+        report_timeout,
+        report: CheckReport::default(),
+    };
+    for record in records {
+        if let Some(id) = record.id {
+            checker.by_id.entry((id, record.side)).or_default().push(record);
+        }
+        if let Some(addresses) = record.local_address.zip(record.peer_address) {
+            checker.by_socket.entry(addresses).or_default().push(record);
+        }
+    }
+    let mut events_by_stream: BTreeMap<String, Vec<NodeEvent<'_>>> = BTreeMap::new();
+    for log in logs {
+        for event in &log.events {
+            events_by_stream.entry(event.stream_id.to_string()).or_default().push((&log.name, event));
+        }
+    }
+    events_by_stream.values().for_each(|events| checker.check_events(events));
+    records.iter().for_each(|record| checker.check_record(record, !logs.is_empty()));
+    checker.report
+}
+
+/// An event and the name of the log that it is from.
+type NodeEvent<'a> = (&'a str, &'a BreakEvent);
+
+struct Checker<'a> {
+    by_id: HashMap<(u64, Side), Vec<&'a StreamRecord>>,
+    /// Keyed by the application's local and peer address.
+    by_socket: HashMap<(SocketAddr, SocketAddr), Vec<&'a StreamRecord>>,
+    /// The streams for which some node logged a reset.
+    logged_ids: HashSet<u64>,
+    report_timeout: Duration,
+    report: CheckReport,
+}
+
+impl<'a> Checker<'a> {
+    fn check_record(&mut self, record: &StreamRecord, has_logs: bool) {
+        let StreamRecord { side, id, received, .. } = *record;
+        let far_record = self.find_far_record(record);
+        let mut add_violation = |kind, problem: String| {
+            self.report.violations.push(Violation { kind, id, detail: format!("the {side:?} {problem}") });
+        };
+
+        if received.ending == Ending::Mismatch {
+            add_violation(ViolationKind::WrongBytes, format!("read wrong bytes at offset {}", received.bytes));
+        }
+        // A connection that closes without a byte is a health check.
+        if received.ending == Ending::Eof && !received.is_complete && (id.is_some() || received.bytes > 0) {
+            add_violation(
+                ViolationKind::TruncatedEof,
+                format!("read EOF at offset {}, before the end record", received.bytes),
+            );
+        }
+        let Some(id) = id else { return };
+        let duplicates = &self.by_id[&(id, side)];
+        if duplicates.len() > 1 && std::ptr::eq(duplicates[0], record) {
+            add_violation(
+                ViolationKind::DuplicateConnection,
+                format!("has {} connections for this stream", duplicates.len()),
+            );
+        }
+
+        let is_reset = received.ending == Ending::Reset;
+        match far_record {
+            None if received.bytes > 0 => {
+                add_violation(ViolationKind::MissingRecord, "received bytes, but the far end has no record".into());
+            }
+            None => {}
+            Some(far) => {
+                if received.bytes > far.sent.bytes {
+                    add_violation(
+                        ViolationKind::WrongBytes,
+                        format!("read {} bytes of {} sent", received.bytes, far.sent.bytes),
+                    );
+                }
+                let is_far_unaware =
+                    far.received.ending == Ending::Open && far.sent.ending != Ending::Reset && !far.is_stalled;
+                if is_reset && is_far_unaware && get_elapsed(record.closed_at, far.closed_at) > self.report_timeout {
+                    let problem =
+                        format!("was reset at {}; the far end was still open at {}", record.closed_at, far.closed_at);
+                    add_violation(ViolationKind::OneSidedReset, problem);
+                }
+                // When both applications read a reset, neither caused it.
+                let is_break = is_reset && far.received.ending == Ending::Reset;
+                if has_logs && side == Side::Generator && is_break && !self.logged_ids.contains(&id) {
+                    add_violation(
+                        ViolationKind::UnloggedBreak,
+                        "and the Service were reset, but no node logged it".into(),
+                    );
+                }
+            }
+        }
+        if side == Side::Generator {
+            let is_far_reset = far_record.is_some_and(|far| far.received.ending == Ending::Reset);
+            self.report.stream_count += 1;
+            self.report.reset_stream_count += usize::from(is_reset || is_far_reset);
+        }
+    }
+
+    /// Checks all the events that have one `stream_id`.
+    fn check_events(&mut self, events: &[NodeEvent<'_>]) {
+        for (index, &(log_name, event)) in events.iter().enumerate() {
+            let record = self.join_record(event);
+            let (id, far_record) =
+                (record.and_then(|record| record.id), record.and_then(|record| self.find_far_record(record)));
+            self.report.event_count += 1;
+            self.report.unjoined_event_count += usize::from(id.is_none());
+            self.logged_ids.extend(id.filter(|_| event.event == BreakKind::Reset));
+            let mut add_violation = |kind, problem: String| {
+                let detail = format!("{log_name}: stream_id {} at {}: {problem}", event.stream_id, event.timestamp);
+                self.report.violations.push(Violation { kind, id, detail });
+            };
+
+            if let Some(record) = record.filter(|_| id.is_some()) {
+                let readable_bytes = match far_record.map(|far| far.received) {
+                    Some(received) if matches!(received.ending, Ending::Eof | Ending::Reset) => received.bytes,
+                    // The far application stopped reading by itself, so only the bytes sent are a bound.
+                    Some(_) => record.sent.bytes,
+                    // The service records an id as soon as it has read a header.
+                    None if record.side == Side::Generator => HEADER_SIZE as u64 - 1,
+                    None => record.sent.bytes,
+                };
+                if event.confirmed_offset > readable_bytes {
+                    let problem = format!(
+                        "confirmed_offset is {}, but the far application could read {readable_bytes} bytes",
+                        event.confirmed_offset
+                    );
+                    add_violation(ViolationKind::FalseConfirmedOffset, problem);
+                }
+            }
+            if event.event != BreakKind::Interrupted {
+                continue;
+            }
+            if !events[index..].iter().any(|&(name, later)| name == log_name && later.event != BreakKind::Interrupted) {
+                add_violation(
+                    ViolationKind::UnresolvedInterruption,
+                    "no stream_resumed or stream_reset follows".into(),
+                );
+            }
+            // The far node has nothing to report if the stream had not reached it or was finishing there.
+            let is_far_exempt = record.is_some()
+                && far_record.is_none_or(|far| {
+                    far.opened_at > event.timestamp
+                        || far.received.ending != Ending::Reset
+                            && get_elapsed(event.timestamp, far.closed_at) <= self.report_timeout
+                });
+            if !is_far_exempt && !is_reported_by_far_node(events, (log_name, event), self.report_timeout) {
+                add_violation(ViolationKind::OneSidedInterruption, "the far node did not report the break".into());
+            }
+        }
+    }
+
+    fn find_far_record(&self, record: &StreamRecord) -> Option<&'a StreamRecord> {
+        let far_side = if record.side == Side::Generator { Side::Service } else { Side::Generator };
+        self.by_id.get(&(record.id?, far_side)).map(|records| records[0])
+    }
+
+    /// Finds the record of the application socket in `event`. Ports are reused, so the closest lifetime decides.
+    fn join_record(&self, event: &BreakEvent) -> Option<&'a StreamRecord> {
+        let candidates = self.by_socket.get(&event.peer_address.zip(event.local_address)?)?;
+        let get_distance = |record: &StreamRecord| {
+            get_elapsed(event.timestamp, record.opened_at).max(get_elapsed(record.closed_at, event.timestamp))
+        };
+        let distance = candidates.iter().map(|record| get_distance(record)).min()?;
+        let mut closest = candidates.iter().filter(|record| get_distance(record) == distance);
+        // Loopback addresses repeat across hosts, so a tie is possible.
+        closest.next().copied().filter(|_| closest.next().is_none())
+    }
+}
+
+/// Returns whether another node logged an event within `timeout` of `event`, or was still in an earlier break.
+fn is_reported_by_far_node(events: &[NodeEvent<'_>], (log_name, event): NodeEvent<'_>, timeout: Duration) -> bool {
+    let mut far_events = events.iter().filter(|(name, _)| *name != log_name).map(|(_, far)| far);
+    far_events.rfind(|far| get_elapsed(event.timestamp, far.timestamp) <= timeout).is_some_and(|latest| {
+        latest.event == BreakKind::Interrupted || get_elapsed(latest.timestamp, event.timestamp) <= timeout
+    })
+}
+
+/// Returns zero if `end` is before `start`.
+fn get_elapsed(start: Timestamp, end: Timestamp) -> Duration {
+    end.duration_since(start).try_into().unwrap_or_default()
+}

@@ -1,0 +1,110 @@
+//! The `network.json` contract, and the target of a run.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::Deserialize;
+
+use crate::Error;
+use crate::dial::{Dialer, ServiceAddress, TcpDialer};
+
+/// The fields of `network.json` that this crate uses.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Network {
+    pub clients: Vec<Client>,
+    pub services: BTreeMap<String, HostPort>,
+    #[serde(default)]
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Client {
+    pub socks: Option<SocketAddr>,
+    pub http: Option<SocketAddr>,
+    #[serde(default)]
+    pub forwards: BTreeMap<String, SocketAddr>,
+    pub config: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct HostPort {
+    pub host: String,
+    pub port: u16,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: String,
+    /// `None` for a node on another host.
+    pub pid: Option<u32>,
+    pub log: Option<PathBuf>,
+}
+
+/// Which interface of each client carries the streams.
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum)]
+pub enum Access {
+    /// SOCKS5 if the client has it, otherwise port forwards.
+    #[default]
+    Auto,
+    Socks,
+    Forward,
+    Http,
+}
+
+/// The system under test. Fill `clients` with other [`Dialer`] types to drive in-process clients.
+#[derive(Clone)]
+pub struct Target {
+    pub clients: Vec<Arc<dyn Dialer>>,
+    /// Every service must lead to a test service.
+    pub services: Vec<ServiceAddress>,
+    /// The processes whose CPU time and memory are reported.
+    pub nodes: Vec<Node>,
+}
+
+impl Network {
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        crate::error::read_json(path)
+    }
+
+    pub fn create_target(&self, access: Access) -> Result<Target, Error> {
+        let mut clients: Vec<Arc<dyn Dialer>> = Vec::new();
+        for (index, client) in self.clients.iter().enumerate() {
+            let socks = client.socks.map(TcpDialer::Socks);
+            let forward = (!client.forwards.is_empty()).then(|| TcpDialer::Forward(client.forwards.clone()));
+            let (dialer, key) = match access {
+                Access::Auto => (socks.or(forward), "socks or forwards"),
+                Access::Socks => (socks, "socks"),
+                Access::Forward => (forward, "forwards"),
+                Access::Http => (client.http.map(TcpDialer::HttpConnect), "http"),
+            };
+            let missing = || Error::InvalidArgument(format!("client {index} of network.json has no {key} entry"));
+            clients.push(Arc::new(dialer.ok_or_else(missing)?));
+        }
+        let services = (self.services.clone().into_iter())
+            .map(|(name, HostPort { host, port })| ServiceAddress { name, host, port })
+            .collect();
+        Ok(Target { clients, services, nodes: self.nodes.clone() })
+    }
+}
+
+impl Target {
+    /// Returns the reference target: `client_count` clients that connect straight to the service at `address`.
+    pub fn direct(address: SocketAddr, client_count: usize) -> Self {
+        let service = ServiceAddress { name: "direct".into(), host: address.ip().to_string(), port: address.port() };
+        let dialer: Arc<dyn Dialer> = Arc::new(TcpDialer::Direct);
+        Self { clients: vec![dialer; client_count], services: vec![service], nodes: Vec::new() }
+    }
+
+    /// Keeps only the services in `names`, in that order, which is their rank in the Zipf distribution.
+    pub fn select_services(&mut self, names: &[String]) -> Result<(), Error> {
+        let find_service = |name: &String| {
+            let service = self.services.iter().find(|service| service.name == *name);
+            service.cloned().ok_or_else(|| Error::InvalidArgument(format!("the network has no service {name}")))
+        };
+        self.services = names.iter().map(find_service).collect::<Result<_, _>>()?;
+        Ok(())
+    }
+}

@@ -1,0 +1,335 @@
+//! The wire protocol between the generator and the test service, without I/O.
+//!
+//! The generator sends a [`Header`]. After it, each direction is payload with control records inserted, and ends
+//! with an end record. A record starts with the complement of the payload byte expected at its offset, so payload
+//! needs no framing, and its checksum covers that offset, so a gap before a record is detected too.
+
+use std::io::IoSlice;
+use std::time::Duration;
+
+use crate::history::Side;
+use crate::payload::{Payload, hash_pair};
+
+pub(crate) const HEADER_SIZE: usize = 80;
+pub(crate) const UNLIMITED: u64 = u64::MAX;
+const MAGIC: u64 = u64::from_be_bytes(*b"WEIRLD01");
+const RECORD_SIZE: usize = 16;
+/// The value of the end record. Any other value is a progress record: the upload payload verified so far.
+const END_VALUE: u64 = u64::MAX;
+
+/// Tells the service what to do on one stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Header {
+    pub stream_id: u64,
+    pub payload_seed: u64,
+    /// The service sends `reply_size` bytes for every `request_size` bytes. With 0 it sends progress records instead.
+    pub request_size: u64,
+    pub reply_size: u64,
+    /// Bytes that the service sends unprompted.
+    pub download_size: u64,
+    /// If nonzero, the service also sends this many bytes every `frame_interval`.
+    pub frame_size: u64,
+    pub frame_interval: Duration,
+    /// How long the service waits before it reads past the header.
+    pub service_stall: Duration,
+}
+
+impl Header {
+    pub fn encode(&self) -> Vec<u8> {
+        let words = [
+            MAGIC,
+            self.stream_id,
+            self.payload_seed,
+            self.request_size,
+            self.reply_size,
+            self.download_size,
+            self.frame_size,
+            self.frame_interval.as_micros() as u64,
+            self.service_stall.as_micros() as u64,
+        ];
+        let checksum = words.into_iter().fold(0, hash_pair);
+        words.into_iter().chain([checksum]).flat_map(u64::to_be_bytes).collect()
+    }
+
+    /// Returns `None` if the magic number or the checksum is wrong.
+    pub fn decode(bytes: &[u8; HEADER_SIZE]) -> Option<Self> {
+        let read_word = |index: usize| u64::from_be_bytes(bytes.as_chunks().0[index]);
+        let header = Self {
+            stream_id: read_word(1),
+            payload_seed: read_word(2),
+            request_size: read_word(3),
+            reply_size: read_word(4),
+            download_size: read_word(5),
+            frame_size: read_word(6),
+            frame_interval: Duration::from_micros(read_word(7)),
+            service_stall: Duration::from_micros(read_word(8)),
+        };
+        (header.encode() == bytes).then_some(header)
+    }
+}
+
+/// A position in one direction of a stream. Offsets count the header and the records.
+struct Cursor {
+    key: u64,
+    payload: Payload,
+    offset: u64,
+}
+
+impl Cursor {
+    fn new(header: &Header, sender: Side, offset: u64) -> Self {
+        let key = hash_pair(header.payload_seed, sender as u64);
+        Self { key, payload: Payload::new(key), offset }
+    }
+
+    fn encode_record(&self, value: u64) -> [u8; RECORD_SIZE] {
+        let checksum = hash_pair(hash_pair(self.key, self.offset), value);
+        let mut record = (u128::from(checksum) << 64 | u128::from(value)).to_be_bytes();
+        record[0] = !self.payload.get_slice(self.offset, 1)[0];
+        record
+    }
+}
+
+/// Produces one direction of a stream. Call `get_output`, write a prefix of it, then call `advance`.
+pub(crate) struct Encoder {
+    cursor: Cursor,
+    /// The unsent part of the header or of a record. It precedes any queued payload.
+    prefix: Vec<u8>,
+    progress: Option<u64>,
+    queued_bytes: u64,
+    is_end_queued: bool,
+    is_end_encoded: bool,
+}
+
+impl Encoder {
+    pub fn new(header: &Header, side: Side) -> Self {
+        Self {
+            cursor: Cursor::new(header, side, 0),
+            prefix: if side == Side::Generator { header.encode() } else { Vec::new() },
+            progress: None,
+            queued_bytes: 0,
+            is_end_queued: false,
+            is_end_encoded: false,
+        }
+    }
+
+    pub fn queue_payload(&mut self, byte_count: u64) {
+        if !self.is_end_queued {
+            self.queued_bytes = self.queued_bytes.saturating_add(byte_count);
+        }
+    }
+
+    pub fn queue_progress(&mut self, verified_bytes: u64) {
+        if !self.is_end_queued {
+            self.progress = Some(verified_bytes);
+        }
+    }
+
+    /// Discards the queued payload and queues the end record. Idempotent.
+    pub fn queue_end(&mut self) {
+        self.queued_bytes = 0;
+        self.is_end_queued = true;
+    }
+
+    /// Returns the next bytes to write, or `None` if nothing is queued.
+    pub fn get_output(&mut self) -> Option<[IoSlice<'_>; 2]> {
+        if self.prefix.is_empty() {
+            if let Some(value) = self.progress.take() {
+                self.prefix.extend(self.cursor.encode_record(value));
+            } else if self.is_end_queued && !self.is_end_encoded {
+                self.prefix.extend(self.cursor.encode_record(END_VALUE));
+                self.is_end_encoded = true;
+            } else if self.queued_bytes == 0 {
+                return None;
+            }
+        }
+        let payload = self.cursor.payload.get_slice(self.cursor.offset + self.prefix.len() as u64, self.queued_bytes);
+        Some([IoSlice::new(&self.prefix), IoSlice::new(payload)])
+    }
+
+    pub fn advance(&mut self, written_bytes: usize) {
+        let prefix_bytes = written_bytes.min(self.prefix.len());
+        self.prefix.drain(..prefix_bytes);
+        self.queued_bytes -= (written_bytes - prefix_bytes) as u64;
+        self.cursor.offset += written_bytes as u64;
+    }
+
+    pub fn offset(&self) -> u64 {
+        self.cursor.offset
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.is_end_encoded && self.prefix.is_empty()
+    }
+}
+
+/// The bytes at [`Decoder::offset`] are neither the expected payload nor a valid record.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Mismatch;
+
+/// Verifies one direction of a stream.
+pub(crate) struct Decoder {
+    /// Stays at the start of `partial_record` until that record is verified.
+    cursor: Cursor,
+    partial_record: Vec<u8>,
+    pub payload_bytes: u64,
+    /// The value of the latest progress record.
+    pub progress: u64,
+    pub is_complete: bool,
+}
+
+impl Decoder {
+    /// Creates the decoder of `side`. The service has already consumed the header.
+    pub fn new(header: &Header, side: Side) -> Self {
+        let cursor = match side {
+            Side::Generator => Cursor::new(header, Side::Service, 0),
+            Side::Service => Cursor::new(header, Side::Generator, HEADER_SIZE as u64),
+        };
+        Self { cursor, partial_record: Vec::new(), payload_bytes: 0, progress: 0, is_complete: false }
+    }
+
+    pub fn verify_bytes(&mut self, mut bytes: &[u8]) -> Result<(), Mismatch> {
+        while !bytes.is_empty() {
+            if self.is_complete {
+                return Err(Mismatch);
+            }
+            if self.partial_record.is_empty() {
+                let count = self.cursor.payload.count_matching_bytes(self.cursor.offset, bytes);
+                self.cursor.offset += count as u64;
+                self.payload_bytes += count as u64;
+                bytes = &bytes[count..];
+                match bytes.first() {
+                    None => break,
+                    Some(&marker) if marker == self.cursor.encode_record(0)[0] => {}
+                    Some(_) => return Err(Mismatch),
+                }
+            }
+            let (record_bytes, rest) = bytes.split_at(bytes.len().min(RECORD_SIZE - self.partial_record.len()));
+            self.partial_record.extend(record_bytes);
+            bytes = rest;
+            if let Ok(record) = <[u8; RECORD_SIZE]>::try_from(self.partial_record.as_slice()) {
+                self.partial_record.clear();
+                self.verify_record(record)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn verify_record(&mut self, record: [u8; RECORD_SIZE]) -> Result<(), Mismatch> {
+        let value = u128::from_be_bytes(record) as u64;
+        if record != self.cursor.encode_record(value) {
+            return Err(Mismatch);
+        }
+        self.cursor.offset += RECORD_SIZE as u64;
+        match value {
+            END_VALUE => self.is_complete = true,
+            _ => self.progress = value,
+        }
+        Ok(())
+    }
+
+    /// Returns the number of bytes accepted. After a mismatch, that is the offset of the first wrong byte or record.
+    pub fn offset(&self) -> u64 {
+        self.cursor.offset + self.partial_record.len() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_header(payload_seed: u64) -> Header {
+        Header { stream_id: 7, payload_seed, reply_size: 3, service_stall: Duration::from_secs(2), ..Header::default() }
+    }
+
+    /// Encodes a download of two halves around a progress record, in writes of at most `write_size` bytes.
+    fn encode_download(payload_seed: u64, half_size: u64, write_size: usize) -> Vec<u8> {
+        let mut encoder = Encoder::new(&create_header(payload_seed), Side::Service);
+        let mut output = Vec::new();
+        let mut drain_output = |encoder: &mut Encoder| {
+            while let Some([prefix, payload]) = encoder.get_output() {
+                let start = output.len();
+                output.extend(prefix.iter().chain(payload.iter()).take(write_size));
+                encoder.advance(output.len() - start);
+            }
+        };
+        encoder.queue_payload(half_size);
+        drain_output(&mut encoder);
+        encoder.queue_progress(99);
+        encoder.queue_payload(half_size);
+        drain_output(&mut encoder);
+        encoder.queue_end();
+        drain_output(&mut encoder);
+        assert!(encoder.is_complete());
+        output
+    }
+
+    fn decode_download(bytes: &[u8], read_size: usize) -> Result<Decoder, Mismatch> {
+        let mut decoder = Decoder::new(&create_header(1), Side::Generator);
+        bytes.chunks(read_size).try_for_each(|chunk| decoder.verify_bytes(chunk))?;
+        Ok(decoder)
+    }
+
+    #[test]
+    fn header_round_trips_and_rejects_every_altered_byte() {
+        let bytes: [u8; HEADER_SIZE] = create_header(1).encode().try_into().unwrap();
+        assert_eq!(Header::decode(&bytes), Some(create_header(1)));
+        for index in 0..HEADER_SIZE {
+            let mut altered = bytes;
+            altered[index] ^= 1;
+            assert_eq!(Header::decode(&altered), None, "byte {index}");
+        }
+    }
+
+    #[test]
+    fn any_segmentation_decodes() {
+        for (write_size, read_size) in [(1, 5), (7, 1), (1000, 17), (usize::MAX, 200_000)] {
+            let bytes = encode_download(1, 150_000, write_size);
+            let decoder = decode_download(&bytes, read_size).unwrap();
+            assert_eq!((decoder.payload_bytes, decoder.progress, decoder.is_complete), (300_000, 99, true));
+            assert_eq!(decoder.offset(), bytes.len() as u64);
+        }
+    }
+
+    #[test]
+    fn every_altered_byte_is_a_mismatch() {
+        let bytes = encode_download(1, 40, 64);
+        for (index, mask) in (0..bytes.len()).flat_map(|index| (1..=255).map(move |mask| (index, mask))) {
+            let mut altered = bytes.clone();
+            altered[index] ^= mask;
+            assert!(decode_download(&altered, 9).is_err(), "byte {index}, mask {mask}");
+        }
+    }
+
+    #[test]
+    fn missing_repeated_and_swapped_ranges_are_mismatches() {
+        let bytes = encode_download(1, 1 << 20, usize::MAX);
+        for length in [1, 16, 1024, 128 << 10, 256 << 10] {
+            for start in [0, 5, 128 << 10, bytes.len() - RECORD_SIZE - 2 * length] {
+                let (before, rest) = bytes.split_at(start);
+                let (first, rest) = rest.split_at(length);
+                let (second, after) = rest.split_at(length);
+                let faults = [
+                    [before, first, after].concat(),
+                    [before, first, first, second, after].concat(),
+                    [before, first, first, after].concat(),
+                    [before, second, first, after].concat(),
+                ];
+                for (index, fault) in faults.iter().enumerate() {
+                    assert!(decode_download(fault, 65_536).is_err(), "fault {index} of {length} bytes at {start}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn foreign_and_trailing_bytes_are_mismatches() {
+        assert!(decode_download(&encode_download(2, 100, 64), 64).is_err());
+        assert!(decode_download(&[encode_download(1, 100, 64), vec![0]].concat(), 64).is_err());
+    }
+
+    #[test]
+    fn truncated_stream_is_incomplete() {
+        let bytes = encode_download(1, 40, 64);
+        assert!((0..bytes.len()).all(|length| !decode_download(&bytes[..length], 9).unwrap().is_complete));
+    }
+}

@@ -1,0 +1,156 @@
+//! The description of a run's traffic.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::Parser;
+use humantime::parse_duration;
+
+use crate::Error;
+
+/// The traffic of one run. Probes and idle streams span both phases; all other traffic is in the loaded phase only.
+#[derive(Clone, Debug, Parser)]
+#[command(no_binary_name = true)]
+pub struct Workload {
+    /// Seed of all arrival times, sizes, choices and payload
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Duration of the unloaded phase
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    pub unloaded: Duration,
+    /// Duration of the loaded phase
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
+    pub loaded: Duration,
+    /// Initial part of the loaded phase that is left out of rates and CPU time, but not out of latencies
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    pub warmup: Duration,
+    /// Limit on opening a stream, and on finishing it after the loaded phase
+    #[arg(long, default_value = "15s", value_parser = parse_duration)]
+    pub timeout: Duration,
+    /// Exponent of the Zipf distribution over clients and services; 0 is uniform
+    #[arg(long, default_value_t = 1.0)]
+    pub skew: f64,
+    /// Distinct proxy usernames, and so circuits, per client; 0 sends no username
+    #[arg(long, default_value_t = 0)]
+    pub circuits: usize,
+    /// Send FIN before the service does, which requires half-close support
+    #[arg(long)]
+    pub half_close: bool,
+    /// Threads for all streams other than probes
+    #[arg(long, default_value_t = crate::get_default_thread_count())]
+    pub threads: usize,
+
+    /// Streams that carry keystrokes
+    #[arg(long, default_value_t = 0)]
+    pub probes: usize,
+    /// Client indices that carry probes in rotation, such as 0,2-4 [default: Zipf over all]
+    #[arg(long)]
+    pub probe_clients: Option<ClientList>,
+    /// Mean time between keystrokes on one probe
+    #[arg(long, default_value = "10ms", value_parser = parse_duration)]
+    pub probe_interval: Duration,
+    /// Size of a keystroke and of its echo
+    #[arg(long, default_value = "64")]
+    pub probe_size: ByteSize,
+
+    /// Streams that send at full speed
+    #[arg(long, default_value_t = 0)]
+    pub bulk: usize,
+    /// Client indices that carry bulk and stalled streams in rotation [default: Zipf over all]
+    #[arg(long)]
+    pub bulk_clients: Option<ClientList>,
+    /// Direction of bulk and stalled streams
+    #[arg(long, value_enum, default_value_t = Direction::Down)]
+    pub direction: Direction,
+    /// Bulk streams whose receiver does not read during the loaded phase
+    #[arg(long, default_value_t = 0)]
+    pub stalled: usize,
+
+    /// Requests per second, each on a new stream
+    #[arg(long, default_value_t = 0.0)]
+    pub request_rate: f64,
+    /// Size of a request
+    #[arg(long, default_value = "512")]
+    pub request_size: ByteSize,
+    /// Size of a reply [default: log-normal with a median of 10 kB]
+    #[arg(long)]
+    pub reply_size: Option<ByteSize>,
+    /// Transfers per second, half of them uploads, with Pareto sizes from 100 kB to 4 GB
+    #[arg(long, default_value_t = 0.0)]
+    pub transfer_rate: f64,
+    /// Downloads paced at 25 frames per second
+    #[arg(long, default_value_t = 0)]
+    pub videos: usize,
+    /// Bit rate of a video in kbit/s
+    #[arg(long, default_value_t = 2000)]
+    pub video_kbit_s: u32,
+    /// Streams that make one round trip and then stay open and silent
+    #[arg(long, default_value_t = 0)]
+    pub idle: usize,
+    /// Concurrent loops that each open a stream, make one round trip and close it
+    #[arg(long, default_value_t = 0)]
+    pub open_loops: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Direction {
+    Down,
+    Up,
+    Both,
+}
+
+/// Indices into the clients of a target, written as `0,2-4`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ClientList(pub Vec<usize>);
+
+impl Workload {
+    /// Parses the workload options of `weir-load run`, separated by whitespace.
+    pub fn parse_arguments(arguments: &str) -> Result<Self, Error> {
+        Self::try_parse_from(arguments.split_whitespace()).map_err(|error| Error::InvalidArgument(error.to_string()))
+    }
+
+    pub(crate) fn validate(&self, client_count: usize) -> Result<(), Error> {
+        let require = |condition: bool, message: String| condition.then_some(()).ok_or(Error::InvalidArgument(message));
+        for (option, list) in [("--probe-clients", &self.probe_clients), ("--bulk-clients", &self.bulk_clients)] {
+            if let Some(ClientList(indices)) = list {
+                let is_valid = indices.iter().max().is_some_and(|&index| index < client_count);
+                require(is_valid, format!("{option} must list indices below the client count, {client_count}"))?;
+            }
+        }
+        let numbers =
+            [("--skew", self.skew), ("--request-rate", self.request_rate), ("--transfer-rate", self.transfer_rate)];
+        for (option, value) in numbers {
+            require(value.is_finite() && value >= 0.0, format!("{option} must be finite and at least 0, not {value}"))?;
+        }
+        let sizes = [self.probe_size, self.request_size, self.reply_size.unwrap_or(ByteSize(1))];
+        require(!sizes.contains(&ByteSize(0)), "--probe-size, --request-size and --reply-size must not be 0".into())?;
+        require(!self.probe_interval.is_zero(), "--probe-interval must not be 0".into())?;
+        require(
+            self.warmup.is_zero() || self.warmup < self.loaded,
+            format!("--warmup {:?} must be shorter than --loaded {:?}", self.warmup, self.loaded),
+        )
+    }
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self::parse_arguments("").expect("every option has a default")
+    }
+}
+
+impl FromStr for ClientList {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut indices = Vec::new();
+        for item in text.split(',') {
+            let (first, last) = item.split_once('-').unwrap_or((item, item));
+            match (first.parse::<usize>(), last.parse()) {
+                (Ok(first), Ok(last)) if first <= last => indices.extend(first..=last),
+                _ => return Err(format!("expected an index or an ascending range such as 2-4, got {item:?}")),
+            }
+        }
+        Ok(Self(indices))
+    }
+}

@@ -1,0 +1,5 @@
+//! Tests of the library and the binary on loopback sockets.
+
+mod command_line;
+mod library;
+mod proxy;
