@@ -1,0 +1,156 @@
+//! Decides which links a packet crosses and whether a black hole drops it.
+
+use std::collections::BTreeMap;
+use std::ops::Not;
+
+/// A set of packet sources or destinations. `&Host`, `[&Host; N]` and `&[Host]` convert into one; `!` inverts it.
+#[derive(Clone, Debug)]
+pub struct Selector(Condition);
+
+#[derive(Clone, Debug)]
+enum Condition {
+    Any,
+    Hosts(Vec<usize>),
+    Ports(Vec<u16>),
+    Processes(Vec<u32>),
+    Not(Box<Selector>),
+    Or(Box<[Selector; 2]>),
+}
+
+/// The source or destination of one packet.
+#[derive(Clone, Copy)]
+pub(crate) struct Endpoint {
+    pub host_index: usize,
+    pub port: u16,
+    /// The socket's owner. Known only on a loopback host.
+    pub process_id: Option<u32>,
+}
+
+impl Selector {
+    pub fn any() -> Self {
+        Self(Condition::Any)
+    }
+
+    /// Selects sockets by their local TCP or UDP port.
+    pub fn from_ports(ports: impl IntoIterator<Item = u16>) -> Self {
+        Self(Condition::Ports(ports.into_iter().collect()))
+    }
+
+    /// Selects the present and future TCP sockets of processes on a loopback host. Children are not included.
+    pub fn from_processes(process_ids: impl IntoIterator<Item = u32>) -> Self {
+        Self(Condition::Processes(process_ids.into_iter().collect()))
+    }
+
+    /// Returns the union of two selectors.
+    pub fn or(self, other: impl Into<Self>) -> Self {
+        Self(Condition::Or(Box::new([self, other.into()])))
+    }
+
+    pub(crate) fn from_host_indices(indices: impl IntoIterator<Item = usize>) -> Self {
+        Self(Condition::Hosts(indices.into_iter().collect()))
+    }
+
+    fn matches(&self, endpoint: &Endpoint) -> bool {
+        match &self.0 {
+            Condition::Any => true,
+            Condition::Hosts(indices) => indices.contains(&endpoint.host_index),
+            Condition::Ports(ports) => ports.contains(&endpoint.port),
+            Condition::Processes(process_ids) => endpoint.process_id.is_some_and(|id| process_ids.contains(&id)),
+            Condition::Not(selector) => !selector.matches(endpoint),
+            Condition::Or(selectors) => selectors.iter().any(|selector| selector.matches(endpoint)),
+        }
+    }
+}
+
+impl Not for Selector {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        Self(Condition::Not(Box::new(self)))
+    }
+}
+
+impl From<&Selector> for Selector {
+    fn from(selector: &Selector) -> Self {
+        selector.clone()
+    }
+}
+
+/// Matches packets in one direction.
+pub(crate) struct Filter {
+    pub source: Selector,
+    pub destination: Selector,
+}
+
+impl Filter {
+    fn matches(&self, source: &Endpoint, destination: &Endpoint) -> bool {
+        self.source.matches(source) && self.destination.matches(destination)
+    }
+}
+
+/// Orders the links of a route, so that it does not matter whether access links are added first or last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Stage {
+    Uplink,
+    Path,
+    Downlink,
+}
+
+#[derive(Default)]
+pub(crate) struct Rules {
+    /// Sorted by stage, then by order of addition.
+    hops: Vec<(Stage, Filter, usize)>,
+    black_holes: BTreeMap<u64, Vec<Filter>>,
+    next_black_hole_id: u64,
+}
+
+impl Rules {
+    pub fn add_hop(&mut self, stage: Stage, filter: Filter, link_index: usize) {
+        let index = self.hops.partition_point(|(other, ..)| *other <= stage);
+        self.hops.insert(index, (stage, filter, link_index));
+    }
+
+    pub fn add_black_hole(&mut self, filters: Vec<Filter>) -> u64 {
+        self.next_black_hole_id += 1;
+        self.black_holes.insert(self.next_black_hole_id, filters);
+        self.next_black_hole_id
+    }
+
+    pub fn remove_black_hole(&mut self, id: u64) {
+        self.black_holes.remove(&id);
+    }
+
+    /// Returns the indices of the links to cross, in order.
+    pub fn find_route(&self, source: &Endpoint, destination: &Endpoint) -> Vec<usize> {
+        self.hops.iter().filter(|(_, filter, _)| filter.matches(source, destination)).map(|hop| hop.2).collect()
+    }
+
+    pub fn is_black_holed(&self, source: &Endpoint, destination: &Endpoint) -> bool {
+        self.black_holes.values().flatten().any(|filter| filter.matches(source, destination))
+    }
+
+    /// Returns whether any link or black hole applies between two endpoints, in either direction.
+    pub fn affects_connection(&self, first: &Endpoint, second: &Endpoint) -> bool {
+        let mut filters = self.hops.iter().map(|hop| &hop.1).chain(self.black_holes.values().flatten());
+        filters.any(|filter| filter.matches(first, second) || filter.matches(second, first))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn route_is_ordered_by_stage_then_by_addition() {
+        let mut rules = Rules::default();
+        let stages = [Stage::Downlink, Stage::Path, Stage::Uplink, Stage::Path];
+        for (link_index, stage) in stages.into_iter().enumerate() {
+            let destination = !Selector::from_ports([22]).or(Selector::from_processes([7]));
+            rules.add_hop(stage, Filter { source: Selector::any(), destination }, link_index);
+        }
+        let endpoint = Endpoint { host_index: 0, port: 443, process_id: None };
+        assert_eq!(rules.find_route(&endpoint, &endpoint), [2, 1, 3, 0]);
+        assert!(rules.find_route(&endpoint, &Endpoint { port: 22, ..endpoint }).is_empty());
+        assert!(rules.find_route(&endpoint, &Endpoint { process_id: Some(7), ..endpoint }).is_empty());
+    }
+}

@@ -1,0 +1,109 @@
+//! Finds the process that owns a TCP socket: sock_diag gives the socket's inode, and `/proc/PID/fd` its process.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use nix::sys::socket::{AddressFamily, SockFlag, SockProtocol, SockType, socket};
+
+use crate::error::{IoContext, Result};
+
+const SOCK_DIAG_BY_FAMILY: u16 = 20;
+
+/// How many of each process's highest descriptors are tried before all descriptors are scanned.
+const PROBE_DEPTH: u64 = 16;
+
+pub(crate) struct OwnerFinder {
+    netlink: File,
+    network_inode: u64,
+    /// The processes in the namespace at the last scan, and this process, whose threads may be in it.
+    process_ids: Vec<u32>,
+    owners_by_inode: HashMap<u32, u32>,
+}
+
+impl OwnerFinder {
+    /// Must be called inside the network namespace that has `network_inode`.
+    pub fn new(network_inode: u64) -> Result<Self> {
+        let netlink =
+            socket(AddressFamily::Netlink, SockType::Raw, SockFlag::SOCK_CLOEXEC, SockProtocol::NetlinkSockDiag)
+                .with_operation("open a sock_diag socket")?;
+        Ok(Self { netlink: netlink.into(), network_inode, process_ids: Vec::new(), owners_by_inode: HashMap::new() })
+    }
+
+    /// Returns the owner of the socket at `local`. Until a connection is accepted, that is the listener's owner.
+    pub fn find_owner(&mut self, local: SocketAddr, remote: SocketAddr) -> Option<u32> {
+        let (SocketAddr::V4(local), SocketAddr::V4(remote)) = (local, remote) else { return None };
+        let no_remote = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
+        let inode = self.query_inode(local, remote).or_else(|| self.query_inode(local, no_remote))?;
+        if !self.owners_by_inode.contains_key(&inode) && !self.probe_newest_descriptors(inode) {
+            self.scan_all_descriptors();
+        }
+        self.owners_by_inode.get(&inode).copied()
+    }
+
+    /// Looks up one socket by hash. `/proc/net/tcp` would walk the machine's whole connection table instead.
+    fn query_inode(&mut self, local: SocketAddrV4, remote: SocketAddrV4) -> Option<u32> {
+        // struct nlmsghdr (16 bytes), then struct inet_diag_req_v2 (56 bytes).
+        let mut request = [0; 72];
+        request[0..4].copy_from_slice(&72u32.to_ne_bytes());
+        request[4..6].copy_from_slice(&SOCK_DIAG_BY_FAMILY.to_ne_bytes());
+        request[6..8].copy_from_slice(&(libc::NLM_F_REQUEST as u16).to_ne_bytes());
+        request[16] = libc::AF_INET as u8;
+        request[17] = libc::IPPROTO_TCP as u8;
+        request[20..24].fill(0xff); // Every TCP state.
+        request[24..26].copy_from_slice(&local.port().to_be_bytes());
+        request[26..28].copy_from_slice(&remote.port().to_be_bytes());
+        request[28..32].copy_from_slice(&local.ip().octets());
+        request[44..48].copy_from_slice(&remote.ip().octets());
+        request[64..72].fill(0xff); // INET_DIAG_NOCOOKIE.
+        self.netlink.write_all(&request).ok()?;
+
+        // struct nlmsghdr, then struct inet_diag_msg, whose last field is the inode; or an error message.
+        let mut response = [0; 1024];
+        let length = self.netlink.read(&mut response).ok()?;
+        let inode = u32::from_ne_bytes(response[..length].get(84..88)?.try_into().ok()?);
+        (response[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes() && inode != 0).then_some(inode)
+    }
+
+    /// The kernel allocates the lowest free descriptor, so while a process accumulates connections its newest is just
+    /// below its descriptor count. Since Linux 6.2 that count is the size of `/proc/PID/fd`.
+    fn probe_newest_descriptors(&mut self, inode: u32) -> bool {
+        let get_count = |id: u32| fs::metadata(format!("/proc/{id}/fd")).map_or(0, |metadata| metadata.len());
+        let counts: Vec<_> = self.process_ids.iter().map(|&id| (id, get_count(id))).collect();
+        for depth in 1..=PROBE_DEPTH {
+            for &(process_id, count) in counts.iter().filter(|(_, count)| *count >= depth) {
+                if read_socket_inode(format!("/proc/{process_id}/fd/{}", count - depth)) == Some(inode) {
+                    self.owners_by_inode.insert(inode, process_id);
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
+    fn scan_all_descriptors(&mut self) {
+        let is_member =
+            |id: &u32| fs::metadata(format!("/proc/{id}/ns/net")).is_ok_and(|ns| ns.ino() == self.network_inode);
+        let all_ids = list_directory("/proc").filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        // This process is last, so that it wins over a child that holds its descriptors between `fork` and `exec`.
+        self.process_ids = all_ids.filter(is_member).chain([std::process::id()]).collect();
+        self.owners_by_inode.clear();
+        for &process_id in &self.process_ids {
+            let entries = list_directory(format!("/proc/{process_id}/fd"));
+            self.owners_by_inode
+                .extend(entries.filter_map(|entry| Some((read_socket_inode(entry.path())?, process_id))));
+        }
+    }
+}
+
+/// Processes exit and descriptors close during a scan, so errors only shorten the list.
+fn list_directory(path: impl AsRef<Path>) -> impl Iterator<Item = fs::DirEntry> {
+    fs::read_dir(path).into_iter().flatten().flatten()
+}
+
+fn read_socket_inode(path: impl AsRef<Path>) -> Option<u32> {
+    fs::read_link(path).ok()?.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()
+}
