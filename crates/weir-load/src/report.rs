@@ -57,6 +57,8 @@ pub struct ProbeReport {
 pub struct ClassReport {
     pub finished: u64,
     pub finished_in_window: u64,
+    /// Streams that the generator reset at the drain timeout although data was still arriving.
+    pub aborted: u64,
     /// Stream counts by cause of failure.
     pub errors: BTreeMap<String, u64>,
     pub window_bytes: ByteCounts,
@@ -200,6 +202,7 @@ impl ClassReport {
     fn merge(&mut self, other: Self) {
         self.finished += other.finished;
         self.finished_in_window += other.finished_in_window;
+        self.aborted += other.aborted;
         for (cause, count) in other.errors {
             *self.errors.entry(cause).or_default() += count;
         }

@@ -47,8 +47,9 @@ fn list_standard_cases(duration: Duration, client_count: u16) -> [(&'static str,
     let many = format!("{steady} --bulk 16 --bulk-clients 1-{others} --circuits {}", 16_u16.div_ceil(others));
     let probes = format!("--probes 4 --probe-clients 0 --unloaded {window_ms}ms");
     let loaded_probes = format!("{probes} --loaded {window_ms}ms");
-    let mixed = "--request-rate 200 --transfer-rate 20 --videos 20 --idle 200 --circuits 4";
-    let (bulk_figures, echo_figures) = (&["goodput", "gbit_per_cpu_s"][..], &["added_p99", "goodput"][..]);
+    let mixed = "--request-rate 50 --transfer-rate 10 --videos 20 --idle 200 --circuits 4";
+    let (bulk_figures, echo_figures) =
+        (&["goodput", "gbit_per_cpu_s"][..], &["added_p99", "loaded_p99", "goodput"][..]);
     [
         ("bulk-down-single", single.clone(), bulk_figures),
         ("bulk-down-16", many.clone(), bulk_figures),
@@ -58,6 +59,6 @@ fn list_standard_cases(duration: Duration, client_count: u16) -> [(&'static str,
         ("echo-other-clients", format!("{loaded_probes} --bulk 8 --bulk-clients 1-{others}"), echo_figures),
         ("echo-same-client", format!("{loaded_probes} --bulk 8 --bulk-clients 0"), echo_figures),
         ("opens", format!("{steady} --open-loops 64 --skew 0"), &["opens_per_s"]),
-        ("mixed", format!("{loaded_probes} {mixed}"), &["added_p99", "goodput", "request"]),
+        ("mixed", format!("{loaded_probes} {mixed}"), &["added_p99", "loaded_p99", "goodput", "request"]),
     ]
 }

@@ -18,7 +18,7 @@ use tokio_util::task::TaskTracker;
 use self::stream::{Request, run_stream};
 use self::traffic::Planner;
 use crate::executor::Executor;
-use crate::report::{ProbeReport, StreamClass};
+use crate::report::{ByteCounts, ProbeReport, StreamClass};
 use crate::timer::PreciseTimer;
 use crate::usage::UsageMeter;
 use crate::{Error, History, Report, Target, Workload};
@@ -55,6 +55,7 @@ pub async fn run_workload(target: &Target, workload: &Workload, history: History
     result.map_err(Error::from_io("use a timerfd"))?;
     run.history.check_writes()?;
     let mut report = std::mem::take(&mut *run.lock_report());
+    report.bytes_per_second.resize(workload.loaded.as_secs_f64().ceil() as usize, ByteCounts::default());
     report.update_summary();
     Ok(report)
 }

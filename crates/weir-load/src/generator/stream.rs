@@ -40,9 +40,16 @@ pub(super) async fn run_stream(
         Ok(channel) => stream.exchange_data(channel, requests).await.map_err(String::from),
         Err(cause) => Err(cause),
     };
-    let is_finished = result.is_ok();
+    let is_finished = result == Ok(Outcome::Finished);
     stream.add_to_report(result);
     is_finished
+}
+
+#[derive(PartialEq)]
+enum Outcome {
+    Finished,
+    /// Reset at the drain timeout while data was still arriving. A slow link needs minutes to empty socket buffers.
+    Aborted,
 }
 
 struct Stream {
@@ -88,7 +95,7 @@ impl Stream {
         &mut self,
         mut channel: Channel,
         mut requests: Option<mpsc::UnboundedReceiver<Request>>,
-    ) -> Result<(), &'static str> {
+    ) -> Result<Outcome, &'static str> {
         let (is_persistent, time_limit) = (requests.is_some(), self.run.workload.timeout);
         channel.encoder.queue_payload(self.plan.upload_size);
         channel.set_stalled(self.plan.is_stalled);
@@ -118,11 +125,16 @@ impl Stream {
                     deadline.set(sleep(time_limit));
                 }
                 () = &mut deadline, if is_stopped || is_in_setup => {
-                    return Err(if is_stopped { "drain: timeout" } else { "setup: timeout" });
+                    let is_receiving = self.measurements.waiting_since.is_some_and(|time| time.elapsed() < time_limit / 2);
+                    return match is_stopped {
+                        true if is_receiving && self.pending.is_empty() => Ok(Outcome::Aborted),
+                        true => Err("drain: timeout"),
+                        false => Err("setup: timeout"),
+                    };
                 }
                 event = channel.next_event() => match event {
                     Event::Data => self.record_data(&channel),
-                    Event::Finished => return Ok(()),
+                    Event::Finished => return Ok(Outcome::Finished),
                     Event::Failed(Failure::Mismatch) => return Err("mismatch"),
                     Event::Failed(Failure::Reset) => return Err("reset"),
                     Event::Failed(Failure::Truncated) => return Err("truncated"),
@@ -179,7 +191,7 @@ impl Stream {
         }
     }
 
-    fn add_to_report(self, result: Result<(), String>) {
+    fn add_to_report(self, result: Result<Outcome, String>) {
         let Self { run, plan, mut measurements, .. } = self;
         let now = Instant::now();
         measurements.end_pause(now);
@@ -215,7 +227,8 @@ impl Stream {
             }
         }
         match result {
-            Ok(()) => {
+            Ok(Outcome::Aborted) => class.aborted += 1,
+            Ok(Outcome::Finished) => {
                 class.finished += 1;
                 class.finished_in_window += u64::from(run.is_in_window(now));
             }

@@ -142,3 +142,13 @@ async fn hung_probe_loses_keystrokes_and_yields_no_added_delay() {
     assert_eq!(report.summary.get("added_p99_ms"), None);
     assert_eq!(report.classes[&StreamClass::Probe].errors.values().sum::<u64>(), 1);
 }
+
+#[tokio::test]
+async fn drain_timeout_aborts_a_slow_download_and_fails_a_hung_one() {
+    for (fault, expected) in [(Fault::Throttle, (1, 0)), (Fault::Hang, (0, 1))] {
+        let faults = Faults { down: Some(fault), up: None };
+        let outcome = run_scenario(Some(Access::Forward), "", faults, "--loaded 300ms --bulk 1 --timeout 2s").await;
+        assert_eq!((outcome.report.classes[&StreamClass::Bulk].aborted, outcome.report.count_errors()), expected);
+        assert_eq!(outcome.violations, []);
+    }
+}

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -22,6 +23,8 @@ pub enum Fault {
     Reset,
     /// Forward nothing more in that direction, and keep the connection open.
     Hang,
+    /// Forward one byte per millisecond.
+    Throttle,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -115,6 +118,13 @@ async fn relay_direction(mut reader: ReadHalf<'_>, mut writer: WriteHalf<'_>, fa
             Fault::DropRange => range.clear(),
             Fault::RepeatRange => range.extend_from_within(..),
             Fault::Reset => return Err(io::ErrorKind::ConnectionReset.into()),
+            Fault::Throttle => {
+                writer.write_all(&range).await?;
+                loop {
+                    writer.write_u8(reader.read_u8().await?).await?;
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+            }
             Fault::Eof | Fault::Hang => {
                 if matches!(fault, Fault::Eof) {
                     writer.shutdown().await?;
