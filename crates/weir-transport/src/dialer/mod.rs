@@ -1,0 +1,182 @@
+//! The one dialer: direct, through an HTTP proxy, or in a WebSocket, whichever works.
+
+mod config;
+mod error;
+mod proxy;
+mod race;
+mod resolver;
+
+use std::{
+    fmt,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use socket2::SockRef;
+use tokio::{net::TcpSocket, time::Instant};
+
+pub use self::{
+    config::{ConfigError, DialerConfig, Mode, ModeSetting},
+    error::{DialError, Interception},
+};
+use self::{
+    proxy::Proxy,
+    race::{Attempt, Race, Timing},
+    resolver::{Address, Resolver},
+};
+use crate::{HandshakeError, Socket, platform};
+
+const DEFAULT_STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// A WebSocket also works where it is not needed, so no failure reveals that the interceptor is gone.
+const WEBSOCKET_RECHECK_INTERVAL: Duration = Duration::from_secs(600);
+
+/// Opens connections to Weir nodes. Clones share what the dialer has learned about the network.
+#[derive(Clone)]
+pub struct Dialer {
+    proxy: Option<Arc<Proxy>>,
+    setting: ModeSetting,
+    congestion_control: Option<Arc<str>>,
+    step_timeout: Duration,
+    resolver: Arc<Resolver>,
+    history: Arc<Mutex<History>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct History {
+    /// The mode that worked last, and when it was discovered.
+    mode: Option<(Mode, Instant)>,
+    timing: Timing,
+}
+
+impl Dialer {
+    /// Builds a dialer from `config` alone.
+    pub fn new(config: &DialerConfig) -> Result<Self, ConfigError> {
+        let url = config.proxy.as_deref().filter(|url| !url.is_empty());
+        let proxy = url.map(|url| Proxy::parse(url, &config.no_proxy)).transpose()?;
+        if config.mode == ModeSetting::Proxy && proxy.is_none() {
+            return Err(ConfigError::MissingProxy);
+        }
+        if let Some(name) = &config.congestion_control {
+            TcpSocket::new_v4()
+                .and_then(|socket| platform::configure_link_socket(SockRef::from(&socket), Some(name)))
+                .map_err(|error| ConfigError::CongestionControl { name: name.clone(), reason: error.to_string() })?;
+        }
+        Ok(Self {
+            proxy: proxy.map(Arc::new),
+            setting: config.mode,
+            congestion_control: config.congestion_control.as_deref().map(Arc::from),
+            step_timeout: DEFAULT_STEP_TIMEOUT,
+            resolver: Resolver::from_system(),
+            history: Arc::default(),
+        })
+    }
+
+    /// Builds a dialer from `config` and the process environment. See [`DialerConfig::with_environment`].
+    pub fn from_environment(config: &DialerConfig) -> Result<Self, ConfigError> {
+        Self::new(&config.clone().with_environment(|name| std::env::var(name).ok()))
+    }
+
+    /// Sets the timeout of each step of an attempt: lookup, TCP connect, CONNECT and handshake. The default is 10 s.
+    pub fn with_step_timeout(self, step_timeout: Duration) -> Self {
+        Self { step_timeout, ..self }
+    }
+
+    /// Returns the mode that worked last.
+    pub fn get_mode(&self) -> Option<Mode> {
+        self.lock_history().mode.map(|(mode, _)| mode)
+    }
+
+    /// Makes the next dial start with `mode`, if the configuration allows it.
+    pub fn set_mode(&self, mode: Mode) {
+        self.lock_history().mode = Some((mode, Instant::now()));
+    }
+
+    /// Races `addresses` (each `HOST:PORT`) and modes, and returns the first result of `handshake` that is `Ok`.
+    ///
+    /// `handshake` must authenticate the peer. It may run on several sockets at once and be cancelled at any point,
+    /// so it must have no effect that cannot be repeated. Dropping the future closes every socket.
+    pub async fn dial<T, Handshake>(
+        &self,
+        addresses: &[String],
+        handshake: impl Fn(Socket) -> Handshake,
+    ) -> Result<T, DialError>
+    where
+        Handshake: Future<Output = Result<T, HandshakeError>>,
+    {
+        let history = *self.lock_history();
+        let is_current =
+            |&(mode, since): &(Mode, Instant)| !mode.uses_websocket() || since.elapsed() < WEBSOCKET_RECHECK_INTERVAL;
+        let known_mode = history.mode.filter(is_current).map(|(mode, _)| mode);
+        let (websocket_first, has_fallback) = match self.setting {
+            ModeSetting::Direct => (false, false),
+            ModeSetting::WebSocket => (true, false),
+            ModeSetting::Auto | ModeSetting::Proxy => (known_mode.is_some_and(Mode::uses_websocket), true),
+        };
+        let attempts = self.plan_attempts(addresses, websocket_first, has_fallback)?;
+        let winner = Box::pin(Race::new(self, attempts, history.timing).run(&handshake)).await?;
+
+        let mut history = self.lock_history();
+        history.timing = winner.timing;
+        // A host that bypasses the proxy says nothing about the way to other hosts.
+        let is_exception = self.proxy.as_ref().is_some_and(|proxy| !proxy.is_used_for(&winner.attempt.target));
+        if known_mode != Some(winner.attempt.mode) && !is_exception {
+            tracing::debug!(mode = %winner.attempt.mode, "found a working dial mode");
+            history.mode = Some((winner.attempt.mode, Instant::now()));
+        }
+        Ok(winner.value)
+    }
+
+    /// Returns the TCP connect time, or the CONNECT reply time, of the first of `addresses` to answer.
+    pub async fn measure_rtt(&self, addresses: &[String]) -> Result<Duration, DialError> {
+        let timing = self.lock_history().timing;
+        let race = Race::new(self, self.plan_attempts(addresses, false, false)?, timing);
+        Ok(Box::pin(race.run(&|_| std::future::ready(Ok(())))).await?.timing.connect)
+    }
+
+    /// Returns one attempt for each address and route, with the route that worked last first.
+    fn plan_attempts(
+        &self,
+        addresses: &[String],
+        uses_websocket: bool,
+        has_fallback: bool,
+    ) -> Result<Vec<Attempt>, DialError> {
+        let mut attempts = Vec::new();
+        for target in addresses.iter().filter_map(|text| Address::parse(text)) {
+            let has_proxy = self.proxy.as_ref().is_some_and(|proxy| proxy.is_used_for(&target));
+            let routes: &[bool] = match (self.setting, has_proxy) {
+                (ModeSetting::Direct, _) | (_, false) => &[false],
+                (ModeSetting::Auto, true) => &[true, false],
+                (ModeSetting::Proxy | ModeSetting::WebSocket, true) => &[true],
+            };
+            for &uses_proxy in routes {
+                attempts.push(Attempt {
+                    target: target.clone(),
+                    mode: Mode::new(uses_proxy, uses_websocket),
+                    has_fallback,
+                });
+            }
+        }
+        if attempts.is_empty() {
+            let first = addresses.first().cloned();
+            return Err(first.map_or(DialError::NoAddresses, |address| DialError::InvalidAddress { address }));
+        }
+        let proxy_first = self.get_mode().is_none_or(Mode::uses_proxy);
+        attempts.sort_by_key(|attempt| attempt.mode.uses_proxy() != proxy_first);
+        Ok(attempts)
+    }
+
+    fn lock_history(&self) -> MutexGuard<'_, History> {
+        self.history.lock().expect("no code panics while it holds the history")
+    }
+}
+
+impl fmt::Debug for Dialer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Dialer")
+            .field("proxy", &self.proxy.as_ref().map(|proxy| proxy.address.to_string()))
+            .field("setting", &self.setting)
+            .field("mode", &self.get_mode())
+            .finish_non_exhaustive()
+    }
+}

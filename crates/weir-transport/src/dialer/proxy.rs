@@ -1,0 +1,103 @@
+//! The HTTP proxy: its URL, its exceptions and the CONNECT exchange.
+
+use std::net::IpAddr;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use ipnet::IpNet;
+use percent_encoding::percent_decode_str;
+use tokio::{io::AsyncWriteExt, net::TcpStream};
+use url::{Host, Url};
+
+use super::{ConfigError, DialError, Interception, resolver::Address};
+use crate::http;
+
+/// It has no `Debug`, so that `authorization` cannot reach a log.
+pub struct Proxy {
+    pub address: Address,
+    /// The Base64 of `USER:PASSWORD`.
+    authorization: Option<String>,
+    no_proxy: Vec<String>,
+}
+
+impl Proxy {
+    pub fn parse(text: &str, no_proxy: &[String]) -> Result<Self, ConfigError> {
+        let scheme = if text.contains("://") { "" } else { "http://" };
+        let url = Url::parse(&format!("{scheme}{}", text.trim())).or(Err(ConfigError::InvalidProxy))?;
+        // An unescaped `/`, `?` or `#` in a password would make a part of the credentials parse as the address.
+        let has_suffix = url.path() != "/" || url.query().is_some() || url.fragment().is_some();
+        let host = url.host().filter(|_| url.scheme() == "http" && !has_suffix).ok_or(ConfigError::InvalidProxy)?;
+        let credentials = format!("{}:{}", url.username(), url.password().unwrap_or_default());
+        Ok(Self {
+            address: Address { host: host.to_owned(), port: url.port().unwrap_or(80) },
+            authorization: (credentials != ":")
+                .then(|| BASE64_STANDARD.encode(percent_decode_str(&credentials).collect::<Vec<_>>())),
+            no_proxy: no_proxy.iter().map(|entry| entry.trim().to_ascii_lowercase()).collect(),
+        })
+    }
+
+    pub fn is_used_for(&self, target: &Address) -> bool {
+        !self.no_proxy.iter().any(|entry| matches_exception(entry, target))
+    }
+
+    pub fn build_unreachable_error(&self, reason: impl ToString) -> DialError {
+        DialError::ProxyUnreachable { proxy: self.address.to_string(), reason: reason.to_string() }
+    }
+
+    /// Turns `stream`, which is connected to the proxy, into a connection to `target`.
+    pub async fn request_tunnel(&self, stream: &mut TcpStream, target: &Address) -> Result<(), DialError> {
+        let mut request = format!("CONNECT {target} HTTP/1.1\r\nHost: {target}\r\n");
+        if let Some(authorization) = &self.authorization {
+            request += &format!("Proxy-Authorization: Basic {authorization}\r\n");
+        }
+        request += "\r\n";
+        stream.write_all(request.as_bytes()).await.map_err(|error| self.build_unreachable_error(error))?;
+        let response = http::read_response(stream).await.map_err(|error| self.build_unreachable_error(error))?;
+        let (proxy, address) = (self.address.to_string(), target.to_string());
+        match response.start_line {
+            // The dialer speaks first in every mode, so bytes after the head are the body of a web page.
+            200..300 => match response.into_remainder().is_empty() {
+                true => Ok(()),
+                false => Err(DialError::Intercepted { address, evidence: Interception::PlainHttp }),
+            },
+            407 => Err(DialError::ProxyAuthentication {
+                proxy,
+                schemes: response.get_headers("proxy-authenticate").into_iter().flat_map(parse_schemes).collect(),
+                has_credentials: self.authorization.is_some(),
+            }),
+            status => Err(DialError::ProxyRefused { proxy, address, status }),
+        }
+    }
+}
+
+fn matches_exception(entry: &str, target: &Address) -> bool {
+    if entry == "*" {
+        return true;
+    }
+    if let Ok(network) = entry.parse::<IpNet>().or_else(|_| entry.parse::<IpAddr>().map(IpNet::from)) {
+        return target.ip().is_some_and(|ip| network.contains(&ip));
+    }
+    let entry = entry.trim_start_matches(['*', '.']);
+    let host = match Address::parse(entry) {
+        Some(address) => (address.port == target.port).then_some(address.host),
+        None => Host::parse(entry).ok(),
+    };
+    match (host, &target.host) {
+        (Some(Host::Domain(suffix)), Host::Domain(name)) => {
+            let prefix = name.trim_end_matches('.').strip_suffix(suffix.trim_end_matches('.'));
+            prefix.is_some_and(|prefix| prefix.is_empty() || prefix.ends_with('.'))
+        }
+        (host, target_host) => host.as_ref() == Some(target_host),
+    }
+}
+
+/// Returns the scheme names of a list of challenges (RFC 9110, section 11.3), whose parameters also use commas.
+fn parse_schemes(challenges: &str) -> Vec<String> {
+    let unescaped = challenges.replace("\\\\", "").replace("\\\"", "");
+    let unquoted: String = unescaped.split('"').step_by(2).collect();
+    let parse_scheme = |element: &str| {
+        let mut words = element.split_whitespace();
+        let word = words.next().filter(|word| word.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-'))?;
+        words.next().is_none_or(|next| !next.starts_with('=')).then(|| word.to_owned())
+    };
+    unquoted.split(',').filter_map(parse_scheme).collect()
+}

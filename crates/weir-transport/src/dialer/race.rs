@@ -1,0 +1,259 @@
+//! The race between the addresses and modes of one dial.
+//!
+//! An attempt has three steps: resolve, connect and handshake. Steps wait in one queue. The next one starts when a
+//! running step fails or is overdue, and no step is cancelled before the race ends. A handshake costs far more bytes
+//! than a SYN, so a connection that comes up while another handshake is on schedule waits in the queue too.
+
+use std::{collections::VecDeque, io, net::SocketAddr, time::Duration};
+
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use socket2::SockRef;
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    time::{Instant, sleep_until, timeout},
+};
+
+use super::{DialError, Dialer, Interception, Mode, proxy::Proxy, resolver::Address};
+use crate::{HandshakeError, HttpsStream, Socket, Tunnel, platform};
+
+/// The connection attempt delay of RFC 8305.
+const MIN_STAGGER: Duration = Duration::from_millis(250);
+const MAX_STAGGER: Duration = Duration::from_secs(4);
+/// How long an overdue step delays a known diagnosis. A network that needs a proxy usually drops direct SYNs, and
+/// waiting for their timeout would hide the proxy's answer behind the caller's timeout.
+const DIAGNOSIS_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub struct Attempt {
+    pub target: Address,
+    pub mode: Mode,
+    /// Whether to try the same route with WebSocket toggled, if it connects and the handshake fails or stalls.
+    pub has_fallback: bool,
+}
+
+/// The durations of the steps of a successful attempt.
+#[derive(Clone, Copy, Default)]
+pub struct Timing {
+    pub connect: Duration,
+    pub handshake: Duration,
+}
+
+pub struct Winner<T> {
+    pub value: T,
+    pub attempt: Attempt,
+    pub timing: Timing,
+}
+
+/// The socket address is that of the proxy if the attempt uses it.
+enum Step {
+    Resolve,
+    Connect(SocketAddr),
+    Handshake { stream: TcpStream, endpoint: SocketAddr, connect_time: Duration },
+}
+
+enum Outcome<T> {
+    Resolved(Vec<SocketAddr>),
+    Connected(Step),
+    Finished(T, Timing),
+}
+
+pub struct Race<'a> {
+    dialer: &'a Dialer,
+    previous_timing: Timing,
+    queue: VecDeque<(Attempt, Step)>,
+    /// The id of the step that started last, and when it becomes overdue.
+    leader: (usize, Instant),
+    is_leader_handshake: bool,
+    error: DialError,
+}
+
+impl<'a> Race<'a> {
+    pub fn new(dialer: &'a Dialer, attempts: Vec<Attempt>, previous_timing: Timing) -> Self {
+        let queue = attempts.into_iter().map(|attempt| (attempt, Step::Resolve)).collect();
+        let leader = (0, Instant::now());
+        Self { dialer, previous_timing, queue, leader, is_leader_handshake: false, error: DialError::NoAddresses }
+    }
+
+    pub async fn run<T, Handshake>(mut self, handshake: &impl Fn(Socket) -> Handshake) -> Result<Winner<T>, DialError>
+    where
+        Handshake: Future<Output = Result<T, HandshakeError>>,
+    {
+        let dialer = self.dialer;
+        let mut running = FuturesUnordered::new();
+        let mut handshake_count = 0;
+        loop {
+            if (running.is_empty() || Instant::now() >= self.leader.1)
+                && let Some((attempt, step)) = self.take_step()
+            {
+                let id = self.leader.0;
+                let endpoint = if let Step::Handshake { endpoint, .. } = step { Some(endpoint) } else { None };
+                handshake_count += usize::from(endpoint.is_some());
+                running.push(async move {
+                    let outcome = run_step(dialer, &attempt, step, handshake).await;
+                    (id, attempt, endpoint, outcome)
+                });
+            }
+            if running.is_empty() {
+                return Err(self.error);
+            }
+            let is_giving_up = self.queue.is_empty() && handshake_count == 0 && self.error.is_diagnosis();
+            let (id, attempt, handshake_endpoint, outcome) = tokio::select! {
+                biased;
+                Some(completed) = running.next() => completed,
+                () = sleep_until(self.leader.1), if !self.queue.is_empty() => continue,
+                () = sleep_until(self.leader.1 + DIAGNOSIS_DELAY), if is_giving_up => return Err(self.error),
+            };
+            handshake_count -= usize::from(handshake_endpoint.is_some());
+            // Progress of an older attempt preempts the leader, unless that is a handshake.
+            if id == self.leader.0 || (outcome.is_ok() && !self.is_leader_handshake) {
+                self.leader.1 = Instant::now();
+            }
+            match outcome {
+                Ok(Outcome::Finished(value, timing)) => return Ok(Winner { value, attempt, timing }),
+                Ok(Outcome::Resolved(endpoints)) => self.queue_endpoints(attempt, &endpoints),
+                Ok(Outcome::Connected(step)) => self.queue.push_front((attempt, step)),
+                Err(error) => self.record_failure(&attempt, handshake_endpoint, error),
+            }
+        }
+    }
+
+    /// Makes the next step the leader. Starting a handshake queues its fallback.
+    fn take_step(&mut self) -> Option<(Attempt, Step)> {
+        let (attempt, step) = self.queue.pop_front()?;
+        let expected_time = match step {
+            Step::Resolve | Step::Connect(_) => self.previous_timing.connect,
+            Step::Handshake { endpoint, connect_time, .. } => {
+                if attempt.has_fallback {
+                    self.queue.push_back((build_fallback(&attempt), Step::Connect(endpoint)));
+                }
+                // Link TLS and one exchange of the caller's, after the outer TLS and the upgrade if there are any.
+                let round_trip_count = if attempt.mode.uses_websocket() { 4 } else { 2 };
+                // A proxy or a satellite modem may answer the SYN locally, and then only the history is a guide.
+                self.previous_timing.handshake.max(connect_time * round_trip_count)
+            }
+        };
+        self.leader = (self.leader.0 + 1, Instant::now() + (expected_time * 3 / 2).clamp(MIN_STAGGER, MAX_STAGGER));
+        self.is_leader_handshake = matches!(step, Step::Handshake { .. });
+        Some((attempt, step))
+    }
+
+    /// Queues the first endpoint next, and the others after the remaining addresses of the same mode.
+    fn queue_endpoints(&mut self, attempt: Attempt, endpoints: &[SocketAddr]) {
+        let end = self.queue.iter().take_while(|(queued, _)| queued.mode == attempt.mode).count();
+        for (index, &endpoint) in endpoints.iter().enumerate() {
+            self.queue.insert(if index == 0 { 0 } else { end + index }, (attempt.clone(), Step::Connect(endpoint)));
+        }
+    }
+
+    fn record_failure(&mut self, attempt: &Attempt, handshake_endpoint: Option<SocketAddr>, error: DialError) {
+        tracing::debug!(target_address = %attempt.target, mode = %attempt.mode, %error, "a dial attempt failed");
+        let fallback_mode = build_fallback(attempt).mode;
+        let fallback_index = self.queue.iter().position(|(queued, step)| {
+            matches!(step, Step::Connect(endpoint) if Some(*endpoint) == handshake_endpoint)
+                && (queued.mode, &queued.target) == (fallback_mode, &attempt.target)
+        });
+        if let Some(index) = fallback_index {
+            if error.is_from_node() {
+                self.queue.remove(index);
+            } else if matches!(error, DialError::Intercepted { .. }) {
+                // An interceptor answers for every address alike, so the fallback moves to the front.
+                self.queue.make_contiguous()[..=index].rotate_right(1);
+            }
+        }
+        if error.get_rank() > self.error.get_rank() {
+            self.error = error;
+        }
+    }
+}
+
+fn build_fallback(attempt: &Attempt) -> Attempt {
+    let mode = Mode::new(attempt.mode.uses_proxy(), !attempt.mode.uses_websocket());
+    Attempt { target: attempt.target.clone(), mode, has_fallback: false }
+}
+
+async fn run_step<T, Handshake>(
+    dialer: &Dialer,
+    attempt: &Attempt,
+    step: Step,
+    handshake: &impl Fn(Socket) -> Handshake,
+) -> Result<Outcome<T>, DialError>
+where
+    Handshake: Future<Output = Result<T, HandshakeError>>,
+{
+    let proxy = dialer.proxy.as_deref().filter(|_| attempt.mode.uses_proxy());
+    let target = &attempt.target;
+    match step {
+        // A proxy resolves the target itself: its clients often have no DNS for outside names.
+        Step::Resolve => {
+            let endpoints = dialer.resolver.resolve(proxy.map_or(target, |proxy| &proxy.address), dialer.step_timeout);
+            endpoints.await.map(Outcome::Resolved).map_err(|error| match proxy {
+                Some(proxy) => proxy.build_unreachable_error(error),
+                None => DialError::Dns { host: target.host.to_string(), reason: error.to_string() },
+            })
+        }
+        Step::Connect(endpoint) => {
+            let (stream, connect_time) = connect_target(dialer, proxy, target, endpoint).await?;
+            Ok(Outcome::Connected(Step::Handshake { stream, endpoint, connect_time }))
+        }
+        Step::Handshake { stream, connect_time, .. } => {
+            let start = Instant::now();
+            let exchange = async {
+                let socket = match attempt.mode.uses_websocket() {
+                    true => open_tunnel(stream, target).await?,
+                    false => Socket::Tcp(stream),
+                };
+                handshake(socket).await.map_err(|error| DialError::from_handshake_error(target.to_string(), error))
+            };
+            let value = run_with_timeout(dialer, target, exchange).await?;
+            Ok(Outcome::Finished(value, Timing { connect: connect_time, handshake: start.elapsed() }))
+        }
+    }
+}
+
+/// Returns a connection to `target`, and the duration of the last round trip that it took.
+async fn connect_target(
+    dialer: &Dialer,
+    proxy: Option<&Proxy>,
+    target: &Address,
+    endpoint: SocketAddr,
+) -> Result<(TcpStream, Duration), DialError> {
+    let mut start = Instant::now();
+    let mut stream = connect_endpoint(dialer, endpoint).await.map_err(|error| match proxy {
+        Some(proxy) => proxy.build_unreachable_error(error),
+        None => DialError::from_connect_error(target.to_string(), &error),
+    })?;
+    if let Some(proxy) = proxy {
+        start = Instant::now();
+        run_with_timeout(dialer, target, proxy.request_tunnel(&mut stream, target)).await?;
+    }
+    Ok((stream, start.elapsed()))
+}
+
+async fn connect_endpoint(dialer: &Dialer, endpoint: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if endpoint.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    platform::configure_link_socket(SockRef::from(&socket), dialer.congestion_control.as_deref())?;
+    timeout(dialer.step_timeout, socket.connect(endpoint)).await?
+}
+
+async fn open_tunnel(stream: TcpStream, target: &Address) -> Result<Socket, DialError> {
+    let authority = if target.port == 443 { target.host.to_string() } else { target.to_string() };
+    let upgrade = async { Tunnel::connect(HttpsStream::connect(stream, &target.host).await?, &authority).await };
+    let address = target.to_string();
+    match upgrade.await {
+        Ok(Ok(tunnel)) => Ok(Socket::Tunnel(Box::new(tunnel))),
+        Ok(Err(status)) => Err(DialError::Intercepted { address, evidence: Interception::WebSocketRefused(status) }),
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            Err(DialError::Intercepted { address, evidence: Interception::ForeignTls(error.to_string()) })
+        }
+        Err(error) => Err(DialError::Handshake { address, error: error.into() }),
+    }
+}
+
+async fn run_with_timeout<T>(
+    dialer: &Dialer,
+    target: &Address,
+    step: impl Future<Output = Result<T, DialError>>,
+) -> Result<T, DialError> {
+    let result = timeout(dialer.step_timeout, step).await;
+    result.unwrap_or_else(|_| Err(DialError::TimedOut { address: target.to_string() }))
+}

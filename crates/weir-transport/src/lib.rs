@@ -1,0 +1,29 @@
+//! The one dialer and the one listener, link TLS and its record layer.
+//!
+//! A [`Dialer`] and a [`Listener`] each produce a [`Socket`]: a byte stream to the peer that is plain TCP, an HTTP
+//! CONNECT tunnel or a WebSocket. [`LinkTls`] authenticates both ends over it, and the resulting [`RecordLayer`]
+//! protects records in the caller's buffers. `docs/transport.md` specifies the wire format.
+
+mod dialer;
+mod http;
+mod listener;
+mod outer_tls;
+pub mod platform;
+mod record;
+mod socket;
+mod tls;
+mod verifier;
+mod websocket;
+
+pub use dialer::{ConfigError, DialError, Dialer, DialerConfig, Interception, Mode, ModeSetting};
+pub use listener::{
+    HandshakePermit, Incoming, ListenError, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes,
+};
+pub use outer_tls::HttpsStream;
+pub use record::{
+    KEY_UPDATE_RECORD_SIZE, MAX_RECORD_PLAINTEXT, MAX_RECORD_SIZE, OpenedRecord, RECORD_HEADER_SIZE,
+    RECORD_TRAILER_SIZE, RecordError, RecordLayer,
+};
+pub use socket::{DetachedSocket, Socket};
+pub use tls::{HandshakeError, LINK_ALPN, LinkTls, SecureConnection};
+pub use websocket::Tunnel;

@@ -1,0 +1,249 @@
+//! The one listener: links, WebSocket tunnels and HTTPS on the same port.
+
+mod pending;
+
+use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use futures_util::future::join_all;
+use rustls::server::Acceptor;
+use socket2::{Domain, SockRef, Type};
+use tokio::{
+    io::AsyncWriteExt,
+    net::{TcpListener, TcpStream},
+    time::sleep,
+};
+use tokio_rustls::TlsAcceptor;
+
+pub(crate) use self::pending::Stage;
+pub use self::pending::{HandshakePermit, PENDING_HANDSHAKE_BYTES, PendingHandshakes};
+use crate::{HttpsStream, LINK_ALPN, Socket, Tunnel, http, outer_tls, platform, record::HANDSHAKE, socket::read_more};
+
+/// The kernel lowers it to its own limit, `net.core.somaxconn` on Linux.
+const BACKLOG: i32 = 65_535;
+const MAX_CLIENT_HELLO_SIZE: usize = 8 * 1024;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Clone)]
+pub struct ListenerConfig {
+    /// `[::]:PORT` also accepts IPv4, unless an IPv4 address with that port is listed.
+    pub addresses: Vec<SocketAddr>,
+    /// Each holds at most [`PENDING_HANDSHAKE_BYTES`].
+    pub max_pending_handshakes: usize,
+    pub handshake_timeout: Duration,
+    /// See [`platform::configure_link_socket`].
+    pub congestion_control: Option<String>,
+    /// The PEM certificate chain for WebSocket and HTTPS. The default is a self-signed certificate.
+    pub certificate_file: Option<PathBuf>,
+    /// The PEM private key of `certificate_file`.
+    pub key_file: Option<PathBuf>,
+}
+
+impl ListenerConfig {
+    pub fn new(addresses: impl IntoIterator<Item = SocketAddr>) -> Self {
+        Self {
+            addresses: addresses.into_iter().collect(),
+            max_pending_handshakes: 512,
+            handshake_timeout: Duration::from_secs(15),
+            congestion_control: None,
+            certificate_file: None,
+            key_file: None,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ListenError {
+    #[error("a listener needs at least one address, and max_pending_handshakes of at least 1")]
+    InvalidConfig,
+    #[error("cannot listen on {address}: {error}")]
+    Bind { address: SocketAddr, error: io::Error },
+    #[error("cannot load the TLS certificate: {0}")]
+    Certificate(String),
+}
+
+/// An accepted connection that is ready for [`LinkTls::accept`](crate::LinkTls::accept).
+#[derive(Debug)]
+pub struct Incoming {
+    pub socket: Socket,
+    /// Bytes of link TLS that were already read from `socket`.
+    pub received: Vec<u8>,
+    pub(crate) permit: Option<HandshakePermit>,
+}
+
+impl From<Socket> for Incoming {
+    fn from(socket: Socket) -> Self {
+        Self { socket, received: Vec::new(), permit: None }
+    }
+}
+
+/// Bound sockets. Connections wait in the kernel's backlog until [`Self::serve`] runs.
+pub struct Listener {
+    sockets: Vec<TcpListener>,
+    local_addresses: Vec<SocketAddr>,
+    pending: PendingHandshakes,
+    acceptor: TlsAcceptor,
+    config: ListenerConfig,
+}
+
+impl Listener {
+    /// Binds every address and registers the sockets with the current runtime.
+    pub async fn bind(config: ListenerConfig) -> Result<Self, ListenError> {
+        if config.addresses.is_empty() || config.max_pending_handshakes == 0 {
+            return Err(ListenError::InvalidConfig);
+        }
+        let acceptor = outer_tls::build_acceptor(config.certificate_file.as_deref(), config.key_file.as_deref())?;
+        let bind = |&address| bind_socket(address, &config).map_err(|error| ListenError::Bind { address, error });
+        let (sockets, local_addresses) = config.addresses.iter().map(bind).collect::<Result<_, _>>()?;
+        let pending = PendingHandshakes::new(config.max_pending_handshakes);
+        Ok(Self { sockets, local_addresses, pending, acceptor, config })
+    }
+
+    /// The bound addresses, in the order of the configuration.
+    pub fn local_addresses(&self) -> &[SocketAddr] {
+        &self.local_addresses
+    }
+
+    /// Returns a handle that gives the live count of pending handshakes.
+    pub fn pending_handshakes(&self) -> PendingHandshakes {
+        self.pending.clone()
+    }
+
+    /// Runs `handle_link` in a new task for each link, and answers other HTTPS requests with status 404.
+    ///
+    /// The future never completes. Dropping it closes the listening sockets, and running handlers continue.
+    pub async fn serve<Link>(self, handle_link: impl Fn(Incoming, HandshakePermit) -> Link + Send + Sync + 'static)
+    where
+        Link: Future<Output = ()> + Send + 'static,
+    {
+        self.serve_with_https(handle_link, |mut stream, _| async move {
+            let response = b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
+            if stream.write_all(response).await.is_ok() {
+                let _ = stream.shutdown().await;
+            }
+        })
+        .await
+    }
+
+    /// Like [`Self::serve`], but `handle_https` gets each HTTP/1.1 connection whose first request is not for a tunnel.
+    pub async fn serve_with_https<Link, Https>(
+        self,
+        handle_link: impl Fn(Incoming, HandshakePermit) -> Link + Send + Sync + 'static,
+        handle_https: impl Fn(HttpsStream, HandshakePermit) -> Https + Send + Sync + 'static,
+    ) where
+        Link: Future<Output = ()> + Send + 'static,
+        Https: Future<Output = ()> + Send + 'static,
+    {
+        let shared = Arc::new((self.acceptor.clone(), handle_link, handle_https));
+        let spawn_handler = |stream, permit: HandshakePermit| {
+            let shared = shared.clone();
+            // The box keeps `supervise` from holding a second copy of this large future.
+            let supervisor = permit.clone();
+            let connection = Box::pin(async move {
+                let (acceptor, handle_link, handle_https) = &*shared;
+                match classify_connection(stream, acceptor, &permit).await {
+                    Ok(Classified::Link(incoming)) => handle_link(incoming, permit).await,
+                    Ok(Classified::Https(stream)) => handle_https(stream, permit).await,
+                    Err(error) => tracing::trace!(%error, "an incoming connection failed before its handshake"),
+                }
+            });
+            tokio::spawn(supervisor.supervise(self.config.handshake_timeout, connection));
+        };
+        let mut accept_loops = Vec::new();
+        for socket in &self.sockets {
+            accept_loops.push(self.run_accept_loop(socket, &spawn_handler));
+        }
+        join_all(accept_loops).await;
+    }
+
+    async fn run_accept_loop(&self, socket: &TcpListener, spawn_handler: &impl Fn(TcpStream, HandshakePermit)) {
+        const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+        let mut last_warning: Option<std::time::Instant> = None;
+        loop {
+            match socket.accept().await {
+                Ok((stream, _)) => {
+                    // Only Linux copies every option from the listening socket. A failure means a reset connection.
+                    let congestion_control = self.config.congestion_control.as_deref();
+                    if platform::configure_link_socket(SockRef::from(&stream), congestion_control).is_ok() {
+                        spawn_handler(stream, self.pending.acquire_permit().await);
+                    }
+                }
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                // Descriptors or memory are exhausted. The socket stays readable, so retrying at once would spin.
+                Err(error) => {
+                    if last_warning.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+                        last_warning = Some(std::time::Instant::now());
+                        tracing::warn!(%error, "cannot accept connections");
+                    }
+                    let has_evicted = self.pending.evict_connection();
+                    sleep(if has_evicted { Duration::from_millis(1) } else { ACCEPT_RETRY_DELAY }).await;
+                }
+            }
+        }
+    }
+}
+
+fn bind_socket(address: SocketAddr, config: &ListenerConfig) -> io::Result<(TcpListener, SocketAddr)> {
+    let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    // On Windows the option would let another process take the port, and a restart does not need it.
+    socket.set_reuse_address(cfg!(unix))?;
+    if address.is_ipv6() {
+        socket.set_only_v6(config.addresses.iter().any(|other| other.is_ipv4() && other.port() == address.port()))?;
+    }
+    platform::configure_link_socket(SockRef::from(&socket), config.congestion_control.as_deref())?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    let listener = TcpListener::from_std(socket.into())?;
+    let local_address = listener.local_addr()?;
+    Ok((listener, local_address))
+}
+
+enum Classified {
+    Link(Incoming),
+    Https(HttpsStream),
+}
+
+async fn classify_connection(
+    mut stream: TcpStream,
+    acceptor: &TlsAcceptor,
+    permit: &HandshakePermit,
+) -> io::Result<Classified> {
+    let (received, is_link) = read_client_hello(&mut stream).await?;
+    permit.record_progress(Stage::HelloReceived);
+    if is_link {
+        return Ok(Classified::Link(Incoming { socket: Socket::Tcp(stream), received, permit: Some(permit.clone()) }));
+    }
+    let mut stream = HttpsStream::accept(acceptor, stream, received).await?;
+    permit.record_progress(Stage::OuterTlsEstablished);
+    let request = http::read_request(&mut stream).await?;
+    let Some(accept_key) = Tunnel::get_accept_key(&request) else {
+        return Ok(Classified::Https(stream.with_prefix(request.received)));
+    };
+    let tunnel = Tunnel::accept(stream.with_prefix(request.into_remainder()), &accept_key).await?;
+    permit.record_progress(Stage::Upgraded);
+    let socket = Socket::Tunnel(Box::new(tunnel));
+    Ok(Classified::Link(Incoming { socket, received: Vec::new(), permit: Some(permit.clone()) }))
+}
+
+/// Returns the bytes read, and whether the ClientHello in them is for a link.
+async fn read_client_hello(stream: &mut TcpStream) -> io::Result<(Vec<u8>, bool)> {
+    // A connection that sends nothing gets no buffers.
+    stream.readable().await?;
+    let (mut received, mut parser) = (Vec::new(), Box::new(Acceptor::default()));
+    loop {
+        let start = received.len();
+        read_more(stream, &mut received, MAX_CLIENT_HELLO_SIZE).await?;
+        if received[0] != HANDSHAKE {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the first record is not a TLS handshake"));
+        }
+        let mut unparsed = &received[start..];
+        while !unparsed.is_empty() {
+            parser.read_tls(&mut unparsed)?;
+            if let Some(accepted) = parser.accept().map_err(|(error, _alert)| io::Error::other(error))? {
+                let hello = accepted.client_hello();
+                let is_link = hello.alpn().is_some_and(|mut names| names.any(|name| name == LINK_ALPN));
+                return Ok((received, is_link));
+            }
+        }
+    }
+}

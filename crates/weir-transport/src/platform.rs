@@ -1,0 +1,184 @@
+//! Every system call that is specific to an operating system, each with a portable fallback.
+
+use std::io;
+
+use socket2::SockRef;
+use tokio::net::TcpStream;
+
+use crate::Socket;
+
+/// The initial `TCP_NOTSENT_LOWAT` of a link: the kernel accepts writes only while fewer bytes are unsent.
+pub const UNSENT_LIMIT: usize = 16 * 1024;
+
+/// Kernel memory of one socket in bytes, including the overhead of packet buffers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SocketMemory {
+    pub receive_bytes: usize,
+    pub receive_limit: usize,
+    pub send_bytes: usize,
+    pub send_limit: usize,
+}
+
+/// Sets `TCP_NODELAY`, [`UNSENT_LIMIT`] and the congestion control. Call it before `connect` or `listen`.
+///
+/// Only Linux can choose the algorithm. Without `congestion_control` it is CUBIC; where the process may not select
+/// CUBIC it is the system default, except that Reno replaces BBR, whose bandwidth probes delay interactive cells.
+pub fn configure_link_socket(socket: SockRef<'_>, congestion_control: Option<&str>) -> io::Result<()> {
+    socket.set_tcp_nodelay(true)?;
+    // Some sandboxed kernels lack the option. A link works without it, with more queueing delay.
+    if let Err(error) = system::set_unsent_limit(&socket, UNSENT_LIMIT) {
+        tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT");
+    }
+    system::set_congestion_control(&socket, congestion_control)
+}
+
+/// Sets `TCP_NOTSENT_LOWAT`. Does nothing on Windows, which has no such option.
+pub fn set_unsent_limit(socket: &Socket, bytes: usize) -> io::Result<()> {
+    system::set_unsent_limit(&SockRef::from(socket.tcp_stream()), bytes)
+}
+
+/// Fixes the sizes of the kernel's buffers, which ends their autotuning.
+///
+/// Linux caps the values at `net.core.wmem_max` and `net.core.rmem_max`, then doubles them for its own overhead.
+pub fn set_buffer_limits(socket: &Socket, send: usize, receive: usize) -> io::Result<()> {
+    let socket = SockRef::from(socket.tcp_stream());
+    socket.set_send_buffer_size(send.min(i32::MAX as usize))?;
+    socket.set_recv_buffer_size(receive.min(i32::MAX as usize))
+}
+
+/// Returns how many written bytes the peer's kernel has not acknowledged, sent or not. Linux counts a FIN as one byte.
+///
+/// Windows has no such query (`SIO_TCP_INFO` omits unsent bytes) and returns [`io::ErrorKind::Unsupported`]. The
+/// conservative substitute is to fix `SO_SNDBUF` and count that size plus the largest write as unacknowledged,
+/// because Winsock accepts a whole write whenever its buffer is below the limit.
+pub fn get_unacknowledged_bytes(stream: &TcpStream) -> io::Result<usize> {
+    system::get_unacknowledged_bytes(&SockRef::from(stream))
+}
+
+/// Returns the socket's kernel memory. Outside Linux, both buffers are reported as full.
+pub fn get_socket_memory(socket: &Socket) -> io::Result<SocketMemory> {
+    system::get_socket_memory(&SockRef::from(socket.tcp_stream()))
+}
+
+/// Raises the soft limit on file descriptors as far as allowed and returns it. Windows has none: `u64::MAX`.
+pub fn raise_descriptor_limit() -> io::Result<u64> {
+    #[cfg(unix)]
+    return unix::raise_descriptor_limit();
+    #[cfg(not(unix))]
+    Ok(u64::MAX)
+}
+
+#[cfg(target_os = "linux")]
+mod system {
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    pub fn set_congestion_control(socket: &SockRef<'_>, name: Option<&str>) -> io::Result<()> {
+        if let Some(name) = name {
+            return socket.set_tcp_congestion(name.as_bytes());
+        }
+        if socket.set_tcp_congestion(b"cubic").is_err()
+            && socket.tcp_congestion().is_ok_and(|default| default.starts_with(b"bbr"))
+        {
+            socket.set_tcp_congestion(b"reno")?;
+        }
+        Ok(())
+    }
+
+    pub fn set_unsent_limit(socket: &SockRef<'_>, bytes: usize) -> io::Result<()> {
+        socket.set_tcp_notsent_lowat(bytes.min(i32::MAX as usize) as u32)
+    }
+
+    pub fn get_unacknowledged_bytes(socket: &SockRef<'_>) -> io::Result<usize> {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: SIOCOUTQ, which has the value of TIOCOUTQ, writes one `int` through the pointer.
+        unix::check_status(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) })?;
+        Ok(bytes as usize)
+    }
+
+    pub fn get_socket_memory(socket: &SockRef<'_>) -> io::Result<SocketMemory> {
+        let values: [u32; 9] = unix::get_option(socket, libc::SOL_SOCKET, libc::SO_MEMINFO)?;
+        let get_value = |index: libc::c_int| values[index as usize] as usize;
+        Ok(SocketMemory {
+            receive_bytes: get_value(libc::SK_MEMINFO_RMEM_ALLOC) + get_value(libc::SK_MEMINFO_BACKLOG),
+            receive_limit: get_value(libc::SK_MEMINFO_RCVBUF),
+            send_bytes: get_value(libc::SK_MEMINFO_WMEM_QUEUED),
+            send_limit: get_value(libc::SK_MEMINFO_SNDBUF),
+        })
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod system {
+    use super::*;
+
+    pub fn set_congestion_control(_: &SockRef<'_>, _: Option<&str>) -> io::Result<()> {
+        Ok(())
+    }
+
+    #[cfg(target_os = "macos")]
+    pub fn set_unsent_limit(socket: &SockRef<'_>, bytes: usize) -> io::Result<()> {
+        use std::os::fd::AsRawFd;
+        const TCP_NOTSENT_LOWAT: libc::c_int = 0x201;
+        let value = bytes.min(i32::MAX as usize) as libc::c_int;
+        let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+        // SAFETY: `pointer` is valid for reads of `length` bytes.
+        unix::check_status(unsafe {
+            libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_NOTSENT_LOWAT, pointer, length)
+        })
+    }
+
+    #[cfg(not(target_os = "macos"))]
+    pub fn set_unsent_limit(_: &SockRef<'_>, _: usize) -> io::Result<()> {
+        Ok(())
+    }
+
+    #[cfg(target_os = "macos")]
+    pub fn get_unacknowledged_bytes(socket: &SockRef<'_>) -> io::Result<usize> {
+        unix::get_option(socket, libc::SOL_SOCKET, libc::SO_NWRITE).map(|[bytes]| bytes as usize)
+    }
+
+    #[cfg(not(target_os = "macos"))]
+    pub fn get_unacknowledged_bytes(_: &SockRef<'_>) -> io::Result<usize> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub fn get_socket_memory(socket: &SockRef<'_>) -> io::Result<SocketMemory> {
+        let (receive_limit, send_limit) = (socket.recv_buffer_size()?, socket.send_buffer_size()?);
+        Ok(SocketMemory { receive_bytes: receive_limit, receive_limit, send_bytes: send_limit, send_limit })
+    }
+}
+
+#[cfg(unix)]
+mod unix {
+    use super::*;
+
+    pub fn check_status(status: libc::c_int) -> io::Result<()> {
+        if status < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+    }
+
+    #[cfg(any(target_os = "linux", target_os = "macos"))]
+    pub fn get_option<const N: usize>(socket: &SockRef<'_>, level: i32, name: i32) -> io::Result<[u32; N]> {
+        use std::os::fd::AsRawFd;
+        let mut values = [0; N];
+        let (pointer, mut length) = (values.as_mut_ptr().cast(), size_of::<[u32; N]>() as libc::socklen_t);
+        // SAFETY: `pointer` is valid for writes of `length` bytes, and every bit pattern is a valid `u32`.
+        check_status(unsafe { libc::getsockopt(socket.as_raw_fd(), level, name, pointer, &raw mut length) })?;
+        Ok(values)
+    }
+
+    pub fn raise_descriptor_limit() -> io::Result<u64> {
+        // macOS reports an infinite hard limit, but may reject a soft limit above OPEN_MAX.
+        const OPEN_MAX: libc::rlim_t = 10_240;
+        let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+        // SAFETY: `limit` is valid for writes.
+        check_status(unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &raw mut limit) })?;
+        let is_accepted = |soft_limit: &libc::rlim_t| {
+            let raised = libc::rlimit { rlim_cur: *soft_limit, ..limit };
+            // SAFETY: `raised` is valid for reads.
+            *soft_limit > limit.rlim_cur && unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &raw const raised) } == 0
+        };
+        Ok([limit.rlim_max, OPEN_MAX].into_iter().find(is_accepted).unwrap_or(limit.rlim_cur) as _)
+    }
+}
