@@ -1,0 +1,97 @@
+# Event loop and kernel TCP
+
+**Decision: one tokio `current_thread` runtime per worker, on kernel TCP with CUBIC.** The event loop makes almost no
+difference. The size of each call and the number of wakeups do.
+
+## Problem
+
+The kernel is the largest term of the roofline. The candidates for reducing it were the call size, the congestion
+control, `TCP_NOTSENT_LOWAT` (which the scheduler needs) and the event loop.
+
+## The roofline
+
+`cargo run --release -p weir-roofline` takes about 11 seconds. On a virtual AMD EPYC (Zen 5) with Linux 7.3, shared
+with other work, three invocations on eight CPUs and one confined to a single CPU gave these nanoseconds per KiB, as
+median (minimum-maximum) of 21 alternating runs:
+
+| Term | First | Second | Third | Single CPU |
+|---|---|---|---|---|
+| Kernel TCP, 64 KiB calls, CUBIC | 579 (452-829) | 647 (544-785) | 579 (547-611) | 362 (330-391) |
+| [TLS open and seal](tls-records.md) | 210 (150-254) | 238 (214-262) | 215 (208-222) | 207 (201-218) |
+| [One layer](layer-cipher.md), keys preloaded | 170 (150-196) | 183 (166-207) | 164 (159-169) | 162 (158-167) |
+| One copy | 20 (16-27) | 25 (19-28) | 21 (15-22) | 20 (15-21) |
+| Sum | 979 (768-1306) | 1094 (942-1281) | 980 (929-1023) | 752 (705-797) |
+| **Gbit/s per core** | **8.4** (6.3-10.7) | **7.5** (6.4-8.7) | **8.4** (8.0-8.8) | 10.9 (10.3-11.6) |
+
+The first estimate, 10 to 11.5 Gbit/s, took the best runs. It holds here only for the best runs or when source,
+forwarder and sink share a CPU, so that no data or wakeup crosses cores. The machine's speed drifts by tens of percent
+within minutes: compare a relay only with a roofline measured at the same time.
+
+## Method
+
+`cargo run --release -p weir-roofline -- tcp --runs 9` and `-- event-loop --runs 9` at commit `24e8d2a`. One thread
+copies between loopback connections without TLS, and other threads generate the load and verify every byte. Values
+are that thread's CPU time, as median (minimum-maximum) of alternating runs. On loopback a send also runs the
+receiver's TCP input path and wakes the receiver; a network interface has different costs.
+
+## Call size, congestion control and TCP_NOTSENT_LOWAT
+
+Nanoseconds per KiB; one connection pair, epoll, 512 MiB per run.
+
+| Congestion control, `TCP_NOTSENT_LOWAT` | 16 KiB calls | 64 KiB | 128 KiB | 256 KiB |
+|---|---|---|---|---|
+| CUBIC, unset | 897 (784-1032) | 483 (430-582) | 445 (324-496) | 405 (284-460) |
+| CUBIC, 16 KiB | 897 (693-1051) | 518 (434-578) | 441 (336-533) | 369 (307-413) |
+| CUBIC, 128 KiB | 890 (758-1004) | 494 (424-591) | 416 (320-492) | 415 (295-447) |
+| Reno, unset | 853 (688-1033) | 522 (433-666) | 439 (289-549) | 388 (283-443) |
+| Reno, 16 KiB | 883 (690-1018) | 560 (395-621) | 446 (297-570) | 390 (284-454) |
+| Reno, 128 KiB | 809 (680-952) | 541 (353-630) | 436 (312-555) | 365 (307-453) |
+| BBR, unset | 1248 (910-1415) | 474 (379-849) | 444 (301-769) | 370 (329-635) |
+| BBR, 16 KiB | 1245 (1046-1408) | 404 (365-643) | 398 (274-533) | 386 (371-431) |
+| BBR, 128 KiB | 1257 (1042-1516) | 444 (321-819) | 360 (265-752) | 377 (334-450) |
+
+- **Call size is the largest effect.** One TLS record per call costs about 400 ns per KiB more than 64 KiB calls, and
+  256 KiB calls save about 100 more. An earlier series of five runs gave 987, 611, 545 and 499 for the first row.
+- `TCP_NOTSENT_LOWAT` has no measurable cost here. The sink is not rate-limited, so this says nothing about the extra
+  wakeups on a link that is the bottleneck.
+- Reno costs the same as CUBIC.
+- **Wrong guess: BBR costs twice as much as CUBIC.** It costs 40% more with 16 KiB calls. From 64 KiB its median is
+  no higher, though its worst runs are. Its figures may be too low: pacing sends from a timer, which is not charged
+  to the thread while it sleeps, and elapsed time exceeded CPU time by up to 30% with BBR only.
+- **Set the congestion control before `connect` and `listen`.** A socket that is connected with BBR and then switched
+  to CUBIC keeps BBR's cost, presumably because pacing stays enabled. With 16 KiB calls, in a series of their own:
+  CUBIC 934 (804-1159), BBR 1389 (899-1710), switched 1341 (942-1544).
+- **CUBIC may be unavailable.** This kernel defaults to BBR and has `tcp_allowed_congestion_control = reno bbr`, so
+  an unprivileged process gets `EPERM` for CUBIC. Reno is always allowed.
+
+## Event loop
+
+Edge-triggered epoll; tokio with one task per pair; io_uring with `SINGLE_ISSUER`, `DEFER_TASKRUN` and one receive or
+send in flight per pair. Multishot receive and provided buffers were not tried. Messages are 1 KiB, at most one per
+pair at a time.
+
+| Load, eight CPUs | epoll | tokio | io_uring |
+|---|---|---|---|
+| 1 pair, bulk, ns per KiB | 584 (399-680) | 582 (394-682) | 603 (406-844) |
+| 1 pair, 1 message in flight, µs per message | 47.5 (30.5-51.6) | 47.1 (32.0-55.9) | 45.7 (29.9-53.8) |
+| 1,000 pairs, 1 message in flight, µs | 49.4 (31.1-54.5) | 53.1 (37.2-60.2) | 48.8 (37.6-56.4) |
+| 1,000 pairs, 1,000 messages in flight, µs | 17.7 (13.0-19.0) | 18.9 (14.4-20.6) | 19.3 (14.9-20.1) |
+
+Sleeping and waking across virtual CPUs dominates those message figures, so the same cases ran with all threads on
+one CPU:
+
+| Load, one CPU | epoll | tokio | io_uring |
+|---|---|---|---|
+| 1 pair, bulk, ns per KiB | 278 (255-333) | 277 (255-319) | 305 (282-353) |
+| 1 pair, 1 message in flight, µs per message | 11.9 (11.5-14.2) | 12.3 (11.9-14.4) | 12.7 (12.2-15.3) |
+| 1,000 pairs, 1 message in flight, µs | 14.5 (12.8-19.4) | 15.6 (13.7-19.5) | 14.3 (13.5-18.2) |
+| 1,000 pairs, 1,000 messages in flight, µs | 11.4 (8.8-12.6) | 12.0 (9.3-13.9) | 7.8 (6.9-12.0) |
+
+## Why tokio
+
+- It equals raw epoll on bulk and costs at most 8% more per message, and it supplies timers and tasks.
+- io_uring wins one case, many ready connections on one CPU, by 35% against tokio. The gain disappears with the load
+  on other CPUs. As written it also dedicates a receive buffer to every idle connection.
+- An isolated message costs 18 to 53 µs on eight CPUs, as much as 18 to 53 KiB of relayed bulk, whichever loop
+  handles it. A budget of 15% of a core for 10,000 idle links therefore covers only 3,000 to 8,000 such messages per
+  second. Heartbeats need long intervals and should be sent in batches from one timer.

@@ -1,0 +1,49 @@
+# TLS records
+
+**Decision: rustls performs the handshake, and records are sealed and opened in place with aws-lc-rs,** using the
+secrets from `dangerous_into_kernel_connection`. The cipher suite is AES-128-GCM.
+
+## Problem
+
+A relay opens and seals every byte once, which is the second largest term of the
+[roofline](event-loop.md#the-roofline). It also holds about 10,000 mostly idle client links, and each buffer of a link
+counts against its memory limit.
+
+## Method
+
+`cargo run --release -p weir-roofline -- tls --runs 9` at commit `24e8d2a`, on a virtual AMD EPYC (Zen 5) shared with
+other work; rustls 0.23.49, `aws-lc-rs` 1.20. Each option is the server of an in-memory TLS 1.3 connection. The client
+is always rustls's buffered API, so the in-place records are checked by an independent implementation. Values are
+nanoseconds per KiB, as median (minimum-maximum) of alternating runs, and include one clock read per record.
+
+## Results
+
+| Option | Seal, 16 KiB | Open, 16 KiB | Seal, 1 KiB | Open, 1 KiB | Heap bytes when idle |
+|---|---|---|---|---|---|
+| rustls buffered | 177 (170-187) | 234 (222-245) | 702 (681-719) | 703 (677-717) | 36,664 |
+| rustls unbuffered | 176 (171-184) | 162 (161-167) | 640 (627-680) | 619 (594-634) | 3,626 |
+| In place | 124 (121-128) | 125 (121-129) | 410 (388-422) | 420 (397-432) | 2,187 |
+
+An earlier series was faster and varied more. Its 16 KiB seal and open were 118 (104-187) and 150 (131-236) buffered,
+140 (104-180) and 129 (92-169) unbuffered, and 90 (70-141) and 93 (74-141) in place.
+
+Heap bytes come from the C allocator, so they include aws-lc's keys. They are measured after one 16 KiB record in each
+direction, without a client certificate, and exclude the caller's own buffers.
+
+AES-256-GCM in place costs 142 (136-146) to seal and 142 (135-147) to open, 35 ns more per KiB forwarded. It is
+rustls's first choice by default, so the suite order must be set explicitly.
+
+## Why in place
+
+- It saves 160 ns per KiB forwarded against the buffered API and 90 against the unbuffered API: about 16% and 9% of
+  the roofline. The in-place figure assumes that cells are written directly into the record. If they are assembled
+  elsewhere first, one more copy (about 20 ns per KiB) reduces both gains.
+- **Wrong guess: the unbuffered API does not copy.** In 0.23 it copies each received payload into a new `Vec`, and
+  its seal costs the same as the buffered API's. It does fix the memory use.
+- The buffered API retains 37 KB per link, or 367 MB for 10,000 links, against 22 MB in place. Its `read_tls` also
+  grows its buffer by 4,096 bytes at a time. The benchmark reads from memory, so the buffered figures contain copies
+  where a socket would have system calls.
+- A 1 KiB record costs 3.3 times as much per byte as a 16 KiB record. Filling records matters more than the API.
+
+The cost is code that rustls would otherwise supply: framing, padding, alerts, key updates and the limit on records
+per key. The benchmark implements only application data records.
