@@ -19,6 +19,10 @@ pub struct LabOptions {
     /// Makes the router poll instead of sleeping, which removes its wake-up latency from every packet. It is off
     /// because it occupies a core; turn it on for benchmarks that have one to spare (journal/network-emulator.md).
     pub spin: bool,
+    /// Threads that write packets to hosts, which otherwise the router does. They also poll if `spin` is set. The
+    /// default is 0 because they need cores; set 2, with `spin`, when several links are saturated at 100 Mbit/s, to
+    /// keep p99 lateness well below 0.5 ms (journal/network-emulator.md).
+    pub delivery_thread_count: usize,
 }
 
 /// An isolated network. Hosts reach each other without delay or limit until links are routed between them.
@@ -70,9 +74,10 @@ impl Lab {
         Self::with_options(LabOptions::default())
     }
 
-    pub fn with_options(LabOptions { seed, spin }: LabOptions) -> Result<Self> {
+    pub fn with_options(LabOptions { seed, spin, delivery_thread_count }: LabOptions) -> Result<Self> {
         crate::support::require_root()?;
-        Ok(Self { seed, router: RouterHandle::start(spin)?, allocator: Arc::default(), registry: Mutex::default() })
+        let router = RouterHandle::start(delivery_thread_count, spin)?;
+        Ok(Self { seed, router, allocator: Arc::default(), registry: Mutex::default() })
     }
 
     /// Adds a host with an IPv4 address.
@@ -194,7 +199,7 @@ impl Lab {
     }
 
     pub fn get_statistics(&self) -> RouterStatistics {
-        self.router.call(|router| router.statistics.clone())
+        self.router.call(|router| router.collect_statistics().clone())
     }
 
     /// Resets the router's counters and those of every link at the same instant.
@@ -202,7 +207,7 @@ impl Lab {
         self.router.call(|router| {
             let now = router.advance_clock();
             router.links.iter_mut().for_each(|link| link.reset_statistics(now));
-            router.statistics = RouterStatistics::default();
+            *router.collect_statistics() = RouterStatistics::default();
         });
     }
 

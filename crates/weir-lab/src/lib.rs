@@ -18,6 +18,7 @@
 //! ```
 #![cfg(target_os = "linux")]
 
+mod delivery;
 mod error;
 mod firewall;
 mod host;

@@ -151,6 +151,11 @@ impl DelayHistogram {
     pub fn get_maximum(&self) -> Duration {
         self.maximum
     }
+
+    pub(crate) fn merge(&mut self, other: &Self) {
+        self.nanoseconds.add(&other.nanoseconds).expect("the histogram resizes itself");
+        self.maximum = self.maximum.max(other.maximum);
+    }
 }
 
 impl fmt::Display for DelayHistogram {

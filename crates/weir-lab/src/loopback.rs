@@ -10,6 +10,7 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 
 use crate::error::Result;
@@ -30,7 +31,7 @@ pub(crate) type Owners = [Option<u32>; 2];
 
 /// The router's state for one loopback host.
 pub(crate) struct LoopbackState {
-    bypass_device: File,
+    bypass_device: Arc<File>,
     /// An entry lasts until its addresses are reused, so the ephemeral port range bounds the entries per listener.
     connections: HashMap<Connection, Ownership>,
     lookup_requests: Sender<Connection>,
@@ -120,8 +121,8 @@ impl LoopbackState {
     }
 
     /// Delivers a packet and stops the diversion of its connection.
-    pub fn bypass_router(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.bypass_device.write_all(bytes)
+    pub fn bypass_router(&self, bytes: &[u8]) -> io::Result<()> {
+        (&*self.bypass_device).write_all(bytes)
     }
 }
 

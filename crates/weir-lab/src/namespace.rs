@@ -144,13 +144,13 @@ impl Namespace {
 
     /// Creates a TUN device, sets it up and returns its non-blocking descriptor. It has no offloads, so the kernel
     /// hands over complete packets of at most [`MTU`] bytes.
-    pub fn create_tun(&self, name: &str) -> Result<File> {
+    pub fn create_tun(&self, name: &str) -> Result<Arc<File>> {
         let device = self.run(|| open_tun(name)).with_operation(format!("create TUN device {name}"))?;
         // Without a link-local address the kernel sends no router solicitations.
         self.run_ip(&format!(
             "link set {name} addrgenmode none\nlink set {name} mtu {MTU} txqueuelen {TUN_QUEUE_LENGTH} up"
         ))?;
-        Ok(device)
+        Ok(Arc::new(device))
     }
 
     /// Returns how many packets the kernel dropped because the router did not read them in time.

@@ -8,10 +8,12 @@ use std::collections::HashMap;
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
 use std::fmt;
 use std::fs::File;
-use std::io::{Read, Write};
+use std::io::Read;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Instant;
 
+use crate::delivery::{Delivery, DeliveryPool, OrderingKey};
 use crate::link::{DelayHistogram, LinkModel};
 use crate::loopback::{Connection, LoopbackState, Owners};
 use crate::namespace::MTU;
@@ -51,14 +53,15 @@ pub(crate) struct Router {
     pub nats: Vec<NatTable>,
     pub addresses: HashMap<IpAddr, AddressOwner>,
     pub rules: Rules,
-    pub statistics: RouterStatistics,
+    statistics: RouterStatistics,
+    delivery_pool: DeliveryPool,
     events: BinaryHeap<Event>,
     event_count: u64,
 }
 
 /// A host as the router sees it.
 pub(crate) struct Attachment {
-    pub device: File,
+    pub device: Arc<File>,
     pub nat_index: Option<usize>,
     pub loopback: Option<LoopbackState>,
 }
@@ -74,6 +77,7 @@ pub(crate) struct Packet {
     source: Endpoint,
     destination: Endpoint,
     remaining_links: std::vec::IntoIter<usize>,
+    last_link_index: Option<usize>,
 }
 
 struct Event {
@@ -89,6 +93,15 @@ enum Action {
 }
 
 impl Router {
+    pub fn new(delivery_pool: DeliveryPool) -> Self {
+        Self { delivery_pool, ..Self::default() }
+    }
+
+    pub fn collect_statistics(&mut self) -> &mut RouterStatistics {
+        self.delivery_pool.collect_statistics(&mut self.statistics);
+        &mut self.statistics
+    }
+
     pub fn get_next_event_time(&self) -> Option<Instant> {
         self.events.peek().map(|event| event.time)
     }
@@ -117,7 +130,7 @@ impl Router {
     pub fn read_packets(&mut self, host_index: usize) {
         let mut buffer = [0; MTU];
         for _ in 0..READ_BUDGET {
-            let Ok(length) = self.hosts[host_index].device.read(&mut buffer) else { return };
+            let Ok(length) = (&*self.hosts[host_index].device).read(&mut buffer) else { return };
             self.receive_packet(host_index, buffer[..length].to_vec());
         }
     }
@@ -174,7 +187,7 @@ impl Router {
         let destination = Endpoint { host_index, port: header.destination.port(), process_id: owners[1] };
         if self.rules.affects_connection(&source, &destination) {
             self.route_packet(source, destination, bytes);
-        } else if self.hosts[host_index].loopback.as_mut().is_none_or(|state| state.bypass_router(&bytes).is_err()) {
+        } else if self.hosts[host_index].loopback.as_ref().is_none_or(|state| state.bypass_router(&bytes).is_err()) {
             self.statistics.unroutable_count += 1;
         }
     }
@@ -184,30 +197,30 @@ impl Router {
             self.statistics.black_hole_drop_count += 1;
             return;
         }
-        let remaining_links = self.rules.find_route(&source, &destination).into_iter();
+        let route = self.rules.find_route(&source, &destination);
+        let (last_link_index, remaining_links) = (route.last().copied(), route.into_iter());
         let now = self.advance_clock();
-        self.forward_packet(Box::new(Packet { bytes, source, destination, remaining_links }), now);
+        self.forward_packet(Box::new(Packet { bytes, source, destination, remaining_links, last_link_index }), now);
     }
 
     fn forward_packet(&mut self, mut packet: Box<Packet>, time: Instant) {
-        let Some(link_index) = packet.remaining_links.next() else { return self.deliver_packet(&packet, time) };
+        let Some(link_index) = packet.remaining_links.next() else { return self.deliver_packet(*packet, time) };
         let size = packet.bytes.len() as u64;
         if let Some(completion_time) = self.links[link_index].enqueue(packet, size, time) {
             self.schedule_event(completion_time, Action::FinishTransmission { link_index });
         }
     }
 
-    fn deliver_packet(&mut self, packet: &Packet, scheduled_time: Instant) {
+    fn deliver_packet(&mut self, packet: Packet, scheduled_time: Instant) {
         // A second check, so that a new black hole also drops the packets in flight.
         if self.rules.is_black_holed(&packet.source, &packet.destination) {
             self.statistics.black_hole_drop_count += 1;
             return;
         }
-        self.statistics.lateness.record(scheduled_time.elapsed());
-        match self.hosts[packet.destination.host_index].device.write_all(&packet.bytes) {
-            Ok(()) => self.statistics.delivered_count += 1,
-            Err(_) => self.statistics.unroutable_count += 1,
-        }
+        let key = OrderingKey { host_index: packet.destination.host_index, last_link_index: packet.last_link_index };
+        let delivery =
+            Delivery { device: self.hosts[key.host_index].device.clone(), bytes: packet.bytes, scheduled_time };
+        self.delivery_pool.submit(key, delivery, &mut self.statistics);
     }
 
     fn schedule_event(&mut self, time: Instant, action: Action) {

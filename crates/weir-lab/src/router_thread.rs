@@ -2,14 +2,15 @@
 
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::sync::{Arc, Weak};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use nix::errno::Errno;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 
+use crate::delivery::DeliveryPool;
 use crate::error::{IoContext, Result};
 use crate::router::{Attachment, Router};
 
@@ -40,14 +41,15 @@ struct Poller {
 }
 
 impl RouterHandle {
-    pub fn start(spin: bool) -> Result<Self> {
+    pub fn start(delivery_thread_count: usize, spin: bool) -> Result<Self> {
+        let router = Router::new(DeliveryPool::start(delivery_thread_count, spin)?);
         let poller = Arc::new(Poller::new().with_operation("create the router's descriptors")?);
         let (sender, receiver) = mpsc::channel();
         let thread_poller = poller.clone();
-        thread::Builder::new()
-            .name("lab-router".to_owned())
-            .spawn(move || run_event_loop(&thread_poller, &receiver, spin).expect("the router's event loop failed"))
-            .with_operation("start the router thread")?;
+        spawn_priority_thread("lab-router", move || {
+            run_event_loop(router, &thread_poller, &receiver, spin).expect("the router's event loop failed");
+        })
+        .with_operation("start the router thread")?;
         Ok(Self(Arc::new(Channel { jobs: Some(sender), poller })))
     }
 
@@ -117,12 +119,19 @@ impl Poller {
     }
 }
 
-fn run_event_loop(poller: &Poller, jobs: &Receiver<Job>, spin: bool) -> nix::Result<()> {
-    // The processes under test must not delay the network. On Linux this sets the calling thread's priority only.
-    // A refusal costs accuracy, which `RouterStatistics::lateness` shows, so it is not an error.
-    // SAFETY: `setpriority` takes no pointers.
-    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -20) };
-    let mut router = Router::default();
+/// Starts a detached thread at nice -20, so that the processes under test do not delay the network.
+pub(crate) fn spawn_priority_thread(name: &str, function: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let run = || {
+        // On Linux this applies to the calling thread only. A refusal is not an error: it costs only accuracy,
+        // which `RouterStatistics::lateness` shows.
+        // SAFETY: `setpriority` takes no pointers.
+        unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -20) };
+        function();
+    };
+    thread::Builder::new().name(name.to_owned()).spawn(run).map(drop)
+}
+
+fn run_event_loop(mut router: Router, poller: &Poller, jobs: &Receiver<Job>, spin: bool) -> nix::Result<()> {
     let mut events = [EpollEvent::empty(); 64];
     let mut timer_deadline = None;
     loop {

@@ -8,7 +8,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream, ToSocketAddrs, UdpSocket};
 use std::time::{Duration, Instant};
 
 use common::*;
-use weir_lab::{AddressFamilies, Firewall, ForgetMode, Host, Lab, LinkConfig, should_skip_test};
+use weir_lab::{AddressFamilies, Firewall, ForgetMode, Host, Lab, LabOptions, LinkConfig, should_skip_test};
 
 fn create_pair() -> Option<(Lab, Host, Host)> {
     if should_skip_test() {
@@ -23,6 +23,12 @@ fn bind_udp(host: &Host) -> UdpSocket {
     let socket = host.run(|| UdpSocket::bind((host.get_address(), 0))).unwrap();
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     socket
+}
+
+fn receive_byte(socket: &UdpSocket) -> u8 {
+    let mut byte = [0];
+    socket.recv(&mut byte).unwrap();
+    byte[0]
 }
 
 #[track_caller]
@@ -82,13 +88,28 @@ fn lost_packets_are_counted_and_the_rest_arrive_in_order() {
     wait_until("100 packets are serialized", || link.get_statistics().packet_count == 100);
     let loss_count = link.get_statistics().loss_count;
     assert!((15..45).contains(&loss_count), "{loss_count} packets lost");
-    let receive_index = |_| {
-        let mut index = [0];
-        receiver.recv(&mut index).unwrap();
-        index[0]
-    };
-    assert!((loss_count..100).map(receive_index).is_sorted());
+    assert!((loss_count..100).map(|_| receive_byte(&receiver)).is_sorted());
     wait_until("the rest are delivered", || lab.get_statistics().delivered_count == 100 - loss_count);
+}
+
+#[test]
+fn delivery_threads_keep_packets_in_order() {
+    if should_skip_test() {
+        return;
+    }
+    let lab = Lab::with_options(LabOptions { delivery_thread_count: 3, ..LabOptions::default() }).unwrap();
+    let (client, server) = (lab.add_host("client").unwrap(), lab.add_host("server").unwrap());
+    lab.connect("path", &client, &server, LinkConfig::default()).unwrap();
+    let (sender, receiver) = (bind_udp(&client), bind_udp(&server));
+    for _ in 0..20 {
+        for index in 0..50 {
+            sender.send_to(&[index], receiver.local_addr().unwrap()).unwrap();
+        }
+        for expected in 0..50 {
+            assert_eq!(receive_byte(&receiver), expected);
+        }
+    }
+    assert_eq!(lab.get_statistics().delivered_count, 1000);
 }
 
 #[test]

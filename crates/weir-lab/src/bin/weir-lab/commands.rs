@@ -15,9 +15,12 @@ const LAUNCH_TIMEOUT: Duration = Duration::from_secs(300);
 /// A wide-area network emulator. Needs root.
 #[derive(Parser)]
 struct Arguments {
-    /// Poll instead of sleeping; occupies one core
+    /// Poll instead of sleeping; occupies one core per thread
     #[arg(long, global = true)]
     spin: bool,
+    /// Threads that write packets to hosts, beside the router's thread
+    #[arg(long, global = true, default_value_t = 0)]
+    delivery_threads: usize,
     /// Seed for loss and jitter
     #[arg(long, global = true, default_value_t = 0)]
     seed: u64,
@@ -96,8 +99,8 @@ impl PathArguments {
 }
 
 pub fn run_command_line() -> Result<ExitCode> {
-    let Arguments { spin, seed, action } = Arguments::parse();
-    let options = LabOptions { seed, spin };
+    let Arguments { spin, delivery_threads, seed, action } = Arguments::parse();
+    let options = LabOptions { seed, spin, delivery_thread_count: delivery_threads };
     weir_lab::check_support()?;
     match action {
         Action::Check => println!("the lab can run on this machine"),
