@@ -30,9 +30,10 @@ use crate::{ListenError, MAX_RECORD_SIZE, socket::Prefixed};
 const HTTP_ALPN: &[u8] = b"http/1.1";
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    use provider::kx_group::{SECP256R1, SECP384R1, X25519};
+    use provider::kx_group::{SECP256R1, X25519};
     // A post-quantum key share would add 2 KB to each handshake and protect nothing.
-    Arc::new(CryptoProvider { kx_groups: vec![X25519, SECP256R1, SECP384R1], ..provider::default_provider() })
+    // P-384 is left out because a rustls server prefers it to the X25519 share, which costs a round trip.
+    Arc::new(CryptoProvider { kx_groups: vec![X25519, SECP256R1], ..provider::default_provider() })
 });
 
 static CONNECTOR: LazyLock<TlsConnector> = LazyLock::new(|| {
@@ -172,5 +173,18 @@ impl ServerCertVerifier for AnyCertificate {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         PROVIDER.signature_verification_algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_dialer_and_the_listener_need_no_hello_retry() {
+        let (near, far) = tokio::io::duplex(4096);
+        let (name, acceptor) = ("relay.test".try_into().unwrap(), build_acceptor(None, None).unwrap());
+        let (client, _server) = tokio::try_join!(CONNECTOR.connect(name, near), acceptor.accept(far)).unwrap();
+        assert_eq!(client.get_ref().1.handshake_kind(), Some(rustls::HandshakeKind::Full));
     }
 }
