@@ -12,7 +12,6 @@ pub mod platform;
 mod record;
 mod socket;
 mod tls;
-mod verifier;
 mod websocket;
 
 pub use dialer::{ConfigError, DialError, Dialer, DialerConfig, Interception, Mode, ModeSetting};

@@ -5,6 +5,8 @@ mod error;
 mod proxy;
 mod race;
 mod resolver;
+#[cfg(test)]
+mod tests;
 
 use std::{
     fmt,
@@ -107,12 +109,15 @@ impl Dialer {
         let is_current =
             |&(mode, since): &(Mode, Instant)| !mode.uses_websocket() || since.elapsed() < WEBSOCKET_RECHECK_INTERVAL;
         let known_mode = history.mode.filter(is_current).map(|(mode, _)| mode);
-        let (websocket_first, has_fallback) = match self.setting {
-            ModeSetting::Direct => (false, false),
-            ModeSetting::WebSocket => (true, false),
-            ModeSetting::Auto | ModeSetting::Proxy => (known_mode.is_some_and(Mode::uses_websocket), true),
-        };
-        let attempts = self.plan_attempts(addresses, websocket_first, has_fallback)?;
+        let attempts = self.plan_attempts(addresses, |uses_proxy| match self.setting {
+            ModeSetting::Direct => (Mode::Direct, false),
+            ModeSetting::WebSocket => (Mode::new(uses_proxy, true), false),
+            // The need for a WebSocket on one route says nothing about the other.
+            ModeSetting::Auto | ModeSetting::Proxy => (
+                known_mode.filter(|mode| mode.uses_proxy() == uses_proxy).unwrap_or(Mode::new(uses_proxy, false)),
+                true,
+            ),
+        })?;
         let winner = Box::pin(Race::new(self, attempts, history.timing).run(&handshake)).await?;
 
         let mut history = self.lock_history();
@@ -129,16 +134,17 @@ impl Dialer {
     /// Returns the TCP connect time, or the CONNECT reply time, of the first of `addresses` to answer.
     pub async fn measure_rtt(&self, addresses: &[String]) -> Result<Duration, DialError> {
         let timing = self.lock_history().timing;
-        let race = Race::new(self, self.plan_attempts(addresses, false, false)?, timing);
+        let attempts = self.plan_attempts(addresses, |uses_proxy| (Mode::new(uses_proxy, false), false))?;
+        let race = Race::new(self, attempts, timing);
         Ok(Box::pin(race.run(&|_| std::future::ready(Ok(())))).await?.timing.connect)
     }
 
     /// Returns one attempt for each address and route, with the route that worked last first.
+    /// `choose_mode` maps the use of the proxy to an attempt's `mode` and `has_fallback`.
     fn plan_attempts(
         &self,
         addresses: &[String],
-        uses_websocket: bool,
-        has_fallback: bool,
+        choose_mode: impl Fn(bool) -> (Mode, bool),
     ) -> Result<Vec<Attempt>, DialError> {
         let mut attempts = Vec::new();
         for target in addresses.iter().filter_map(|text| Address::parse(text)) {
@@ -149,11 +155,8 @@ impl Dialer {
                 (ModeSetting::Proxy | ModeSetting::WebSocket, true) => &[true],
             };
             for &uses_proxy in routes {
-                attempts.push(Attempt {
-                    target: target.clone(),
-                    mode: Mode::new(uses_proxy, uses_websocket),
-                    has_fallback,
-                });
+                let (mode, has_fallback) = choose_mode(uses_proxy);
+                attempts.push(Attempt { target: target.clone(), mode, has_fallback });
             }
         }
         if attempts.is_empty() {

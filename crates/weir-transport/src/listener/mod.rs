@@ -136,8 +136,8 @@ impl Listener {
         let shared = Arc::new((self.acceptor.clone(), handle_link, handle_https));
         let spawn_handler = |stream, permit: HandshakePermit| {
             let shared = shared.clone();
-            // The box keeps `supervise` from holding a second copy of this large future.
             let supervisor = permit.clone();
+            // The box keeps `supervise` from holding a second copy of this large future.
             let connection = Box::pin(async move {
                 let (acceptor, handle_link, handle_https) = &*shared;
                 match classify_connection(stream, acceptor, &permit).await {
@@ -228,7 +228,7 @@ async fn classify_connection(
 /// Returns the bytes read, and whether the ClientHello in them is for a link.
 async fn read_client_hello(stream: &mut TcpStream) -> io::Result<(Vec<u8>, bool)> {
     // A connection that sends nothing gets no buffers.
-    stream.readable().await?;
+    stream.peek(&mut [0]).await?;
     let (mut received, mut parser) = (Vec::new(), Box::new(Acceptor::default()));
     loop {
         let start = received.len();

@@ -15,6 +15,7 @@ use tokio::{
 /// The most process memory that one pending handshake holds, until its handler has read the first record.
 ///
 /// Most of it is the 64 KiB that rustls may buffer for a fragmented message of the outer TLS.
+/// The handler's own state and the kernel's socket buffers are not included.
 pub const PENDING_HANDSHAKE_BYTES: usize = 128 * 1024;
 
 /// Time for a new connection's task to read a ClientHello that is already in the kernel.

@@ -1,6 +1,8 @@
 //! An echo node and a dialer for it, on loopback.
 #![allow(dead_code, reason = "each test binary uses a part of this module")]
 
+pub mod mock;
+
 use std::{net::SocketAddr, time::Duration};
 
 use tokio::time::{Instant, sleep};

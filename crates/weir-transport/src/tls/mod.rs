@@ -1,5 +1,9 @@
 //! Link TLS: the mutual TLS 1.3 handshake with raw public keys.
 
+#[cfg(test)]
+pub(crate) mod tests;
+mod verifier;
+
 use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use rustls::{
@@ -16,13 +20,13 @@ use rustls::{
 use tokio::io::AsyncWriteExt;
 use weir_directory::{SigningKey, VerifyingKey};
 
+use self::verifier::{AnyKey, PinnedKey, WRONG_KEY, decode_key, encode_key};
 use crate::{
     Incoming, KEY_UPDATE_RECORD_SIZE, MAX_RECORD_PLAINTEXT, MAX_RECORD_SIZE, RECORD_HEADER_SIZE, RECORD_TRAILER_SIZE,
     RecordLayer, Socket,
     listener::Stage,
     record::{KeySchedule, get_record_size},
     socket::read_more,
-    verifier::{AnyKey, PinnedKey, WRONG_KEY, decode_key, encode_key},
 };
 
 /// The ALPN protocol name of a link.
@@ -59,8 +63,8 @@ impl From<rustls::Error> for HandshakeError {
 /// A node's TLS identity, for both ends of links.
 #[derive(Debug, Clone)]
 pub struct LinkTls {
-    pub(crate) client: Arc<ClientConfig>,
-    pub(crate) server: Arc<ServerConfig>,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
 }
 
 impl LinkTls {
@@ -68,7 +72,7 @@ impl LinkTls {
         Self::with_cipher_preference(key, has_aes_hardware())
     }
 
-    pub(crate) fn with_cipher_preference(key: &SigningKey, prefers_aes: bool) -> Self {
+    fn with_cipher_preference(key: &SigningKey, prefers_aes: bool) -> Self {
         use provider::cipher_suite::{TLS13_AES_128_GCM_SHA256 as AES, TLS13_CHACHA20_POLY1305_SHA256 as CHACHA};
         let provider = Arc::new(CryptoProvider {
             // The server follows the client's order.

@@ -1,5 +1,8 @@
 //! TLS 1.3 record protection (RFC 8446, section 5) in the caller's buffer. rustls keeps the key schedule.
 
+#[cfg(test)]
+mod tests;
+
 use std::{fmt, ops::Range};
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
@@ -108,6 +111,12 @@ impl RecordLayer {
         self.send = self.schedule.derive_send_key();
         self.is_update_requested = false;
         KEY_UPDATE_RECORD_SIZE
+    }
+
+    /// Makes a key update due without sealing [`RECORDS_PER_KEY`] records.
+    #[cfg(test)]
+    pub(crate) fn request_key_update(&mut self) {
+        self.is_update_requested = true;
     }
 
     fn handle_messages(&mut self, mut messages: &[u8]) -> Result<(), RecordError> {

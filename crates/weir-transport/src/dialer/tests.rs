@@ -1,0 +1,142 @@
+//! Tests that replace the resolver or read private state. The others are in `tests/dialer.rs`.
+
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::atomic::{AtomicUsize, Ordering},
+};
+
+use tokio::net::TcpListener;
+
+use super::*;
+
+fn parse_address(text: &str) -> Address {
+    Address::parse(text).unwrap()
+}
+
+fn build_dialer(lookup: impl Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync + 'static) -> Dialer {
+    Dialer { resolver: Resolver::new(lookup), ..Dialer::new(&DialerConfig::default()).unwrap() }
+}
+
+async fn dial_peer_address(dialer: &Dialer, address: String) -> Result<SocketAddr, DialError> {
+    dialer.dial(&[address], |socket| async move { Ok(socket.peer_address()?) }).await
+}
+
+fn read_environment(config: DialerConfig, variables: &[(&str, &str)]) -> DialerConfig {
+    config.with_environment(|name| variables.iter().find(|(key, _)| *key == name).map(|(_, value)| value.to_string()))
+}
+
+#[tokio::test]
+async fn the_last_answer_is_used_when_dns_fails_or_stalls() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, lookup_count) = (listener.local_addr().unwrap(), AtomicUsize::new(0));
+    let dialer = build_dialer(move |_| match lookup_count.fetch_add(1, Ordering::Relaxed) {
+        0 | 2 => Err(io::Error::other("no server")),
+        1 => Ok(vec![address.ip()]),
+        _ => {
+            std::thread::sleep(Duration::from_secs(2));
+            Err(io::ErrorKind::TimedOut.into())
+        }
+    });
+    let name = format!("relay.test:{}", address.port());
+    let expected = DialError::Dns { host: "relay.test".into(), reason: "no server".into() };
+    assert_eq!(dial_peer_address(&dialer, name.clone()).await, Err(expected));
+    for _ in 0..3 {
+        let start = Instant::now();
+        assert_eq!(dial_peer_address(&dialer, name.clone()).await, Ok(address));
+        assert!(start.elapsed() < Duration::from_secs(2));
+    }
+}
+
+#[tokio::test]
+async fn a_name_falls_back_to_its_other_family() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let dialer = build_dialer(move |_| Ok(vec!["::1".parse().unwrap(), address.ip()]));
+    assert_eq!(dial_peer_address(&dialer, format!("relay.test:{}", address.port())).await, Ok(address));
+}
+
+#[tokio::test]
+async fn resolved_families_alternate() {
+    let answer = ["::1", "::2", "::3", "127.0.0.1", "127.0.0.2"].map(|ip| ip.parse().unwrap());
+    let resolver = Resolver::new(move |_| Ok(answer.to_vec()));
+    let resolved = resolver.resolve(&parse_address("relay.test:443"), DEFAULT_STEP_TIMEOUT).await.unwrap();
+    assert_eq!(resolved, [0, 3, 1, 4, 2].map(|index| SocketAddr::new(answer[index], 443)));
+}
+
+#[tokio::test]
+async fn a_websocket_mode_is_rechecked_after_its_interval() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let dialer = Dialer::new(&DialerConfig::default()).unwrap();
+    dialer.set_mode(Mode::WebSocket);
+    tokio::time::pause();
+    tokio::time::advance(WEBSOCKET_RECHECK_INTERVAL).await;
+    tokio::time::resume();
+    dial_peer_address(&dialer, listener.local_addr().unwrap().to_string()).await.unwrap();
+    assert_eq!(dialer.get_mode(), Some(Mode::Direct));
+    // A WebSocket attempt would have been first, and would have sent a ClientHello.
+    let mut first = listener.accept().await.unwrap().0;
+    assert_eq!(tokio::io::AsyncReadExt::read(&mut first, &mut [0]).await.unwrap(), 0);
+}
+
+#[test]
+fn addresses_are_validated() {
+    for text in ["relay.test:443", "127.0.0.1:1", "[::1]:443"] {
+        assert_eq!(parse_address(text).to_string(), text);
+    }
+    for text in ["relay.test", "::1:443", ":443", "relay.test:65536", "a\r\nHost: b:443", "a b:443", "user@a:443"] {
+        assert_eq!(Address::parse(text), None, "{text:?}");
+    }
+}
+
+#[test]
+fn no_proxy_matches_suffixes_addresses_and_networks() {
+    let cases = [
+        ("*", "a.test:443", true),
+        ("corp.test", "corp.test:443", true),
+        (".Corp.Test", "a.corp.test:443", true),
+        ("*.corp.test", "a.corp.test:443", true),
+        ("corp.test", "acorp.test:443", false),
+        ("corp.test:443", "a.corp.test:443", true),
+        ("corp.test:80", "a.corp.test:443", false),
+        ("10.0.0.0/8", "10.2.3.4:443", true),
+        ("10.0.0.0/8", "11.2.3.4:443", false),
+        ("10.2.3.4:443", "10.2.3.4:443", true),
+        ("::1", "[::1]:443", true),
+        ("[::1]", "[::1]:443", true),
+        ("", "a.test:443", false),
+    ];
+    for (entry, target, is_exception) in cases {
+        let proxy = Proxy::parse("proxy.test:3128", &[entry.into()]).unwrap();
+        assert_eq!(!proxy.is_used_for(&parse_address(target)), is_exception, "{entry} {target}");
+    }
+}
+
+#[test]
+fn the_environment_fills_only_unset_fields() {
+    let variables = [("HTTPS_PROXY", "socks5://a.test"), ("ALL_PROXY", "b.test:3128"), ("no_proxy", "c.test, d.test")];
+    let proxy = Dialer::new(&read_environment(DialerConfig::default(), &variables)).unwrap().proxy.unwrap();
+    assert_eq!(proxy.address, parse_address("b.test:3128"));
+    let uses_proxy = ["d.test:443", "127.0.0.1:443", "e.test:443"].map(|text| proxy.is_used_for(&parse_address(text)));
+    assert_eq!(uses_proxy, [false, false, true]);
+
+    let disabled = DialerConfig { proxy: Some(String::new()), ..DialerConfig::default() };
+    assert!(Dialer::new(&read_environment(disabled, &variables)).unwrap().proxy.is_none());
+}
+
+#[test]
+fn the_configuration_is_validated_and_hides_passwords() {
+    let config: DialerConfig = toml::from_str("proxy = 'http://user:secret@a.test:3128'\nmode = 'websocket'").unwrap();
+    assert_eq!(config.mode, ModeSetting::WebSocket);
+    let debug_text = format!("{config:?} {:?}", Dialer::new(&config).unwrap());
+    assert!(debug_text.contains("a.test:3128") && !debug_text.contains("secret"), "{debug_text}");
+    assert_eq!(Mode::ProxyWebSocket.to_string(), "proxy-websocket");
+
+    assert!(toml::from_str::<DialerConfig>("proxi = 'a.test'").is_err());
+    let get_error = |text| Dialer::new(&toml::from_str(text).unwrap()).unwrap_err();
+    assert_eq!(get_error("mode = 'proxy'"), ConfigError::MissingProxy);
+    assert_eq!(get_error("proxy = 'https://a.test'"), ConfigError::InvalidProxy);
+    assert_eq!(get_error("proxy = 'http://user:123/secret@a.test'"), ConfigError::InvalidProxy);
+    #[cfg(target_os = "linux")]
+    assert!(matches!(get_error("congestion_control = 'unknown'"), ConfigError::CongestionControl { .. }));
+}
