@@ -64,6 +64,40 @@ macro_rules! for_each_table {
 }
 
 impl Contents {
+    /// Returns whether anything has been edited since the contents were signed.
+    pub fn has_edits(&self) -> bool {
+        macro_rules! check { ($($table:ident),*) => { $(self.$table.has_edits())||* } }
+        for_each_table!(check)
+    }
+
+    /// Credentials for `name` of a lower generation are revoked.
+    pub fn get_minimum_generation(&self, name: &str) -> u64 {
+        self.identities.get(name).map_or(0, |identity| identity.minimum_generation)
+    }
+
+    /// Merges in a directory of a lower version that may not be an ancestor, which a restored controller can cause.
+    ///
+    /// The later edit of each entry wins and every revocation is kept. Once signed, the result is reachable by a delta
+    /// from either input. If `older` is an ancestor, nothing is edited. `get_edit_version` maps the version of an
+    /// earlier merge to the version that was merged, and any other version to itself.
+    pub fn merge_branch(&mut self, older: &Directory, get_edit_version: &dyn Fn(u64) -> u64) {
+        let own_identities = self.identities.clone();
+        macro_rules! merge { ($($table:ident),*) => {
+            $(self.$table.merge_branch(&older.contents.$table, older.version(), get_edit_version);)*
+        } }
+        for_each_table!(merge);
+        for (name, source) in own_identities.iter().chain(older.contents.identities.iter()) {
+            let merged = self.identities.get(name.as_str()).cloned().unwrap_or_default();
+            let minimum_generation = merged.minimum_generation.max(source.minimum_generation);
+            self.identities.insert(name.clone(), IdentityOverride { minimum_generation, ..merged });
+        }
+    }
+
+    fn drops_revocation_of(&self, previous: &Self) -> bool {
+        let mut identities = previous.identities.iter();
+        identities.any(|(name, identity)| self.get_minimum_generation(name.as_str()) < identity.minimum_generation)
+    }
+
     pub(crate) fn stamp_edits(&mut self, version: u64) {
         macro_rules! stamp { ($($table:ident),*) => { $(self.$table.stamp_edits(version);)* } }
         for_each_table!(stamp);
@@ -107,6 +141,13 @@ pub struct Head {
     pub private_hash: [u8; 32],
 }
 
+impl Head {
+    /// Identifies the directory, even among branches that share a version.
+    pub fn compute_digest(&self) -> [u8; 32] {
+        compute_hash(self)
+    }
+}
+
 /// Which tables a copy of the directory holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scope {
@@ -140,6 +181,8 @@ pub enum DirectoryError {
     InvalidSignature,
     #[error("the directory's contents do not match its signed hash")]
     HashMismatch,
+    #[error("the directory lacks a revocation that an older version has")]
+    DroppedRevocation,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -188,6 +231,9 @@ impl Directory {
             || (scope == Scope::Full && contents.compute_private_hash() != head.private_hash)
         {
             return Err(DirectoryError::HashMismatch);
+        }
+        if scope == Scope::Full && current.is_some_and(|directory| contents.drops_revocation_of(&directory.contents)) {
+            return Err(DirectoryError::DroppedRevocation);
         }
         Ok(Self { head, signature, contents })
     }

@@ -44,6 +44,14 @@ impl<V: Clone + PartialEq> Table<V> {
         self.set_value(name.clone(), None);
     }
 
+    /// Makes the table equal to `values`. Entries that stay the same keep their version.
+    pub fn replace_all(&mut self, values: BTreeMap<Name, V>) {
+        let removed: Vec<_> =
+            self.iter().map(|(name, _)| name).filter(|name| !values.contains_key(*name)).cloned().collect();
+        removed.iter().for_each(|name| self.remove(name));
+        values.into_iter().for_each(|(name, value)| self.insert(name, value));
+    }
+
     fn set_value(&mut self, name: Name, value: Option<V>) {
         if self.get(name.as_str()) != value.as_ref() {
             self.entries.insert(name, Entry { version: UNSIGNED_VERSION, value });
@@ -53,6 +61,28 @@ impl<V: Clone + PartialEq> Table<V> {
     pub(crate) fn stamp_edits(&mut self, version: u64) {
         for entry in self.entries.values_mut().filter(|entry| entry.version == UNSIGNED_VERSION) {
             entry.version = version;
+        }
+    }
+
+    pub(crate) fn has_edits(&self) -> bool {
+        self.entries.values().any(|entry| entry.version == UNSIGNED_VERSION)
+    }
+
+    /// See [`crate::Contents::merge_branch`].
+    pub(crate) fn merge_branch(&mut self, older: &Self, older_version: u64, get_edit_version: &dyn Fn(u64) -> u64) {
+        for (name, entry) in &mut self.entries {
+            // A delta from `older_version` would leave this entry out, although its receiver does not have it.
+            let is_hidden = entry.version <= older_version && older.entries.get(name) != Some(entry);
+            let later_edit = older.entries.get(name).filter(|other| {
+                other.value != entry.value && get_edit_version(other.version) > get_edit_version(entry.version)
+            });
+            if is_hidden || later_edit.is_some() {
+                *entry = Entry { version: UNSIGNED_VERSION, value: later_edit.unwrap_or(entry).value.clone() };
+            }
+        }
+        for (name, other) in &older.entries {
+            let create_entry = || Entry { version: UNSIGNED_VERSION, value: other.value.clone() };
+            self.entries.entry(name.clone()).or_insert_with(create_entry);
         }
     }
 
