@@ -1,0 +1,95 @@
+//! The messages between nodes and the controller.
+//!
+//! Each call is an HTTP POST inside mutual TLS. The request body is a postcard value, and the reply body is a postcard
+//! `Result<_, Refusal>`. A caller's credential travels in the `Authorization` header, so that the controller can
+//! check it before it reads a large body.
+
+use std::time::Duration;
+
+use data_encoding::BASE64;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use weir_directory::{AdmissionError, KeyChain, Name, PublicKeys, SignedCredential, Update};
+
+/// [`EnrollRequest`] to [`Grant`].
+pub const ENROLL_PATH: &str = "/v1/enroll";
+/// `()` to [`Grant`], without a directory.
+pub const RENEW_PATH: &str = "/v1/renew";
+/// [`PollRequest`] to [`PollReply`].
+pub const POLL_PATH: &str = "/v1/directory";
+
+/// The controller holds a poll for at most this long.
+pub const MAX_POLL_WAIT: Duration = Duration::from_secs(60);
+
+const AUTHORIZATION_SCHEME: &str = "Weir ";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct EnrollRequest {
+    pub name: Name,
+    pub secret: [u8; 24],
+    /// The signing key must be the caller's TLS key.
+    pub keys: PublicKeys,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Grant {
+    pub signed_credential: SignedCredential,
+    pub chain: KeyChain,
+    pub controllers: Vec<String>,
+    /// The whole directory, in the scope of the credential's role.
+    pub directory: Option<Update>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PollRequest {
+    /// The version and head digest of the caller's directory.
+    pub held: Option<(u64, [u8; 32])>,
+    /// The caller's whole directory, after [`PollReply::UploadRequired`].
+    pub upload: Option<Box<Update>>,
+    pub wait: Duration,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum PollReply {
+    Unchanged,
+    Changed(Box<Update>),
+    /// The controller has no record of the caller's directory.
+    UploadRequired,
+}
+
+/// Why the controller did not carry out a request.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the token is not valid: it is mistyped, revoked or replaced by a newer one")]
+    InvalidToken,
+    #[error("the token has expired; ask for a new one")]
+    TokenExpired,
+    #[error("the token has already been used")]
+    TokenUsed,
+    #[error(transparent)]
+    Admission(#[from] AdmissionError),
+    #[error("the credential expired more than the renewal grace period ago; enroll again with a new token")]
+    GracePeriodEnded,
+    #[error("the controller is catching up: {reported_count} of {relay_count} relays have reported their directory")]
+    CatchingUp { reported_count: usize, relay_count: usize },
+    #[error("the controller cannot use its storage; see its log")]
+    Unavailable,
+    #[error("{0}")]
+    InvalidRequest(String),
+    /// An error in the caller's input file.
+    #[error("line {line}: {message}")]
+    InvalidLine { line: u64, message: String },
+}
+
+impl Refusal {
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::CatchingUp { .. } | Self::Unavailable)
+    }
+}
+
+pub fn encode_authorization(credential: &impl Serialize) -> String {
+    format!("{AUTHORIZATION_SCHEME}{}", BASE64.encode(&weir_directory::encode(credential)))
+}
+
+pub fn decode_authorization<T: DeserializeOwned>(header: &[u8]) -> Option<T> {
+    weir_directory::decode(&BASE64.decode(header.strip_prefix(AUTHORIZATION_SCHEME.as_bytes())?).ok()?)
+}

@@ -1,0 +1,149 @@
+//! Sends a request to whichever controller replica can answer it.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{Request, body::Bytes, client::conn::http1, header};
+use hyper_util::rt::TokioIo;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio_rustls::client::TlsStream;
+use weir_directory::{Directory, Identity, KeyChain, SigningKey, VerifyingKey};
+use weir_transport::{Dialer, Socket};
+
+use crate::{
+    Error,
+    api::{Refusal, encode_authorization},
+    tls,
+};
+
+/// The head start of each address over the next.
+const DIAL_STAGGER: Duration = Duration::from_millis(250);
+const MAX_REPLY_SIZE: usize = 1 << 30;
+
+type BoxedError = Box<dyn std::error::Error + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Client<'a> {
+    pub dialer: &'a Dialer,
+    /// `HOST:PORT` of each controller.
+    pub addresses: Vec<String>,
+    /// The caller's TLS key.
+    pub key: &'a SigningKey,
+    /// The newest signing key that the caller knows. The controller must hold it or a successor.
+    pub pinned_key: VerifyingKey,
+    /// From [`encode_authorization`].
+    pub authorization: Option<String>,
+}
+
+impl<'a> Client<'a> {
+    /// The identity and the directory may each be the newer one, so both supply addresses.
+    pub(crate) fn for_node(dialer: &'a Dialer, identity: &'a Identity, directory: Option<&Directory>) -> Self {
+        let mut addresses = directory.map(|directory| directory.head().controllers.clone()).unwrap_or_default();
+        let others: Vec<_> = identity.controllers.iter().filter(|other| !addresses.contains(other)).cloned().collect();
+        addresses.extend(others);
+        let directory_chain = directory.map(|directory| &directory.head().chain);
+        let newer_chain = directory_chain.filter(|chain| chain.newest_index() > identity.chain.newest_index());
+        Self {
+            dialer,
+            addresses,
+            key: &identity.keys.signing,
+            pinned_key: newer_chain.unwrap_or(&identity.chain).newest_key(),
+            authorization: Some(encode_authorization(&identity.signed_credential)),
+        }
+    }
+
+    /// Moves on to another replica after a transient error, so `body` must be safe to repeat.
+    pub async fn send_request<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &(impl Serialize + Sync),
+        timeout: Duration,
+    ) -> Result<T, Error> {
+        let body = Bytes::from(weir_directory::encode(body));
+        let mut remaining = self.addresses.clone();
+        let mut error = Error::NoController;
+        loop {
+            let (index, stream, _) = match self.connect_first(&remaining).await {
+                Ok(connection) => connection,
+                Err(dial_error) => return Err(select_error(error, dial_error)),
+            };
+            let address = remaining.remove(index);
+            let reply = tokio::time::timeout(timeout, self.exchange_messages(stream, path, body.clone())).await;
+            let next_error = match reply.unwrap_or_else(|_| Err(format!("no reply within {timeout:?}").into())) {
+                Ok(Ok(value)) => return Ok(value),
+                Ok(Err(refusal)) => Error::Refused(refusal),
+                Err(reason) => Error::RequestFailed { address, reason: reason.to_string() },
+            };
+            if !next_error.is_transient() {
+                return Err(next_error);
+            }
+            error = select_error(error, next_error);
+        }
+    }
+
+    pub(crate) async fn fetch_chain(&self) -> Result<KeyChain, Error> {
+        Ok(self.connect_first(&self.addresses).await?.2)
+    }
+
+    /// Returns the index of the first address to complete a handshake.
+    async fn connect_first(&self, addresses: &[String]) -> Result<(usize, TlsStream<Socket>, KeyChain), Error> {
+        let connect = |index: usize| async move {
+            tokio::time::sleep(DIAL_STAGGER * index as u32).await;
+            let run_handshake = |socket| tls::connect(socket, self.key, self.pinned_key);
+            let (stream, chain) = self.dialer.dial(&addresses[index..=index], run_handshake).await?;
+            Ok((index, stream, chain))
+        };
+        select_first_success((0..addresses.len()).map(connect).collect()).await
+    }
+
+    async fn exchange_messages<T: DeserializeOwned>(
+        &self,
+        stream: TlsStream<Socket>,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Result<T, Refusal>, BoxedError> {
+        let mut request = Request::post(path).header(header::HOST, "controller").header(header::CONNECTION, "close");
+        if let Some(authorization) = &self.authorization {
+            request = request.header(header::AUTHORIZATION, authorization);
+        }
+        let request = request.body(Full::new(body))?;
+        let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+        let read_reply = async move {
+            let body = Limited::new(sender.send_request(request).await?.into_body(), MAX_REPLY_SIZE);
+            Ok::<_, BoxedError>(body.collect().await?.to_bytes())
+        };
+        // An error of the connection also ends `read_reply`, and one that follows a complete reply does not matter.
+        let drive_connection = async {
+            let _ = connection.await;
+            std::future::pending().await
+        };
+        let bytes = tokio::select! { bytes = read_reply => bytes?, never = drive_connection => never };
+        weir_directory::decode(&bytes).ok_or("the reply is malformed; the controller may run another release".into())
+    }
+}
+
+pub(crate) async fn select_first_success<T>(
+    mut attempts: FuturesUnordered<impl Future<Output = Result<T, Error>>>,
+) -> Result<T, Error> {
+    let mut error = Error::NoController;
+    while let Some(result) = attempts.next().await {
+        match result {
+            Ok(value) => return Ok(value),
+            Err(next_error) => error = select_error(error, next_error),
+        }
+    }
+    Err(error)
+}
+
+/// Prefers a controller's answer to a failure to reach one.
+fn select_error(first: Error, second: Error) -> Error {
+    let get_rank = |error: &Error| match error {
+        Error::NoController => 0,
+        Error::Dial(_) => 1,
+        Error::RequestFailed { .. } => 2,
+        error if error.is_transient() => 3,
+        _ => 4,
+    };
+    if get_rank(&second) > get_rank(&first) { second } else { first }
+}

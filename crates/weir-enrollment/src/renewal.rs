@@ -1,0 +1,134 @@
+//! Keeps a node's credential fresh.
+
+use std::{sync::Arc, time::Duration};
+
+use rand::RngExt;
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, sleep_until},
+};
+use weir_directory::{Credential, Directory, Identity, NodeKeys, StateDirectory, UnixSeconds};
+use weir_transport::Dialer;
+
+use crate::{
+    Client, Error,
+    api::{Grant, RENEW_PATH},
+    get_unix_seconds,
+};
+
+/// Holds the credential's `issued_at` and the local clock's reading when it arrived.
+const RECEIPT_FILE: &str = "renewal";
+const RENEW_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often the clock and the cached directory are checked. It spreads the renewals after a key rotation.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(300);
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
+/// Bounds the request rate of a node that is refused by relays however often it renews.
+const MAX_REQUESTED_RETRY_DELAY: Duration = Duration::from_secs(15);
+
+/// Renews the identity in `state_directory` and publishes each new one through `identities`. It never returns.
+///
+/// Renewal is due after 40 to 60% of the credential's lifetime, when the cached directory shows a newer signing key,
+/// and when `renew_now` is notified. An identity that `weir enroll` has replaced on disk is published too.
+pub async fn run_renewal(
+    dialer: Dialer,
+    state_directory: StateDirectory,
+    identities: watch::Sender<Arc<Identity>>,
+    renew_now: Arc<Notify>,
+) {
+    let due_fraction = rand::rng().random_range(0.4..0.6);
+    let mut is_requested = false;
+    let mut retry_delay = MIN_RETRY_DELAY;
+    loop {
+        let identity = publish_stored_identity(&state_directory, &identities);
+        let directory = state_directory.load_directory(&identity).ok().flatten();
+        let credential = identity.credential();
+        let lifetime = Duration::from_secs(credential.expires_at.saturating_sub(credential.issued_at));
+        let age = estimate_age(credential, load_receipt_time(&state_directory, credential), directory.as_ref());
+        let is_rotated = directory.is_some_and(|held| held.head().chain.newest_index() > identity.chain.newest_index());
+
+        let mut delay = (lifetime / 10).clamp(MIN_RETRY_DELAY, MAX_CHECK_INTERVAL);
+        let mut earliest_request = Instant::now();
+        if is_requested || is_rotated || age >= lifetime.mul_f64(due_fraction) {
+            match renew_identity(&dialer, &state_directory).await {
+                Ok(renewed) => {
+                    tracing::info!(event = "credential_renewed", expires_at = renewed.credential().expires_at);
+                    identities.send_replace(Arc::new(renewed));
+                    (is_requested, retry_delay) = (false, MIN_RETRY_DELAY);
+                }
+                Err(error) => {
+                    tracing::warn!(event = "renewal_failed", %error);
+                    delay = delay.min(retry_delay);
+                    retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+                }
+            }
+            earliest_request = Instant::now() + add_jitter(delay.min(MAX_REQUESTED_RETRY_DELAY));
+        }
+        tokio::select! {
+            () = sleep(add_jitter(delay)) => {}
+            () = renew_now.notified() => {
+                is_requested = true;
+                sleep_until(earliest_request).await;
+            }
+        }
+    }
+}
+
+/// Renews the identity in `state_directory` once, and saves the result.
+pub async fn renew_identity(dialer: &Dialer, state_directory: &StateDirectory) -> Result<Identity, Error> {
+    let load_identity =
+        || state_directory.load_identity()?.ok_or_else(|| Error::NotEnrolled { path: state_directory.path().into() });
+    let identity = load_identity()?;
+    let directory = state_directory.load_directory(&identity).ok().flatten();
+    let grant =
+        Client::for_node(dialer, &identity, directory.as_ref()).send_request(RENEW_PATH, &(), RENEW_TIMEOUT).await?;
+    // An enrollment may have replaced the identity during the request, and its keys must not be overwritten.
+    let stored = load_identity()?;
+    if stored.credential().keys != identity.credential().keys {
+        return Ok(stored);
+    }
+    save_grant(state_directory, identity.keys, grant)
+}
+
+pub(crate) fn save_grant(state_directory: &StateDirectory, keys: NodeKeys, grant: Grant) -> Result<Identity, Error> {
+    let Grant { signed_credential, chain, controllers, .. } = grant;
+    let identity = Identity { keys, signed_credential, chain, controllers };
+    state_directory.save_identity(&identity)?;
+    state_directory.save_file(RECEIPT_FILE, &(identity.credential().issued_at, get_unix_seconds()))?;
+    Ok(identity)
+}
+
+/// A running node keeps its name, role and network, so a stored identity with others is not published.
+fn publish_stored_identity(
+    state_directory: &StateDirectory,
+    identities: &watch::Sender<Arc<Identity>>,
+) -> Arc<Identity> {
+    let get_subject =
+        |identity: &Identity| (identity.name().clone(), identity.credential().role, identity.chain.root());
+    let published = identities.borrow().clone();
+    if let Ok(Some(stored)) = state_directory.load_identity()
+        && stored.signed_credential != published.signed_credential
+        && get_subject(&stored) == get_subject(&published)
+    {
+        identities.send_replace(Arc::new(stored));
+    }
+    identities.borrow().clone()
+}
+
+fn load_receipt_time(state_directory: &StateDirectory, credential: &Credential) -> UnixSeconds {
+    match state_directory.load_file::<(UnixSeconds, UnixSeconds)>(RECEIPT_FILE) {
+        Ok(Some((issued_at, received_at))) if issued_at == credential.issued_at => received_at,
+        _ => credential.issued_at,
+    }
+}
+
+/// Compares the local clock only with itself, so a constant error cancels and a large step causes one early renewal.
+/// The directory's issue time covers a clock that has stopped.
+fn estimate_age(credential: &Credential, received_at: UnixSeconds, directory: Option<&Directory>) -> Duration {
+    let signed_age = directory.map_or(0, |directory| directory.head().issued_at.saturating_sub(credential.issued_at));
+    Duration::from_secs(get_unix_seconds().abs_diff(received_at).max(signed_age))
+}
+
+fn add_jitter(delay: Duration) -> Duration {
+    delay.mul_f64(rand::rng().random_range(0.5..1.0))
+}
