@@ -1,0 +1,118 @@
+//! The syntax of `weir admin`.
+
+use std::{path::PathBuf, time::Duration};
+
+use clap::{Args, Subcommand};
+use weir_directory::Name;
+
+use super::api::Kind;
+
+/// Manage a network's topology, identities and keys
+#[derive(Debug, Clone, Args)]
+pub struct AdminArgs {
+    /// Print JSON for scripts
+    #[arg(long, global = true)]
+    pub json: bool,
+    #[command(subcommand)]
+    pub command: AdminCommand,
+}
+
+#[derive(Debug, Clone, Subcommand)]
+pub enum AdminCommand {
+    /// Create a network and its first admin credential, on the controller's machine
+    Init {
+        /// Where nodes reach a controller; repeat for each replica
+        #[arg(long = "address", value_name = "HOST:PORT", required = true)]
+        addresses: Vec<String>,
+        /// The name of the first admin
+        #[arg(long, default_value = "admin")]
+        name: Name,
+    },
+    /// Show the directory version, the signing keys and whether the controller has caught up
+    Status,
+    /// Make the network match a topology file, all or nothing
+    Apply {
+        file: PathBuf,
+        /// Print the changes without making them
+        #[arg(long)]
+        dry_run: bool,
+    },
+    /// Show the regions, relays, sites, connectors, groups and services
+    Topology,
+    /// Issue single-use enrollment tokens for technicians, or for relays and connectors in the topology
+    Invite(InviteArgs),
+    /// Replace a technician's groups, with effect on live streams
+    SetGroups {
+        name: Name,
+        #[arg(value_delimiter = ',', required_unless_present = "none")]
+        groups: Vec<Name>,
+        /// Remove the technician from every group
+        #[arg(long, conflicts_with = "groups")]
+        none: bool,
+    },
+    /// List identities
+    List { kind: Option<Kind> },
+    /// Revoke the credentials and unused tokens of technicians, relays, connectors or admins
+    Revoke {
+        #[arg(required = true)]
+        names: Vec<Name>,
+        /// Also revoke names that the database does not know, as after a restoration
+        #[arg(long)]
+        force: bool,
+    },
+    /// Show the newest entries of the audit log
+    Audit {
+        /// Only entries with this actor or subject
+        name: Option<Name>,
+        #[arg(long, default_value_t = 100)]
+        limit: u32,
+    },
+    /// Create a credential file for another admin
+    AddAdmin {
+        name: Name,
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        /// Sign with the key on this controller machine, when no admin credential is left
+        #[arg(long)]
+        offline: bool,
+    },
+    /// Sign with a new key from now on; nodes renew their credentials by themselves
+    RotateKey,
+    /// Refuse credentials that are signed by any key but the newest
+    RetireKeys {
+        /// Retire even if some nodes have not renewed
+        #[arg(long)]
+        force: bool,
+    },
+    /// Save a consistent copy of the SQLite database
+    Backup { file: PathBuf },
+    /// Let a started controller answer although too few relays have reported
+    SkipCatchUp,
+}
+
+#[derive(Debug, Clone, Args)]
+pub struct InviteArgs {
+    #[arg(required_unless_present = "csv", conflicts_with = "csv")]
+    pub names: Vec<Name>,
+    /// A file with the columns `name` and `groups`
+    #[arg(long, value_name = "FILE")]
+    pub csv: Option<PathBuf>,
+    /// The header of the CSV column that holds the names
+    #[arg(long, value_name = "HEADER", requires = "csv")]
+    pub name_column: Option<String>,
+    /// A group for every invitee; repeat it or separate groups with commas
+    #[arg(long = "group", alias = "groups", value_name = "GROUP", value_delimiter = ',')]
+    pub groups: Vec<Name>,
+    /// How long the tokens are valid, such as 48h [default: controller.token_lifetime]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub lifetime: Option<Duration>,
+    /// Also replace the valid, unused tokens of names in the CSV file
+    #[arg(long, requires = "csv")]
+    pub reissue: bool,
+    /// Also invite names that have enrolled or are revoked; using the token revokes the previous credential
+    #[arg(long)]
+    pub re_enroll: bool,
+    /// Write the tokens to a new owner-only CSV file
+    #[arg(long, value_name = "FILE")]
+    pub output: Option<PathBuf>,
+}

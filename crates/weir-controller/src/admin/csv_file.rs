@@ -1,0 +1,166 @@
+//! Reads invitees from CSV as spreadsheets save it, and writes their tokens.
+
+use csv::{Position, ReaderBuilder, StringRecord, Trim};
+use weir_directory::{Name, NameError};
+use weir_enrollment::api::Refusal;
+
+use super::{
+    api::{Invitee, IssuedToken},
+    output::format_time,
+};
+use crate::{error::refuse_input, identities::join_names};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// In order of preference.
+const NAME_HEADERS: [&str; 6] = ["name", "username", "user", "technician", "email", "emailaddress"];
+const GROUP_HEADERS: [&str; 2] = ["groups", "group"];
+/// How many rows, such as a title, may come before the header.
+const MAX_HEADER_INDEX: usize = 20;
+
+struct Layout {
+    delimiter: u8,
+    header_index: usize,
+    header: StringRecord,
+    name_column: usize,
+    group_columns: Vec<usize>,
+}
+
+/// Every invitee also gets `common_groups`.
+pub(super) fn parse_invitees(
+    text: &str,
+    name_header: Option<&str>,
+    common_groups: &[Name],
+) -> Result<Vec<Invitee>, Refusal> {
+    // The reader counts only line feeds as lines.
+    let text = &text.replace("\r\n", "\n").replace('\r', "\n");
+    let layout = find_layout(text, name_header)?;
+    if layout.group_columns.is_empty() && common_groups.is_empty() {
+        let message = "the header has no `groups` column; add one or pass --group";
+        return Err(refuse_input(find_line(text, layout.header.position()), message));
+    }
+    let mut invitees = Vec::new();
+    for row in read_rows(text, layout.delimiter).skip(layout.header_index + 1) {
+        let row = row.map_err(|error| refuse_input(find_line(text, error.position()), error.to_string()))?;
+        if row.iter().any(|field| !field.is_empty()) && row != layout.header {
+            invitees.push(parse_row(&row, find_line(text, row.position()), &layout, common_groups)?);
+        }
+    }
+    if invitees.is_empty() {
+        return Err(refuse_input(None, "the file has no rows below its header"));
+    }
+    Ok(invitees)
+}
+
+fn parse_row(
+    row: &StringRecord,
+    line: Option<u64>,
+    layout: &Layout,
+    common_groups: &[Name],
+) -> Result<Invitee, Refusal> {
+    if let Some(field) = row.iter().skip(layout.header.len()).find(|field| !field.is_empty()) {
+        return Err(refuse_input(line, format!("the field {field:?} has no column; separate groups with spaces")));
+    }
+    let name = row.get(layout.name_column).unwrap_or_default().parse().map_err(|error: NameError| {
+        refuse_input(
+            line,
+            format!("{error}; --name-column selects a column other than {:?}", &layout.header[layout.name_column]),
+        )
+    })?;
+    let fields = layout.group_columns.iter().filter_map(|index| row.get(*index));
+    let words =
+        fields.flat_map(|field| field.split(|character: char| character.is_whitespace() || ",;|".contains(character)));
+    let groups = words.filter(|word| !word.is_empty()).map(str::parse).collect::<Result<Vec<Name>, _>>();
+    let groups = groups.map_err(|error| refuse_input(line, error.to_string()))?;
+    Ok(Invitee { name, groups: [common_groups, &groups].concat(), line })
+}
+
+/// Finds the first row with a name column under any delimiter, preferring one that also has groups, then a wider one.
+fn find_layout(text: &str, name_header: Option<&str>) -> Result<Layout, Refusal> {
+    let name_headers =
+        name_header.map_or(NAME_HEADERS.map(String::from).to_vec(), |header| vec![normalize_header(header)]);
+    let create_layout = |delimiter, header_index, header: StringRecord| {
+        let titles: Vec<_> = header.iter().map(normalize_header).collect();
+        let name_column = name_headers.iter().find_map(|expected| titles.iter().position(|title| title == expected))?;
+        let is_group_column =
+            |index: &usize| GROUP_HEADERS.contains(&titles[*index].trim_end_matches(char::is_numeric));
+        let group_columns = (0..titles.len()).filter(is_group_column).collect();
+        Some(Layout { delimiter, header_index, header, name_column, group_columns })
+    };
+    let layouts = DELIMITERS.into_iter().flat_map(|delimiter| {
+        let rows = read_rows(text, delimiter).take(MAX_HEADER_INDEX).enumerate();
+        rows.filter_map(move |(index, row)| create_layout(delimiter, index, row.ok()?))
+    });
+    let best = layouts
+        .min_by_key(|layout| (layout.group_columns.is_empty(), layout.header_index, usize::MAX - layout.header.len()));
+    best.ok_or_else(|| {
+        let expected = name_header.unwrap_or("name");
+        refuse_input(Some(1), format!("expected a header with the columns {expected:?} and \"groups\""))
+    })
+}
+
+fn read_rows(text: &str, delimiter: u8) -> csv::StringRecordsIntoIter<&[u8]> {
+    let mut builder = ReaderBuilder::new();
+    builder
+        .has_headers(false)
+        .flexible(true)
+        .trim(Trim::All)
+        .delimiter(delimiter)
+        .from_reader(text.as_bytes())
+        .into_records()
+}
+
+/// A record's position is before the empty lines that precede it.
+fn find_line(text: &str, position: Option<&Position>) -> Option<u64> {
+    let position = position?;
+    let remainder = text.as_bytes().get(position.byte() as usize..)?;
+    Some(position.line() + remainder.iter().take_while(|byte| **byte == b'\n').count() as u64)
+}
+
+fn normalize_header(header: &str) -> String {
+    header.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+}
+
+/// No field needs quoting or can start a spreadsheet formula, because names start with a letter or digit.
+pub(super) fn format_tokens(tokens: &[IssuedToken]) -> String {
+    let format_row = |IssuedToken { name, kind, groups, expires_at, token }: &IssuedToken| {
+        format!("{name},{},{},{},{token}\n", kind.as_str(), join_names(groups), format_time(*expires_at))
+    };
+    std::iter::once("name,kind,groups,expires_at,token\n".into()).chain(tokens.iter().map(format_row)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn summarize_rows(text: &str) -> Result<Vec<String>, String> {
+        let invitees = parse_invitees(text, None, &[]).map_err(|error| error.to_string())?;
+        Ok(invitees.iter().map(|invitee| format!("{}: {}", invitee.name, join_names(&invitee.groups))).collect())
+    }
+
+    #[test]
+    fn reads_spreadsheet_variants() {
+        for text in [
+            "name,groups\nada,field ops\nbo,\n",
+            "Name;Groups\r\nAda;Field, Ops\r\n;\r\nBO\r\n",
+            "name\tgroups\rada\tfield;ops\rbo\t",
+            "Technicians 2027,,\n\n,Groups , E-mail\n,\"field,\nops\", ada \n,,bo\n",
+            "sep=;\nuser;phone;group 1;group 2\nada;\"1;2\";field;ops\nbo;;;\n",
+        ] {
+            assert_eq!(summarize_rows(text).unwrap(), ["ada: field ops", "bo: "], "{text:?}");
+        }
+    }
+
+    #[test]
+    fn errors_name_the_line() {
+        for (text, expected) in [
+            ("name,groups\r\n\r\n\r\nAda Byron,field\r\n", "line 4: invalid name \"Ada Byron\""),
+            ("name,groups\nada,field,ops\n", "line 2: the field \"ops\" has no column"),
+            ("name,groups\nada,field\n,field\n", "line 3: invalid name \"\""),
+            ("\nname,team\nada,field\n", "line 2: the header has no `groups` column"),
+            ("ada,field\n", "line 1: expected a header"),
+        ] {
+            let error = summarize_rows(text).unwrap_err();
+            assert!(error.starts_with(expected), "{text:?}: {error}");
+        }
+    }
+}

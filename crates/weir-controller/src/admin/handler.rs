@@ -1,0 +1,204 @@
+//! The controller's side of the admin API.
+
+use weir_directory::{Name, SigningKey, VerifyingKey};
+use weir_enrollment::get_unix_seconds;
+
+use super::api::{
+    AdminCertificate, AdminReply, AdminRequest, AdminResponse, IdentityState, IdentitySummary, Kind, NetworkStatus,
+    TopologyEntry,
+};
+use crate::{
+    Controller, Error,
+    enrollment::check_enrollment,
+    error::refuse_input,
+    identities::summarize_identities,
+    records::{Enrollment, Record, load_audit_entries, load_record, load_records, save_enrollments},
+    topology::{Topology, describe_contents},
+    transaction::Transaction,
+};
+
+impl Controller {
+    /// Runs before the request is read.
+    pub(crate) async fn authenticate_admin(
+        &self,
+        certificate: &AdminCertificate,
+        tls_key: VerifyingKey,
+    ) -> Result<(), Error> {
+        self.refresh_snapshot().await?;
+        certificate.verify(self.get_snapshot().authority.chain(), tls_key)?;
+        let record = load_record(&mut *self.database.pool.acquire().await?, &certificate.name).await?;
+        Ok(check_enrollment(&self.get_snapshot(), &certificate.to_enrollment(), &record).map(drop)?)
+    }
+
+    pub(crate) async fn handle_admin_request(
+        &self,
+        certificate: &AdminCertificate,
+        request: AdminRequest,
+    ) -> Result<AdminResponse, Error> {
+        let reply = match request {
+            AdminRequest::GetStatus => AdminReply::Done,
+            AdminRequest::SkipCatchUp => {
+                self.skip_catch_up(certificate.name.as_str()).await?;
+                AdminReply::Done
+            }
+            request => {
+                self.wait_for_startup().await?;
+                self.record_admin(certificate.to_enrollment()).await?;
+                self.execute_request(certificate.name.as_str(), request).await?
+            }
+        };
+        let snapshot = self.get_snapshot();
+        let status = NetworkStatus {
+            catching_up: self.check_caught_up().err().map(|refusal| refusal.to_string()),
+            directory_version: snapshot.directory.version(),
+            directory_expires_at: snapshot.directory.head().expires_at,
+            newest_key_index: snapshot.authority.chain().newest_index(),
+            oldest_key_index: snapshot.authority.oldest_key_index,
+            controllers: snapshot.authority.controllers.clone(),
+        };
+        Ok(AdminResponse { status, newest_key: snapshot.authority.chain().newest_key(), reply })
+    }
+
+    /// Checks the credential again, since the catch-up may have brought its revocation, and records its first use.
+    async fn record_admin(&self, admin: Enrollment) -> Result<(), Error> {
+        let mut transaction = self.begin_transaction(admin.subject.name.as_str()).await?;
+        let record = load_record(transaction.connection(), &admin.subject.name).await?;
+        if check_enrollment(&transaction.base, &admin, &record)?.is_none() {
+            transaction.enroll_admin(admin, &record).await?;
+            transaction.commit().await?;
+        }
+        Ok(())
+    }
+
+    async fn execute_request(&self, actor: &str, request: AdminRequest) -> Result<AdminReply, Error> {
+        let begin = || self.begin_transaction(actor);
+        let (transaction, reply) = match request {
+            AdminRequest::GetStatus | AdminRequest::SkipCatchUp => return Ok(AdminReply::Done),
+            AdminRequest::GetTopology => {
+                let entries = describe_contents(self.get_snapshot().directory.contents()).into_iter();
+                let entries =
+                    entries.map(|((kind, name), description)| TopologyEntry { kind: kind.into(), name, description });
+                return Ok(AdminReply::Topology(entries.collect()));
+            }
+            AdminRequest::List { kind } => {
+                let mut identities = self.list_identities().await?;
+                identities.retain(|identity| kind.is_none_or(|kind| kind == identity.kind));
+                return Ok(AdminReply::Identities(identities));
+            }
+            AdminRequest::GetAudit { name, limit } => {
+                let mut connection = self.database.pool.acquire().await?;
+                return Ok(AdminReply::Audit(load_audit_entries(&mut connection, name.as_ref(), limit).await?));
+            }
+            AdminRequest::Apply { topology, is_dry_run } => {
+                let topology = Topology::parse(&topology)?;
+                let mut transaction = begin().await?;
+                let reply = AdminReply::Changes(transaction.apply_topology(&topology).await?);
+                if is_dry_run {
+                    return Ok(reply);
+                }
+                (transaction, reply)
+            }
+            AdminRequest::Invite(request) => {
+                let mut transaction = begin().await?;
+                let reply = transaction.invite(request).await?;
+                (transaction, AdminReply::Invited(reply))
+            }
+            AdminRequest::SetGroups { name, groups } => {
+                let mut transaction = begin().await?;
+                transaction.set_groups(&name, &groups).await?;
+                (transaction, AdminReply::Done)
+            }
+            AdminRequest::Revoke { names, allow_unknown } => {
+                let mut transaction = begin().await?;
+                transaction.revoke(&names, allow_unknown).await?;
+                (transaction, AdminReply::Done)
+            }
+            AdminRequest::AddAdmin { name, key } => {
+                let mut transaction = begin().await?;
+                let certificate = transaction.add_admin(name, key).await?;
+                (transaction, AdminReply::Certificate(certificate))
+            }
+            AdminRequest::RotateKey => {
+                let mut transaction = begin().await?;
+                transaction.authority.rotate_key(SigningKey::generate(&mut rand::rng()));
+                transaction.record_key_change("rotate-key");
+                (transaction, AdminReply::Done)
+            }
+            AdminRequest::RetireKeys { allow_unrenewed } => {
+                if !allow_unrenewed {
+                    self.check_all_renewed().await?;
+                }
+                let mut transaction = begin().await?;
+                transaction.authority.oldest_key_index = transaction.authority.chain().newest_index();
+                transaction.record_key_change("retire-keys");
+                (transaction, AdminReply::Done)
+            }
+            AdminRequest::Backup if self.database.is_sqlite => {
+                let backup = self.database.create_backup(&self.state_directory).await?;
+                let mut transaction = begin().await?;
+                transaction.record_audit("backup", "", "");
+                (transaction, AdminReply::Backup(backup))
+            }
+            AdminRequest::Backup => return Err(refuse_input(None, "the database is PostgreSQL; use pg_dump").into()),
+        };
+        transaction.commit().await?;
+        Ok(reply)
+    }
+
+    async fn list_identities(&self) -> Result<Vec<IdentitySummary>, Error> {
+        let records = load_records(&mut *self.database.pool.acquire().await?, None).await?;
+        Ok(summarize_identities(records, self.get_snapshot().directory.contents(), get_unix_seconds()))
+    }
+
+    async fn check_all_renewed(&self) -> Result<(), Error> {
+        let newest_index = self.get_snapshot().authority.chain().newest_index();
+        let mut unrenewed = self.list_identities().await?;
+        unrenewed.retain(|identity| {
+            identity.kind != Kind::Admin
+                && identity.state == IdentityState::Enrolled
+                && identity.key_index != Some(newest_index)
+        });
+        let Some(example) = unrenewed.first() else { return Ok(()) };
+        let message = format!(
+            "credentials signed by an older key: {}, among them {:?}; --force cuts them off until they renew",
+            unrenewed.len(),
+            example.name
+        );
+        Err(refuse_input(None, message).into())
+    }
+}
+
+impl Transaction<'_> {
+    fn record_key_change(&mut self, action: &str) {
+        let (oldest, newest) = (self.authority.oldest_key_index, self.authority.chain().newest_index());
+        self.record_audit(action, "", format!("accepted keys: {oldest} to {newest}"));
+        self.require_signature();
+    }
+
+    async fn add_admin(&mut self, name: Name, key: VerifyingKey) -> Result<AdminCertificate, Error> {
+        let record = load_record(self.connection(), &name).await?;
+        if record
+            .enrollment
+            .as_ref()
+            .is_some_and(|row| row.keys.signing != key && !row.subject.is_revoked(self.contents()))
+        {
+            return Err(refuse_input(None, format!("the name {name:?} is in use; revoke it first")).into());
+        }
+        let generation = self.create_generation(&name, Some(&record));
+        let certificate = AdminCertificate::new(&self.authority, name, generation, key);
+        self.enroll_admin(certificate.to_enrollment(), &record).await?;
+        Ok(certificate)
+    }
+
+    async fn enroll_admin(&mut self, admin: Enrollment, record: &Record) -> Result<(), Error> {
+        let name = &admin.subject.name;
+        let kind = Kind::find_in_topology(self.contents(), name.as_str()).or(record.get_active_kind(self.contents()));
+        if let Some(kind) = kind.filter(|kind| *kind != Kind::Admin) {
+            return Err(
+                refuse_input(None, format!("{name:?} is already the name of {}", kind.get_noun_phrase())).into()
+            );
+        }
+        self.start_generation(admin.subject.clone(), admin.keys, Some(record));
+        save_enrollments(self.connection(), &[admin]).await
+    }
+}

@@ -1,0 +1,13 @@
+//! The admin API and the `weir admin` command line.
+
+pub mod api;
+mod arguments;
+mod command;
+mod credential;
+mod csv_file;
+mod handler;
+mod output;
+
+pub use arguments::{AdminArgs, AdminCommand};
+pub use command::{AdminConfig, AdminContext, run};
+pub use credential::AdminCredential;

@@ -1,0 +1,104 @@
+//! Renders replies as tables for people or as JSON for scripts.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::Serialize;
+use weir_directory::UnixSeconds;
+
+use super::api::{AuditEntry, Change, IdentitySummary, IssuedToken, NetworkStatus, TopologyEntry};
+use crate::identities::join_names;
+
+pub(super) trait TableRow: Serialize {
+    const HEADER: &[&str];
+
+    fn format_cells(&self) -> Vec<String>;
+}
+
+pub(super) fn format_json(value: &(impl Serialize + ?Sized)) -> String {
+    serde_json::to_string_pretty(value).expect("replies have only string keys") + "\n"
+}
+
+pub(super) fn format_rows<T: TableRow>(rows: &[T], is_json: bool) -> String {
+    if is_json {
+        return format_json(rows);
+    }
+    let header = T::HEADER.iter().map(|title| title.to_string()).collect();
+    let lines: Vec<Vec<String>> = std::iter::once(header).chain(rows.iter().map(T::format_cells)).collect();
+    let get_width = |column: usize| lines.iter().map(|cells| cells[column].len()).max().unwrap_or(0);
+    let widths: Vec<_> = (0..T::HEADER.len()).map(get_width).collect();
+    let format_line = |cells: &Vec<String>| {
+        let padded = cells.iter().zip(&widths).map(|(cell, width)| cell.clone() + &" ".repeat(width + 2 - cell.len()));
+        padded.collect::<String>().trim_end().to_owned() + "\n"
+    };
+    lines.iter().map(format_line).collect()
+}
+
+pub(super) fn format_time(time: UnixSeconds) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time)).to_string()
+}
+
+pub(super) fn format_status(status: &NetworkStatus) -> String {
+    format!(
+        "state        {}\ndirectory    version {}, expires {}\nsigning keys {} to {}\ncontrollers  {}\n",
+        status.catching_up.as_deref().unwrap_or("ready"),
+        status.directory_version,
+        format_time(status.directory_expires_at),
+        status.oldest_key_index,
+        status.newest_key_index,
+        status.controllers.join(" ")
+    )
+}
+
+pub(super) fn format_changes(changes: &[Change]) -> String {
+    let format_change = |Change { kind, name, before, after, .. }: &Change| {
+        let (sign, description) = match (before, after) {
+            (Some(before), Some(after)) => ('~', format!("{before} -> {after}")),
+            (Some(before), None) => ('-', before.clone()),
+            (None, after) => ('+', after.clone().unwrap_or_default()),
+        };
+        let subject = format!("{sign} {kind} {name}");
+        let separator = if description.is_empty() { "" } else { ": " };
+        format!("{}{separator}{description}\n", subject.trim_end())
+    };
+    changes.iter().map(format_change).collect()
+}
+
+impl TableRow for IdentitySummary {
+    const HEADER: &[&str] = &["NAME", "KIND", "STATE", "EXPIRES", "KEY", "GROUPS"];
+
+    fn format_cells(&self) -> Vec<String> {
+        vec![
+            self.name.to_string(),
+            self.kind.as_str().into(),
+            serde_json::json!(self.state).as_str().unwrap_or_default().into(),
+            self.expires_at.map_or("-".into(), format_time),
+            self.key_index.map_or("-".into(), |index| index.to_string()),
+            join_names(&self.groups),
+        ]
+    }
+}
+
+impl TableRow for IssuedToken {
+    const HEADER: &[&str] = &["NAME", "KIND", "EXPIRES", "TOKEN"];
+
+    fn format_cells(&self) -> Vec<String> {
+        vec![self.name.to_string(), self.kind.as_str().into(), format_time(self.expires_at), self.token.clone()]
+    }
+}
+
+impl TableRow for AuditEntry {
+    const HEADER: &[&str] = &["TIME", "ACTOR", "ACTION", "SUBJECT", "DETAIL"];
+
+    fn format_cells(&self) -> Vec<String> {
+        let Self { recorded_at, actor, action, subject, detail, .. } = self.clone();
+        vec![format_time(recorded_at), actor, action, subject, detail]
+    }
+}
+
+impl TableRow for TopologyEntry {
+    const HEADER: &[&str] = &["KIND", "NAME", "DESCRIPTION"];
+
+    fn format_cells(&self) -> Vec<String> {
+        vec![self.kind.clone(), self.name.to_string(), self.description.clone()]
+    }
+}

@@ -1,0 +1,65 @@
+//! The `[controller]` table.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+/// Keeps every expiry time within the range of the database's integers and of date formatting.
+const MAX_LIFETIME: Duration = Duration::from_secs(3650 * DAY.as_secs());
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ControllerConfig {
+    pub listen: SocketAddr,
+    /// A `postgres://` or `sqlite://` URL. The default is the SQLite file `controller.db` in the state directory.
+    pub database: Option<String>,
+    #[serde(with = "humantime_serde")]
+    pub credential_lifetime: Duration,
+    /// How long after its expiry an unrevoked credential can still be renewed. Relays do not admit it meanwhile.
+    #[serde(with = "humantime_serde")]
+    pub renewal_grace_period: Duration,
+    /// Bounds both how long the network runs without a controller and how long a cut-off node misses a revocation.
+    #[serde(with = "humantime_serde")]
+    pub directory_lifetime: Duration,
+    #[serde(with = "humantime_serde")]
+    pub token_lifetime: Duration,
+    /// How long a starting controller waits for the remaining relays. It must exceed their 2 s retry interval.
+    #[serde(with = "humantime_serde")]
+    pub catch_up_period: Duration,
+}
+
+impl Default for ControllerConfig {
+    fn default() -> Self {
+        Self {
+            listen: (Ipv4Addr::UNSPECIFIED, 443).into(),
+            database: None,
+            credential_lifetime: 30 * DAY,
+            renewal_grace_period: 180 * DAY,
+            directory_lifetime: 7 * DAY,
+            token_lifetime: 7 * DAY,
+            catch_up_period: Duration::from_secs(3),
+        }
+    }
+}
+
+impl ControllerConfig {
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        check_lifetime("controller.credential_lifetime", self.credential_lifetime)
+            .and(check_lifetime("controller.directory_lifetime", self.directory_lifetime))
+            .and(check_lifetime("controller.token_lifetime", self.token_lifetime))
+            .map_err(Error::InvalidConfig)
+    }
+}
+
+pub(crate) fn check_lifetime(setting: &str, lifetime: Duration) -> Result<(), String> {
+    if (Duration::from_secs(1)..=MAX_LIFETIME).contains(&lifetime) {
+        return Ok(());
+    }
+    Err(format!("{setting} is {}; expected 1s to 3650 days", humantime::format_duration(lifetime)))
+}

@@ -1,0 +1,177 @@
+//! One replica's view of a network, kept in step with the database.
+
+use std::sync::Arc;
+
+use sqlx::{AnyConnection, Row, any::AnyRow};
+use tokio::sync::{Mutex, watch};
+use weir_directory::{Authority, Contents, Directory, KeyChain, Scope, StateDirectory};
+
+use crate::{
+    ControllerConfig, Error,
+    catch_up::CatchUp,
+    database::{Database, get_encoded, get_unsigned},
+    key_file::KeyFile,
+    topology::check_addresses,
+};
+
+/// The audit log's actor for changes made in-process. It is not a valid name, so no admin can have it.
+pub(crate) const LOCAL_ACTOR: &str = "(local)";
+/// The audit log's actor for changes that the controller makes by itself.
+pub(crate) const CONTROLLER_ACTOR: &str = "(controller)";
+
+/// Direct access to a network's database and signing key.
+///
+/// It is safe to use beside a running controller, which publishes its changes. Unlike [`crate::run`], it does not wait
+/// for relays, so it must not be used on a restored database that has not caught up.
+pub struct Controller {
+    pub(crate) config: ControllerConfig,
+    pub(crate) state_directory: StateDirectory,
+    pub(crate) database: Database,
+    pub(crate) replica: Mutex<Replica>,
+    pub(crate) snapshot: watch::Sender<Arc<Snapshot>>,
+    /// `Some` while the database may be behind the network.
+    pub(crate) catch_up: watch::Sender<Option<CatchUp>>,
+}
+
+/// Locked for each transaction and refresh, so that the database's counters are observed in order.
+pub(crate) struct Replica {
+    pub key_file: KeyFile,
+    /// The highest that this replica has seen.
+    pub write_count: u64,
+}
+
+/// The committed signing state. The directory of an empty database has version 0 and is never served.
+pub(crate) struct Snapshot {
+    pub authority: Authority,
+    pub directory: Directory,
+}
+
+impl Snapshot {
+    fn create_empty(authority: &Authority) -> Self {
+        Self { authority: authority.clone(), directory: authority.sign_directory(Contents::default(), 0, 0, 0) }
+    }
+}
+
+impl Controller {
+    /// Creates a network whose controllers nodes reach at `addresses`, each a `HOST:PORT`.
+    pub async fn create_network(
+        config: ControllerConfig,
+        state_directory: StateDirectory,
+        addresses: Vec<String>,
+    ) -> Result<Self, Error> {
+        check_addresses(&addresses).map_err(Error::InvalidConfig)?;
+        match KeyFile::load(&state_directory) {
+            Err(Error::NoNetwork(_)) => {}
+            result => {
+                return Err(result.err().unwrap_or(Error::NetworkExists(state_directory.path().display().to_string())));
+            }
+        }
+        let key_file = KeyFile::generate(addresses);
+        let controller = match Self::connect(config, state_directory, key_file.clone()).await {
+            Err(Error::WrongNetwork) => return Err(Error::NetworkExists("the database".into())),
+            result => result?,
+        };
+        let mut transaction = controller.begin_transaction(LOCAL_ACTOR).await?;
+        transaction.record_audit("init", "", key_file.authority.controllers.join(" "));
+        transaction.require_signature();
+        key_file.save(&controller.state_directory)?;
+        transaction.commit().await?;
+        Ok(controller)
+    }
+
+    /// Opens the network whose key is in `state_directory`. Returns [`Error::NoNetwork`] if there is none.
+    pub async fn open(config: ControllerConfig, state_directory: StateDirectory) -> Result<Self, Error> {
+        let key_file = KeyFile::load(&state_directory)?;
+        Self::connect(config, state_directory, key_file).await
+    }
+
+    async fn connect(
+        config: ControllerConfig,
+        state_directory: StateDirectory,
+        key_file: KeyFile,
+    ) -> Result<Self, Error> {
+        config.validate()?;
+        let controller = Self {
+            database: Database::open(&config, &state_directory).await?,
+            snapshot: watch::Sender::new(Arc::new(Snapshot::create_empty(&key_file.authority))),
+            replica: Mutex::new(Replica { key_file, write_count: 0 }),
+            catch_up: watch::Sender::new(None),
+            config,
+            state_directory,
+        };
+        controller.refresh_snapshot().await?;
+        Ok(controller)
+    }
+
+    /// Returns the newest directory, for [`StateDirectory::save_directory`].
+    pub async fn load_directory(&self) -> Result<Directory, Error> {
+        self.refresh_snapshot().await?;
+        Ok(self.get_snapshot().directory.clone())
+    }
+
+    /// Waits until the database connections have closed.
+    pub async fn close(&self) {
+        self.database.pool.close().await;
+    }
+
+    pub(crate) fn get_snapshot(&self) -> Arc<Snapshot> {
+        self.snapshot.borrow().clone()
+    }
+
+    /// Picks up other replicas' writes, and returns the database's heartbeat count.
+    pub(crate) async fn refresh_snapshot(&self) -> Result<u64, Error> {
+        let mut replica = self.replica.lock().await;
+        let mut connection = self.database.pool.acquire().await?;
+        let network = sqlx::query("SELECT * FROM network").fetch_one(&mut *connection).await?;
+        self.synchronize_snapshot(&mut replica, &mut connection, &network).await?;
+        get_unsigned(&network, "heartbeat_count")
+    }
+
+    /// Brings the snapshot in line with `network`, a row of the table of that name.
+    pub(crate) async fn synchronize_snapshot(
+        &self,
+        replica: &mut Replica,
+        connection: &mut AnyConnection,
+        network: &AnyRow,
+    ) -> Result<(), Error> {
+        let (write_count, version) =
+            (get_unsigned(network, "write_count")?, get_unsigned(network, "directory_version")?);
+        let snapshot = self.get_snapshot();
+        if write_count < replica.write_count || version < snapshot.directory.version() {
+            tracing::error!(event = "database_rolled_back", write_count, previous_write_count = replica.write_count);
+            self.start_catch_up(Some(snapshot.directory.clone()), true);
+        }
+        replica.write_count = write_count;
+        if version != snapshot.directory.version() {
+            let snapshot = load_snapshot(connection, &replica.key_file).await?;
+            self.install_snapshot(replica, Arc::new(snapshot));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn install_snapshot(&self, replica: &mut Replica, snapshot: Arc<Snapshot>) {
+        if weir_directory::encode(&replica.key_file.authority) != weir_directory::encode(&snapshot.authority) {
+            replica.key_file.authority = snapshot.authority.clone();
+            // The database has the key, so the write is not lost, and the next start tries again.
+            if let Err(error) = replica.key_file.save(&self.state_directory) {
+                tracing::error!(event = "key_file_not_saved", %error);
+            }
+        }
+        self.snapshot.send_replace(snapshot);
+    }
+}
+
+async fn load_snapshot(connection: &mut AnyConnection, key_file: &KeyFile) -> Result<Snapshot, Error> {
+    let Some(row) = sqlx::query("SELECT * FROM signed_state").fetch_optional(connection).await? else {
+        return Ok(Snapshot::create_empty(&key_file.authority));
+    };
+    let mut authority = key_file.open_authority(&row.try_get::<Vec<u8>, _>("sealed_authority")?)?;
+    // A restored database must not undo a rotation or a retirement that the key file has seen.
+    if key_file.authority.chain().newest_index() > authority.chain().newest_index() {
+        authority = key_file.authority.clone();
+    }
+    authority.oldest_key_index = authority.oldest_key_index.max(key_file.authority.oldest_key_index);
+    let root = KeyChain::new(authority.chain().root());
+    let directory = Directory::apply_update(None, &root, Scope::Full, get_encoded(&row, "directory")?)?;
+    Ok(Snapshot { authority, directory })
+}

@@ -1,0 +1,147 @@
+//! Connections to SQLite or PostgreSQL, and the bulk statements that both accept.
+
+use std::{fs::OpenOptions, path::Path, time::Duration};
+
+use serde::de::DeserializeOwned;
+use sqlx::{
+    Any, AnyConnection, AnyPool, AssertSqlSafe, ConnectOptions, Row,
+    any::{AnyArguments, AnyConnectOptions, AnyPoolOptions, AnyRow},
+    sqlite::SqliteConnectOptions,
+};
+use weir_directory::{Name, StateDirectory};
+
+use crate::{ControllerConfig, Error};
+
+pub(crate) type Query<'q> = sqlx::query::Query<'q, Any, AnyArguments>;
+
+const SQLITE_FILE: &str = "controller.db";
+const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 60000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL";
+/// The timeout frees the write lock of a replica that is frozen or cut off. Commits are flushed whatever the server's
+/// default is, and a stronger default, such as waiting for a standby, is kept.
+const POSTGRESQL_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '10s'; \
+    SET default_transaction_isolation = 'read committed'; \
+    SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
+/// Rows per statement.
+const BATCH_SIZE: usize = 128;
+
+pub(crate) struct Database {
+    pub pool: AnyPool,
+    pub is_sqlite: bool,
+}
+
+impl Database {
+    /// Connects and brings the schema up to date.
+    pub async fn open(config: &ControllerConfig, state_directory: &StateDirectory) -> Result<Self, Error> {
+        sqlx::any::install_default_drivers();
+        let (options, is_sqlite) = match config.database.as_deref() {
+            None => (prepare_sqlite_file(&state_directory.path().join(SQLITE_FILE))?, true),
+            Some(url) if url.starts_with("sqlite:") => {
+                (prepare_sqlite_file(url.parse::<SqliteConnectOptions>()?.get_filename())?, true)
+            }
+            Some(url) if url.starts_with("postgres") => (url.parse()?, false),
+            Some(_) => {
+                return Err(Error::InvalidConfig("controller.database must be a postgres:// or sqlite:// URL".into()));
+            }
+        };
+        let settings = if is_sqlite { SQLITE_SETTINGS } else { POSTGRESQL_SETTINGS };
+        let pool = AnyPoolOptions::new()
+            .max_connections(8)
+            .acquire_timeout(Duration::from_secs(5))
+            .after_connect(move |connection, _| {
+                Box::pin(async move { sqlx::raw_sql(settings).execute(connection).await.map(drop) })
+            })
+            .connect_with(options.disable_statement_logging())
+            .await?;
+        sqlx::migrate!().run(&pool).await.map_err(sqlx::Error::from)?;
+        Ok(Self { pool, is_sqlite })
+    }
+
+    /// Returns a consistent copy of a SQLite database. Its unused tokens are expired, because they may be used
+    /// between the backup and its restoration.
+    pub async fn create_backup(&self, state_directory: &StateDirectory) -> Result<Vec<u8>, Error> {
+        let file = tempfile::NamedTempFile::new_in(state_directory.path())
+            .map_err(Error::from_io("cannot create the backup"))?;
+        let mut copy = prepare_sqlite_file(file.path())?.connect().await?;
+        sqlx::query("VACUUM INTO $1").bind(file.path().to_string_lossy().as_ref()).execute(&self.pool).await?;
+        crate::records::expire_invitations(&mut copy, i64::MAX as u64).await?;
+        sqlx::Connection::close(copy).await?;
+        tokio::fs::read(file.path()).await.map_err(Error::from_io("cannot read the backup"))
+    }
+}
+
+/// Creates the file owner-only. SQLite gives its journal files the same mode.
+fn prepare_sqlite_file(path: &Path) -> Result<AnyConnectOptions, Error> {
+    let create_file = || {
+        let path = std::path::absolute(path)?;
+        std::fs::create_dir_all(path.parent().unwrap_or(&path))?;
+        // Closing any descriptor of an open database would drop this process's locks on it.
+        if !path.exists() {
+            let mut options = OpenOptions::new();
+            #[cfg(unix)]
+            std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+            options.create(true).append(true).open(&path)?;
+        }
+        Ok(path)
+    };
+    let path = create_file().map_err(Error::from_io(format!("cannot create {}", path.display())))?;
+    Ok(AnyConnectOptions::from_url(&SqliteConnectOptions::new().filename(path).to_url_lossy())?)
+}
+
+/// Inserts `rows` into `columns` of `table`, replacing rows with the same first column.
+pub(crate) async fn upsert_rows<T: Sync>(
+    connection: &mut AnyConnection,
+    table: &'static str,
+    columns: &[&'static str],
+    rows: &[T],
+    bind_row: impl for<'q> Fn(Query<'q>, &T) -> Query<'q>,
+) -> Result<(), Error> {
+    let assignments: Vec<_> = columns.iter().map(|column| format!("{column} = excluded.{column}")).collect();
+    for batch in rows.chunks(BATCH_SIZE) {
+        let tuples: Vec<_> =
+            (0..batch.len()).map(|index| format_parameters(index * columns.len(), columns.len())).collect();
+        let statement = format!(
+            "INSERT INTO {table} ({}) VALUES {} ON CONFLICT ({}) DO UPDATE SET {}",
+            columns.join(", "),
+            tuples.join(", "),
+            columns[0],
+            assignments.join(", ")
+        );
+        batch.iter().fold(sqlx::query(AssertSqlSafe(statement)), &bind_row).execute(&mut *connection).await?;
+    }
+    Ok(())
+}
+
+/// Selects the rows of `table` with the given names, or all rows.
+pub(crate) async fn select_rows<T>(
+    connection: &mut AnyConnection,
+    table: &'static str,
+    names: Option<&[Name]>,
+    parse_row: fn(&AnyRow) -> Result<T, Error>,
+) -> Result<Vec<T>, Error> {
+    let Some(names) = names else {
+        let rows = sqlx::query(AssertSqlSafe(format!("SELECT * FROM {table}"))).fetch_all(connection).await?;
+        return rows.iter().map(parse_row).collect();
+    };
+    let mut records = Vec::new();
+    for batch in names.chunks(BATCH_SIZE) {
+        let statement = format!("SELECT * FROM {table} WHERE name IN {}", format_parameters(0, batch.len()));
+        let query = batch.iter().fold(sqlx::query(AssertSqlSafe(statement)), |query, name| query.bind(name.as_str()));
+        for row in query.fetch_all(&mut *connection).await? {
+            records.push(parse_row(&row)?);
+        }
+    }
+    Ok(records)
+}
+
+fn format_parameters(offset: usize, count: usize) -> String {
+    let parameters: Vec<_> = (offset + 1..=offset + count).map(|number| format!("${number}")).collect();
+    format!("({})", parameters.join(", "))
+}
+
+pub(crate) fn get_unsigned(row: &AnyRow, column: &'static str) -> Result<u64, Error> {
+    row.try_get::<i64, _>(column)?.try_into().map_err(|_| Error::MalformedRecord(column))
+}
+
+pub(crate) fn get_encoded<T: DeserializeOwned>(row: &AnyRow, column: &'static str) -> Result<T, Error> {
+    weir_directory::decode(&row.try_get::<Vec<u8>, _>(column)?).ok_or(Error::MalformedRecord(column))
+}

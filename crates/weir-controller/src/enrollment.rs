@@ -1,0 +1,212 @@
+//! Issues credentials: for a token, for an older credential, or in bulk for local tools.
+
+use std::{num::NonZero, sync::Arc, thread};
+
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use weir_directory::{
+    AdmissionError, Authority, Credential, Identity, IdentityOverride, Name, NodeKeys, PublicKeys, SignedCredential,
+    UnixSeconds,
+};
+use weir_enrollment::{
+    Token,
+    api::{EnrollRequest, Grant, Refusal},
+};
+
+use crate::{
+    Controller, Error,
+    controller::{LOCAL_ACTOR, Snapshot},
+    identities::Invitee,
+    records::{Enrollment, Invitation, Kind, Record, Subject, load_record, save_enrollments},
+    transaction::Transaction,
+};
+
+/// A name in the topology becomes a relay or a connector, and any other name a client.
+#[derive(Debug, Clone)]
+pub struct MintRequest {
+    pub name: Name,
+    pub groups: Vec<Name>,
+}
+
+impl Controller {
+    /// Generates and enrolls identities in one transaction, replacing any with the same names. This is for development
+    /// and load tools: a production node generates its own keys.
+    pub async fn mint_identities(&self, requests: Vec<MintRequest>) -> Result<Vec<Identity>, Error> {
+        let generate_keys = |_: &MintRequest| {
+            let keys = NodeKeys::generate(&mut rand::rng());
+            (keys.public_keys(), keys)
+        };
+        let key_pairs = map_in_parallel(&requests, generate_keys);
+        let invitees: Vec<_> =
+            requests.into_iter().map(|MintRequest { name, groups }| Invitee { name, groups, line: None }).collect();
+
+        let mut transaction = self.begin_transaction(LOCAL_ACTOR).await?;
+        let records = transaction.load_distinct_records(&invitees).await?;
+        let mut enrollments = Vec::new();
+        for (invitee, (keys, _)) in invitees.iter().zip(&key_pairs) {
+            let record = records.get(&invitee.name);
+            let subject = transaction.create_subject(invitee, record)?;
+            enrollments.push(transaction.start_generation(subject, *keys, record));
+        }
+        save_enrollments(transaction.connection(), &enrollments).await?;
+        let (issued_at, authority) = (transaction.now, transaction.authority.clone());
+        transaction.commit().await?;
+
+        let credentials =
+            map_in_parallel(&enrollments, |enrollment| sign_credential(&authority, enrollment, issued_at));
+        let create_identity = |(signed_credential, (_, keys)): (Result<_, Error>, _)| {
+            let (chain, controllers) = (authority.chain().clone(), authority.controllers.clone());
+            Ok(Identity { keys, signed_credential: signed_credential?, chain, controllers })
+        };
+        credentials.into_iter().zip(key_pairs).map(create_identity).collect()
+    }
+
+    /// Checks a token's secret without the write lock, so that a caller who has no token cannot hold up writes.
+    pub(crate) async fn check_token(&self, request: &EnrollRequest) -> Result<(), Error> {
+        let record = load_record(&mut *self.database.pool.acquire().await?, &request.name).await?;
+        Ok(check_secret(&record, &request.secret).map(drop)?)
+    }
+
+    pub(crate) async fn enroll(&self, request: EnrollRequest) -> Result<Grant, Error> {
+        let EnrollRequest { name, secret, keys } = request;
+        let mut transaction = self.begin_transaction(name.as_str()).await?;
+        let record = load_record(transaction.connection(), &name).await?;
+        let invitation = check_secret(&record, &secret)?;
+        let subject = invitation.subject.clone();
+        let topology_kind = Kind::find_in_topology(transaction.contents(), name.as_str());
+        if subject.is_revoked(transaction.contents()) || topology_kind.unwrap_or(Kind::Technician) != subject.kind {
+            return Err(Refusal::InvalidToken.into());
+        }
+        let enrollment = match &record.enrollment {
+            // The node that used the token is retrying after a lost reply.
+            Some(used) if used.subject.generation == subject.generation && used.keys == keys => {
+                transaction.extend_enrollment(used.clone())?
+            }
+            Some(used) if used.subject.generation >= subject.generation => return Err(Refusal::TokenUsed.into()),
+            _ if transaction.now >= invitation.expires_at => return Err(Refusal::TokenExpired.into()),
+            _ => transaction.start_generation(subject, keys, Some(&record)),
+        };
+        let (mut grant, snapshot) = transaction.commit_grant(enrollment).await?;
+        let role = grant.signed_credential.credential.role;
+        grant.directory = Some(snapshot.directory.create_update(0, role.into()));
+        tracing::info!(event = "enrolled", %name, %role);
+        Ok(grant)
+    }
+
+    /// `signed` has a valid signature, and the caller holds its key.
+    pub(crate) async fn renew(&self, signed: SignedCredential) -> Result<Grant, Error> {
+        let Credential { name, role, keys, groups, generation, expires_at, .. } = signed.credential;
+        let subject = Subject { name: name.clone(), kind: role.into(), groups, generation };
+        let presented = Enrollment { subject, keys, key_index: signed.key_index, expires_at };
+
+        let mut transaction = self.begin_transaction(name.as_str()).await?;
+        let record = load_record(transaction.connection(), &name).await?;
+        let stored = check_enrollment(&transaction.base, &presented, &record)?;
+        // Without relays nothing has vouched for the revocations, and this credential shows that history is missing.
+        if stored.is_none() && transaction.base.directory.enrolled_relays().next().is_none() {
+            return Err(Refusal::CatchingUp { reported_count: 0, relay_count: 0 }.into());
+        }
+        if stored.is_none() {
+            transaction.record_audit("recover", name.as_str(), "enrollment restored from its credential");
+        }
+        let enrollment =
+            transaction.extend_enrollment(Enrollment { expires_at, ..stored.unwrap_or(&presented).clone() })?;
+        tracing::debug!(event = "renewed", %name);
+        Ok(transaction.commit_grant(enrollment).await?.0)
+    }
+}
+
+impl Transaction<'_> {
+    /// Enrolls a new generation and revokes the older ones. A technician's first enrollment leaves the directory as is.
+    pub fn start_generation(&mut self, subject: Subject, keys: PublicKeys, record: Option<&Record>) -> Enrollment {
+        let name = &subject.name;
+        let is_replacement = record.is_some_and(|record| record.enrollment.is_some())
+            || self.contents().identities.get(name.as_str()).is_some();
+        if is_replacement {
+            let identity = IdentityOverride { minimum_generation: subject.generation, groups: None };
+            self.contents_mut().identities.insert(name.clone(), identity);
+        }
+        self.set_node_keys(name, Some(keys));
+        self.record_audit(if is_replacement { "re-enroll" } else { "enroll" }, name.as_str(), subject.kind.as_str());
+        let expires_at = self.now + self.controller.config.credential_lifetime.as_secs();
+        Enrollment { subject, keys, key_index: self.authority.chain().newest_index(), expires_at }
+    }
+
+    fn extend_enrollment(&self, mut enrollment: Enrollment) -> Result<Enrollment, Refusal> {
+        let config = &self.controller.config;
+        if self.now >= enrollment.expires_at.saturating_add(config.renewal_grace_period.as_secs()) {
+            return Err(Refusal::GracePeriodEnded);
+        }
+        let identity = self.contents().identities.get(enrollment.subject.name.as_str());
+        if let Some(groups) = identity.and_then(|identity| identity.groups.clone()) {
+            enrollment.subject.groups = groups;
+        }
+        let expires_at = self.now + config.credential_lifetime.as_secs();
+        Ok(Enrollment { key_index: self.authority.chain().newest_index(), expires_at, ..enrollment })
+    }
+
+    async fn commit_grant(mut self, enrollment: Enrollment) -> Result<(Grant, Arc<Snapshot>), Error> {
+        let grant = Grant {
+            signed_credential: sign_credential(&self.authority, &enrollment, self.now)?,
+            chain: self.authority.chain().clone(),
+            controllers: self.authority.controllers.clone(),
+            directory: None,
+        };
+        save_enrollments(self.connection(), &[enrollment]).await?;
+        Ok((grant, self.commit().await?))
+    }
+}
+
+/// Decides whether a validly signed credential is still its name's newest. Returns the stored enrollment, or `None` if
+/// the database lacks it, as after a restoration.
+pub(crate) fn check_enrollment<'a>(
+    snapshot: &Snapshot,
+    presented: &Enrollment,
+    record: &'a Record,
+) -> Result<Option<&'a Enrollment>, AdmissionError> {
+    let (subject, contents) = (&presented.subject, snapshot.directory.contents());
+    let stored = record.enrollment.as_ref().filter(|stored| stored.subject.generation >= subject.generation);
+    let get_holder = |row: &Enrollment| (row.subject.kind, row.subject.generation, row.keys);
+    if subject.is_revoked(contents) || stored.is_some_and(|stored| get_holder(stored) != get_holder(presented)) {
+        return Err(AdmissionError::Revoked);
+    }
+    let listed = snapshot.directory.get_node(subject.name.as_str()).map(|(role, keys)| (Kind::from(role), keys));
+    if matches!(subject.kind, Kind::Relay | Kind::Connector) && listed != Some((subject.kind, presented.keys)) {
+        return Err(AdmissionError::NotListed);
+    }
+    // A retired key may be stolen, so its signature counts only where the database or the directory confirms the keys.
+    let is_confirmed = stored.is_some() || listed == Some((subject.kind, presented.keys));
+    if presented.key_index < snapshot.authority.oldest_key_index && !is_confirmed {
+        return Err(AdmissionError::RetiredKey);
+    }
+    Ok(stored)
+}
+
+fn check_secret<'a>(record: &'a Record, secret: &[u8]) -> Result<&'a Invitation, Refusal> {
+    let secret_hash = Token::hash_secret(secret);
+    let invitation = record.invitation.as_ref();
+    invitation
+        .filter(|row| verify_slices_are_equal(&row.secret_hash, &secret_hash).is_ok())
+        .ok_or(Refusal::InvalidToken)
+}
+
+fn sign_credential(
+    authority: &Authority,
+    enrollment: &Enrollment,
+    issued_at: UnixSeconds,
+) -> Result<SignedCredential, Error> {
+    let Enrollment { subject: Subject { name, kind, groups, generation }, keys, expires_at, .. } = enrollment.clone();
+    let role = kind.to_role().ok_or(AdmissionError::WrongRole)?;
+    Ok(authority.sign_credential(Credential { name, role, keys, groups, generation, issued_at, expires_at }))
+}
+
+fn map_in_parallel<T: Sync, U: Send>(items: &[T], map_item: impl Fn(&T) -> U + Copy + Send) -> Vec<U> {
+    let chunk_size = items.len().div_ceil(thread::available_parallelism().map_or(1, NonZero::get)).max(256);
+    thread::scope(|scope| {
+        let spawn_worker = |chunk| scope.spawn(move || <[T]>::iter(chunk).map(map_item).collect::<Vec<_>>());
+        let workers: Vec<_> = items.chunks(chunk_size).map(spawn_worker).collect();
+        workers
+            .into_iter()
+            .flat_map(|worker| worker.join().expect("a key generation or signing thread panicked"))
+            .collect()
+    })
+}

@@ -1,0 +1,70 @@
+//! The errors of the controller and of `weir admin`.
+
+use std::{io, path::PathBuf};
+
+use weir_directory::{AdmissionError, DirectoryError, StoreError};
+use weir_enrollment::api::Refusal;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{} holds no signing key; run `weir admin init`, or copy `network-key` from a replica or backup", .0.display())]
+    NoNetwork(PathBuf),
+    #[error("a network already exists in {0}")]
+    NetworkExists(String),
+    #[error("the database belongs to a network other than that of `network-key`")]
+    WrongNetwork,
+    #[error("there is no admin credential at {}; set admin.credential, or run `weir admin init`", .0.display())]
+    NoAdminCredential(PathBuf),
+    #[error("{} already exists, and is not overwritten", .0.display())]
+    FileExists(PathBuf),
+    #[error("the controller's reply does not match the request")]
+    UnexpectedReply,
+    #[error("invalid configuration: {0}")]
+    InvalidConfig(String),
+    #[error("database: {0}")]
+    Database(sqlx::Error),
+    #[error("the database holds a malformed {0}")]
+    MalformedRecord(&'static str),
+    #[error("{operation}: {error}")]
+    Io { operation: String, error: io::Error },
+    #[error(transparent)]
+    Listen(#[from] weir_transport::ListenError),
+    #[error("{}: {refusal}", path.display())]
+    InvalidFile { path: PathBuf, refusal: Refusal },
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Request(#[from] weir_enrollment::Error),
+    #[error(transparent)]
+    Directory(#[from] DirectoryError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl Error {
+    pub(crate) fn from_io(operation: impl Into<String>) -> impl FnOnce(io::Error) -> Self {
+        move |error| Self::Io { operation: operation.into(), error }
+    }
+}
+
+impl From<sqlx::Error> for Error {
+    fn from(error: sqlx::Error) -> Self {
+        Self::Database(error)
+    }
+}
+
+impl From<AdmissionError> for Error {
+    fn from(error: AdmissionError) -> Self {
+        Self::Refused(error.into())
+    }
+}
+
+/// Creates the refusal for bad input, with its line number if it came from a file.
+pub(crate) fn refuse_input(line: Option<u64>, message: impl Into<String>) -> Refusal {
+    // A parser's message can quote the input, and it ends up on a terminal.
+    let message = message.into().replace(char::is_control, " ");
+    match line {
+        Some(line) => Refusal::InvalidLine { line, message },
+        None => Refusal::InvalidRequest(message),
+    }
+}

@@ -1,0 +1,292 @@
+//! What an admin does to identities: invite, regroup, revoke and list.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
+
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use weir_directory::{Contents, GroupId, IdentityOverride, Name, PublicKeys, UnixSeconds};
+use weir_enrollment::{Token, api::Refusal};
+
+use crate::{
+    Error,
+    config::check_lifetime,
+    error::refuse_input,
+    records::{Invitation, Kind, Record, Subject, load_record, load_records, save_enrollments, save_invitations},
+    transaction::{Transaction, create_serial_number},
+};
+
+/// The most groups that one technician can be in. It keeps a credential within `MAX_CREDENTIAL_SIZE`.
+pub const MAX_GROUP_COUNT: usize = 64;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invitee {
+    pub name: Name,
+    pub groups: Vec<Name>,
+    /// The line in the CSV file, for error messages.
+    pub line: Option<u64>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct InviteRequest {
+    pub invitees: Vec<Invitee>,
+    pub lifetime: Option<Duration>,
+    /// Includes names that have a valid, unused token.
+    pub allow_reissue: bool,
+    /// Includes names that have enrolled or are revoked.
+    pub allow_reenrollment: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IssuedToken {
+    pub name: Name,
+    pub kind: Kind,
+    pub groups: Vec<Name>,
+    pub expires_at: UnixSeconds,
+    pub token: String,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct InviteReply {
+    pub tokens: Vec<IssuedToken>,
+    /// Names that got no token, because they have a valid one, have enrolled or are revoked.
+    pub skipped: Vec<Name>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum IdentityState {
+    NotInvited,
+    Invited,
+    TokenExpired,
+    Enrolled,
+    Expired,
+    Revoked,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdentitySummary {
+    pub name: Name,
+    pub kind: Kind,
+    pub state: IdentityState,
+    pub groups: Vec<Name>,
+    /// Of the credential, or of the token until it is used.
+    pub expires_at: Option<UnixSeconds>,
+    /// The signing key of the newest credential.
+    pub key_index: Option<u32>,
+}
+
+impl Transaction<'_> {
+    /// Issues tokens. A new token voids the name's previous one. A name in the topology is a relay or a connector.
+    pub async fn invite(&mut self, request: InviteRequest) -> Result<InviteReply, Error> {
+        let InviteRequest { invitees, lifetime, allow_reissue, allow_reenrollment } = request;
+        let lifetime = lifetime.unwrap_or(self.controller.config.token_lifetime);
+        check_lifetime("the token lifetime", lifetime).map_err(Refusal::InvalidRequest)?;
+        let expires_at = self.now + lifetime.as_secs();
+        let records = self.load_distinct_records(&invitees).await?;
+        let (mut reply, mut invitations) = (InviteReply::default(), Vec::new());
+        for invitee in invitees {
+            let record = records.get(&invitee.name);
+            let subject = self.create_subject(&invitee, record)?;
+            let Invitee { name, groups, .. } = invitee;
+            let is_allowed = if self.has_enrolled_or_is_revoked(&subject, record) {
+                allow_reenrollment
+            } else {
+                let invitation = record.and_then(|record| record.invitation.as_ref());
+                allow_reissue
+                    || invitation
+                        .is_none_or(|row| row.expires_at <= self.now || row.subject.is_revoked(self.contents()))
+            };
+            if !is_allowed {
+                reply.skipped.push(name);
+                continue;
+            }
+            let token = Token {
+                name: name.clone(),
+                controllers: self.authority.controllers.clone(),
+                pinned_key: self.authority.chain().newest_key(),
+                secret: rand::rng().random(),
+            };
+            self.record_audit(
+                "invite",
+                name.as_str(),
+                format!("{} {}", subject.kind.as_str(), join_names(&groups)).trim_end(),
+            );
+            reply.tokens.push(IssuedToken { name, kind: subject.kind, groups, expires_at, token: token.to_string() });
+            invitations.push(Invitation { subject, secret_hash: Token::hash_secret(&token.secret), expires_at });
+        }
+        save_invitations(self.connection(), &invitations).await?;
+        Ok(reply)
+    }
+
+    fn has_enrolled_or_is_revoked(&self, subject: &Subject, record: Option<&Record>) -> bool {
+        let name = subject.name.as_str();
+        if subject.kind != Kind::Technician {
+            return self.base.directory.get_node(name).is_some();
+        }
+        // A name with an override and no record was in the part of the history that a restoration lost.
+        record.map_or(self.contents().identities.get(name).is_some(), |record| {
+            record.enrollment.is_some() || record.get_active_kind(self.contents()).is_none()
+        })
+    }
+
+    pub async fn load_distinct_records(&mut self, invitees: &[Invitee]) -> Result<BTreeMap<Name, Record>, Error> {
+        let mut first_lines = HashMap::new();
+        for Invitee { name, line, .. } in invitees {
+            if let Some(first_line) = first_lines.insert(name, line) {
+                let location = first_line.map(|line| format!(", first on line {line}")).unwrap_or_default();
+                return Err(refuse_input(*line, format!("duplicate name {name:?}{location}")).into());
+            }
+        }
+        let mut names: Vec<_> = first_lines.into_keys().cloned().collect();
+        names.sort_unstable();
+        load_records(self.connection(), Some(&names)).await
+    }
+
+    /// Returns the next generation of a technician, relay or connector.
+    pub fn create_subject(&self, invitee: &Invitee, record: Option<&Record>) -> Result<Subject, Refusal> {
+        let Invitee { name, groups, line } = invitee;
+        let kind = Kind::find_in_topology(self.contents(), name.as_str()).unwrap_or(Kind::Technician);
+        if record.is_some_and(|record| record.get_active_kind(self.contents()) == Some(Kind::Admin)) {
+            return Err(refuse_input(*line, format!("{name:?} is the name of an admin")));
+        }
+        if kind != Kind::Technician && !groups.is_empty() {
+            return Err(refuse_input(*line, format!("{name:?} is a {}, which cannot be in groups", kind.as_str())));
+        }
+        let groups = resolve_groups(self.contents(), groups, *line)?;
+        Ok(Subject { name: name.clone(), kind, groups, generation: self.create_generation(name, record) })
+    }
+
+    /// Returns a generation that is above every one issued or revoked for `name`.
+    pub fn create_generation(&self, name: &Name, record: Option<&Record>) -> u64 {
+        let issued = record.and_then(Record::get_newest_subject).map_or(0, |subject| subject.generation);
+        create_serial_number(issued.max(self.contents().get_minimum_generation(name.as_str())))
+    }
+
+    pub async fn set_groups(&mut self, name: &Name, group_names: &[Name]) -> Result<(), Error> {
+        let record = load_record(self.connection(), name).await?;
+        if record.get_active_kind(self.contents()) != Some(Kind::Technician) {
+            return Err(refuse_input(None, format!("{name:?} is not an invited or enrolled technician")).into());
+        }
+        let groups = resolve_groups(self.contents(), group_names, None)?;
+        if let Some(mut enrollment) = record.enrollment {
+            enrollment.subject.groups = groups.clone();
+            save_enrollments(self.connection(), &[enrollment]).await?;
+        }
+        if let Some(mut invitation) = record.invitation {
+            invitation.subject.groups = groups.clone();
+            save_invitations(self.connection(), &[invitation]).await?;
+        }
+        let minimum_generation = self.contents().get_minimum_generation(name.as_str());
+        self.contents_mut()
+            .identities
+            .insert(name.clone(), IdentityOverride { minimum_generation, groups: Some(groups) });
+        self.record_audit("set-groups", name.as_str(), join_names(group_names));
+        Ok(())
+    }
+
+    /// Revokes every credential and token of `names`. They are all in the directory, so relays preserve them.
+    pub async fn revoke(&mut self, names: &[Name], allow_unknown: bool) -> Result<(), Error> {
+        let records = load_records(self.connection(), Some(names)).await?;
+        for name in names {
+            let is_known = records.contains_key(name)
+                || Kind::find_in_topology(self.contents(), name.as_str()).is_some()
+                || self.contents().identities.get(name.as_str()).is_some();
+            if !is_known && !allow_unknown {
+                return Err(
+                    refuse_input(None, format!("no identity is named {name:?}; --force revokes it anyway")).into()
+                );
+            }
+            let minimum_generation = self.create_generation(name, records.get(name));
+            self.contents_mut().identities.insert(name.clone(), IdentityOverride { minimum_generation, groups: None });
+            self.set_node_keys(name, None);
+            self.record_audit("revoke", name.as_str(), "");
+        }
+        Ok(())
+    }
+
+    /// Sets the keys of a relay or connector. It does nothing for any other name.
+    pub fn set_node_keys(&mut self, name: &Name, keys: Option<PublicKeys>) {
+        if let Some(relay) = self.contents().relays.get(name.as_str()).cloned() {
+            self.contents_mut().relays.insert(name.clone(), weir_directory::Relay { keys, ..relay });
+        } else if let Some(connector) = self.contents().connectors.get(name.as_str()).cloned() {
+            self.contents_mut().connectors.insert(name.clone(), weir_directory::Connector { keys, ..connector });
+        }
+    }
+}
+
+fn resolve_groups(contents: &Contents, names: &[Name], line: Option<u64>) -> Result<Vec<GroupId>, Refusal> {
+    let resolve_group = |name: &Name| {
+        contents.groups.get(name.as_str()).copied().ok_or_else(|| refuse_input(line, format!("unknown group {name:?}")))
+    };
+    let mut groups = names.iter().map(resolve_group).collect::<Result<Vec<_>, _>>()?;
+    groups.sort_unstable();
+    groups.dedup();
+    if groups.len() > MAX_GROUP_COUNT {
+        return Err(refuse_input(line, format!("{} groups exceed the limit of {MAX_GROUP_COUNT}", groups.len())));
+    }
+    Ok(groups)
+}
+
+pub(crate) fn join_names(names: &[Name]) -> String {
+    names.iter().map(Name::as_str).collect::<Vec<_>>().join(" ")
+}
+
+/// Maps group ids back to names.
+pub(crate) struct GroupNames<'a>(HashMap<GroupId, &'a Name>);
+
+impl<'a> GroupNames<'a> {
+    pub fn new(contents: &'a Contents) -> Self {
+        Self(contents.groups.iter().map(|(name, id)| (*id, name)).collect())
+    }
+
+    /// Leaves out groups that have been removed.
+    pub fn get_names(&self, groups: &[GroupId]) -> Vec<Name> {
+        let mut names: Vec<_> = groups.iter().filter_map(|id| self.0.get(id).copied().cloned()).collect();
+        names.sort_unstable();
+        names
+    }
+}
+
+pub(crate) fn summarize_identities(
+    mut records: BTreeMap<Name, Record>,
+    contents: &Contents,
+    now: UnixSeconds,
+) -> Vec<IdentitySummary> {
+    let relays = contents.relays.iter().map(|(name, relay)| (name, relay.keys));
+    let nodes: HashMap<_, _> = relays.chain(contents.connectors.iter().map(|(name, node)| (name, node.keys))).collect();
+    for name in nodes.keys() {
+        records.entry((*name).clone()).or_default();
+    }
+    let group_names = GroupNames::new(contents);
+    let summarize = |(name, record): (Name, Record)| {
+        let newest = record.get_newest_subject();
+        let kind = Kind::find_in_topology(contents, name.as_str()).or(newest.map(|subject| subject.kind))?;
+        let identity = contents.identities.get(name.as_str());
+        let enrollment = record.enrollment.as_ref().filter(|enrollment| !enrollment.subject.is_revoked(contents));
+        let invitation = record.invitation.as_ref().filter(|invitation| !invitation.subject.is_revoked(contents));
+        let (state, subject, expires_at) = match (enrollment, invitation) {
+            (Some(row), _) if kind == Kind::Admin => (IdentityState::Enrolled, Some(&row.subject), 0),
+            (Some(row), _) if row.expires_at > now => (IdentityState::Enrolled, Some(&row.subject), row.expires_at),
+            (Some(row), _) => (IdentityState::Expired, Some(&row.subject), row.expires_at),
+            _ if nodes.get(&name).is_some_and(Option::is_some) => (IdentityState::Enrolled, None, 0),
+            (_, Some(row)) if row.expires_at > now => (IdentityState::Invited, Some(&row.subject), row.expires_at),
+            (_, Some(row)) => (IdentityState::TokenExpired, Some(&row.subject), row.expires_at),
+            _ if identity.is_some() => (IdentityState::Revoked, None, 0),
+            _ => (IdentityState::NotInvited, None, 0),
+        };
+        let override_groups = identity.and_then(|identity| identity.groups.as_ref()).filter(|_| enrollment.is_some());
+        let groups = override_groups.or(subject.map(|subject| &subject.groups));
+        Some(IdentitySummary {
+            groups: groups.map(|groups| group_names.get_names(groups)).unwrap_or_default(),
+            expires_at: (expires_at > 0).then_some(expires_at),
+            key_index: enrollment.map(|enrollment| enrollment.key_index),
+            name,
+            kind,
+            state,
+        })
+    };
+    records.into_iter().filter_map(summarize).collect()
+}

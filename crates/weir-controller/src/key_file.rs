@@ -1,0 +1,50 @@
+//! The network's secrets on a replica's disk.
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use weir_directory::{Authority, SigningKey, StateDirectory};
+
+use crate::Error;
+
+pub(crate) const FILE_NAME: &str = "network-key";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct KeyFile {
+    /// Encrypts the database's copy of the authority. That copy is how a rotated key reaches the other replicas, and
+    /// a database backup alone must not reveal it.
+    storage_key: [u8; 32],
+    pub authority: Authority,
+}
+
+impl KeyFile {
+    pub fn generate(controllers: Vec<String>) -> Self {
+        let rng = &mut rand::rng();
+        Self { storage_key: rng.random(), authority: Authority::new(SigningKey::generate(rng), controllers) }
+    }
+
+    pub fn load(state_directory: &StateDirectory) -> Result<Self, Error> {
+        state_directory.load_file(FILE_NAME)?.ok_or_else(|| Error::NoNetwork(state_directory.path().into()))
+    }
+
+    pub fn save(&self, state_directory: &StateDirectory) -> Result<(), Error> {
+        Ok(state_directory.save_file(FILE_NAME, self)?)
+    }
+
+    pub fn seal_authority(&self, authority: &Authority) -> Vec<u8> {
+        let mut bytes = weir_directory::encode(authority);
+        let nonce = self.create_cipher().seal_in_place_append_tag(Aad::empty(), &mut bytes);
+        [nonce.expect("an authority is far below the cipher's size limit").as_ref(), &bytes[..]].concat()
+    }
+
+    pub fn open_authority(&self, sealed: &[u8]) -> Result<Authority, Error> {
+        let (nonce, ciphertext) = sealed.split_first_chunk::<NONCE_LEN>().ok_or(Error::MalformedRecord("authority"))?;
+        let mut bytes = ciphertext.to_vec();
+        let plaintext = self.create_cipher().open_in_place(Nonce::from(nonce), Aad::empty(), &mut bytes);
+        weir_directory::decode(plaintext.map_err(|_| Error::WrongNetwork)?).ok_or(Error::MalformedRecord("authority"))
+    }
+
+    fn create_cipher(&self) -> RandomizedNonceKey {
+        RandomizedNonceKey::new(&AES_256_GCM, &self.storage_key).expect("an AES-256 key has 32 bytes")
+    }
+}

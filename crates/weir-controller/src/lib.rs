@@ -1,0 +1,30 @@
+//! Weir's controller: enrollment, the admin API and command line, and storage.
+//!
+//! [`run`] serves a network. [`Controller`] gives tools on the same machine direct access to one, and [`admin`] is the
+//! `weir admin` command line.
+
+pub mod admin;
+mod catch_up;
+mod config;
+mod controller;
+mod database;
+mod enrollment;
+mod error;
+mod identities;
+mod key_file;
+mod maintenance;
+mod metrics;
+mod poll;
+mod records;
+mod server;
+mod topology;
+mod transaction;
+
+pub use config::ControllerConfig;
+pub use controller::Controller;
+pub use enrollment::MintRequest;
+pub use error::Error;
+pub use identities::MAX_GROUP_COUNT;
+pub use metrics::Metrics;
+pub use server::{Server, run};
+pub use topology::Change;

@@ -1,0 +1,85 @@
+//! A replica's periodic work: following the database, catching up, and re-signing the directory.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use weir_enrollment::{api::Refusal, get_unix_seconds};
+
+use crate::{Controller, Error, Metrics, controller::CONTROLLER_ACTOR};
+
+/// Bounds how long another replica's write takes to reach the polls that this one holds.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// Frees the replica's lock from a database connection that has gone silent.
+const STEP_TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Maintenance {
+    controller: Arc<Controller>,
+    metrics: Metrics,
+    copied_version: u64,
+    last_heartbeat: Instant,
+}
+
+impl Maintenance {
+    /// Starts the catch-up, so it must be called before any request is served.
+    pub fn new(controller: Arc<Controller>, metrics: Metrics) -> Self {
+        let copy = controller.load_directory_copy();
+        let copied_version = copy.as_ref().map_or(0, |directory| directory.version());
+        controller.start_catch_up(copy, false);
+        Self { controller, metrics, copied_version, last_heartbeat: Instant::now() }
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            let result = tokio::time::timeout(STEP_TIMEOUT, self.run_step()).await;
+            let result = result.unwrap_or(Err(Refusal::Unavailable.into()));
+            let snapshot = self.controller.get_snapshot();
+            self.metrics.ready.set((result.is_ok() && self.controller.check_caught_up().is_ok()).into());
+            self.metrics.directory_version.set(snapshot.directory.version() as i64);
+            self.metrics.directory_expiry.set(snapshot.directory.head().expires_at as i64);
+            if let Err(error) = &result {
+                tracing::error!(event = "maintenance_failed", %error);
+            }
+            tokio::time::sleep(if result.is_ok() { REFRESH_INTERVAL } else { RETRY_DELAY }).await;
+        }
+    }
+
+    async fn run_step(&mut self) -> Result<(), Error> {
+        let controller = self.controller.clone();
+        controller.advance_catch_up(controller.refresh_snapshot().await?).await?;
+        if controller.check_caught_up().is_err() {
+            return Ok(());
+        }
+        if !controller.database.is_sqlite && self.last_heartbeat.elapsed() >= HEARTBEAT_INTERVAL {
+            let query = sqlx::query("UPDATE network SET heartbeat_count = heartbeat_count + 1");
+            query.execute(&controller.database.pool).await?;
+            self.last_heartbeat = Instant::now();
+        }
+        if self.is_signature_due() {
+            let mut transaction = controller.begin_transaction(CONTROLLER_ACTOR).await?;
+            // Another replica may have signed while this one waited for the lock.
+            if self.is_signature_due() {
+                transaction.require_signature();
+                transaction.commit().await?;
+            }
+        }
+        let snapshot = controller.get_snapshot();
+        if snapshot.directory.version() > self.copied_version {
+            self.copied_version = snapshot.directory.version();
+            let task = tokio::task::spawn_blocking(move || controller.save_directory_copy(&snapshot.directory));
+            task.await.map_err(|_| Refusal::Unavailable)??;
+        }
+        Ok(())
+    }
+
+    /// Signing after a tenth of the lifetime leaves the other nine tenths for an outage of every controller.
+    fn is_signature_due(&self) -> bool {
+        let (snapshot, lifetime) =
+            (self.controller.get_snapshot(), self.controller.config.directory_lifetime.as_secs());
+        let remaining = snapshot.directory.head().expires_at.saturating_sub(get_unix_seconds());
+        remaining < lifetime - lifetime / 10 || snapshot.authority.chain() != &snapshot.directory.head().chain
+    }
+}

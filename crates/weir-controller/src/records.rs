@@ -1,0 +1,239 @@
+//! The rows of the identity and audit tables.
+
+use std::collections::BTreeMap;
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+use sqlx::{AnyConnection, Row, any::AnyRow};
+use weir_directory::{Contents, GroupId, Name, PublicKeys, Role, UnixSeconds, encode};
+
+use crate::{
+    Error,
+    database::{Query, get_encoded, get_unsigned, select_rows, upsert_rows},
+};
+
+/// What a name belongs to. All kinds share one namespace.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Kind {
+    #[value(aliases = ["technicians", "client", "clients"])]
+    Technician,
+    #[value(alias = "relays")]
+    Relay,
+    #[value(alias = "connectors")]
+    Connector,
+    #[value(alias = "admins")]
+    Admin,
+}
+
+impl Kind {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Technician => "technician",
+            Self::Relay => "relay",
+            Self::Connector => "connector",
+            Self::Admin => "admin",
+        }
+    }
+
+    pub(crate) fn get_noun_phrase(self) -> String {
+        format!("{} {}", if self == Self::Admin { "an" } else { "a" }, self.as_str())
+    }
+
+    /// Returns `None` for an admin, who has no access to relays.
+    pub(crate) fn to_role(self) -> Option<Role> {
+        match self {
+            Self::Technician => Some(Role::Client),
+            Self::Relay => Some(Role::Relay),
+            Self::Connector => Some(Role::Connector),
+            Self::Admin => None,
+        }
+    }
+
+    /// Returns the kind of a relay or connector in the topology.
+    pub(crate) fn find_in_topology(contents: &Contents, name: &str) -> Option<Self> {
+        contents.relays.get(name).map(|_| Self::Relay).or(contents.connectors.get(name).map(|_| Self::Connector))
+    }
+}
+
+impl From<Role> for Kind {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Client => Self::Technician,
+            Role::Relay => Self::Relay,
+            Role::Connector => Self::Connector,
+        }
+    }
+}
+
+/// What a token grants and an enrollment holds.
+#[derive(Debug, Clone)]
+pub(crate) struct Subject {
+    pub name: Name,
+    pub kind: Kind,
+    pub groups: Vec<GroupId>,
+    pub generation: u64,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Enrollment {
+    pub subject: Subject,
+    pub keys: PublicKeys,
+    pub key_index: u32,
+    /// 0 for an admin, whose credential does not expire.
+    pub expires_at: UnixSeconds,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Invitation {
+    pub subject: Subject,
+    pub secret_hash: [u8; 32],
+    pub expires_at: UnixSeconds,
+}
+
+/// Everything that the database holds about one name.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Record {
+    pub enrollment: Option<Enrollment>,
+    pub invitation: Option<Invitation>,
+}
+
+impl Record {
+    pub fn get_newest_subject(&self) -> Option<&Subject> {
+        let enrolled = self.enrollment.iter().map(|enrollment| &enrollment.subject);
+        let invited = self.invitation.iter().map(|invitation| &invitation.subject);
+        invited.chain(enrolled).max_by_key(|subject| subject.generation)
+    }
+
+    /// Returns the kind of the enrollment or token, unless it is revoked.
+    pub fn get_active_kind(&self, contents: &Contents) -> Option<Kind> {
+        self.get_newest_subject().filter(|subject| !subject.is_revoked(contents)).map(|subject| subject.kind)
+    }
+}
+
+impl Subject {
+    pub fn is_revoked(&self, contents: &Contents) -> bool {
+        self.generation < contents.get_minimum_generation(self.name.as_str())
+    }
+
+    fn parse_row(row: &AnyRow) -> Result<Self, Error> {
+        Ok(Self {
+            name: row.try_get::<String, _>("name")?.parse().map_err(|_| Error::MalformedRecord("name"))?,
+            kind: Kind::from_str(&row.try_get::<String, _>("kind")?, false)
+                .map_err(|_| Error::MalformedRecord("kind"))?,
+            groups: get_encoded(row, "group_ids")?,
+            generation: get_unsigned(row, "generation")?,
+        })
+    }
+
+    fn bind_columns<'q>(&self, query: Query<'q>) -> Query<'q> {
+        query.bind(self.name.as_str()).bind(self.kind.as_str()).bind(encode(&self.groups)).bind(self.generation as i64)
+    }
+}
+
+/// Loads the records of `names`, or all records.
+pub(crate) async fn load_records(
+    connection: &mut AnyConnection,
+    names: Option<&[Name]>,
+) -> Result<BTreeMap<Name, Record>, Error> {
+    let parse_enrollment = |row: &AnyRow| {
+        let (subject, keys) = (Subject::parse_row(row)?, get_encoded(row, "public_keys")?);
+        let key_index = get_unsigned(row, "key_index")? as u32;
+        Ok(Enrollment { subject, keys, key_index, expires_at: get_unsigned(row, "expires_at")? })
+    };
+    let parse_invitation = |row: &AnyRow| {
+        let (subject, secret_hash) = (Subject::parse_row(row)?, get_encoded(row, "secret_hash")?);
+        Ok(Invitation { subject, secret_hash, expires_at: get_unsigned(row, "expires_at")? })
+    };
+    let mut records = BTreeMap::<Name, Record>::new();
+    for enrollment in select_rows(connection, "enrollments", names, parse_enrollment).await? {
+        let record = records.entry(enrollment.subject.name.clone()).or_default();
+        record.enrollment = Some(enrollment);
+    }
+    for invitation in select_rows(connection, "invitations", names, parse_invitation).await? {
+        let record = records.entry(invitation.subject.name.clone()).or_default();
+        record.invitation = Some(invitation);
+    }
+    Ok(records)
+}
+
+pub(crate) async fn load_record(connection: &mut AnyConnection, name: &Name) -> Result<Record, Error> {
+    Ok(load_records(connection, Some(std::slice::from_ref(name))).await?.remove(name).unwrap_or_default())
+}
+
+pub(crate) async fn save_enrollments(connection: &mut AnyConnection, rows: &[Enrollment]) -> Result<(), Error> {
+    let columns = ["name", "kind", "group_ids", "generation", "public_keys", "key_index", "expires_at"];
+    upsert_rows(connection, "enrollments", &columns, rows, |query, row| {
+        row.subject
+            .bind_columns(query)
+            .bind(encode(&row.keys))
+            .bind(i64::from(row.key_index))
+            .bind(row.expires_at as i64)
+    })
+    .await
+}
+
+pub(crate) async fn save_invitations(connection: &mut AnyConnection, rows: &[Invitation]) -> Result<(), Error> {
+    let columns = ["name", "kind", "group_ids", "generation", "secret_hash", "expires_at"];
+    upsert_rows(connection, "invitations", &columns, rows, |query, row| {
+        row.subject.bind_columns(query).bind(encode(&row.secret_hash)).bind(row.expires_at as i64)
+    })
+    .await
+}
+
+/// Expires every token up to `generation`. A used token is not affected, since a retry does not check its expiry.
+pub(crate) async fn expire_invitations(connection: &mut AnyConnection, generation: u64) -> Result<(), Error> {
+    let statement = "UPDATE invitations SET expires_at = 0 WHERE generation <= $1 AND expires_at > 0";
+    sqlx::query(statement).bind(generation as i64).execute(connection).await?;
+    Ok(())
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditEntry {
+    pub sequence: u64,
+    pub recorded_at: UnixSeconds,
+    pub actor: String,
+    pub action: String,
+    pub subject: String,
+    pub detail: String,
+}
+
+/// Numbers `entries` and appends them. The caller holds the write lock.
+pub(crate) async fn append_audit_entries(
+    connection: &mut AnyConnection,
+    entries: &mut [AuditEntry],
+) -> Result<(), Error> {
+    if entries.is_empty() {
+        return Ok(());
+    }
+    let query = sqlx::query("SELECT COALESCE(MAX(sequence), 0) AS last_sequence FROM audit_log");
+    let last_sequence = get_unsigned(&query.fetch_one(&mut *connection).await?, "last_sequence")?;
+    entries.iter_mut().zip(last_sequence + 1..).for_each(|(entry, sequence)| entry.sequence = sequence);
+    let columns = ["sequence", "recorded_at", "actor", "action", "subject", "detail"];
+    upsert_rows(connection, "audit_log", &columns, entries, |query, entry| {
+        let query = query.bind(entry.sequence as i64).bind(entry.recorded_at as i64);
+        query.bind(&entry.actor).bind(&entry.action).bind(&entry.subject).bind(&entry.detail)
+    })
+    .await
+}
+
+/// Loads the newest `limit` entries that have `name` as their actor or subject, oldest first.
+pub(crate) async fn load_audit_entries(
+    connection: &mut AnyConnection,
+    name: Option<&Name>,
+    limit: u32,
+) -> Result<Vec<AuditEntry>, Error> {
+    let statement = "SELECT * FROM audit_log WHERE $1 IN ('', actor, subject) ORDER BY sequence DESC LIMIT $2";
+    let query = sqlx::query(statement).bind(name.map_or("", Name::as_str)).bind(i64::from(limit));
+    let parse_row = |row: &AnyRow| {
+        Ok(AuditEntry {
+            sequence: get_unsigned(row, "sequence")?,
+            recorded_at: get_unsigned(row, "recorded_at")?,
+            actor: row.try_get("actor")?,
+            action: row.try_get("action")?,
+            subject: row.try_get("subject")?,
+            detail: row.try_get("detail")?,
+        })
+    };
+    query.fetch_all(connection).await?.iter().rev().map(parse_row).collect()
+}

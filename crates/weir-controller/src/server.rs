@@ -1,0 +1,233 @@
+//! The HTTPS API: accepts connections, authenticates callers and dispatches requests.
+
+use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
+
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{Response, StatusCode, body::Bytes, header::AUTHORIZATION, server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::timeout,
+};
+use weir_directory::{AdmissionError, Role, SignedCredential, StateDirectory, VerifyingKey};
+use weir_enrollment::{
+    accept_caller,
+    api::{
+        ENROLL_PATH, EnrollRequest, Grant, MAX_POLL_WAIT, POLL_PATH, PollReply, PollRequest, RENEW_PATH, Refusal,
+        decode_authorization,
+    },
+};
+use weir_transport::{HandshakePermit, Incoming, Listener, ListenerConfig};
+
+use crate::{
+    Controller, ControllerConfig, Error, Metrics,
+    admin::api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminResponse},
+    error::refuse_input,
+    maintenance::Maintenance,
+};
+
+const MAX_ENROLL_REQUEST_SIZE: usize = 1024;
+const MAX_AUTHENTICATED_REQUEST_SIZE: usize = 256 << 20;
+const NODE_REQUEST_TIMEOUT: Duration = Duration::from_secs(25);
+/// How many enrollments and renewals queue for the write lock, and so how many a revocation can wait behind.
+const MAX_QUEUED_NODE_WRITES: usize = 4;
+
+type Request = hyper::Request<hyper::body::Incoming>;
+
+/// Runs a controller until `shutdown` completes.
+pub async fn run(
+    config: ControllerConfig,
+    state_directory: StateDirectory,
+    metrics: Metrics,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    Server::bind(config, state_directory, metrics).await?.serve(shutdown).await;
+    Ok(())
+}
+
+/// A controller that has opened its database and its port.
+pub struct Server {
+    listener: Listener,
+    controller: Arc<Controller>,
+    metrics: Metrics,
+}
+
+impl Server {
+    pub async fn bind(
+        config: ControllerConfig,
+        state_directory: StateDirectory,
+        metrics: Metrics,
+    ) -> Result<Self, Error> {
+        let listener_config = ListenerConfig::new([config.listen]);
+        let controller = Arc::new(Controller::open(config, state_directory).await?);
+        Ok(Self { listener: Listener::bind(listener_config).await?, controller, metrics })
+    }
+
+    pub fn local_address(&self) -> SocketAddr {
+        self.listener.local_addresses()[0]
+    }
+
+    /// Requests in progress at shutdown are dropped: each has either committed or rolled back, and callers retry.
+    pub async fn serve(self, shutdown: impl Future<Output = ()>) {
+        tracing::info!(event = "controller_started", address = %self.local_address());
+        let Self { listener, controller, metrics } = self;
+        let maintenance = Maintenance::new(controller.clone(), metrics.clone());
+        let node_writes = Semaphore::new(MAX_QUEUED_NODE_WRITES);
+        let shared = Arc::new(Shared { controller: controller.clone(), metrics, node_writes });
+        let (stop_sender, stop_receiver) = watch::channel(());
+        let handle_link = move |incoming, permit| {
+            let (shared, mut stop_receiver) = (shared.clone(), stop_receiver.clone());
+            async move {
+                tokio::select! {
+                    _ = timeout(2 * ADMIN_TIMEOUT, serve_connection(&shared, incoming, permit)) => {}
+                    _ = stop_receiver.changed() => {}
+                }
+            }
+        };
+        tokio::select! {
+            () = listener.serve(handle_link) => {}
+            () = maintenance.run() => {}
+            () = shutdown => {}
+        }
+        drop(stop_sender);
+        let _ = timeout(Duration::from_secs(2), controller.close()).await;
+    }
+}
+
+struct Shared {
+    controller: Arc<Controller>,
+    metrics: Metrics,
+    node_writes: Semaphore,
+}
+
+/// One connection, which carries one request.
+struct Caller<'a> {
+    shared: &'a Shared,
+    controller: &'a Controller,
+    tls_key: VerifyingKey,
+    address: Option<SocketAddr>,
+    /// Held until the caller has shown a credential or a token, so that the listener bounds anonymous connections.
+    permit: HandshakePermit,
+}
+
+async fn serve_connection(shared: &Shared, incoming: Incoming, permit: HandshakePermit) {
+    let (controller, address) = (&*shared.controller, incoming.socket.peer_address().ok());
+    let snapshot = controller.get_snapshot();
+    let Ok((stream, tls_key)) = accept_caller(incoming, &snapshot.authority).await else { return };
+    drop(snapshot);
+    let caller = &Caller { shared, controller, tls_key, address, permit };
+    let service = service_fn(|request| async move { Ok::<_, Infallible>(caller.route_request(request).await) });
+    let connection =
+        http1::Builder::new().keep_alive(false).max_buf_size(64 << 10).serve_connection(TokioIo::new(stream), service);
+    if let Err(error) = connection.await {
+        tracing::debug!(event = "connection_failed", %error);
+    }
+}
+
+impl Caller<'_> {
+    async fn route_request(&self, request: Request) -> Response<Full<Bytes>> {
+        match request.uri().path() {
+            ENROLL_PATH => self.respond("enroll", NODE_REQUEST_TIMEOUT, self.handle_enroll(request)).await,
+            RENEW_PATH => self.respond("renew", NODE_REQUEST_TIMEOUT, self.handle_renew(request)).await,
+            POLL_PATH => self.respond("poll", MAX_POLL_WAIT + NODE_REQUEST_TIMEOUT, self.handle_poll(request)).await,
+            ADMIN_PATH => self.respond("admin", ADMIN_TIMEOUT, self.handle_admin(request)).await,
+            _ => {
+                let refusal = refuse_input(None, "the controller does not know this request; it may need an upgrade");
+                self.respond("unknown", NODE_REQUEST_TIMEOUT, async { Err::<(), _>(refusal.into()) }).await
+            }
+        }
+    }
+
+    async fn respond<T: Serialize>(
+        &self,
+        endpoint: &'static str,
+        handler_timeout: Duration,
+        handler: impl Future<Output = Result<T, Error>>,
+    ) -> Response<Full<Bytes>> {
+        let result = timeout(handler_timeout, handler).await.unwrap_or(Err(Refusal::Unavailable.into()));
+        let result = result.map_err(|error| match error {
+            Error::Refused(refusal) => refusal,
+            error => {
+                tracing::error!(event = "request_failed", endpoint, %error);
+                Refusal::Unavailable
+            }
+        });
+        let (status, label) = match &result {
+            Ok(_) => (StatusCode::OK, "ok"),
+            Err(refusal) if refusal.is_transient() => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            Err(reason) => {
+                let address = self.address.map(tracing::field::display);
+                tracing::warn!(event = "request_refused", endpoint, address, %reason);
+                (StatusCode::FORBIDDEN, "refused")
+            }
+        };
+        self.shared.metrics.requests.get_or_create(&[("endpoint", endpoint), ("result", label)]).inc();
+        let mut response = Response::new(Full::from(weir_directory::encode(&result)));
+        *response.status_mut() = status;
+        response
+    }
+
+    async fn handle_enroll(&self, request: Request) -> Result<Grant, Error> {
+        let request: EnrollRequest = read_body(request, MAX_ENROLL_REQUEST_SIZE).await?;
+        if request.keys.signing != self.tls_key {
+            return Err(AdmissionError::KeyMismatch.into());
+        }
+        self.controller.check_token(&request).await?;
+        self.permit.release();
+        self.controller.wait_for_startup().await?;
+        let _queue_slot = self.shared.node_writes.acquire().await;
+        self.controller.enroll(request).await
+    }
+
+    async fn handle_renew(&self, request: Request) -> Result<Grant, Error> {
+        let signed = self.authenticate_node(&request)?;
+        self.controller.check_caught_up()?;
+        let _queue_slot = self.shared.node_writes.acquire().await;
+        self.controller.renew(signed).await
+    }
+
+    async fn handle_poll(&self, request: Request) -> Result<PollReply, Error> {
+        let signed = self.authenticate_node(&request)?;
+        if signed.credential.role == Role::Client {
+            return Err(AdmissionError::WrongRole.into());
+        }
+        let request: PollRequest = read_body(request, MAX_AUTHENTICATED_REQUEST_SIZE).await?;
+        self.controller.answer_poll(&signed.credential, request).await
+    }
+
+    async fn handle_admin(&self, request: Request) -> Result<AdminResponse, Error> {
+        let certificate = read_authorization(&request)?;
+        self.controller.authenticate_admin(&certificate, self.tls_key).await?;
+        self.permit.release();
+        self.controller
+            .handle_admin_request(&certificate, read_body(request, MAX_AUTHENTICATED_REQUEST_SIZE).await?)
+            .await
+    }
+
+    /// Checks what a restored database cannot get wrong: the signature, possession of the key, and known revocations.
+    fn authenticate_node(&self, request: &Request) -> Result<SignedCredential, AdmissionError> {
+        let (signed, snapshot) = (read_authorization::<SignedCredential>(request)?, self.controller.get_snapshot());
+        let credential = &signed.credential;
+        signed.verify(snapshot.authority.chain())?;
+        if credential.keys.signing != self.tls_key {
+            return Err(AdmissionError::KeyMismatch);
+        }
+        if credential.generation < snapshot.directory.contents().get_minimum_generation(credential.name.as_str()) {
+            return Err(AdmissionError::Revoked);
+        }
+        self.permit.release();
+        Ok(signed)
+    }
+}
+
+fn read_authorization<T: DeserializeOwned>(request: &Request) -> Result<T, AdmissionError> {
+    let header = request.headers().get(AUTHORIZATION);
+    header.and_then(|header| decode_authorization(header.as_bytes())).ok_or(AdmissionError::InvalidSignature)
+}
+
+async fn read_body<T: DeserializeOwned>(request: Request, max_size: usize) -> Result<T, Refusal> {
+    let body = Limited::new(request.into_body(), max_size).collect().await;
+    let bytes = body.map_err(|error| refuse_input(None, format!("cannot read the request: {error}")))?.to_bytes();
+    weir_directory::decode(&bytes).ok_or_else(|| refuse_input(None, "the request is malformed"))
+}

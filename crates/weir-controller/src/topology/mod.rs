@@ -1,0 +1,176 @@
+//! Applies a topology file to the directory and describes the difference.
+
+mod file;
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use weir_directory::{Connector, Contents, GroupId, Name, Relay, Service, Table};
+
+pub(crate) use file::{Topology, check_addresses};
+
+use crate::{
+    Controller, Error,
+    controller::LOCAL_ACTOR,
+    identities::{GroupNames, join_names},
+    records::{Kind, load_records},
+    transaction::Transaction,
+};
+
+/// One entry that an applied topology adds, changes or removes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// `add`, `change` or `remove`.
+    pub action: String,
+    pub kind: String,
+    pub name: String,
+    pub before: Option<String>,
+    pub after: Option<String>,
+}
+
+impl Controller {
+    /// Applies the text of a topology file, all or nothing.
+    pub async fn apply_topology(&self, text: &str) -> Result<Vec<Change>, Error> {
+        let topology = Topology::parse(text)?;
+        let mut transaction = self.begin_transaction(LOCAL_ACTOR).await?;
+        let changes = transaction.apply_topology(&topology).await?;
+        transaction.commit().await?;
+        Ok(changes)
+    }
+}
+
+impl Transaction<'_> {
+    pub async fn apply_topology(&mut self, topology: &Topology<'_>) -> Result<Vec<Change>, Error> {
+        let base = self.base.clone();
+        let previous = base.directory.contents();
+        self.check_node_names(topology).await?;
+        let node_names =
+            previous.relays.iter().map(|(name, _)| name).chain(previous.connectors.iter().map(|(name, _)| name));
+        let removed_nodes: Vec<_> = node_names.filter(|name| !topology.nodes.contains_key(*name)).cloned().collect();
+        self.revoke(&removed_nodes, false).await?;
+
+        let mut groups = BTreeMap::new();
+        for name in topology.groups.keys() {
+            let id = match previous.groups.get(name.as_str()) {
+                Some(id) => *id,
+                None => self.allocate_group_id().await?,
+            };
+            groups.insert(name.clone(), id);
+        }
+        replace_contents(self.contents_mut(), topology, groups);
+
+        let mut changes = compare_contents(previous, self.contents());
+        if let Some(controllers) = topology.controllers.as_ref().filter(|list| **list != self.authority.controllers) {
+            let before = std::mem::replace(&mut self.authority.controllers, controllers.clone());
+            changes.extend(create_change("controllers", "", Some(before.join(" ")), Some(controllers.join(" "))));
+            self.require_signature();
+        }
+        for Change { action, kind, name, before, after } in &changes {
+            self.record_audit(
+                &format!("{action}-{kind}"),
+                name,
+                after.as_ref().or(before.as_ref()).cloned().unwrap_or_default(),
+            );
+        }
+        Ok(changes)
+    }
+
+    async fn check_node_names(&mut self, topology: &Topology<'_>) -> Result<(), Error> {
+        let names: Vec<_> = topology.nodes.keys().cloned().collect();
+        let records = load_records(self.connection(), Some(&names)).await?;
+        for (name, offset) in &topology.nodes {
+            let kind = if topology.relays.contains_key(name) { Kind::Relay } else { Kind::Connector };
+            let current_kind = Kind::find_in_topology(self.contents(), name.as_str())
+                .or_else(|| records.get(name)?.get_active_kind(self.contents()));
+            if let Some(other) = current_kind.filter(|current| *current != kind) {
+                let message = format!("{name:?} is already the name of {}", other.get_noun_phrase());
+                return Err(topology.refuse_at(*offset, message).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Ids are random, because a counter would repeat the ids that a restored database has forgotten.
+    async fn allocate_group_id(&mut self) -> Result<GroupId, Error> {
+        loop {
+            let id = GroupId(rand::rng().random());
+            let query =
+                sqlx::query("INSERT INTO used_group_ids VALUES ($1) ON CONFLICT DO NOTHING").bind(i64::from(id.0));
+            if query.execute(self.connection()).await?.rows_affected() == 1 {
+                return Ok(id);
+            }
+        }
+    }
+}
+
+/// Enrolled relays and connectors keep their keys.
+fn replace_contents(contents: &mut Contents, topology: &Topology<'_>, groups: BTreeMap<Name, GroupId>) {
+    let relays = map_values(&topology.relays, |name, (region, addresses)| {
+        let keys = contents.relays.get(name).and_then(|relay| relay.keys);
+        Relay { region: region.clone(), addresses: addresses.clone(), keys }
+    });
+    let connectors = map_values(&topology.connectors, |name, site| Connector {
+        site: site.clone(),
+        keys: contents.connectors.get(name).and_then(|connector| connector.keys),
+    });
+    contents.relays.replace_all(relays);
+    contents.connectors.replace_all(connectors);
+    contents.regions.replace_all(map_values(&topology.regions, |_, _| ()));
+    contents.sites.replace_all(map_values(&topology.sites, |_, _| ()));
+    contents.services.replace_all(map_values(&topology.services, |_, service| Service {
+        site: service.site.clone(),
+        port: service.port,
+        allowed_groups: service.groups.iter().map(|group| groups[group]).collect(),
+    }));
+    contents.groups.replace_all(groups);
+}
+
+fn map_values<T, U>(map: &BTreeMap<Name, T>, map_value: impl Fn(&str, &T) -> U) -> BTreeMap<Name, U> {
+    map.iter().map(|(name, value)| (name.clone(), map_value(name.as_str(), value))).collect()
+}
+
+fn compare_contents(before: &Contents, after: &Contents) -> Vec<Change> {
+    let mut before = describe_contents(before);
+    let mut changes = Vec::new();
+    for (key, description) in describe_contents(after) {
+        changes.extend(create_change(key.0, key.1.as_str(), before.remove(&key), Some(description)));
+    }
+    changes
+        .extend(before.into_iter().flat_map(|((kind, name), old)| create_change(kind, name.as_str(), Some(old), None)));
+    changes
+}
+
+fn create_change(kind: &str, name: &str, before: Option<String>, after: Option<String>) -> Option<Change> {
+    let action = match (&before, &after) {
+        _ if before == after => return None,
+        (None, _) => "add",
+        (_, None) => "remove",
+        _ => "change",
+    };
+    Some(Change { action: action.into(), kind: kind.into(), name: name.into(), before, after })
+}
+
+/// Describes everything that the topology file controls, by kind and name.
+pub(crate) fn describe_contents(contents: &Contents) -> BTreeMap<(&'static str, Name), String> {
+    fn describe_table<V: Clone + PartialEq>(
+        kind: &'static str,
+        table: &Table<V>,
+        describe_value: impl Fn(&V) -> String,
+    ) -> impl Iterator<Item = ((&'static str, Name), String)> {
+        table.iter().map(move |(name, value)| ((kind, name.clone()), describe_value(value)))
+    }
+    let group_names = GroupNames::new(contents);
+    let describe_relay = |relay: &Relay| format!("region {}, addresses [{}]", relay.region, relay.addresses.join(" "));
+    let describe_service = |service: &Service| {
+        let groups = join_names(&group_names.get_names(&service.allowed_groups));
+        format!("site {}, port {}, groups [{groups}]", service.site, service.port)
+    };
+    describe_table("region", &contents.regions, |()| String::new())
+        .chain(describe_table("site", &contents.sites, |()| String::new()))
+        .chain(describe_table("group", &contents.groups, |_| String::new()))
+        .chain(describe_table("relay", &contents.relays, describe_relay))
+        .chain(describe_table("connector", &contents.connectors, |connector| format!("site {}", connector.site)))
+        .chain(describe_table("service", &contents.services, describe_service))
+        .collect()
+}

@@ -1,0 +1,147 @@
+//! A write: rows, audit entries and at most one new directory, committed together under the network's write lock.
+
+use std::{
+    sync::Arc,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use sqlx::{Any, AnyConnection};
+use tokio::sync::MutexGuard;
+use weir_directory::{Authority, Contents, Directory, Scope, UnixSeconds};
+use weir_enrollment::get_unix_seconds;
+
+use crate::{
+    Controller, Error,
+    controller::{Replica, Snapshot},
+    records::{AuditEntry, append_audit_entries},
+};
+
+/// Dropping it rolls everything back.
+pub(crate) struct Transaction<'a> {
+    sql: sqlx::Transaction<'static, Any>,
+    replica: MutexGuard<'a, Replica>,
+    pub controller: &'a Controller,
+    pub base: Arc<Snapshot>,
+    pub authority: Authority,
+    pub now: UnixSeconds,
+    actor: String,
+    edited_contents: Option<Contents>,
+    is_signature_required: bool,
+    audit_entries: Vec<AuditEntry>,
+}
+
+impl Controller {
+    /// Begins a write, unless the controller is catching up.
+    pub(crate) async fn begin_transaction(&self, actor: &str) -> Result<Transaction<'_>, Error> {
+        let transaction = self.begin_recovery_transaction(actor).await?;
+        self.check_caught_up()?;
+        Ok(transaction)
+    }
+
+    pub(crate) async fn begin_recovery_transaction(&self, actor: &str) -> Result<Transaction<'_>, Error> {
+        let mut replica = self.replica.lock().await;
+        let mut sql = self.database.pool.begin().await?;
+        let statement = "UPDATE network SET write_count = write_count + 1 \
+                         RETURNING write_count - 1 AS write_count, directory_version";
+        let network = sqlx::query(statement).fetch_one(&mut *sql).await?;
+        self.synchronize_snapshot(&mut replica, &mut sql, &network).await?;
+        let base = self.get_snapshot();
+        Ok(Transaction {
+            sql,
+            replica,
+            controller: self,
+            authority: base.authority.clone(),
+            base,
+            now: get_unix_seconds(),
+            actor: actor.into(),
+            edited_contents: None,
+            is_signature_required: false,
+            audit_entries: Vec::new(),
+        })
+    }
+}
+
+impl Transaction<'_> {
+    pub fn connection(&mut self) -> &mut AnyConnection {
+        &mut self.sql
+    }
+
+    pub fn contents(&self) -> &Contents {
+        self.edited_contents.as_ref().unwrap_or(self.base.directory.contents())
+    }
+
+    pub fn contents_mut(&mut self) -> &mut Contents {
+        self.edited_contents.get_or_insert_with(|| self.base.directory.contents().clone())
+    }
+
+    /// Signs a new directory at commit even if its contents are unchanged, as a change to the authority needs.
+    pub fn require_signature(&mut self) {
+        self.is_signature_required = true;
+    }
+
+    pub fn record_audit(&mut self, action: &str, subject: &str, detail: impl Into<String>) {
+        self.audit_entries.push(AuditEntry {
+            sequence: 0,
+            recorded_at: self.now,
+            actor: self.actor.clone(),
+            action: action.into(),
+            subject: subject.into(),
+            detail: detail.into(),
+        });
+    }
+
+    /// Returns once the write is durable.
+    pub async fn commit(mut self) -> Result<Arc<Snapshot>, Error> {
+        let is_edited = self.is_signature_required || self.edited_contents.as_ref().is_some_and(Contents::has_edits);
+        let directory = is_edited.then(|| {
+            let contents = std::mem::take(self.contents_mut());
+            self.sign_directory(contents, self.base.directory.version())
+        });
+        self.commit_directory(directory).await
+    }
+
+    pub fn sign_directory(&self, contents: Contents, previous_version: u64) -> Directory {
+        let expires_at = self.now + self.controller.config.directory_lifetime.as_secs();
+        self.authority.sign_directory(contents, create_serial_number(previous_version), self.now, expires_at)
+    }
+
+    pub async fn commit_directory(mut self, directory: Option<Directory>) -> Result<Arc<Snapshot>, Error> {
+        append_audit_entries(&mut self.sql, &mut self.audit_entries).await?;
+        if let Some(directory) = &directory {
+            self.store_directory(directory).await?;
+        }
+        self.sql.commit().await?;
+        self.replica.write_count += 1;
+        if let Some(directory) = directory {
+            tracing::info!(event = "directory_published", version = directory.version(), actor = self.actor);
+            self.controller
+                .install_snapshot(&mut self.replica, Arc::new(Snapshot { authority: self.authority, directory }));
+        }
+        Ok(self.controller.get_snapshot())
+    }
+
+    pub async fn record_known_directory(&mut self, directory: &Directory) -> Result<(), Error> {
+        let query = sqlx::query("INSERT INTO known_directories VALUES ($1) ON CONFLICT DO NOTHING");
+        query.bind(directory.head().compute_digest().to_vec()).execute(self.connection()).await?;
+        Ok(())
+    }
+
+    async fn store_directory(&mut self, directory: &Directory) -> Result<(), Error> {
+        sqlx::query("DELETE FROM signed_state").execute(self.connection()).await?;
+        sqlx::query("INSERT INTO signed_state VALUES ($1, $2)")
+            .bind(self.replica.key_file.seal_authority(&self.authority))
+            .bind(weir_directory::encode(&directory.create_update(0, Scope::Full)))
+            .execute(self.connection())
+            .await?;
+        let query = sqlx::query("UPDATE network SET directory_version = $1").bind(directory.version() as i64);
+        query.execute(self.connection()).await?;
+        self.record_known_directory(directory).await
+    }
+}
+
+/// Returns a directory version or a generation above `previous`. It is at least the Unix time in milliseconds, so it
+/// also exceeds every number that was issued after a backup and lost with its restoration.
+pub(crate) fn create_serial_number(previous: u64) -> u64 {
+    let milliseconds = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+    milliseconds.max(previous.saturating_add(1))
+}

@@ -1,0 +1,145 @@
+use std::fs;
+
+use serde_json::json;
+use weir_directory::AdmissionError;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn dry_run_prints_the_changes_that_apply_makes() {
+    let network = Network::start().await;
+    let version = network.get_version().await;
+    let edited = TOPOLOGY.replace("port = 22", "port = 2222").replace("york-0", "york-1");
+    fs::write(network.get_path("edited.toml"), edited).unwrap();
+    let expected = "+ connector york-1: site york\n\
+                    ~ service ssh: site york, port 22, groups [ops] -> site york, port 2222, groups [ops]\n\
+                    - connector york-0: site york\n";
+
+    assert!(network.run_admin("apply @edited.toml --dry-run").await.unwrap().starts_with(expected));
+    assert_eq!(network.get_version().await, version);
+    assert!(network.run_admin("apply @edited.toml").await.unwrap().starts_with(expected));
+    assert!(network.run_admin("topology").await.unwrap().contains("port 2222"));
+}
+
+#[tokio::test]
+async fn line_endings_byte_order_mark_and_case_change_nothing() {
+    let network = Network::start().await;
+    let version = network.get_version().await;
+    let variant =
+        format!("\u{feff}{}", TOPOLOGY.replace('\n', "\r\n").replacen("york", "York", 2).replacen("ops", "OPS", 1));
+    assert_eq!(network.apply_topology(&variant).await.unwrap(), "No changes.\n");
+    assert_eq!(network.get_version().await, version);
+}
+
+#[tokio::test]
+async fn invalid_topology_changes_nothing_and_names_the_line() {
+    let network = Network::start().await;
+    network.invite("ada").await;
+    let version = network.get_version().await;
+    for (from, to, expected) in [
+        ("port = 443", "port = ", "line 26: "),
+        ("port = 443", "port = 70000", "line 26: invalid value"),
+        ("port = 443", "prot = 443", "line 26: unknown field `prot`"),
+        ("name = \"tickets\"", "name = \"SSH\"", "line 24: duplicate service name \"ssh\", first on line 19"),
+        ("name = \"tickets\"", "name = \"help desk\"", "line 24: invalid name \"help desk\""),
+        ("groups = [\"ops\"]", "groups = [\"sales\"]", "line 33: unknown group \"sales\""),
+        ("york-0", "relay-1", "line 16: duplicate relay or connector name \"relay-1\", first on line 10"),
+        ("york-0", "ada", "line 16: \"ada\" is already the name of a technician"),
+        ("relay-0.example:443", "relay-0.example", "line 7: invalid address"),
+        ("sites = [\"york\"]", "", "line 32: a policy needs"),
+    ] {
+        let text = TOPOLOGY.replace("port = 22", "port = 23").replace(from, to).replace('\n', "\r\n");
+        let error = network.apply_topology(&text).await.unwrap_err();
+        assert!(error.contains(&format!("network.toml: {expected}")), "{to}: {error}");
+    }
+    assert!(network.apply_topology("").await.unwrap_err().contains("declares no"));
+    assert_eq!(network.get_version().await, version);
+}
+
+#[tokio::test]
+async fn removed_groups_and_nodes_regain_nothing_when_added_again() {
+    let network = Network::start().await;
+    let (mut relay, connector) = (network.add_node("relay-0").await, network.add_node("york-0").await);
+    let ada = network.add_node("ada --group field").await;
+    network.apply_topology(&TOPOLOGY.replace("field", "sales").replace("york-0", "york-1")).await.unwrap();
+    network.apply_topology(TOPOLOGY).await.unwrap();
+    relay.synchronize_directory().await;
+
+    assert!(!relay.is_authorized(&ada, "tickets"));
+    assert_eq!(relay.admit_node(&connector), Err(AdmissionError::Revoked));
+    assert_eq!(relay.admit_node(&relay), Ok(()));
+}
+
+#[tokio::test]
+async fn csv_invitation_is_all_or_nothing_and_safe_to_repeat() {
+    let network = Network::start().await;
+    let invite_rows = async |rows: &str, options: &str| {
+        let utf16 =
+            format!("\u{feff}Name;Groups\r\n{rows}").encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>();
+        fs::write(network.get_path("staff.csv"), utf16).unwrap();
+        network.run_admin(&format!("invite --csv @staff.csv {options}")).await
+    };
+    for (rows, expected) in [
+        ("ada;field\r\nbo;sales\r\n", "staff.csv: line 3: unknown group \"sales\""),
+        ("ada;field\r\n\r\nADA;ops\r\n", "staff.csv: line 4: duplicate name \"ada\", first on line 2"),
+        ("ada;field\r\nadmin;\r\n", "staff.csv: line 3: \"admin\" is the name of an admin"),
+    ] {
+        assert!(invite_rows(rows, "--json").await.unwrap_err().ends_with(expected), "{expected}");
+    }
+    assert_eq!(network.get_state("ada").await, "absent");
+
+    let rows = "ada;field ops\r\nbo;field\r\ncy;\r\n";
+    invite_rows(rows, "--output @tokens.csv").await.unwrap();
+    let tokens = fs::read_to_string(network.get_path("tokens.csv")).unwrap();
+    let get_token = |index| tokens.lines().nth(index).unwrap().rsplit(',').next().unwrap();
+    assert_eq!(network.enroll(get_token(1), "ada").await.unwrap().identity.credential().groups.len(), 2);
+    network.run_admin("revoke cy").await.unwrap();
+    assert!(invite_rows(rows, "--output @tokens.csv").await.unwrap_err().contains("already exists"));
+
+    let repeated: serde_json::Value = invite_rows(&format!("{rows}di;ops"), "--json").await.unwrap().parse().unwrap();
+    assert_eq!((&repeated["skipped"], &repeated["tokens"][0]["name"]), (&json!(["ada", "bo", "cy"]), &json!("di")));
+    network.enroll(get_token(2), "bo").await.unwrap();
+}
+
+#[tokio::test]
+async fn list_and_audit_follow_each_identity() {
+    let network = Network::start().await;
+    network.add_node("ada --group field").await;
+    network.invite("bo").await;
+    network.run_admin("set-groups ada ops,field").await.unwrap();
+    let technicians = network.query_admin("list technicians").await;
+    assert_eq!((&technicians[0]["groups"], &technicians[1]["state"]), (&json!(["field", "ops"]), &json!("invited")));
+
+    assert!(network.run_admin("revoke ada nobody").await.unwrap_err().contains("no identity is named \"nobody\""));
+    assert_eq!(network.get_state("ada").await, "enrolled");
+    network.run_admin("revoke ADA").await.unwrap();
+    assert_eq!(network.get_state("ada").await, "revoked");
+    assert_eq!(
+        network.run_admin("list relays").await.unwrap(),
+        "NAME     KIND   STATE        EXPIRES  KEY  GROUPS\nrelay-0  relay  not-invited  -        -\nrelay-1  relay  not-invited  -        -\n"
+    );
+    let audit = network.query_admin("audit ada").await;
+    let actions: Vec<_> =
+        audit.as_array().unwrap().iter().map(|entry| json!([entry["actor"], entry["action"]])).collect();
+    assert_eq!(
+        json!(actions),
+        json!([["admin", "invite"], ["ada", "enroll"], ["admin", "set-groups"], ["admin", "revoke"]])
+    );
+}
+
+#[tokio::test]
+async fn admin_credentials_are_added_revoked_and_replaced() {
+    let network = Network::start().await;
+    let mut context = network.create_admin_context();
+    context.admin.credential = Some(network.get_path("second"));
+    network.run_admin("add-admin grace --output @second").await.unwrap();
+    assert!(network.run_admin("add-admin grace --output @third").await.unwrap_err().contains("in use"));
+    network.run_admin_as(&context, "revoke admin").await.unwrap();
+    assert!(network.run_admin("status").await.unwrap_err().contains("revoked"));
+
+    fs::remove_file(network.get_path("admin")).unwrap();
+    assert!(network.run_admin("init --address localhost:443").await.unwrap_err().contains("already exists"));
+    network.run_admin("add-admin grace --offline --output @admin").await.unwrap();
+    assert_eq!(network.get_state("grace").await, "enrolled");
+    assert!(network.run_admin_as(&context, "list").await.unwrap_err().contains("revoked"));
+}

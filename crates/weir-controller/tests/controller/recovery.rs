@@ -1,0 +1,124 @@
+use std::{fs, time::Duration};
+
+use weir_directory::{AdmissionError, Directory, DirectoryError, Scope};
+use weir_enrollment::api::Refusal;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn restored_controller_answers_only_after_it_has_the_newest_directory() {
+    for backup in [Some("backup.db"), None] {
+        let mut network = Network::start_with(1, |config| config.catch_up_period = Duration::from_secs(1)).await;
+        let (mut stale_relay, mut relay) = (network.add_node("relay-0").await, network.add_node("relay-1").await);
+        let (mut ada, old_token) = (network.add_node("ada --group ops").await, network.invite("bo").await);
+        let mut second_admin = network.create_admin_context();
+        second_admin.admin.credential = Some(network.get_path("grace"));
+        network.run_admin("add-admin grace --output @grace").await.unwrap();
+        network.run_admin("backup @backup.db").await.unwrap();
+
+        let mut cy = network.add_node("cy --group ops").await;
+        network.run_admin("set-groups cy field").await.unwrap();
+        stale_relay.synchronize_directory().await;
+        network.run_admin("revoke ada bo grace").await.unwrap();
+        relay.synchronize_directory().await;
+        network.restore_disk(backup).await;
+
+        assert!(matches!(get_refusal(ada.renew_identity().await), Refusal::CatchingUp { reported_count: 0, .. }));
+        assert!(network.run_admin("invite di").await.unwrap_err().contains("catching up"));
+        let version = relay.directory.version();
+        tokio::join!(relay.synchronize_directory(), stale_relay.synchronize_directory());
+        stale_relay.synchronize_directory().await;
+        assert_eq!((network.get_version().await, stale_relay.directory.version()), (version, version));
+
+        assert_eq!(get_refusal(ada.renew_identity().await), AdmissionError::Revoked.into());
+        assert_eq!(get_refusal(network.enroll(&old_token, "bo").await), Refusal::InvalidToken);
+        assert!(network.run_admin_as(&second_admin, "list").await.unwrap_err().contains("revoked"));
+        cy.renew_identity().await.unwrap();
+        assert_eq!(cy.identity.credential().groups, [*relay.directory.contents().groups.get("field").unwrap()]);
+        assert_eq!(network.apply_topology(TOPOLOGY).await.unwrap(), "No changes.\n");
+        network.run_admin("revoke cy").await.unwrap();
+        relay.synchronize_directory().await;
+        assert_eq!([relay.admit_node(&ada), relay.admit_node(&cy)], [Err(AdmissionError::Revoked); 2]);
+    }
+}
+
+#[tokio::test]
+async fn token_used_after_the_backup_cannot_be_used_again() {
+    let mut network = Network::start().await;
+    let token = network.invite("ada").await;
+    network.run_admin("backup @backup.db").await.unwrap();
+    let mut ada = network.enroll(&token, "ada").await.unwrap();
+    network.restore_disk(Some("backup.db")).await;
+
+    assert_eq!(get_refusal(network.enroll(&token, "other").await), Refusal::TokenExpired);
+    assert!(matches!(get_refusal(ada.renew_identity().await), Refusal::CatchingUp { .. }), "no relay has reported");
+    network.add_node("relay-0").await;
+    ada.renew_identity().await.unwrap();
+    assert_eq!(network.get_state("ada").await, "enrolled");
+}
+
+#[tokio::test]
+async fn late_reports_are_merged_with_what_was_signed_meanwhile() {
+    let mut network = Network::start().await;
+    let (mut first_late, mut second_late) = (network.add_node("relay-0").await, network.add_node("relay-1").await);
+    let (mut ada, bo) = (network.add_node("ada").await, network.add_node("bo").await);
+    let (cy, mut connector) = (network.add_node("cy --group field").await, network.add_node("york-0").await);
+    network.run_admin("backup @backup.db").await.unwrap();
+    network.run_admin("revoke ada").await.unwrap();
+    network.apply_topology(&TOPOLOGY.replace("port = 443", "port = 8443")).await.unwrap();
+    first_late.synchronize_directory().await;
+    network.apply_topology(&TOPOLOGY.replace("groups = [\"field\"]", "groups = []")).await.unwrap();
+    second_late.synchronize_directory().await;
+
+    network.restore_disk(Some("backup.db")).await;
+    network.run_admin("skip-catch-up").await.unwrap();
+    network.run_admin("revoke bo").await.unwrap();
+    connector.synchronize_directory().await;
+    assert!(connector.directory.version() > second_late.directory.version(), "versions are not reused");
+    let fork = connector.directory.create_update(0, Scope::Full);
+    let result = Directory::apply_update(Some(&first_late.directory), &first_late.identity.chain, Scope::Full, fork);
+    assert_eq!(result.unwrap_err(), DirectoryError::DroppedRevocation);
+
+    first_late.synchronize_directory().await;
+    second_late.synchronize_directory().await;
+    for node in [&mut first_late, &mut second_late, &mut connector] {
+        node.synchronize_directory().await;
+        assert_eq!([node.admit_node(&ada), node.admit_node(&bo)], [Err(AdmissionError::Revoked); 2]);
+        assert!(!node.is_authorized(&cy, "tickets"), "the last lost policy change is recovered");
+    }
+    assert_eq!(get_refusal(ada.renew_identity().await), AdmissionError::Revoked.into());
+}
+
+#[tokio::test]
+async fn replica_recovers_revocations_that_no_relay_has_from_its_own_copy() {
+    let mut network = Network::start().await;
+    let mut ada = network.add_node("ada").await;
+    network.run_admin("backup @backup.db").await.unwrap();
+    network.run_admin("revoke ada").await.unwrap();
+    let (version, state_directory) = (network.get_version().await, network.get_state_directory("replica-0"));
+    let load_copy = || state_directory.load_file::<weir_directory::Update>("published-directory").unwrap();
+    wait_until("the copy is saved", async || load_copy().is_some_and(|copy| copy.head.version == version)).await;
+    network.stop_replica(0).await;
+    fs::copy(network.get_path("backup.db"), network.get_path("replica-0/controller.db")).unwrap();
+    network.start_replica(0).await;
+
+    assert_eq!(network.get_state("ada").await, "revoked");
+    assert_eq!(get_refusal(ada.renew_identity().await), AdmissionError::Revoked.into());
+}
+
+#[tokio::test]
+async fn old_database_does_not_undo_a_key_retirement() {
+    let mut network = Network::start().await;
+    let (mut relay, mut ada) = (network.add_node("relay-0").await, network.add_node("ada").await);
+    network.run_admin("backup @backup.db").await.unwrap();
+    let mut unrecorded = network.add_node("bo").await;
+    network.run_admin("rotate-key").await.unwrap();
+    network.run_admin("retire-keys --force").await.unwrap();
+    relay.synchronize_directory().await;
+    network.restore_disk(Some("backup.db")).await;
+    relay.synchronize_directory().await;
+
+    assert_eq!(get_refusal(unrecorded.renew_identity().await), AdmissionError::RetiredKey.into());
+    ada.renew_identity().await.unwrap();
+    assert_eq!((ada.identity.signed_credential.key_index, relay.admit_node(&ada)), (1, Ok(())));
+}

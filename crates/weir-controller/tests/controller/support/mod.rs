@@ -1,0 +1,266 @@
+//! A network in a temporary directory, with controllers that can be stopped and restored.
+
+pub mod postgresql;
+
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    path::PathBuf,
+    sync::atomic::{AtomicU8, Ordering},
+    time::Duration,
+};
+
+use clap::Parser;
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::{sync::oneshot, task::JoinHandle};
+use weir_controller::{
+    ControllerConfig, Metrics, Server,
+    admin::{self, AdminArgs, AdminContext},
+};
+use weir_directory::{Directory, Identity, Scope, StateDirectory};
+use weir_enrollment::{Error, api::Refusal};
+use weir_transport::{Dialer, DialerConfig};
+
+pub const TOPOLOGY: &str = r#"regions = ["eu"]
+groups = ["field", "ops"]
+
+[[relay]]
+name = "relay-0"
+region = "eu"
+addresses = ["relay-0.example:443"]
+
+[[relay]]
+name = "relay-1"
+region = "eu"
+addresses = ["192.0.2.1:443", "[2001:db8::1]:443"]
+
+[[site]]
+name = "york"
+connectors = ["york-0"]
+
+[[service]]
+name = "ssh"
+site = "york"
+port = 22
+
+[[service]]
+name = "tickets"
+site = "york"
+port = 443
+
+[[policy]]
+groups = ["field"]
+services = ["tickets"]
+
+[[policy]]
+groups = ["ops"]
+sites = ["york"]
+"#;
+
+pub fn create_dialer() -> Dialer {
+    Dialer::new(&DialerConfig::default()).unwrap()
+}
+
+/// Each call uses its own loopback IP address, so the port stays free while its server is stopped.
+pub fn reserve_address() -> SocketAddr {
+    static NEXT_HOST: AtomicU8 = AtomicU8::new(2);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let host = Ipv4Addr::new(127, high, low, NEXT_HOST.fetch_add(1, Ordering::Relaxed));
+    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
+}
+
+pub async fn wait_until(description: &str, mut is_met: impl AsyncFnMut() -> bool) {
+    let poll_condition = async {
+        while !is_met().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), poll_condition).await.expect(description);
+}
+
+#[track_caller]
+pub fn get_refusal<T: std::fmt::Debug>(result: Result<T, Error>) -> Refusal {
+    match result {
+        Err(Error::Refused(refusal)) => refusal,
+        other => panic!("expected a refusal, got {other:?}"),
+    }
+}
+
+pub struct Network {
+    directory: TempDir,
+    pub config: ControllerConfig,
+    pub addresses: Vec<SocketAddr>,
+    replicas: Vec<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
+}
+
+impl Network {
+    /// Starts one controller on SQLite and applies [`TOPOLOGY`].
+    pub async fn start() -> Self {
+        Self::start_with(1, |_| {}).await
+    }
+
+    pub async fn start_with(replica_count: usize, edit_config: impl FnOnce(&mut ControllerConfig)) -> Self {
+        let mut config = ControllerConfig { catch_up_period: Duration::from_millis(200), ..Default::default() };
+        edit_config(&mut config);
+        let addresses: Vec<_> = (0..replica_count).map(|_| reserve_address()).collect();
+        let options: String = addresses.iter().map(|address| format!(" --address {address}")).collect();
+        let replicas = addresses.iter().map(|_| None).collect();
+        let mut network = Self { directory: tempfile::tempdir().unwrap(), config, addresses, replicas };
+        network.run_admin(&format!("init{options}")).await.unwrap();
+        let key_file = fs::read(network.get_path("replica-0/network-key")).unwrap();
+        for index in 0..replica_count {
+            weir_directory::write_private_file(&network.get_path(&format!("replica-{index}/network-key")), &key_file)
+                .unwrap();
+            network.start_replica(index).await;
+        }
+        network.apply_topology(TOPOLOGY).await.unwrap();
+        network
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub fn get_state_directory(&self, name: &str) -> StateDirectory {
+        StateDirectory::new(self.get_path(name))
+    }
+
+    pub async fn start_replica(&mut self, index: usize) {
+        let config = ControllerConfig { listen: self.addresses[index], ..self.config.clone() };
+        let state_directory = self.get_state_directory(&format!("replica-{index}"));
+        let server = Server::bind(config, state_directory, Metrics::default()).await.unwrap();
+        let (sender, receiver) = oneshot::channel();
+        self.replicas[index] = Some((sender, tokio::spawn(server.serve(async { _ = receiver.await }))));
+    }
+
+    /// Drops the replica's requests wherever they are.
+    pub async fn stop_replica(&mut self, index: usize) {
+        let (sender, task) = self.replicas[index].take().unwrap();
+        drop(sender);
+        task.await.unwrap();
+    }
+
+    /// Restarts replica 0 on a disk that holds only its key file and, if given, a database backup.
+    pub async fn restore_disk(&mut self, backup: Option<&str>) {
+        self.stop_replica(0).await;
+        for entry in fs::read_dir(self.get_path("replica-0")).unwrap() {
+            let path = entry.unwrap().path();
+            if !path.ends_with("network-key") {
+                fs::remove_file(path).unwrap();
+            }
+        }
+        if let Some(backup) = backup {
+            fs::copy(self.get_path(backup), self.get_path("replica-0/controller.db")).unwrap();
+        }
+        self.start_replica(0).await;
+    }
+
+    pub fn create_admin_context(&self) -> AdminContext {
+        AdminContext {
+            admin: admin::AdminConfig { credential: Some(self.get_path("admin")), controllers: Vec::new() },
+            controller: self.config.clone(),
+            state_directory: self.get_state_directory("replica-0"),
+            dialer: create_dialer(),
+        }
+    }
+
+    /// In `command_line`, `@NAME` stands for a file in the network's directory.
+    pub async fn run_admin_as(&self, context: &AdminContext, command_line: &str) -> Result<String, String> {
+        let expand_word = |word: &str| word.strip_prefix('@').map_or(word.into(), |name| self.get_path(name));
+        run_command(context, command_line.split(' ').map(expand_word).collect()).await
+    }
+
+    pub async fn run_admin(&self, command_line: &str) -> Result<String, String> {
+        self.run_admin_as(&self.create_admin_context(), command_line).await
+    }
+
+    pub async fn query_admin(&self, command_line: &str) -> Value {
+        serde_json::from_str(&self.run_admin(&format!("{command_line} --json")).await.unwrap()).unwrap()
+    }
+
+    pub async fn apply_topology(&self, text: &str) -> Result<String, String> {
+        fs::write(self.get_path("network.toml"), text).unwrap();
+        self.run_admin("apply @network.toml").await
+    }
+
+    pub async fn get_version(&self) -> u64 {
+        self.query_admin("status").await["directory_version"].as_u64().unwrap()
+    }
+
+    pub async fn get_state(&self, name: &str) -> String {
+        let identities = self.query_admin("list").await;
+        let identity = identities.as_array().unwrap().iter().find(|identity| identity["name"] == name);
+        identity.map_or("absent", |identity| identity["state"].as_str().unwrap()).into()
+    }
+
+    pub async fn invite(&self, arguments: &str) -> String {
+        self.query_admin(&format!("invite {arguments}")).await["tokens"][0]["token"].as_str().unwrap().into()
+    }
+
+    pub async fn enroll(&self, token: &str, directory_name: &str) -> Result<Node, Error> {
+        let state_directory = self.get_state_directory(directory_name);
+        let identity = weir_enrollment::enroll(&create_dialer(), token, &state_directory).await?;
+        let directory = state_directory.load_directory(&identity)?.unwrap();
+        Ok(Node { state_directory, identity, directory })
+    }
+
+    /// `arguments` are those of `invite`, starting with the name.
+    pub async fn add_node(&self, arguments: &str) -> Node {
+        self.enroll(&self.invite(arguments).await, arguments.split(' ').next().unwrap()).await.unwrap()
+    }
+}
+
+pub async fn run_command(context: &AdminContext, arguments: Vec<PathBuf>) -> Result<String, String> {
+    #[derive(Parser)]
+    #[command(no_binary_name = true)]
+    struct CommandLine {
+        #[command(flatten)]
+        args: AdminArgs,
+    }
+    let mut output = Vec::new();
+    let args = CommandLine::try_parse_from(arguments).unwrap().args;
+    admin::run(args, context, &mut output).await.map_err(|error| error.to_string())?;
+    Ok(String::from_utf8(output).unwrap())
+}
+
+#[derive(Debug)]
+pub struct Node {
+    pub state_directory: StateDirectory,
+    pub identity: Identity,
+    pub directory: Directory,
+}
+
+impl Node {
+    /// Polls once, applies any update, and returns whether there was one.
+    pub async fn poll_directory(&mut self, wait: Duration) -> Result<bool, Error> {
+        let update =
+            weir_enrollment::poll_directory(&create_dialer(), &self.identity, Some(&self.directory), wait).await?;
+        let Some(update) = update else { return Ok(false) };
+        self.directory = Directory::apply_update(Some(&self.directory), &self.identity.chain, Scope::Full, update)?;
+        Ok(true)
+    }
+
+    /// Polls as a relay does until a controller confirms that the directory is the newest.
+    pub async fn synchronize_directory(&mut self) {
+        wait_until("the controller answers polls", async || match self.poll_directory(Duration::ZERO).await {
+            Ok(is_changed) => !is_changed,
+            Err(error) if error.is_transient() => false,
+            Err(error) => panic!("{error}"),
+        })
+        .await;
+    }
+
+    pub async fn renew_identity(&mut self) -> Result<(), Error> {
+        self.identity = weir_enrollment::renew_identity(&create_dialer(), &self.state_directory).await?;
+        Ok(())
+    }
+
+    pub fn admit_node(&self, other: &Node) -> Result<(), weir_directory::AdmissionError> {
+        self.directory.admit(&other.identity.signed_credential, weir_enrollment::get_unix_seconds())
+    }
+
+    pub fn is_authorized(&self, client: &Node, service: &str) -> bool {
+        self.directory.authorize(self.directory.get_groups(client.identity.credential()), service).is_ok()
+    }
+}

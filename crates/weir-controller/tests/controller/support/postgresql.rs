@@ -1,0 +1,85 @@
+//! A private PostgreSQL server, from the programs of Debian's `postgresql` package.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    os::unix::{fs::MetadataExt, process::CommandExt},
+    path::PathBuf,
+    process::{Command, Output},
+};
+
+use tempfile::TempDir;
+
+pub struct PostgreSql {
+    directory: TempDir,
+    address: SocketAddr,
+    /// The user and group to run as, because PostgreSQL refuses to run as root.
+    owner: Option<(u32, u32)>,
+}
+
+impl PostgreSql {
+    pub fn start(address: SocketAddr) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let get_id = |flag| {
+            let output = Command::new("id").args([flag, "postgres"]).output().unwrap();
+            String::from_utf8_lossy(&output.stdout).trim().parse().expect("the user `postgres` exists")
+        };
+        let owner = (directory.path().metadata().unwrap().uid() == 0).then(|| (get_id("-u"), get_id("-g")));
+        std::os::unix::fs::chown(directory.path(), owner.map(|(user, _)| user), None).unwrap();
+        let server = Self { directory, address, owner };
+        server.run_program("initdb", &["--pgdata=data", "--username=weir", "--auth=trust", "--no-sync"]);
+        server.start_server();
+        server
+    }
+
+    pub fn get_url(&self) -> String {
+        format!("postgres://weir@{}/postgres", self.address)
+    }
+
+    /// Stops the server without a checkpoint, so that it restarts from its write-ahead log.
+    pub fn crash_and_restart(&self) {
+        self.run_program("pg_ctl", &["stop", "--pgdata=data", "--mode=immediate"]);
+        self.start_server();
+    }
+
+    pub fn save_dump(&self) {
+        self.run_program("pg_dump", &["--clean", "--file=dump.sql", &self.get_url()]);
+    }
+
+    pub fn restore_dump(&self) {
+        self.run_program(
+            "psql",
+            &["--single-transaction", "--set=ON_ERROR_STOP=1", "--file=dump.sql", &self.get_url()],
+        );
+    }
+
+    fn start_server(&self) {
+        let options = format!("--options=-h {} -p {} -k ''", self.address.ip(), self.address.port());
+        self.run_program("pg_ctl", &["start", "--pgdata=data", "--log=server.log", "--wait", &options]);
+    }
+
+    fn run_program(&self, program: &str, arguments: &[&str]) {
+        let output = self.get_output(program, arguments);
+        assert!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+
+    fn get_output(&self, program: &str, arguments: &[&str]) -> Output {
+        let mut command = Command::new(find_program_directory().join(program));
+        if let Some((user, group)) = self.owner {
+            command.uid(user).gid(group);
+        }
+        command.args(arguments).current_dir(self.directory.path()).output().unwrap()
+    }
+}
+
+impl Drop for PostgreSql {
+    fn drop(&mut self) {
+        self.get_output("pg_ctl", &["stop", "--pgdata=data", "--mode=immediate"]);
+    }
+}
+
+fn find_program_directory() -> PathBuf {
+    let versions = fs::read_dir("/usr/lib/postgresql").expect("the Debian package `postgresql` is installed");
+    let directories = versions.map(|entry| entry.unwrap().path().join("bin"));
+    directories.filter(|directory| directory.join("initdb").exists()).max().expect("a PostgreSQL server is installed")
+}
