@@ -26,11 +26,10 @@ pub struct PathRequest<'a> {
     pub directory: &'a Directory,
     pub statuses: &'a StatusTable,
     pub connector: &'a Name,
-    /// The usable entry relays, each with the client's RTT to it.
-    pub entries: &'a [(Name, Duration)],
+    pub entry: &'a Name,
     /// The path that this one is a standby for.
     pub active: Option<&'a Path>,
-    /// The extra cost of a relay that failed recently, or `None` if it must not be used.
+    /// The extra cost of a relay that failed recently or is kept for another path, or `None` if it must not be used.
     pub get_penalty: &'a dyn Fn(&Name) -> Option<Duration>,
 }
 
@@ -58,27 +57,19 @@ pub fn draw_load_cost(load_percent: u8, rng: &mut impl Rng) -> Duration {
     LOAD_COST_SCALE.mul_f64(-(1.0 - rng.random::<f64>()).ln() / spare_capacity)
 }
 
+/// Completes a path that starts at `request.entry`.
 pub fn select_path(request: &PathRequest<'_>, rng: &mut impl Rng) -> Option<Path> {
-    let candidates = collect_candidates(request, rng);
+    let mut candidates = collect_candidates(request, rng);
+    let entry = candidates.swap_remove(candidates.iter().position(|candidate| candidate.name == request.entry)?);
     let mut best: Option<(Duration, [&Candidate; 3], Duration)> = None;
-    for (entry_name, entry_rtt) in request.entries {
-        let Some(entry) = candidates.iter().find(|candidate| candidate.name == entry_name) else { continue };
-        // Leave the other entry relay out of the path, so that a disjoint standby can start there.
-        let get_cost = |candidate: &Candidate| {
-            let is_entry = request.entries.iter().any(|(name, _)| name == candidate.name);
-            candidate.cost + if is_entry { SHARED_REGION_COST } else { Duration::ZERO }
-        };
-        for last in candidates.iter().filter(|last| last.name != entry.name) {
-            let Some(&connector_rtt) = last.status.connector_rtts.get(request.connector) else { continue };
-            let fixed_cost = *entry_rtt + entry.cost + get_cost(last);
-            for middle in candidates.iter().filter(|middle| middle.name != entry.name && middle.name != last.name) {
-                let rtt = entry.estimate_rtt(middle)
-                    + middle.estimate_rtt(last)
-                    + Duration::from_micros(connector_rtt.into());
-                let cost = fixed_cost + get_cost(middle) + rtt;
-                if best.is_none_or(|(best_cost, ..)| cost < best_cost) {
-                    best = Some((cost, [entry, middle, last], rtt));
-                }
+    for last in &candidates {
+        let Some(&connector_rtt) = last.status.connector_rtts.get(request.connector) else { continue };
+        for middle in candidates.iter().filter(|middle| middle.name != last.name) {
+            let rtt =
+                entry.estimate_rtt(middle) + middle.estimate_rtt(last) + Duration::from_micros(connector_rtt.into());
+            let cost = middle.cost + last.cost + rtt;
+            if best.is_none_or(|(best_cost, ..)| cost < best_cost) {
+                best = Some((cost, [&entry, middle, last], rtt));
             }
         }
     }

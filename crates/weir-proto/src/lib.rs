@@ -1,1 +1,24 @@
 //! Weir's protocol logic, free of sockets, clocks and threads.
+//!
+//! [`relay::Relay`], [`client::Client`] and [`connector::Connector`] are state machines. Each implements [`Node`]: it
+//! is given records, the time and a seed, and is asked for records, actions and its next deadline. The real processes
+//! and the simulator run the same code. `docs/protocol.md` specifies what goes on the wire.
+
+pub mod budget;
+pub mod client;
+pub mod connector;
+pub mod endpoint;
+pub mod handshake;
+pub mod link;
+mod node;
+pub mod onion;
+mod rate;
+pub mod relay;
+mod scheduler;
+mod time;
+mod window;
+pub mod wire;
+
+pub use node::Node;
+pub use rate::TokenBucket;
+pub use time::Instant;

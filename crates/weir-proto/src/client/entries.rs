@@ -1,0 +1,415 @@
+//! The client's links to entry relays.
+//!
+//! A client with sessions keeps two, in different regions if it can. The second carries the standby circuits, and
+//! tells a failed relay from a failed access network: in the second case both links go silent.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use weir_directory::{Directory, DirectoryError, Name, Scope, path::draw_load_cost};
+
+use super::Client;
+use crate::{
+    Instant,
+    endpoint::CircuitKey,
+    link::{Dial, Link, LinkId, LinkOptions, credit::CreditPolicy},
+    relay::{MAX_GOSSIP_SIZE, insert_statuses},
+    time::Backoff,
+    wire::{CloseReason, Gossip},
+};
+
+/// For a link that carries streams.
+const ACTIVE_HEARTBEAT: Duration = Duration::from_secs(1);
+/// Below the idle timeout of nearly every NAT and proxy.
+const IDLE_HEARTBEAT: Duration = Duration::from_secs(25);
+/// Long enough to discover a proxy over a satellite link.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_DIAL_STAGGER: Duration = Duration::from_millis(300);
+const MAX_CONCURRENT_DIALS: usize = 4;
+const MAX_ENTRY_COUNT: usize = 8;
+const UNKNOWN_RTT: Duration = Duration::from_millis(500);
+const STATUS_MAX_AGE: Duration = Duration::from_secs(30);
+const MAX_SITES_PER_QUERY: usize = 8;
+const UNREACHABLE_PENALTY: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Entries {
+    list: Vec<Entry>,
+    backoffs: BTreeMap<Name, Backoff>,
+    region_rtts: BTreeMap<Name, Duration>,
+    next_dial_at: Instant,
+    /// The RTT of the last link that worked.
+    last_rtt: Duration,
+}
+
+struct Entry {
+    link: LinkId,
+    name: Name,
+    /// The relay is draining, or better ones are in use. Sessions move off, and then the link closes.
+    is_retiring: bool,
+    /// The alternatives have been pinged because this link's reply is late.
+    is_overdue: bool,
+    answered_sites: BTreeMap<Name, Instant>,
+    /// The sites of the query that awaits its answer, and when it was sent.
+    sent_query: Option<(Vec<Name>, Instant)>,
+    next_query: Option<BTreeSet<Name>>,
+}
+
+impl Entries {
+    pub fn clear_backoffs(&mut self) {
+        self.backoffs.clear();
+    }
+
+    fn find(&self, link: LinkId) -> Option<&Entry> {
+        self.list.iter().find(|entry| entry.link == link)
+    }
+
+    fn find_mut(&mut self, link: LinkId) -> Option<&mut Entry> {
+        self.list.iter_mut().find(|entry| entry.link == link)
+    }
+
+    pub fn contains_relay(&self, name: &Name) -> bool {
+        self.list.iter().any(|entry| entry.name == *name)
+    }
+
+    pub fn is_retiring(&self, link: LinkId) -> bool {
+        self.find(link).is_none_or(|entry| entry.is_retiring)
+    }
+
+    /// Asks the entry relay for the statuses of `site`, unless its last answer is recent.
+    pub fn request_statuses(&mut self, now: Instant, link: LinkId, site: &Name) {
+        if let Some(entry) = self.find_mut(link)
+            && entry.answered_sites.get(site).is_none_or(|&answered_at| now - answered_at > STATUS_MAX_AGE)
+            && entry.sent_query.as_ref().is_none_or(|(sites, _)| !sites.contains(site))
+        {
+            entry.next_query.get_or_insert_default().insert(site.clone());
+        }
+    }
+
+    /// Asks the entry relay for its directory.
+    pub fn request_directory(&mut self, link: LinkId) {
+        if let Some(entry) = self.find_mut(link).filter(|entry| entry.sent_query.is_none()) {
+            entry.next_query.get_or_insert_default();
+        }
+    }
+
+    pub fn is_awaiting_statuses(&self, link: LinkId, site: &Name) -> bool {
+        self.find(link).is_some_and(|entry| {
+            entry.sent_query.as_ref().is_some_and(|(sites, _)| sites.contains(site))
+                || entry.next_query.as_ref().is_some_and(|sites| sites.contains(site))
+        })
+    }
+
+    pub fn invalidate_statuses(&mut self, site: &Name) {
+        for entry in &mut self.list {
+            entry.answered_sites.remove(site);
+        }
+    }
+}
+
+/// Whether `candidate` is lower by more than measurements vary.
+pub(super) fn is_clearly_lower(candidate: Duration, current: Duration) -> bool {
+    candidate * 6 / 5 + Duration::from_millis(5) < current
+}
+
+impl Client {
+    /// The driver measures these when it starts and when the client has been offline.
+    pub fn set_region_rtts(&mut self, region_rtts: BTreeMap<Name, Duration>) {
+        self.entries.region_rtts = region_rtts;
+        self.request_tick();
+    }
+
+    pub(super) fn is_link_usable(&self, id: LinkId) -> bool {
+        self.links.get(id).is_some_and(|link| link.is_connected() && !link.is_silent())
+    }
+
+    /// Whether any relay can be heard.
+    pub fn is_online(&self) -> bool {
+        self.entries.list.iter().any(|entry| self.is_link_usable(entry.link))
+    }
+
+    fn is_preferred(&self, now: Instant, entry: &Entry) -> bool {
+        self.is_link_usable(entry.link) && !entry.is_retiring && !self.is_penalized(now, &entry.name)
+    }
+
+    fn get_region(&self, relay: &Name) -> Option<&Name> {
+        self.directory.contents().relays.get(relay.as_str()).map(|relay| &relay.region)
+    }
+
+    fn get_region_rtt(&self, relay: &Name) -> Duration {
+        self.get_region(relay).and_then(|region| self.entries.region_rtts.get(region)).copied().unwrap_or(UNKNOWN_RTT)
+    }
+
+    pub(super) fn get_entry_rtt(&self, id: LinkId) -> Duration {
+        self.links.get(id).map_or(UNKNOWN_RTT, |link| link.min_rtt().unwrap_or(self.get_region_rtt(&link.peer().name)))
+    }
+
+    /// Returns the best link for a new circuit, and whether it avoids all of `avoided_relays`.
+    pub(super) fn select_entry(&self, now: Instant, avoided_relays: &[Name]) -> Option<(LinkId, bool)> {
+        let usable = self.entries.list.iter().filter(|entry| self.is_link_usable(entry.link));
+        let best = usable.min_by_key(|entry| {
+            let is_doubtful = !self.is_preferred(now, entry) || entry.is_overdue;
+            (is_doubtful, avoided_relays.contains(&entry.name), self.get_entry_rtt(entry.link))
+        })?;
+        Some((best.link, !avoided_relays.contains(&best.name)))
+    }
+
+    /// Returns whether nothing is in progress.
+    pub(super) fn maintain_entries(&mut self, now: Instant) -> bool {
+        let needed_count = if self.sessions.is_empty() { 1 } else { 2 };
+        self.retire_surplus_entries(now, needed_count);
+        let preferred: Vec<_> = self.entries.list.iter().filter(|entry| self.is_preferred(now, entry)).collect();
+        let nearest_rtt = preferred.iter().map(|entry| self.get_region_rtt(&entry.name)).min();
+        let shares_region =
+            matches!(preferred[..], [first, second] if self.get_region(&first.name) == self.get_region(&second.name));
+        let region_in_use = preferred.first().and_then(|entry| self.get_region(&entry.name)).cloned();
+        let is_short = preferred.len() < needed_count;
+        let dials: Vec<_> = self.entries.list.iter().map(|it| it.link).filter(|&id| self.is_dialing(id)).collect();
+        let has_nearer_region = self
+            .entries
+            .region_rtts
+            .values()
+            .any(|&rtt| nearest_rtt.is_some_and(|nearest| is_clearly_lower(rtt, nearest)));
+        let has_other_region = shares_region && self.directory.contents().regions.iter().nth(1).is_some();
+        if !is_short && !has_nearer_region && !has_other_region {
+            dials.iter().for_each(|&id| self.links.close(id, CloseReason::Idle));
+            return self.entries.list.len() == needed_count;
+        }
+        let max_dial_count = if is_short { MAX_CONCURRENT_DIALS } else { 1 };
+        let is_improvement = |client: &Self, name: &Name| {
+            is_short
+                || nearest_rtt.is_some_and(|nearest| is_clearly_lower(client.get_region_rtt(name), nearest))
+                || (has_other_region && client.get_region(name) != region_in_use.as_ref())
+        };
+        if dials.len() < max_dial_count
+            && (dials.is_empty() || now >= self.entries.next_dial_at)
+            && let Some(name) = self.select_relay_to_dial(now, is_improvement)
+        {
+            self.dial_entry(now, name);
+            return false;
+        }
+        !is_short && dials.is_empty()
+    }
+
+    fn is_dialing(&self, id: LinkId) -> bool {
+        self.links.get(id).is_some_and(|link| !link.is_connected())
+    }
+
+    fn retire_surplus_entries(&mut self, now: Instant, needed_count: usize) {
+        let mut preferred: Vec<_> = self.entries.list.iter().filter(|entry| self.is_preferred(now, entry)).collect();
+        // A link that carries circuits gets a margin, so that noise moves nothing.
+        preferred.sort_by_key(|entry| {
+            let rtt = self.get_entry_rtt(entry.link);
+            let is_used = self.links.get(entry.link).is_some_and(|link| link.circuit_count() > 0);
+            if is_used { rtt } else { rtt * 6 / 5 + Duration::from_millis(4) }
+        });
+        if let Some((nearest, others)) = preferred.split_first_mut() {
+            others.sort_by_key(|entry| self.get_region(&entry.name) == self.get_region(&nearest.name));
+        }
+        let has_enough = preferred.len() >= needed_count;
+        let kept: Vec<_> = preferred.iter().take(needed_count).map(|entry| entry.link).collect();
+        let surplus: Vec<_> = preferred.iter().skip(needed_count).map(|entry| entry.link).collect();
+        let is_crowded = self.entries.list.len() >= MAX_ENTRY_COUNT;
+        for entry in &mut self.entries.list {
+            let Some(link) = self.links.get(entry.link).filter(|link| link.is_connected()) else { continue };
+            let is_listed = self.directory.get_node(entry.name.as_str()).is_some();
+            // An idle client pays for one connection only, so a link that has gained a second one is replaced.
+            entry.is_retiring |=
+                surplus.contains(&entry.link) || (self.sessions.is_empty() && link.has_bulk_connection());
+            let is_unneeded = entry.is_retiring || is_crowded || (has_enough && !kept.contains(&entry.link));
+            if !is_listed || (is_unneeded && link.circuit_count() == 0) {
+                self.links.close(entry.link, CloseReason::Idle);
+            }
+        }
+    }
+
+    fn select_relay_to_dial(&mut self, now: Instant, is_acceptable: impl Fn(&Self, &Name) -> bool) -> Option<Name> {
+        let directory = self.directory.clone();
+        let working =
+            self.entries.list.iter().filter(|entry| self.links.get(entry.link).is_some_and(|link| !link.is_silent()));
+        let working: Vec<_> = working.map(|entry| entry.name.clone()).collect();
+        let active_paths = self.sessions.keys().take(16).filter_map(|key| self.get_active_path(key));
+        let relays_in_use: BTreeSet<_> = active_paths.flat_map(|path| path.relays.clone()).collect();
+        let mut best = None;
+        for (name, relay) in directory.enrolled_relays() {
+            if working.contains(name)
+                || self.entries.backoffs.get(name).is_some_and(|backoff| !backoff.is_due(now))
+                || !is_acceptable(self, name)
+            {
+                continue;
+            }
+            let load_percent = self.statuses.get(name.as_str()).map_or(0, |status| status.load_percent);
+            let rank = (
+                self.is_penalized(now, name) || self.entries.contains_relay(name),
+                relays_in_use.contains(name),
+                working.iter().any(|other| self.get_region(other) == Some(&relay.region)),
+                self.get_region_rtt(name) + draw_load_cost(load_percent, &mut self.rng),
+            );
+            if best.as_ref().is_none_or(|(best_rank, _)| rank < *best_rank) {
+                best = Some((rank, name));
+            }
+        }
+        best.map(|(_, name)| name.clone())
+    }
+
+    fn dial_entry(&mut self, now: Instant, name: Name) {
+        let Some(dial) = Dial::new(&self.directory, &name, None, DIAL_TIMEOUT) else { return };
+        let options = LinkOptions {
+            credit: CreditPolicy::for_endpoint(),
+            heartbeat_interval: IDLE_HEARTBEAT,
+            silence_grace: self.config.roaming_timeout.max(Duration::from_secs(1)),
+            max_gossip_size: MAX_GOSSIP_SIZE,
+            tuning: self.config.tuning,
+        };
+        // TCP and TLS take two round trips. A relay that needs much longer is raced by another.
+        self.entries.next_dial_at = now + MIN_DIAL_STAGGER.max(self.entries.last_rtt * 5 / 2).min(2 * ACTIVE_HEARTBEAT);
+        self.entries.list.push(Entry {
+            link: self.links.dial(now, dial, options),
+            name,
+            is_retiring: false,
+            is_overdue: false,
+            answered_sites: BTreeMap::new(),
+            sent_query: None,
+            next_query: Some(BTreeSet::new()),
+        });
+    }
+
+    pub(super) fn update_heartbeats(&mut self) {
+        let mut active_links = Vec::new();
+        for session in self.engine.sessions.values().filter(|session| !session.streams.is_empty()) {
+            let link = session.circuit.map(|circuit| self.engine.circuits[circuit].attachment.link);
+            active_links.extend(link.filter(|link| !active_links.contains(link)));
+        }
+        for entry in &self.entries.list {
+            let interval = if active_links.contains(&entry.link) { ACTIVE_HEARTBEAT } else { IDLE_HEARTBEAT };
+            self.links.set_heartbeat_interval(entry.link, interval, true);
+        }
+    }
+
+    /// Starts to watch the link closely, because a stream now depends on it.
+    pub(super) fn watch_link(&mut self, now: Instant, id: LinkId) {
+        if self.links.set_heartbeat_interval(id, ACTIVE_HEARTBEAT, true) {
+            self.links.check_liveness(now, id);
+        }
+    }
+
+    /// When one link's reply is late, pings the others, so that their state is known by the time it is declared silent.
+    pub(super) fn check_alternatives(&mut self, now: Instant) {
+        let mut has_become_overdue = false;
+        for entry in &mut self.entries.list {
+            let is_overdue = self.links.get(entry.link).is_some_and(|link| link.is_overdue(now));
+            has_become_overdue |= !std::mem::replace(&mut entry.is_overdue, is_overdue) && is_overdue;
+        }
+        if has_become_overdue {
+            self.check_all_links(now);
+        }
+    }
+
+    /// Pings every link. The driver calls this when the machine wakes from sleep.
+    pub fn check_all_links(&mut self, now: Instant) {
+        self.entries.list.iter().for_each(|entry| self.links.check_liveness(now, entry.link));
+    }
+
+    pub(super) fn get_overdue_time(&self) -> Instant {
+        let links = self.entries.list.iter().filter(|entry| !entry.is_overdue).filter_map(|it| self.links.get(it.link));
+        links.map(Link::overdue_at).min().unwrap_or(Instant::NEVER)
+    }
+
+    pub(super) fn handle_welcome(&mut self, id: LinkId) {
+        if let Some(entry) = self.entries.find(id) {
+            tracing::info!(event = "relay_connected", relay = %entry.name);
+            self.entries.backoffs.remove(&entry.name.clone());
+        }
+        self.refusal = None;
+    }
+
+    pub(super) fn handle_entry_closed(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        link: &Link<CircuitKey>,
+        reason: CloseReason,
+        is_remote: bool,
+    ) {
+        let name = &link.peer().name;
+        self.entries.list.retain(|entry| entry.link != id);
+        if reason == CloseReason::Idle && !is_remote {
+            return;
+        }
+        if link.is_connected() {
+            tracing::warn!(event = "link_closed", peer = %name, %reason, is_remote, circuits = link.circuit_count());
+            self.check_all_links(now);
+        }
+        // Without streams to hold, an offline client has no reason to retry quickly.
+        let longest = Duration::from_secs(if self.sessions.is_empty() { 30 } else { 2 });
+        let backoff = self.entries.backoffs.entry(name.clone()).or_default();
+        backoff.record_failure(now, Duration::from_millis(200), longest, &mut self.rng);
+        match reason {
+            CloseReason::Unavailable { retry_after_ms } => {
+                backoff.postpone(now, Duration::from_millis(retry_after_ms.min(10_000).into()), &mut self.rng);
+            }
+            CloseReason::Refused(error) => {
+                backoff.postpone(now, Duration::from_secs(5), &mut self.rng);
+                self.refusal = Some(error);
+            }
+            _ => {}
+        }
+    }
+
+    /// A user is waiting, so relays that failed long ago are tried again at once.
+    pub(super) fn shorten_backoffs(&mut self, now: Instant) {
+        if !self.is_online() && self.refusal.is_none() {
+            self.entries.backoffs.retain(|_, backoff| backoff.is_due(now + Duration::from_secs(2)));
+        }
+    }
+
+    pub(super) fn send_queries(&mut self, now: Instant) {
+        for entry in self.entries.list.iter_mut().filter(|entry| entry.sent_query.is_none()) {
+            if self.links.get(entry.link).is_some_and(Link::is_connected)
+                && let Some(mut sites) = entry.next_query.take()
+            {
+                let query_sites: Vec<_> = std::iter::from_fn(|| sites.pop_first()).take(MAX_SITES_PER_QUERY).collect();
+                entry.next_query = Some(sites).filter(|rest| !rest.is_empty());
+                entry.sent_query = Some((query_sites.clone(), now));
+                let directory_version = self.directory.version();
+                self.links.send_gossip(entry.link, &Gossip { directory_version, query_sites, ..Gossip::default() });
+            }
+        }
+    }
+
+    pub(super) fn handle_gossip(&mut self, now: Instant, id: LinkId, mut gossip: Gossip) {
+        if let Some(update) = gossip.update.take() {
+            match Directory::apply_update(Some(&self.directory), &self.identity.chain, Scope::Public, update) {
+                Ok(directory) => self.directory = Arc::new(directory),
+                Err(DirectoryError::NotNewer { .. }) => {}
+                Err(error) => tracing::warn!(event = "directory_refused", %error),
+            }
+        }
+        insert_statuses(&mut self.statuses, &self.directory, &mut gossip, now);
+        for name in &gossip.unreachable_relays {
+            // This client has its own evidence about its entry relays.
+            if self.directory.get_node(name.as_str()).is_some() && !self.entries.contains_relay(name) {
+                self.penalize(name, now + UNREACHABLE_PENALTY);
+            }
+        }
+        (self.groups, self.relay_clock) = (gossip.groups, Some((gossip.unix_time, now)));
+        self.entries.last_rtt = self.links.get(id).and_then(Link::min_rtt).unwrap_or(self.entries.last_rtt);
+        let Some(entry) = self.entries.find_mut(id) else { return };
+        entry.is_retiring |= gossip.is_draining;
+        if let Some((sites, sent_at)) = entry.sent_query.take() {
+            entry.answered_sites.extend(sites.into_iter().map(|site| (site, now)));
+            self.resolve_streams(now, sent_at);
+        }
+        self.continue_waiting_builds(now, id);
+    }
+
+    pub(super) fn retire_entry(&mut self, id: LinkId) {
+        if let Some(entry) = self.entries.find_mut(id).filter(|entry| !entry.is_retiring) {
+            entry.is_retiring = true;
+            self.request_tick();
+        }
+    }
+}

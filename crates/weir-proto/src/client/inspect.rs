@@ -1,0 +1,158 @@
+//! What `weir status` and `weir ping` show.
+
+use std::time::Duration;
+
+use weir_directory::{AdmissionError, Name, path::Path};
+
+use super::Client;
+use crate::{
+    Instant,
+    endpoint::{CircuitKey, SessionKey},
+    wire::{HOP_COUNT, Message, Reason},
+};
+
+const PING_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(Debug, Clone)]
+pub struct ClientSnapshot {
+    pub links: Vec<LinkSnapshot>,
+    pub sessions: Vec<SessionSnapshot>,
+    /// The services that the policy allows, each with its port.
+    pub services: Vec<(Name, u16)>,
+    pub refusal: Option<AdmissionError>,
+    /// A relay's wall clock, in Unix seconds.
+    pub relay_time: Option<u64>,
+}
+
+#[derive(Debug, Clone)]
+pub struct LinkSnapshot {
+    pub relay: Name,
+    pub rtt: Option<Duration>,
+    /// The time since the relay was last heard.
+    pub silence: Duration,
+    pub is_silent: bool,
+    pub has_bulk_connection: bool,
+}
+
+#[derive(Debug, Clone)]
+pub struct SessionSnapshot {
+    pub site: Name,
+    pub active_path: Option<Path>,
+    pub standby_path: Option<Path>,
+    pub stream_count: usize,
+    pub is_interrupted: bool,
+}
+
+/// The round trip to each of the three relays and to the connector.
+pub type PingResult = Result<Vec<(Name, Duration)>, Reason>;
+
+pub(super) struct Ping {
+    id: u64,
+    session: SessionKey,
+    deadline: Instant,
+    sent: Option<(CircuitKey, Instant)>,
+    rtts: [Option<Duration>; HOP_COUNT],
+    result: Option<PingResult>,
+}
+
+impl Client {
+    pub fn create_snapshot(&self, now: Instant) -> ClientSnapshot {
+        let links = self.links.iter().filter(|(_, link)| link.is_welcomed()).map(|(_, link)| LinkSnapshot {
+            relay: link.peer().name.clone(),
+            rtt: link.min_rtt().map(|_| link.rtt()),
+            silence: now - link.last_received_at(),
+            is_silent: link.is_silent(),
+            has_bulk_connection: link.has_bulk_connection(),
+        });
+        let sessions = self.sessions.iter().map(|(key, state)| SessionSnapshot {
+            site: state.route.site.clone(),
+            active_path: self.get_active_path(key).cloned(),
+            standby_path: state
+                .spare
+                .map(|spare| &self.circuits[spare])
+                .filter(|it| it.is_ready())
+                .and_then(|it| it.path.clone()),
+            stream_count: self.engine.sessions[key].streams.len(),
+            is_interrupted: self.engine.sessions[key].interruption.is_some(),
+        });
+        let services = self.directory.contents().services.iter();
+        let services = services.filter(|(name, _)| self.directory.authorize(&self.groups, name.as_str()).is_ok());
+        ClientSnapshot {
+            links: links.collect(),
+            sessions: sessions.collect(),
+            services: services.map(|(name, service)| (name.clone(), service.port)).collect(),
+            refusal: self.refusal,
+            relay_time: self.relay_clock.map(|(unix_time, read_at)| unix_time + (now - read_at).as_secs()),
+        }
+    }
+
+    /// Pings every link and asks for the newest directory, so that a snapshot one round trip later is current.
+    pub fn refresh(&mut self, now: Instant) {
+        self.check_all_links(now);
+        self.shorten_backoffs(now);
+        if let Some((link, _)) = self.select_entry(now, &[]) {
+            self.entries.request_directory(link);
+        }
+        self.request_tick();
+    }
+
+    /// Starts to measure the path to `service`, building it if need be. `id` comes back from [`Self::poll_ping`].
+    pub fn start_ping(&mut self, now: Instant, id: u64, service: &Name) -> Result<(), Reason> {
+        let session = self.find_session(now, service, 0, Vec::new()).ok_or(Reason::UnknownService)?;
+        self.pings.push(Ping {
+            id,
+            session,
+            deadline: now + PING_TIMEOUT,
+            sent: None,
+            rtts: [None; HOP_COUNT],
+            result: None,
+        });
+        self.request_tick();
+        Ok(())
+    }
+
+    pub fn poll_ping(&mut self) -> Option<(u64, PingResult)> {
+        let ping = self.pings.swap_remove(self.pings.iter().position(|ping| ping.result.is_some())?);
+        Some((ping.id, ping.result?))
+    }
+
+    /// Returns whether none is in progress.
+    pub(super) fn maintain_pings(&mut self, now: Instant) -> bool {
+        let timeout_reason = if self.is_online() { Reason::Timeout } else { Reason::NetworkUnavailable };
+        // A relay holds one reply per circuit, so pings take turns.
+        if let Some(ping) = self.pings.iter_mut().find(|ping| ping.result.is_none()) {
+            let circuit = self.engine.sessions[ping.session].circuit;
+            if now >= ping.deadline {
+                ping.result = Some(Err(self.refusal.map_or(timeout_reason, Reason::Refused)));
+            } else if let Some(circuit) = circuit.filter(|&circuit| ping.sent.is_none_or(|(used, _)| used != circuit)) {
+                (ping.sent, ping.rtts) = (Some((circuit, now)), [None; HOP_COUNT]);
+                for hop_index in 0..HOP_COUNT {
+                    self.engine.send_to_hop(circuit, hop_index, &Message::Ping { sent_at: now.as_micros() });
+                }
+            }
+        }
+        for ping in self.pings.iter().filter(|ping| ping.result.is_none()) {
+            self.sessions[ping.session].last_used_at = now;
+        }
+        self.pings.is_empty()
+    }
+
+    /// Returns whether the pong belongs to a ping that was started with [`Self::start_ping`].
+    pub(super) fn record_pong(&mut self, now: Instant, circuit: CircuitKey, hop_index: usize, sent_at: u64) -> bool {
+        let sent_at = Instant::from_micros(sent_at);
+        let Some(ping) = self.pings.iter_mut().find(|ping| ping.sent == Some((circuit, sent_at))) else { return false };
+        ping.rtts[hop_index] = Some(now - sent_at);
+        if let Some(path) = self.circuits.get(circuit).and_then(|state| state.path.as_ref()) {
+            let names = path.relays.iter().chain([&path.connector]).cloned();
+            ping.result = names.zip(ping.rtts).map(|(name, rtt)| Some((name, rtt?))).collect::<Option<_>>().map(Ok);
+        }
+        true
+    }
+
+    pub(super) fn fail_pings(&mut self, session: SessionKey, reason: Reason) {
+        for ping in self.pings.iter_mut().filter(|ping| ping.session == session) {
+            ping.result.get_or_insert(Err(reason));
+            ping.sent = None;
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Opens streams: policy, the limits that protect each service, and service health.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use slotmap::SecondaryMap;
+use weir_directory::{AdmissionError, Credential, Name};
+
+use super::Connector;
+use crate::{
+    Instant,
+    endpoint::{Phase, SessionKey, StreamEvent, StreamKey, StreamReport},
+    wire::{Message, Outcome, Reason},
+};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ServiceLimits {
+    pub max_streams: usize,
+    /// Further streams wait their turn, so that a burst does not overflow the service's accept queue.
+    pub max_pending_connects: usize,
+}
+
+impl Default for ServiceLimits {
+    fn default() -> Self {
+        Self { max_streams: 16_384, max_pending_connects: 128 }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Services {
+    states: BTreeMap<Name, ServiceState>,
+    /// Streams whose connect is in progress.
+    connecting: SecondaryMap<StreamKey, ()>,
+    pub unhealthy: BTreeSet<Name>,
+}
+
+#[derive(Default)]
+struct ServiceState {
+    stream_count: usize,
+    connect_count: usize,
+    waiting: VecDeque<StreamKey>,
+}
+
+impl Connector {
+    pub(super) fn handle_open(&mut self, now: Instant, session: SessionKey, index: u64, service: Name, limit: u64) {
+        if let Some(&key) = self.engine.sessions[session].streams.get(&index) {
+            return self.engine.handle_repeated_open(now, key, limit);
+        }
+        // The stream has already ended. Opening it again would connect to the service a second time.
+        if index < self.engine.sessions[session].next_stream_index || index == u64::MAX {
+            return self.engine.reply_unknown_stream(session, index);
+        }
+        self.engine.sessions[session].next_stream_index = index + 1;
+        let signed = self.sessions[session].signed_credential.clone();
+        let verdict =
+            self.authorize(&signed.credential, &service).and_then(|()| self.check_limits(&signed.credential, &service));
+        let create_stream =
+            |()| self.engine.create_stream(now, service.clone(), Phase::Opening).ok_or(Reason::BufferLimit);
+        match verdict.and_then(create_stream) {
+            Ok(key) => {
+                self.engine.streams[key].send.raise_limit(limit);
+                self.engine.attach_stream(now, key, session, index);
+                self.clients.entry(signed.credential.name.clone()).or_default().stream_count += 1;
+                let state = self.services.states.entry(service.clone()).or_default();
+                state.stream_count += 1;
+                state.waiting.push_back(key);
+                self.start_connects(&service);
+            }
+            Err(reason) => {
+                let peer = &signed.credential.name;
+                tracing::info!(event = "stream_refused", %peer, %service, reason = reason.code());
+                self.engine.send_reply(
+                    session,
+                    Message::End { stream: index, outcome: Outcome::Refused(reason), confirmed: 0 },
+                );
+            }
+        }
+    }
+
+    pub(super) fn authorize(&self, credential: &Credential, service: &Name) -> Result<(), Reason> {
+        let directory = self.directory.as_ref().filter(|directory| self.unix_time < directory.head().expires_at);
+        let directory = directory.ok_or(Reason::Refused(AdmissionError::DirectoryExpired))?;
+        let site = &directory.authorize(directory.get_groups(credential), service.as_str())?.site;
+        let own_entry = directory.contents().connectors.get(self.identity.name().as_str());
+        if own_entry.is_some_and(|entry| entry.site == *site) { Ok(()) } else { Err(Reason::UnknownService) }
+    }
+
+    fn check_limits(&self, credential: &Credential, service: &Name) -> Result<(), Reason> {
+        let limits = self.config.services.get(service).ok_or(Reason::ServiceDown)?;
+        let identity_stream_count = self.clients.get(&credential.name).map_or(0, |client| client.stream_count);
+        if self.is_draining {
+            Err(Reason::Draining)
+        } else if self.services.states.get(service).map_or(0, |state| state.stream_count) >= limits.max_streams {
+            Err(Reason::ServiceLimit)
+        } else if identity_stream_count >= self.config.max_streams_per_identity {
+            Err(Reason::IdentityLimit)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn start_connects(&mut self, service: &Name) {
+        let Some(state) = self.services.states.get_mut(service) else { return };
+        let limits = self.config.services.get(service).copied().unwrap_or_default();
+        let is_live = |key: &StreamKey| self.engine.streams.get(*key).is_some_and(|stream| stream.is_live());
+        if state.waiting.len() > 2 * state.stream_count {
+            state.waiting.retain(is_live);
+        }
+        while state.connect_count < limits.max_pending_connects
+            && let Some(key) = state.waiting.pop_front()
+        {
+            if self.engine.streams.get(key).is_some_and(|stream| stream.is_live()) {
+                state.connect_count += 1;
+                self.services.connecting.insert(key, ());
+                self.engine.push_event(StreamEvent::Connect(key, service.clone()));
+            }
+        }
+    }
+
+    fn finish_connect(&mut self, key: StreamKey, service: &Name) {
+        if let (Some(()), Some(state)) = (self.services.connecting.remove(key), self.services.states.get_mut(service)) {
+            state.connect_count -= 1;
+            self.start_connects(service);
+        }
+    }
+
+    /// The service has accepted the connection.
+    pub fn accept_stream(&mut self, now: Instant, key: StreamKey) {
+        if let Some(stream) = self.engine.streams.get(key).filter(|stream| stream.phase == Phase::Opening) {
+            let service = stream.service.clone();
+            self.engine.mark_stream_open(now, key, false);
+            self.finish_connect(key, &service);
+        }
+    }
+
+    /// The connection to the service failed before any byte was written to it.
+    pub fn refuse_stream(&mut self, now: Instant, key: StreamKey, reason: Reason) {
+        self.engine.end_stream(now, key, Outcome::Refused(reason));
+    }
+
+    /// Clients prefer a replica that does not list the service as unhealthy. Streams are still attempted.
+    pub fn set_service_health(&mut self, service: &Name, is_healthy: bool) {
+        let unhealthy = &mut self.services.unhealthy;
+        if if is_healthy { unhealthy.remove(service) } else { unhealthy.insert(service.clone()) } {
+            tracing::warn!(event = "service_health", %service, is_healthy);
+        }
+    }
+
+    /// Streams of services that are left out keep running, and new ones are refused.
+    pub fn set_services(&mut self, services: BTreeMap<Name, ServiceLimits>) {
+        self.services.unhealthy.retain(|service| services.contains_key(service));
+        self.config.services = services;
+    }
+
+    pub fn count_unhealthy_services(&self) -> usize {
+        self.services.unhealthy.len()
+    }
+
+    pub(super) fn release_stream(&mut self, key: StreamKey, report: &StreamReport) {
+        if let Some(client) = report.peer.as_ref().and_then(|peer| self.clients.get_mut(peer)) {
+            client.stream_count -= 1;
+        }
+        if let Some(state) = self.services.states.get_mut(&report.service) {
+            state.stream_count -= 1;
+        }
+        self.finish_connect(key, &report.service);
+    }
+}

@@ -1,0 +1,300 @@
+//! The connector's circuits and sessions: handshakes, activation, holding and revocation.
+
+use std::{collections::BTreeMap, collections::VecDeque, sync::Arc, time::Duration};
+
+use weir_directory::{AdmissionError, Role, SignedCredential};
+
+use super::Connector;
+use crate::{
+    Instant,
+    endpoint::{Circuit, CircuitKey, RESUME_TIMEOUT, SessionKey},
+    handshake::{CONNECTOR_HOP_INDEX, Responder},
+    link::LinkId,
+    wire::{
+        CircuitId, CloseReason, Lane, Message, Outcome, Payload, Reason, Teardown, Violation, get_body, read_message,
+    },
+};
+
+/// About half a millisecond of work, after which streams get their turn.
+const HANDSHAKES_PER_ROUND: usize = 2;
+/// About one second of work. Standby circuits may fill only a quarter of it.
+const MAX_PENDING_HANDSHAKES: usize = 4096;
+const BUSY_RETRY_MS: u32 = 500;
+/// A client whose link closed is either dead or already dialing again, which takes 7 round trips.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(8);
+/// A silent client is reported this long after its last byte, at most.
+const CLIENT_SILENCE: Duration = Duration::from_secs(2);
+/// A session without streams or a circuit is remembered for this long beyond the roaming timeout, so that a retried
+/// `Open` is recognized. No client retries for that long.
+const SESSION_RETENTION: Duration = Duration::from_secs(120);
+
+pub(super) enum CircuitState {
+    Queued(Box<[u8]>),
+    Established(Arc<SignedCredential>),
+}
+
+pub(super) struct SessionState {
+    pub signed_credential: Arc<SignedCredential>,
+    last_used_at: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct ClientState {
+    sessions: BTreeMap<[u8; 16], SessionKey>,
+    circuit_count: usize,
+    pub stream_count: usize,
+}
+
+impl Connector {
+    pub(super) fn handle_create(
+        &mut self,
+        link: LinkId,
+        id: CircuitId,
+        hop_index: u8,
+        is_urgent: bool,
+        handshake: &[u8],
+    ) -> Result<(), CloseReason> {
+        if hop_index != CONNECTOR_HOP_INDEX {
+            return Err(CloseReason::Protocol(Violation::UnexpectedFrame));
+        }
+        let pending_count: usize = self.handshake_queues.iter().map(VecDeque::len).sum();
+        // A draining connector still takes circuits, because its open streams may need to resume.
+        let is_available =
+            self.is_synchronized && pending_count < MAX_PENDING_HANDSHAKES / if is_urgent { 1 } else { 4 };
+        let create_circuit = |key| {
+            let attachment = is_available.then(|| self.links.accept_circuit(link, id, key)).flatten();
+            attachment.map(Circuit::new).ok_or(())
+        };
+        if let Ok(key) = self.engine.circuits.try_insert_with_key(create_circuit) {
+            self.circuits.insert(key, CircuitState::Queued(handshake.into()));
+            self.handshake_queues[usize::from(!is_urgent)].push_back(key);
+        } else {
+            let teardown = Teardown { retry_after_ms: BUSY_RETRY_MS, ..self.create_teardown(Reason::Busy) };
+            self.links.refuse_circuit(link, id, &teardown);
+        }
+        Ok(())
+    }
+
+    /// Returns whether more are waiting.
+    pub(super) fn run_handshakes(&mut self, now: Instant) -> bool {
+        for _ in 0..HANDSHAKES_PER_ROUND {
+            let Some(key) = self.handshake_queues.iter_mut().find_map(VecDeque::pop_front) else { return false };
+            if let Some(CircuitState::Queued(request)) = self.circuits.remove(key)
+                && let Err(reason) = self.run_handshake(key, &request)
+            {
+                self.fail_circuit(now, key, reason);
+            }
+        }
+        self.handshake_queues.iter().any(|queue| !queue.is_empty())
+    }
+
+    fn run_handshake(&mut self, key: CircuitKey, request: &[u8]) -> Result<(), Reason> {
+        let (responder, payload) = Responder::start(CONNECTOR_HOP_INDEX, &self.static_key, request, &mut self.rng)?;
+        let signed: SignedCredential = weir_directory::decode(&payload).ok_or(Violation::HandshakeFailed)?;
+        let credential = &signed.credential;
+        let verdict = if responder.remote_key() != Some(&credential.keys.agreement) {
+            Err(AdmissionError::KeyMismatch)
+        } else if credential.role != Role::Client {
+            Err(AdmissionError::WrongRole)
+        } else {
+            self.directory.as_ref().ok_or(Reason::Busy)?.admit(&signed, self.unix_time)
+        };
+        if let Err(error) = verdict {
+            tracing::warn!(event = "client_refused", peer = %credential.name, reason = %error);
+            return Err(Reason::Refused(error));
+        }
+        let client = self.clients.entry(credential.name.clone()).or_default();
+        if client.circuit_count >= self.config.max_circuits_per_identity {
+            return Err(Reason::IdentityLimit);
+        }
+        let (layer, reply) = responder.finish(&weir_directory::encode(&self.incarnation))?;
+        client.circuit_count += 1;
+        let circuit = &mut self.engine.circuits[key];
+        circuit.layers = vec![layer];
+        self.links.send_created(circuit.attachment, &reply);
+        self.circuits.insert(key, CircuitState::Established(Arc::new(signed)));
+        Ok(())
+    }
+
+    /// An error ends the circuit.
+    pub(super) fn handle_cell(
+        &mut self,
+        now: Instant,
+        key: CircuitKey,
+        lane: Lane,
+        payload: &mut Payload,
+    ) -> Result<(), Reason> {
+        self.engine.open_cell(&mut self.links, key, lane, payload)?;
+        let mut body = get_body(payload);
+        while let Some((message, data)) = read_message(&mut body)? {
+            match message {
+                Message::Activate { session, epoch, is_new, rtt_us, cause } => {
+                    match self.find_session(now, key, session, is_new)? {
+                        Some(session) => self.activate_session(now, key, session, epoch, rtt_us, cause)?,
+                        None => self.engine.send_to_hop(key, 0, &Message::Activated { epoch, is_known: false }),
+                    }
+                }
+                Message::Open { stream, service, limit } => {
+                    if let Some(session) = self.engine.circuits[key].session {
+                        self.handle_open(now, session, stream, service, limit);
+                    }
+                }
+                message => self.engine.handle_message(now, key, message, data, false)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Sessions are keyed by the client's identity, so one client cannot take over another's streams.
+    fn find_session(
+        &mut self,
+        now: Instant,
+        circuit: CircuitKey,
+        id: [u8; 16],
+        is_new: bool,
+    ) -> Result<Option<SessionKey>, Reason> {
+        let Some(CircuitState::Established(signed)) = self.circuits.get(circuit) else { return Ok(None) };
+        let name = &signed.credential.name;
+        let client = self.clients.entry(name.clone()).or_default();
+        let key = match client.sessions.get(&id) {
+            Some(&key) => key,
+            None if !is_new => return Ok(None),
+            None if client.sessions.len() >= 4 * self.config.max_circuits_per_identity => {
+                return Err(Reason::IdentityLimit);
+            }
+            None => *client.sessions.entry(id).or_insert(self.engine.create_session(id, Some(name.clone()))),
+        };
+        self.sessions.insert(key, SessionState { signed_credential: signed.clone(), last_used_at: now });
+        Ok(Some(key))
+    }
+
+    fn activate_session(
+        &mut self,
+        now: Instant,
+        circuit: CircuitKey,
+        key: SessionKey,
+        epoch: u32,
+        rtt_us: u32,
+        cause: Option<Reason>,
+    ) -> Result<(), Violation> {
+        if self.engine.circuits[circuit].session.is_some_and(|carried| carried != key) {
+            return Err(Violation::UnexpectedMessage);
+        }
+        // An `Activate` that a paused relay delivers late must not take the session back.
+        if epoch <= self.engine.sessions[key].epoch {
+            return Ok(());
+        }
+        // The client may notice a break first. Both ends report it all the same.
+        if let Some(reason) = cause {
+            self.engine.interrupt_session(now, key, &Teardown::new(reason), now, RESUME_TIMEOUT);
+        }
+        let session = &mut self.engine.sessions[key];
+        (session.epoch, session.rtt, session.interruption) = (epoch, Duration::from_micros(rtt_us.into()), None);
+        self.engine.activate_session(now, key, circuit, Message::Activated { epoch, is_known: true });
+        Ok(())
+    }
+
+    pub(super) fn handle_silent_client(&mut self, now: Instant, circuit: CircuitKey) {
+        if let Some(session) = self.engine.circuits.get(circuit).and_then(|circuit| circuit.session) {
+            let silence_ms = CLIENT_SILENCE.as_millis() as u32;
+            self.hold_session(now, session, &Teardown { silence_ms, ..Teardown::new(Reason::ClientLinkSilent) });
+        }
+    }
+
+    fn hold_session(&mut self, now: Instant, key: SessionKey, cause: &Teardown) {
+        let timeout = match cause.reason {
+            // The margin is the time that the client needs to come back once its network has.
+            Reason::ClientLinkSilent => self.config.roaming_timeout + RECONNECT_TIMEOUT,
+            Reason::ClientLinkLost | Reason::Refused(_) => RECONNECT_TIMEOUT,
+            _ => RESUME_TIMEOUT,
+        };
+        if self.engine.sessions[key].interruption.is_none() {
+            self.interrupted_sessions.push(key);
+        }
+        self.sessions[key].last_used_at = now;
+        self.engine.interrupt_session(now, key, cause, now - cause.silence(), timeout);
+    }
+
+    pub(super) fn expire_interruptions(&mut self, now: Instant) {
+        self.interrupted_sessions.retain(|&key| {
+            let Some(interruption) = self.engine.sessions.get(key).and_then(|it| it.interruption.as_ref()) else {
+                return false;
+            };
+            let (is_held, reason) = (now < interruption.deadline(), interruption.cause.reason);
+            if !is_held {
+                self.engine.reset_session(now, key, reason);
+            }
+            is_held
+        });
+    }
+
+    /// Ends a circuit for a reason that this connector found.
+    pub(super) fn fail_circuit(&mut self, now: Instant, key: CircuitKey, reason: Reason) {
+        if matches!(reason, Reason::IntegrityFailure | Reason::Protocol(_)) {
+            tracing::warn!(event = "circuit_failed", reason = reason.code(), detail = %reason);
+        }
+        self.destroy_circuit(now, key, &self.create_teardown(reason));
+    }
+
+    pub(super) fn destroy_circuit(&mut self, now: Instant, key: CircuitKey, teardown: &Teardown) {
+        if let Some(CircuitState::Established(signed)) = self.circuits.remove(key)
+            && let Some(client) = self.clients.get_mut(&signed.credential.name)
+        {
+            client.circuit_count -= 1;
+        }
+        if let Some(session) = self.engine.remove_circuit(&mut self.links, key, teardown) {
+            self.hold_session(now, session, teardown);
+        }
+    }
+
+    fn destroy_circuits_where(&mut self, now: Instant, check: impl Fn(&SignedCredential) -> Option<AdmissionError>) {
+        let get_refusal = |(key, state): (CircuitKey, &CircuitState)| match state {
+            CircuitState::Established(signed) => Some((key, check(signed)?)),
+            CircuitState::Queued(_) => None,
+        };
+        for (key, error) in self.circuits.iter().filter_map(get_refusal).collect::<Vec<_>>() {
+            self.fail_circuit(now, key, Reason::Refused(error));
+        }
+    }
+
+    /// Cuts the streams of revoked identities and those that the policy no longer allows.
+    pub(super) fn enforce_directory(&mut self, now: Instant) {
+        let Some(directory) = self.directory.clone() else { return };
+        for key in self.sessions.keys().collect::<Vec<_>>() {
+            let signed = self.sessions[key].signed_credential.clone();
+            if directory.check_revocation(&signed) == Err(AdmissionError::Revoked) {
+                self.engine.reset_session(now, key, Reason::Refused(AdmissionError::Revoked));
+            }
+            for stream in self.engine.get_stream_keys(key) {
+                if let Err(reason) = self.authorize(&signed.credential, &self.engine.streams[stream].service) {
+                    self.engine.end_stream(now, stream, Outcome::Reset(reason));
+                }
+            }
+        }
+        // A credential that is merely outdated loses its circuits. Its streams resume under the renewed one.
+        self.destroy_circuits_where(now, |signed| directory.check_revocation(signed).err());
+    }
+
+    pub(super) fn sweep_sessions(&mut self, now: Instant) {
+        let unix_time = self.unix_time;
+        let is_directory_expired = self.directory.as_ref().is_some_and(|it| unix_time >= it.head().expires_at);
+        self.destroy_circuits_where(now, |signed| match unix_time >= signed.credential.expires_at {
+            true => Some(AdmissionError::Expired),
+            false => is_directory_expired.then_some(AdmissionError::DirectoryExpired),
+        });
+        let retention = self.config.roaming_timeout + SESSION_RETENTION;
+        self.clients.retain(|_, client| {
+            client.sessions.retain(|_, &mut key| {
+                let session = &self.engine.sessions[key];
+                let is_unused = session.circuit.is_none() && session.streams.is_empty();
+                let is_expired = is_unused && now - self.sessions[key].last_used_at > retention;
+                if is_expired {
+                    self.engine.sessions.remove(key);
+                    self.sessions.remove(key);
+                }
+                !is_expired
+            });
+            !client.sessions.is_empty() || client.circuit_count > 0 || client.stream_count > 0
+        });
+    }
+}

@@ -1,0 +1,163 @@
+//! The stream engine that the client and the connector share.
+//!
+//! A stream belongs to a session, and a session to its two endpoints. One circuit at a time carries a session. Because
+//! data has offsets and the sender keeps it until the far end has it, a session can move to another circuit without
+//! its applications noticing.
+
+mod circuit;
+mod incoming;
+mod outgoing;
+mod receive_half;
+mod report;
+mod send_half;
+mod session;
+mod stream;
+
+use std::collections::VecDeque;
+
+use slotmap::SlotMap;
+use weir_directory::Name;
+
+pub use self::report::{ReportKind, StreamId, StreamReport};
+pub(crate) use self::{
+    circuit::Circuit,
+    session::{RESUME_TIMEOUT, Session},
+    stream::{Phase, Stream},
+};
+use crate::{
+    Instant, Node,
+    budget::Budget,
+    link::{Attachment, LinkTable},
+    time::TimerQueue,
+    wire::{Lane, Outcome},
+};
+
+slotmap::new_key_type! {
+    /// A stream's local handle. Operations on a stream that has closed do nothing.
+    pub struct StreamKey;
+    pub struct CircuitKey;
+    pub(crate) struct SessionKey;
+}
+
+/// What the driver must do for a stream's application socket.
+#[derive(Debug)]
+pub enum StreamEvent {
+    /// Connector only: connect to the service, then call `accept_stream` or `refuse_stream`.
+    Connect(StreamKey, Name),
+    /// Client only: the service has accepted.
+    Opened(StreamKey),
+    /// There is data or a FIN to deliver, or room to send.
+    Ready(StreamKey),
+    /// Call `confirm_delivery`, and `abort_stream` if the socket has an error.
+    Check(StreamKey),
+    /// Log an interruption or a resumption.
+    Report(StreamKey, Box<StreamReport>),
+    /// The last event of a stream. Close the socket cleanly if the outcome is `Complete`, and reset it otherwise.
+    Closed(StreamKey, Outcome, Box<StreamReport>),
+}
+
+/// A node that terminates streams.
+pub trait EndpointNode: Node<Circuit = CircuitKey> {
+    fn engine(&mut self) -> &mut Engine;
+
+    fn poll_stream_event(&mut self) -> Option<StreamEvent>;
+}
+
+#[derive(Debug)]
+pub struct Engine {
+    pub(crate) circuits: SlotMap<CircuitKey, Circuit>,
+    pub(crate) sessions: SlotMap<SessionKey, Session>,
+    pub(crate) streams: SlotMap<StreamKey, Stream>,
+    budget: Budget,
+    events: VecDeque<StreamEvent>,
+    timers: TimerQueue<StreamKey>,
+    /// Lanes that have gained something to send, for the link table.
+    wakes: Vec<(Attachment, Lane)>,
+}
+
+impl Engine {
+    pub(crate) fn new(buffer_limit: usize) -> Self {
+        Self {
+            circuits: SlotMap::with_key(),
+            sessions: SlotMap::with_key(),
+            streams: SlotMap::with_key(),
+            budget: Budget::new(buffer_limit),
+            events: VecDeque::new(),
+            timers: TimerQueue::default(),
+            wakes: Vec::new(),
+        }
+    }
+
+    pub fn budget(&self) -> &Budget {
+        &self.budget
+    }
+
+    pub fn circuit_count(&self) -> usize {
+        self.circuits.len()
+    }
+
+    /// Includes streams that have closed locally and await the far end's acknowledgement.
+    pub fn stream_count(&self) -> usize {
+        self.streams.len()
+    }
+
+    /// Visits every stream, so it is for a metrics scrape and not for the event loop.
+    pub fn collect_statistics(&self) -> EngineStatistics {
+        let mut statistics = EngineStatistics::default();
+        for stream in self.streams.values().filter(|stream| stream.is_live()) {
+            statistics.stream_count += 1;
+            statistics.buffered_bytes += stream.send.retained() + stream.receive.buffered();
+            statistics.interrupted_count += usize::from(stream.interruption.is_some());
+            statistics.credit_blocked_count += usize::from(stream.send.is_at_limit());
+        }
+        statistics
+    }
+
+    pub(crate) fn poll_event(&mut self) -> Option<StreamEvent> {
+        let event = self.events.pop_front()?;
+        if let StreamEvent::Ready(key) = event
+            && let Some(stream) = self.streams.get_mut(key)
+        {
+            stream.is_ready_queued = false;
+        }
+        Some(event)
+    }
+
+    pub(crate) fn push_event(&mut self, event: StreamEvent) {
+        self.events.push_back(event);
+    }
+
+    pub(crate) fn flush_wakes(&mut self, links: &mut LinkTable<CircuitKey>) {
+        for (attachment, lane) in self.wakes.drain(..) {
+            links.wake_lane(attachment, lane);
+        }
+    }
+
+    pub(crate) fn next_deadline(&self) -> Instant {
+        self.timers.next_deadline()
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Instant) {
+        while let Some((deadline, key)) = self.timers.pop_expired(now) {
+            if self.streams.get(key).is_some_and(|stream| stream.queued_deadline == deadline) {
+                self.handle_stream_timeout(now, key);
+            }
+        }
+    }
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct EngineStatistics {
+    pub stream_count: usize,
+    pub interrupted_count: usize,
+    /// Streams that have used all their stream credit.
+    pub credit_blocked_count: usize,
+    pub buffered_bytes: usize,
+}
+
+/// Grows in steps of a quarter, so that a buffer's capacity stays close to what the budget counts.
+fn reserve_buffer(buffer: &mut VecDeque<u8>, additional: usize) {
+    if buffer.capacity() - buffer.len() < additional {
+        buffer.reserve_exact(additional.max(buffer.len() / 4));
+    }
+}

@@ -1,0 +1,153 @@
+//! The receiving half of a stream. It puts data from the two lanes, and from successive circuits, back in order.
+
+use std::{collections::VecDeque, ops::Range};
+
+use crate::wire::Violation;
+
+/// Gaps arise only where a stream changes lanes, so an honest sender has few.
+const MAX_GAP_COUNT: usize = 1024;
+
+#[derive(Debug, Default)]
+pub(crate) struct ReceiveHalf {
+    /// The bytes from `delivered` on, with zeros in the gaps.
+    buffer: VecDeque<u8>,
+    /// Bytes that the application's socket has taken.
+    delivered: u64,
+    /// The end of the contiguous bytes.
+    received: u64,
+    /// What has arrived beyond `received`: sorted, and neither overlapping nor touching.
+    early_ranges: Vec<Range<u64>>,
+    final_offset: Option<u64>,
+    is_fin_delivered: bool,
+    /// Counts the FIN.
+    confirmed: u64,
+    limit: u64,
+}
+
+impl ReceiveHalf {
+    pub fn delivered(&self) -> u64 {
+        self.delivered
+    }
+
+    pub fn buffered(&self) -> usize {
+        self.buffer.len()
+    }
+
+    pub fn limit(&self) -> u64 {
+        self.limit
+    }
+
+    pub fn raise_limit(&mut self, limit: u64) {
+        self.limit = self.limit.max(limit);
+    }
+
+    pub fn has_final_offset(&self) -> bool {
+        self.final_offset.is_some()
+    }
+
+    /// Returns `received` and `confirmed` for an `Ack`.
+    pub fn get_ack(&self) -> (u64, u64) {
+        (self.received + u64::from(self.final_offset == Some(self.received)), self.confirmed)
+    }
+
+    fn end(&self) -> u64 {
+        self.delivered + self.buffer.len() as u64
+    }
+
+    pub fn insert(&mut self, offset: u64, data: &[u8]) -> Result<(), Violation> {
+        let end = offset.checked_add(data.len() as u64).filter(|&end| end <= self.limit);
+        let end = end.ok_or(Violation::StreamCreditExceeded)?;
+        if self.final_offset.is_some_and(|final_offset| end > final_offset) {
+            return Err(Violation::InvalidOffset);
+        }
+        let start = offset.max(self.received);
+        if start >= end {
+            return Ok(());
+        }
+        let data = &data[(start - offset) as usize..];
+        let growth = end.saturating_sub(self.end()) as usize;
+        super::reserve_buffer(&mut self.buffer, growth);
+        if start == self.end() {
+            self.buffer.extend(data);
+        } else {
+            self.buffer.resize(self.buffer.len() + growth, 0);
+            let slots = self.buffer.range_mut((start - self.delivered) as usize..);
+            slots.zip(data).for_each(|(slot, byte)| *slot = *byte);
+        }
+        if start == self.received && self.early_ranges.is_empty() {
+            self.received = end;
+            return Ok(());
+        }
+        self.merge_range(start..end)
+    }
+
+    fn merge_range(&mut self, mut range: Range<u64>) -> Result<(), Violation> {
+        let first = self.early_ranges.partition_point(|early| early.end < range.start);
+        let last = self.early_ranges.partition_point(|early| early.start <= range.end);
+        for early in self.early_ranges.drain(first..last) {
+            range = range.start.min(early.start)..range.end.max(early.end);
+        }
+        if range.start == self.received {
+            self.received = range.end;
+        } else if self.early_ranges.len() < MAX_GAP_COUNT {
+            self.early_ranges.insert(first, range);
+        } else {
+            return Err(Violation::InvalidOffset);
+        }
+        Ok(())
+    }
+
+    pub fn set_final_offset(&mut self, offset: u64) -> Result<(), Violation> {
+        if offset < self.end() || offset > self.limit || self.final_offset.is_some_and(|known| known != offset) {
+            return Err(Violation::InvalidOffset);
+        }
+        self.final_offset = Some(offset);
+        Ok(())
+    }
+
+    pub fn peek(&self) -> [&[u8]; 2] {
+        let length = (self.received - self.delivered) as usize;
+        let (front, back) = self.buffer.as_slices();
+        [&front[..length.min(front.len())], &back[..length.saturating_sub(front.len())]]
+    }
+
+    pub fn consume(&mut self, byte_count: usize) {
+        self.delivered += byte_count as u64;
+        assert!(self.delivered <= self.received, "consumed {byte_count} bytes, which is more than peek returned");
+        self.buffer.drain(..byte_count);
+        if self.buffer.is_empty() {
+            // Starts again at the front of the allocation, which is still in the cache.
+            self.buffer.clear();
+        }
+    }
+
+    /// Returns `true` once, when all data has been delivered and the FIN is next.
+    pub fn take_fin(&mut self) -> bool {
+        self.final_offset == Some(self.delivered) && !std::mem::replace(&mut self.is_fin_delivered, true)
+    }
+
+    pub fn is_fin_delivered(&self) -> bool {
+        self.is_fin_delivered
+    }
+
+    /// `unconfirmed` is how many of the delivered bytes, and the FIN, a reset would still discard.
+    pub fn confirm(&mut self, unconfirmed: u64) {
+        self.confirmed = self.confirmed.max(self.get_delivered_with_fin().saturating_sub(unconfirmed));
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.confirmed == self.get_delivered_with_fin()
+    }
+
+    fn get_delivered_with_fin(&self) -> u64 {
+        self.delivered + u64::from(self.is_fin_delivered)
+    }
+
+    pub fn trim_buffer(&mut self) {
+        self.buffer.shrink_to(2 * self.buffer.len());
+    }
+
+    pub fn discard_buffer(&mut self) {
+        (self.buffer, self.early_ranges, self.received) = (VecDeque::new(), Vec::new(), self.delivered);
+    }
+}

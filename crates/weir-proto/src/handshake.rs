@@ -1,0 +1,221 @@
+//! Circuit handshakes: Noise NK with each relay, and Noise IK with the connector, which also authenticates the client.
+
+use std::sync::Arc;
+
+use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
+use rand::{CryptoRng, Rng, SeedableRng, rngs::StdRng};
+use snow::{
+    Builder, HandshakeState,
+    params::{CipherChoice, DHChoice, HashChoice},
+    resolvers::{CryptoResolver, DefaultResolver},
+    types::{Cipher, Dh, Hash, Random},
+};
+
+use crate::{
+    onion::Layer,
+    wire::{BODY_SIZE, HOP_COUNT, Violation},
+};
+
+pub const CONNECTOR_HOP_INDEX: u8 = HOP_COUNT as u8 - 1;
+/// The longest first message, which leaves room for the rest of an `Extend` in a cell.
+pub const MAX_REQUEST_SIZE: usize = BODY_SIZE - 80;
+pub const MAX_REPLY_SIZE: usize = 128;
+
+/// A node's X25519 key pair, parsed once.
+#[derive(Clone)]
+pub struct StaticKey(Arc<KeyPair>);
+
+struct KeyPair {
+    secret: [u8; 32],
+    private: PrivateKey,
+    public: agreement::PublicKey,
+}
+
+impl StaticKey {
+    pub fn new(secret: [u8; 32]) -> Self {
+        let private = PrivateKey::from_private_key(&X25519, &secret).expect("any 32 bytes are an X25519 private key");
+        let public = private.compute_public_key().expect("an X25519 private key has a public key");
+        Self(Arc::new(KeyPair { secret, private, public }))
+    }
+}
+
+/// The client's half of a handshake, waiting for the reply.
+pub struct Initiator {
+    state: Box<HandshakeState>,
+    hop_index: u8,
+}
+
+impl Initiator {
+    /// Returns the first message. `payload` goes only to a connector.
+    pub fn start(
+        hop_index: u8,
+        local_key: &StaticKey,
+        remote_key: &[u8; 32],
+        payload: &[u8],
+        rng: &mut impl CryptoRng,
+    ) -> Result<(Self, Vec<u8>), Violation> {
+        let mut state = create_state(hop_index, local_key, Some(remote_key), rng)?;
+        let request = write_message(&mut state, payload, MAX_REQUEST_SIZE)?;
+        Ok((Self { state: Box::new(state), hop_index }, request))
+    }
+
+    /// Returns the layer and the reply's payload.
+    pub fn finish(mut self, reply: &[u8]) -> Result<(Layer, Vec<u8>), Violation> {
+        let payload = read_message(&mut self.state, reply)?;
+        let (forward_key, backward_key) = split_keys(&mut self.state);
+        Ok((Layer::new(self.hop_index, forward_key, backward_key), payload))
+    }
+}
+
+/// A hop's half of a handshake, after the first message.
+pub struct Responder {
+    state: HandshakeState,
+    hop_index: u8,
+}
+
+impl Responder {
+    /// Returns the request's payload.
+    pub fn start(
+        hop_index: u8,
+        local_key: &StaticKey,
+        request: &[u8],
+        rng: &mut impl CryptoRng,
+    ) -> Result<(Self, Vec<u8>), Violation> {
+        let mut state = create_state(hop_index, local_key, None, rng)?;
+        let payload = read_message(&mut state, request)?;
+        Ok((Self { state, hop_index }, payload))
+    }
+
+    /// The client's static key, which only a connector learns.
+    pub fn remote_key(&self) -> Option<&[u8]> {
+        self.state.get_remote_static()
+    }
+
+    /// Returns the layer and the reply.
+    pub fn finish(mut self, payload: &[u8]) -> Result<(Layer, Vec<u8>), Violation> {
+        let reply = write_message(&mut self.state, payload, MAX_REPLY_SIZE)?;
+        let (forward_key, backward_key) = split_keys(&mut self.state);
+        Ok((Layer::new(self.hop_index, backward_key, forward_key), reply))
+    }
+}
+
+/// Creates an initiator if `remote_key` is given, and otherwise a responder.
+fn create_state(
+    hop_index: u8,
+    local_key: &StaticKey,
+    remote_key: Option<&[u8; 32]>,
+    rng: &mut impl CryptoRng,
+) -> Result<HandshakeState, Violation> {
+    let is_mutual = hop_index == CONNECTOR_HOP_INDEX;
+    let pattern = if is_mutual { "Noise_IK_25519_ChaChaPoly_SHA256" } else { "Noise_NK_25519_ChaChaPoly_SHA256" };
+    let prologue = [b"weir/1 hop ".as_slice(), &[hop_index]].concat();
+    let mut seed = [0; 32];
+    rng.fill_bytes(&mut seed);
+    let build_state = || {
+        let resolver = Box::new(Resolver { static_key: local_key.clone(), seed });
+        let mut builder = Builder::with_resolver(pattern.parse()?, resolver).prologue(&prologue)?;
+        if is_mutual || remote_key.is_none() {
+            builder = builder.local_private_key(&local_key.0.secret)?;
+        }
+        match remote_key {
+            Some(key) => builder.remote_public_key(key)?.build_initiator(),
+            None => builder.build_responder(),
+        }
+    };
+    build_state().map_err(|_| Violation::HandshakeFailed)
+}
+
+fn write_message(state: &mut HandshakeState, payload: &[u8], max_size: usize) -> Result<Vec<u8>, Violation> {
+    let mut buffer = [0; MAX_REQUEST_SIZE];
+    let length = state.write_message(payload, &mut buffer[..max_size]).map_err(|_| Violation::HandshakeFailed)?;
+    Ok(buffer[..length].to_vec())
+}
+
+fn read_message(state: &mut HandshakeState, message: &[u8]) -> Result<Vec<u8>, Violation> {
+    let mut buffer = [0; MAX_REQUEST_SIZE];
+    let length = state.read_message(message, &mut buffer).map_err(|_| Violation::HandshakeFailed)?;
+    Ok(buffer[..length].to_vec())
+}
+
+fn split_keys(state: &mut HandshakeState) -> ([u8; 16], [u8; 16]) {
+    let (forward, backward) = state.dangerously_get_raw_split();
+    let truncate = |key: [u8; 32]| *key.first_chunk().expect("16 is less than 32");
+    (truncate(forward), truncate(backward))
+}
+
+/// Gives snow the caller's randomness and aws-lc's X25519, which is faster than its default.
+struct Resolver {
+    static_key: StaticKey,
+    seed: [u8; 32],
+}
+
+impl CryptoResolver for Resolver {
+    fn resolve_rng(&self) -> Option<Box<dyn Random>> {
+        Some(Box::new(SeededRandom(StdRng::from_seed(self.seed))))
+    }
+
+    fn resolve_dh(&self, _: &DHChoice) -> Option<Box<dyn Dh>> {
+        Some(Box::new(self.static_key.clone()))
+    }
+
+    fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
+        DefaultResolver.resolve_hash(choice)
+    }
+
+    fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
+        DefaultResolver.resolve_cipher(choice)
+    }
+}
+
+struct SeededRandom(StdRng);
+
+impl Random for SeededRandom {
+    fn try_fill_bytes(&mut self, destination: &mut [u8]) -> Result<(), snow::Error> {
+        self.0.fill_bytes(destination);
+        Ok(())
+    }
+}
+
+/// Both of snow's key slots start as the static key. It calls `generate` on the ephemeral one before any use.
+impl Dh for StaticKey {
+    fn name(&self) -> &'static str {
+        "25519"
+    }
+
+    fn pub_len(&self) -> usize {
+        32
+    }
+
+    fn priv_len(&self) -> usize {
+        32
+    }
+
+    fn set(&mut self, secret: &[u8]) {
+        if secret != self.0.secret {
+            *self = Self::new(secret.try_into().expect("snow checks the length against priv_len"));
+        }
+    }
+
+    fn generate(&mut self, rng: &mut dyn Random) -> Result<(), snow::Error> {
+        let mut secret = [0; 32];
+        rng.try_fill_bytes(&mut secret)?;
+        *self = Self::new(secret);
+        Ok(())
+    }
+
+    fn pubkey(&self) -> &[u8] {
+        self.0.public.as_ref()
+    }
+
+    fn privkey(&self) -> &[u8] {
+        &self.0.secret
+    }
+
+    fn dh(&self, public_key: &[u8], output: &mut [u8]) -> Result<(), snow::Error> {
+        let public_key = UnparsedPublicKey::new(&X25519, &public_key[..32]);
+        agreement::agree(&self.0.private, public_key, snow::Error::Dh, |shared_secret| {
+            output[..32].copy_from_slice(shared_secret);
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,395 @@
+//! Per-hop credit, counted in cells.
+//!
+//! A cell needs credit on its lane and memory at the receiver. The memory is either the lane's floor, one cell that
+//! is reserved for as long as the circuit lives, or link credit, which all circuits of a link share. Floors guarantee
+//! progress. Link credit lets a new transfer start at full speed although idle circuits pin almost nothing.
+
+use std::time::Duration;
+
+use crate::{
+    Instant,
+    budget::{Budget, Reservation},
+    window::WindowEstimator,
+    wire::{CELL_SIZE, Lane, Violation},
+};
+
+/// What one queued cell costs, with the allocator's header and the queue's pointer.
+pub const CELL_COST: usize = CELL_SIZE + 32;
+/// The two floors of one side of a circuit.
+const FLOOR_COST: usize = 2 * CELL_COST;
+/// Covers a 100 KB reply while a quarter of the window is unreported.
+const INITIAL_BULK_WINDOW: u64 = 160;
+const INITIAL_INTERACTIVE_WINDOW: u64 = 64;
+/// Windows are sized for at least this RTT, which covers batching and scheduling delay on a fast link.
+const MIN_RTT: Duration = Duration::from_millis(4);
+
+/// How a relay divides its budget. Each use may take memory only while this fraction of the limit stays available,
+/// so the less urgent uses stop first.
+pub mod headroom {
+    /// Link credit. What is left is for transport buffers.
+    pub fn for_credit(limit: usize) -> usize {
+        limit / 8
+    }
+
+    /// Below this, the relay closes the stalled circuits that hold most.
+    pub fn for_eviction(limit: usize) -> usize {
+        for_credit(limit) + limit / 32
+    }
+
+    /// New circuits and links.
+    pub fn for_admission(limit: usize) -> usize {
+        for_credit(limit) + limit / 16
+    }
+
+    /// Lanes with no record of draining. What is left is for lanes that have earned a window.
+    pub fn for_initial_windows(limit: usize) -> usize {
+        limit / 4
+    }
+}
+
+/// How much a receiver grants on one link.
+#[derive(Debug, Clone)]
+pub struct CreditPolicy {
+    budget: Budget,
+    /// The most that the two lanes of one direction hold together.
+    direction_cells: u64,
+    initial_window: u64,
+    /// Link credit to keep outstanding on an idle link, while memory is plentiful.
+    idle_link_window: u64,
+    /// Caps what the link's circuits hold together, for a peer that is not trusted to respect `initial_window`.
+    is_capped: bool,
+}
+
+impl CreditPolicy {
+    pub fn for_relay(budget: Budget, circuit_buffer_limit: usize, is_client_link: bool) -> Self {
+        let idle_link_window = if is_client_link { 16 } else { (budget.limit() / 256 / CELL_COST).clamp(16, 512) };
+        Self {
+            budget,
+            direction_cells: (circuit_buffer_limit / 2 / CELL_COST).max(2) as u64,
+            initial_window: INITIAL_BULK_WINDOW,
+            idle_link_window: idle_link_window as u64,
+            is_capped: is_client_link,
+        }
+    }
+
+    /// An endpoint consumes each cell as it arrives, so its credit needs no memory.
+    pub fn for_endpoint() -> Self {
+        Self {
+            budget: Budget::new(usize::MAX / 2),
+            direction_cells: 1 << 17,
+            initial_window: 1 << 15,
+            idle_link_window: 1 << 16,
+            is_capped: false,
+        }
+    }
+
+    fn get_max_window(&self, lane: Lane) -> u64 {
+        let interactive_cells = (self.direction_cells / 8).clamp(1, 1024);
+        match lane {
+            Lane::Interactive => interactive_cells,
+            Lane::Bulk => self.direction_cells - interactive_cells,
+        }
+    }
+
+    fn get_spare_cells(&self, headroom: fn(usize) -> usize) -> u64 {
+        (self.budget.available().saturating_sub(headroom(self.budget.limit())) / CELL_COST) as u64
+    }
+
+    /// Falls to zero as memory runs low, which caps what stalled circuits can take together.
+    fn get_initial_window(&self) -> u64 {
+        let full_window = self.initial_window.min(self.get_max_window(Lane::Bulk));
+        // Powers of two, so that small changes in available memory cost no frames.
+        let affordable = self.get_spare_cells(headroom::for_initial_windows) / 64;
+        if affordable >= full_window { full_window } else { affordable.checked_ilog2().map_or(0, |log| 1 << log) }
+    }
+}
+
+/// What a lane may have outstanding without a grant of its own.
+fn get_lane_initial_window(initial_window: u64, lane: Lane) -> u64 {
+    match lane {
+        Lane::Interactive => initial_window.div_ceil(8).max(initial_window / 3).min(INITIAL_INTERACTIVE_WINDOW),
+        Lane::Bulk => initial_window,
+    }
+}
+
+/// The sending side of one lane.
+#[derive(Debug, Default)]
+pub(super) struct LaneSender {
+    sent: u64,
+    freed: u64,
+    limit: u64,
+    /// The floor is occupied until `freed` reaches this.
+    floor_end: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Permit {
+    LinkCredit,
+    Floor,
+    WaitForLaneCredit,
+    WaitForLinkCredit,
+}
+
+impl LaneSender {
+    /// Link credit is preferred, because a cell on the floor is reported at once and that costs a packet.
+    pub fn get_permit(&self, link: &LinkSender, lane: Lane) -> Permit {
+        let has_lane_credit =
+            self.sent < self.limit.max(self.freed + get_lane_initial_window(link.initial_window, lane));
+        if has_lane_credit && link.has_credit() {
+            Permit::LinkCredit
+        } else if self.freed >= self.floor_end {
+            Permit::Floor
+        } else if has_lane_credit {
+            Permit::WaitForLinkCredit
+        } else {
+            Permit::WaitForLaneCredit
+        }
+    }
+
+    pub fn spend(&mut self, link: &mut LinkSender, uses_floor: bool) {
+        self.sent += 1;
+        if uses_floor {
+            self.floor_end = self.sent;
+        } else {
+            link.spent += 1;
+        }
+    }
+
+    pub fn apply_credit(&mut self, freed: u64, limit: u64) {
+        self.freed = self.freed.max(freed.min(self.sent));
+        self.limit = self.limit.max(limit);
+    }
+
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+}
+
+/// The sending side of link credit.
+#[derive(Debug, Default)]
+pub(super) struct LinkSender {
+    limit: u64,
+    /// Cells sent on link credit, plus `returned`.
+    spent: u64,
+    returned: u64,
+    initial_window: u64,
+}
+
+impl LinkSender {
+    pub fn has_credit(&self) -> bool {
+        self.spent < self.limit
+    }
+
+    pub fn apply_credit(&mut self, limit: u64, initial_window: u32) {
+        if limit >= self.limit {
+            (self.limit, self.initial_window) = (limit, initial_window.into());
+        }
+    }
+
+    pub fn return_credit(&mut self, keep: u32) {
+        let surplus = (self.limit - self.spent).saturating_sub(keep.into());
+        self.spent += surplus;
+        self.returned += surplus;
+    }
+
+    pub fn returned(&self) -> u64 {
+        self.returned
+    }
+}
+
+/// The receiving side of one lane.
+#[derive(Debug, Default)]
+pub(super) struct LaneReceiver {
+    received: u64,
+    freed: u64,
+    /// The floor is occupied until `freed` reaches this.
+    floor_end: u64,
+    limit: u64,
+    /// The value of `freed` at which the next report is due.
+    report_at: u64,
+    estimator: WindowEstimator,
+}
+
+impl LaneReceiver {
+    pub fn held(&self) -> u64 {
+        self.received - self.freed
+    }
+
+    fn held_on_link_credit(&self) -> u64 {
+        self.held() - u64::from(self.floor_end > self.freed)
+    }
+
+    /// Checks the cell against the lane's credit. Its link credit has already been counted.
+    pub fn accept_cell(&mut self, link: &mut LinkReceiver, lane: Lane, uses_floor: bool) -> Result<(), Violation> {
+        if uses_floor {
+            if self.floor_end > self.freed {
+                return Err(Violation::CircuitCreditExceeded);
+            }
+            self.floor_end = self.received + 1;
+        } else {
+            // The sender may not have seen a reduction of the initial window yet, so the full one is enforced.
+            let initial_window = get_lane_initial_window(link.full_initial_window, lane);
+            if self.received >= self.limit.max(self.freed + initial_window) {
+                return Err(Violation::CircuitCreditExceeded);
+            }
+            link.held += 1;
+        }
+        self.received += 1;
+        Ok(())
+    }
+
+    /// Returns whether a report is due.
+    #[must_use]
+    pub fn free_cells(&mut self, link: &mut LinkReceiver, lane: Lane, cell_count: u64) -> bool {
+        let (held_before, was_floor_occupied) = (self.held_on_link_credit(), self.floor_end > self.freed);
+        self.freed += cell_count.min(self.held());
+        link.held -= held_before - self.held_on_link_credit();
+        if self.report_at == 0 {
+            self.report_at = get_lane_initial_window(link.initial_window, lane) / 4;
+        }
+        self.freed >= self.report_at || (was_floor_occupied && self.floor_end <= self.freed)
+    }
+
+    /// Returns `freed` and `limit` for a `Credit` frame.
+    pub fn create_report(&mut self, link: &LinkReceiver, lane: Lane, now: Instant, rtt: Duration) -> (u64, u64) {
+        let window = self
+            .estimator
+            .update(now, self.freed, rtt.max(MIN_RTT))
+            .min(link.policy.get_spare_cells(headroom::for_credit) / 8)
+            // The floor comes on top of the window.
+            .min(link.policy.get_max_window(lane) - 1);
+        self.limit = self.limit.max(self.freed + window);
+        self.report_at = self.freed + (window.max(get_lane_initial_window(link.initial_window, lane)) / 4).max(1);
+        (self.freed, self.limit)
+    }
+}
+
+/// The receiving side of link credit. Its reservation always covers the floors, the credit that is outstanding and
+/// the cells that are held.
+#[derive(Debug)]
+pub(super) struct LinkReceiver {
+    policy: CreditPolicy,
+    reservation: Reservation,
+    circuit_count: usize,
+    limit: u64,
+    received: u64,
+    returned: u64,
+    held: u64,
+    window: u64,
+    estimator: WindowEstimator,
+    initial_window: u64,
+    full_initial_window: u64,
+}
+
+impl LinkReceiver {
+    pub fn new(mut policy: CreditPolicy) -> Self {
+        // A lane must be able to hold its initial window and its floor.
+        let mut full_initial_window = policy.initial_window.min(policy.get_max_window(Lane::Bulk) - 1);
+        while get_lane_initial_window(full_initial_window, Lane::Interactive)
+            >= policy.get_max_window(Lane::Interactive)
+        {
+            full_initial_window -= 1;
+        }
+        policy.initial_window = full_initial_window;
+        Self {
+            reservation: policy.budget.create_reservation(),
+            policy,
+            circuit_count: 0,
+            limit: 0,
+            received: 0,
+            returned: 0,
+            held: 0,
+            window: 0,
+            estimator: WindowEstimator::default(),
+            initial_window: 0,
+            full_initial_window,
+        }
+    }
+
+    fn outstanding(&self) -> u64 {
+        self.limit - self.received - self.returned
+    }
+
+    /// What the reservation must cover.
+    pub fn committed_bytes(&self) -> usize {
+        self.circuit_count * FLOOR_COST + (self.outstanding() + self.held) as usize * CELL_COST
+    }
+
+    pub fn reserved_bytes(&self) -> usize {
+        self.reservation.size()
+    }
+
+    #[must_use]
+    pub fn reserve_floors(&mut self) -> bool {
+        let headroom = headroom::for_admission(self.policy.budget.limit());
+        let is_reserved = self.reservation.try_resize(self.committed_bytes() + FLOOR_COST, headroom);
+        self.circuit_count += usize::from(is_reserved);
+        is_reserved
+    }
+
+    /// The one path by which a circuit's memory is released, however the circuit ended.
+    pub fn release_circuit(&mut self, lanes: [&LaneReceiver; 2]) {
+        self.held -= lanes.iter().map(|lane| lane.held_on_link_credit()).sum::<u64>();
+        self.circuit_count -= 1;
+        self.release_surplus();
+    }
+
+    pub fn release_surplus(&mut self) {
+        self.reservation.shrink_to(self.committed_bytes());
+    }
+
+    /// Counts a cell before its circuit is looked up, so that cells for destroyed circuits leak no credit.
+    pub fn count_cell(&mut self) -> Result<(), Violation> {
+        if self.outstanding() == 0 {
+            return Err(Violation::LinkCreditExceeded);
+        }
+        self.received += 1;
+        Ok(())
+    }
+
+    pub fn apply_return(&mut self, total: u64) -> Result<(), Violation> {
+        let newly_returned = total.saturating_sub(self.returned);
+        if newly_returned > self.outstanding() {
+            return Err(Violation::LinkCreditExceeded);
+        }
+        self.returned += newly_returned;
+        self.release_surplus();
+        Ok(())
+    }
+
+    pub fn is_refill_due(&self) -> bool {
+        self.outstanding() * 4 <= self.window * 3
+    }
+
+    /// Grants what the link needs and memory allows. Returns whether the peer must be told.
+    #[must_use]
+    pub fn refill(&mut self, now: Instant, rtt: Duration) -> bool {
+        self.release_surplus();
+        let policy = &self.policy;
+        let is_plentiful = policy.budget.available() > policy.budget.limit() / 2;
+        let idle_window = if is_plentiful { policy.idle_link_window } else { policy.idle_link_window / 8 };
+        self.window = self.estimator.update(now, self.received, rtt.max(MIN_RTT)).max(idle_window);
+        let spare_cells = policy.get_spare_cells(headroom::for_credit);
+        let allowed = if policy.is_capped { (spare_cells / 8).saturating_sub(self.held) } else { spare_cells / 4 };
+        let growth = self.window.min(allowed).saturating_sub(self.outstanding());
+        let headroom = headroom::for_credit(policy.budget.limit());
+        // Small grants are skipped while plenty is outstanding, or a short budget would cost a frame per cell.
+        let has_grown = growth > self.outstanding() / 4
+            && self.reservation.try_resize(self.committed_bytes() + growth as usize * CELL_COST, headroom);
+        if has_grown {
+            self.limit += growth;
+        }
+        let initial_window = policy.get_initial_window();
+        std::mem::replace(&mut self.initial_window, initial_window) != initial_window || has_grown
+    }
+
+    /// Returns `limit` and `initial_window` for a `LinkCredit` frame.
+    pub fn get_report(&self) -> (u64, u32) {
+        (self.limit, self.initial_window as u32)
+    }
+
+    /// Returns how much the sender should keep, if it holds far more credit than it uses.
+    pub fn get_reclaim_target(&self) -> Option<u32> {
+        (self.outstanding() > 2 * self.window).then_some(self.window as u32)
+    }
+}

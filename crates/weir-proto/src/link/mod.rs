@@ -1,0 +1,452 @@
+//! Links: circuits, credit, scheduling, pacing and heartbeats between two neighbors.
+//!
+//! A link starts on one connection. Once it carries bulk traffic it gains a second, so that a packet lost from a
+//! download does not hold up keystrokes and control frames. A link stores no cells: it pulls each one from its node
+//! when the socket has room. Everything else that waits to be sent is state that coalesces.
+
+mod bulk_connection;
+mod congestion;
+pub mod credit;
+mod liveness;
+mod receive;
+mod table;
+mod transmit;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use slab::Slab;
+use weir_directory::{Name, Role, SignedCredential};
+
+use self::{
+    bulk_connection::BulkConnection,
+    congestion::CongestionController,
+    credit::{CreditPolicy, LaneReceiver, LaneSender, LinkReceiver, LinkSender, Permit},
+    liveness::Liveness,
+};
+pub use self::{
+    receive::Incoming,
+    table::{Action, Dial, LinkEvent, LinkTable},
+    transmit::Fill,
+};
+use crate::{
+    Instant,
+    scheduler::Scheduler,
+    wire::{CircuitId, Frame, Lane, Notice, Teardown},
+};
+
+slotmap::new_key_type! {
+    pub struct LinkId;
+}
+
+/// One of a link's two TCP connections.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Connection {
+    Interactive,
+    Bulk,
+}
+
+/// A circuit's position on one link. It never refers to a later circuit, because ids are not reused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Slot {
+    index: u32,
+    id: CircuitId,
+}
+
+/// One end of a hop: a link and the circuit's slot on it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Attachment {
+    pub link: LinkId,
+    pub slot: Slot,
+}
+
+#[derive(Debug, Clone)]
+pub struct Peer {
+    pub name: Name,
+    pub role: Role,
+    /// What the peer presented, if it dialed. A dialer knows its peer from the directory instead.
+    pub signed_credential: Option<Arc<SignedCredential>>,
+}
+
+impl From<SignedCredential> for Peer {
+    fn from(signed: SignedCredential) -> Self {
+        let (name, role) = (signed.credential.name.clone(), signed.credential.role);
+        Self { name, role, signed_credential: Some(Arc::new(signed)) }
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct LinkOptions {
+    pub credit: CreditPolicy,
+    pub heartbeat_interval: Duration,
+    /// How long a silent link stays open. Zero for links between relays and connectors.
+    pub silence_grace: Duration,
+    pub max_gossip_size: usize,
+    pub tuning: Tuning,
+}
+
+/// Mechanisms that are on by default. Each can be turned off to measure what it gains.
+#[derive(Debug, Clone, Copy)]
+pub struct Tuning {
+    /// Pace bulk cells by queueing delay. See `journal/congestion-control.md`.
+    pub pacing: bool,
+    /// Dial a second connection for bulk cells. See `journal/bulk-connection.md`.
+    pub bulk_connection: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { pacing: true, bulk_connection: true }
+    }
+}
+
+/// How many lanes that have cells to send are waiting for each limit.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct WaitCounts {
+    pub circuit_credit: usize,
+    pub link_credit: usize,
+    pub pacing: usize,
+    pub bandwidth_limit: usize,
+    pub socket: usize,
+}
+
+#[derive(Debug, Default)]
+struct LaneState {
+    sender: LaneSender,
+    receiver: LaneReceiver,
+    has_cells: bool,
+    is_scheduled: bool,
+    is_parked: bool,
+    is_report_queued: bool,
+    /// The low bits of the sent count at the last housekeeping, to notice a lane that stays blocked.
+    checked_sent_count: u16,
+}
+
+#[derive(Debug)]
+struct Circuit<T> {
+    id: CircuitId,
+    owner: T,
+    lanes: [LaneState; 2],
+    /// An encoded `Create` or `Created` that has not been sent.
+    handshake_frame: Option<Box<[u8]>>,
+    /// One bit per kind of notice that is queued.
+    queued_notices: u8,
+}
+
+/// Control that concerns one circuit. Flags in the circuit keep each kind from being queued twice.
+#[derive(Debug, Clone, Copy)]
+enum CircuitControl {
+    Handshake,
+    Credit(Lane),
+    Blocked(Lane),
+    Notice(Notice),
+}
+
+/// Control that concerns the whole link.
+#[derive(Debug, Default)]
+struct PendingControl {
+    welcome: Option<Frame<'static>>,
+    ping: bool,
+    /// The latest ping's `sent_at`, and when it arrived.
+    pong: Option<(u64, Instant)>,
+    link_credit: bool,
+    link_blocked: bool,
+    reclaim: Option<u32>,
+    returned: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum BulkLimit {
+    None,
+    Pacing,
+    Bandwidth,
+}
+
+#[derive(Debug)]
+pub struct Link<T> {
+    peer: Peer,
+    /// `Some` on the side that dialed.
+    dial: Option<Box<Dial>>,
+    is_connected: bool,
+    /// The peer has admitted this side. Always true for a listener.
+    is_welcomed: bool,
+    created_at: Instant,
+    silence_grace: Duration,
+    tuning: Tuning,
+
+    circuits: Slab<Circuit<T>>,
+    indexes_by_id: foldhash::HashMap<CircuitId, u32>,
+    /// Cells arrive in runs, so this saves most lookups.
+    last_received_slot: Option<Slot>,
+    next_circuit_id: u32,
+    highest_peer_circuit_id: u32,
+
+    sender: LinkSender,
+    receiver: LinkReceiver,
+    schedulers: [Scheduler<Slot>; 2],
+    /// Lanes that wait for link credit, in order of arrival.
+    parked: [VecDeque<Slot>; 2],
+    congestion: CongestionController,
+    bulk_limit: BulkLimit,
+    bulk_connection: BulkConnection,
+    liveness: Liveness,
+    peer_heartbeat_interval: Duration,
+    last_ping_at: Instant,
+
+    control: PendingControl,
+    circuit_control: VecDeque<(Slot, CircuitControl)>,
+    /// Runs of circuits that end for the same reason.
+    destroyed: VecDeque<(Teardown, Vec<CircuitId>)>,
+    destroyed_count: usize,
+    /// The encoded gossip and how much of it has been sent.
+    outgoing_gossip: Option<(Vec<u8>, usize)>,
+    incoming_gossip: Vec<u8>,
+    max_gossip_size: usize,
+
+    housekeeping_at: Instant,
+    queued_deadline: Instant,
+    is_transmit_queued: bool,
+    is_bandwidth_queued: bool,
+}
+
+impl<T: Copy> Link<T> {
+    fn new(now: Instant, peer: Peer, dial: Option<Dial>, options: LinkOptions) -> Self {
+        let is_dialer = dial.is_some();
+        Self {
+            peer,
+            dial: dial.map(Box::new),
+            is_connected: false,
+            is_welcomed: !is_dialer,
+            created_at: now,
+            silence_grace: options.silence_grace,
+            tuning: options.tuning,
+            circuits: Slab::new(),
+            indexes_by_id: foldhash::HashMap::default(),
+            last_received_slot: None,
+            next_circuit_id: if is_dialer { 1 } else { 2 },
+            highest_peer_circuit_id: 0,
+            sender: LinkSender::default(),
+            receiver: LinkReceiver::new(options.credit),
+            schedulers: Default::default(),
+            parked: Default::default(),
+            congestion: CongestionController::new(),
+            bulk_limit: BulkLimit::None,
+            bulk_connection: BulkConnection::default(),
+            liveness: Liveness::new(now, options.heartbeat_interval),
+            peer_heartbeat_interval: Duration::ZERO,
+            last_ping_at: Instant::ZERO,
+            control: PendingControl::default(),
+            circuit_control: VecDeque::new(),
+            destroyed: VecDeque::new(),
+            destroyed_count: 0,
+            outgoing_gossip: None,
+            incoming_gossip: Vec::new(),
+            max_gossip_size: options.max_gossip_size,
+            housekeeping_at: now,
+            queued_deadline: Instant::NEVER,
+            is_transmit_queued: false,
+            is_bandwidth_queued: false,
+        }
+    }
+
+    pub fn peer(&self) -> &Peer {
+        &self.peer
+    }
+
+    pub fn is_dialer(&self) -> bool {
+        self.dial.is_some()
+    }
+
+    /// The TLS handshake is complete. A dialer may send before the listener has admitted it.
+    pub fn is_connected(&self) -> bool {
+        self.is_connected
+    }
+
+    pub fn is_welcomed(&self) -> bool {
+        self.is_welcomed
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.liveness.is_silent
+    }
+
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        now >= self.overdue_at()
+    }
+
+    pub fn overdue_at(&self) -> Instant {
+        self.liveness.overdue_at()
+    }
+
+    pub fn created_at(&self) -> Instant {
+        self.created_at
+    }
+
+    pub fn last_received_at(&self) -> Instant {
+        self.liveness.last_received_at
+    }
+
+    pub fn min_rtt(&self) -> Option<Duration> {
+        self.congestion.min_rtt()
+    }
+
+    pub fn rtt(&self) -> Duration {
+        self.liveness.rtt()
+    }
+
+    /// The congestion controller's estimate, in bytes per second.
+    pub fn bulk_rate(&self) -> f64 {
+        self.congestion.rate()
+    }
+
+    pub fn has_bulk_connection(&self) -> bool {
+        self.bulk_connection.is_attached()
+    }
+
+    /// The driver must leave a bulk connection unread until the cells sent before it have arrived.
+    pub fn can_receive(&self, connection: Connection) -> bool {
+        connection == Connection::Interactive || self.bulk_connection.has_peer_moved
+    }
+
+    /// How many bytes the driver should pull for one write. More would commit cells long before they can be sent.
+    pub fn get_batch_size(&self) -> usize {
+        if self.tuning.pacing { 4 * self.congestion.get_burst_size() } else { usize::MAX }
+    }
+
+    pub fn circuit_count(&self) -> usize {
+        self.circuits.len()
+    }
+
+    pub fn circuits(&self) -> impl Iterator<Item = T> {
+        self.circuits.iter().map(|(_, circuit)| circuit.owner)
+    }
+
+    pub fn is_sending_gossip(&self) -> bool {
+        self.outgoing_gossip.is_some()
+    }
+
+    /// The bytes that credit and floors promise, and the bytes reserved for them, which are never fewer.
+    pub fn get_credit_bytes(&self) -> (usize, usize) {
+        (self.receiver.committed_bytes(), self.receiver.reserved_bytes())
+    }
+
+    fn count_waiting(&self, counts: &mut WaitCounts) {
+        for (_, circuit) in &self.circuits {
+            for lane in Lane::ALL.into_iter().filter(|&lane| circuit.lanes[lane as usize].has_cells) {
+                let count = match (circuit.lanes[lane as usize].sender.get_permit(&self.sender, lane), self.bulk_limit)
+                {
+                    (Permit::WaitForLaneCredit, _) => &mut counts.circuit_credit,
+                    (Permit::WaitForLinkCredit, _) => &mut counts.link_credit,
+                    (_, BulkLimit::Pacing) if lane == Lane::Bulk => &mut counts.pacing,
+                    (_, BulkLimit::Bandwidth) if lane == Lane::Bulk => &mut counts.bandwidth_limit,
+                    _ => &mut counts.socket,
+                };
+                *count += 1;
+            }
+        }
+    }
+
+    /// Reserves the circuit's floors, or returns `None` if memory is short.
+    fn insert_circuit(&mut self, id: CircuitId, owner: T) -> Option<Slot> {
+        if !self.receiver.reserve_floors() {
+            return None;
+        }
+        let circuit = Circuit { id, owner, lanes: Default::default(), handshake_frame: None, queued_notices: 0 };
+        if self.circuits.len() == self.circuits.capacity() {
+            // Most client links have one or two circuits, and the default growth would start at four.
+            self.circuits.reserve_exact(self.circuits.len().div_ceil(2).max(1));
+        }
+        let index = self.circuits.insert(circuit) as u32;
+        self.indexes_by_id.insert(id, index);
+        Some(Slot { index, id })
+    }
+
+    fn remove_circuit(&mut self, slot: Slot) -> Option<Circuit<T>> {
+        get_circuit(&mut self.circuits, slot)?;
+        let circuit = self.circuits.remove(slot.index as usize);
+        self.indexes_by_id.remove(&slot.id);
+        self.receiver.release_circuit(circuit.lanes.each_ref().map(|lane| &lane.receiver));
+        Some(circuit)
+    }
+
+    fn find_slot(&mut self, id: CircuitId) -> Option<Slot> {
+        if self.last_received_slot.is_none_or(|slot| slot.id != id) {
+            self.last_received_slot = self.indexes_by_id.get(&id).map(|&index| Slot { index, id });
+        }
+        self.last_received_slot
+    }
+
+    fn is_local_id(&self, id: CircuitId) -> bool {
+        id.0 % 2 == self.next_circuit_id % 2
+    }
+
+    fn queue_handshake(&mut self, slot: Slot, frame: &Frame<'_>) {
+        if let Some(circuit) = get_circuit(&mut self.circuits, slot) {
+            circuit.handshake_frame = Some(weir_directory::encode(frame).into());
+            self.circuit_control.push_back((slot, CircuitControl::Handshake));
+        }
+    }
+
+    fn queue_destroy(&mut self, id: CircuitId, teardown: &Teardown) {
+        self.destroyed_count += 1;
+        match self.destroyed.back_mut() {
+            Some((last, ids)) if last == teardown => ids.push(id),
+            _ => self.destroyed.push_back((teardown.clone(), vec![id])),
+        }
+    }
+
+    fn queue_report(&mut self, slot: Slot, lane: Lane) {
+        if let Some(circuit) = get_circuit(&mut self.circuits, slot)
+            && !std::mem::replace(&mut circuit.lanes[lane as usize].is_report_queued, true)
+        {
+            self.circuit_control.push_back((slot, CircuitControl::Credit(lane)));
+        }
+    }
+
+    /// Runs about once a second: adjusts link credit, probes for lost credit, and drops stale queue entries.
+    fn do_housekeeping(&mut self, now: Instant) {
+        self.control.link_credit |= self.receiver.refill(now, self.liveness.rtt());
+        self.control.reclaim = self.receiver.get_reclaim_target();
+        // Probes are skipped while earlier control is unsent, which bounds the queue when the peer does not read.
+        if self.circuit_control.is_empty() {
+            self.probe_blocked_lanes();
+        }
+        let circuits = &self.circuits;
+        let is_live = |slot: &Slot| circuits.get(slot.index as usize).is_some_and(|circuit| circuit.id == slot.id);
+        self.circuit_control.retain(|(slot, _)| is_live(slot));
+        self.parked.iter_mut().for_each(|parked| parked.retain(is_live));
+        for scheduler in self.schedulers.iter_mut().filter(|scheduler| scheduler.len() > circuits.len()) {
+            scheduler.retain(is_live);
+        }
+        if self.circuits.is_empty() && self.circuits.capacity() > 4 {
+            (self.circuits, self.indexes_by_id) = Default::default();
+            (self.schedulers, self.parked, self.circuit_control) = Default::default();
+        }
+    }
+
+    fn probe_blocked_lanes(&mut self) {
+        for (index, circuit) in &mut self.circuits {
+            let slot = Slot { index: index as u32, id: circuit.id };
+            for (lane, state) in Lane::ALL.into_iter().zip(&mut circuit.lanes) {
+                if !state.has_cells || state.is_scheduled {
+                    continue;
+                }
+                let sent_count = state.sender.sent() as u16;
+                self.control.link_blocked |= state.is_parked;
+                if std::mem::replace(&mut state.checked_sent_count, sent_count) == sent_count {
+                    self.circuit_control.push_back((slot, CircuitControl::Blocked(lane)));
+                }
+            }
+        }
+    }
+}
+
+fn get_circuit<T>(circuits: &mut Slab<Circuit<T>>, slot: Slot) -> Option<&mut Circuit<T>> {
+    circuits.get_mut(slot.index as usize).filter(|circuit| circuit.id == slot.id)
+}
+
+fn get_notice_bit(notice: Notice) -> u8 {
+    match notice {
+        Notice::ClientSilent => 1,
+        Notice::Draining { hop_index } => 2 << hop_index.min(3),
+    }
+}

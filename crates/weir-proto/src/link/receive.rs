@@ -1,0 +1,222 @@
+//! Handles the items that arrive on a link.
+
+use std::time::Duration;
+
+use super::{Connection, Link, Slot, get_circuit};
+use crate::{
+    Instant,
+    handshake::{MAX_REPLY_SIZE, MAX_REQUEST_SIZE},
+    wire::{
+        CellHeader, CircuitId, CloseReason, Frame, Gossip, Item, Lane, Notice, Payload, Purpose, Teardown, Violation,
+    },
+};
+
+/// A peer that opens circuits without reading the refusals loses its link at this backlog.
+const MAX_DESTROY_BACKLOG: usize = 4096;
+
+/// What a link passes up to its node.
+#[derive(Debug)]
+pub enum Incoming<'a, T> {
+    Welcome {
+        worker_count: u8,
+    },
+    /// The node must call `free_cells` once the cell has left its memory.
+    Cell {
+        circuit: T,
+        lane: Lane,
+        payload: &'a mut Payload,
+    },
+    /// The node must answer with `accept_circuit` or `refuse_circuit`.
+    Create {
+        id: CircuitId,
+        hop_index: u8,
+        is_urgent: bool,
+        handshake: &'a [u8],
+    },
+    Created {
+        circuit: T,
+        handshake: &'a [u8],
+    },
+    /// The link has already released these circuits.
+    Destroyed {
+        circuits: Vec<T>,
+        teardown: Teardown,
+    },
+    /// The peer broke the protocol on one circuit, which the node must destroy.
+    Violated {
+        circuit: T,
+        violation: Violation,
+    },
+    Notice {
+        circuit: T,
+        notice: Notice,
+    },
+    Gossip(Box<Gossip>),
+    /// The peer changed its heartbeat interval.
+    Heartbeat(Duration),
+}
+
+/// Why the link must close.
+pub(super) enum Failure {
+    Local(CloseReason),
+    Remote(CloseReason),
+}
+
+impl From<Violation> for Failure {
+    fn from(violation: Violation) -> Self {
+        Self::Local(CloseReason::Protocol(violation))
+    }
+}
+
+impl<T: Copy> Link<T> {
+    pub(super) fn handle_item<'a>(
+        &mut self,
+        now: Instant,
+        connection: Connection,
+        item: Item<'a>,
+    ) -> Result<Option<Incoming<'a, T>>, Failure> {
+        match (item, connection) {
+            (Item::Cell(header, payload), _) => Ok(self.handle_cell(now, connection, header, payload)?),
+            (Item::Frame(Frame::Padding), _) => Ok(None),
+            (Item::Frame(Frame::Close(reason)), _) => Err(Failure::Remote(reason)),
+            (Item::Frame(frame), Connection::Interactive) => self.handle_frame(now, frame),
+            (Item::Frame(_), Connection::Bulk) => Err(Violation::UnexpectedFrame.into()),
+        }
+    }
+
+    fn handle_cell<'a>(
+        &mut self,
+        now: Instant,
+        connection: Connection,
+        CellHeader { circuit: id, lane, uses_floor }: CellHeader,
+        payload: &'a mut Payload,
+    ) -> Result<Option<Incoming<'a, T>>, Violation> {
+        if (connection == Connection::Bulk) != (lane == Lane::Bulk && self.bulk_connection.has_peer_moved) {
+            return Err(Violation::UnexpectedFrame);
+        }
+        self.bulk_connection.count_cells(u32::from(lane == Lane::Bulk));
+        if !uses_floor {
+            self.receiver.count_cell()?;
+        }
+        let incoming = self.find_slot(id).and_then(|slot| get_circuit(&mut self.circuits, slot)).map(|circuit| {
+            match circuit.lanes[lane as usize].receiver.accept_cell(&mut self.receiver, lane, uses_floor) {
+                Ok(()) => Incoming::Cell { circuit: circuit.owner, lane, payload },
+                Err(violation) => Incoming::Violated { circuit: circuit.owner, violation },
+            }
+        });
+        if self.receiver.is_refill_due() {
+            self.control.link_credit |= self.receiver.refill(now, self.liveness.rtt());
+        }
+        Ok(incoming)
+    }
+
+    fn handle_frame<'a>(&mut self, now: Instant, frame: Frame<'a>) -> Result<Option<Incoming<'a, T>>, Failure> {
+        match frame {
+            Frame::Welcome { token, worker_index, worker_count } if !self.is_welcomed => {
+                self.is_welcomed = true;
+                self.bulk_connection.purpose = Some(Purpose::Bulk { worker_index, token });
+                return Ok(Some(Incoming::Welcome { worker_count }));
+            }
+            Frame::Ping { sent_at, heartbeat_ms } => {
+                self.control.pong = Some((sent_at, now));
+                let interval = Duration::from_millis(heartbeat_ms.into());
+                let has_changed = std::mem::replace(&mut self.peer_heartbeat_interval, interval) != interval;
+                return Ok(has_changed.then_some(Incoming::Heartbeat(interval)));
+            }
+            Frame::Pong { sent_at, received_at, bulk_connection_bytes } => {
+                if let Some(rtt) = self.congestion.handle_pong(now, Instant::from_micros(sent_at), received_at) {
+                    self.liveness.record_rtt(rtt);
+                }
+                if self.bulk_connection.handle_pong(now, bulk_connection_bytes) {
+                    return Err(Failure::Local(CloseReason::ConnectionLost));
+                }
+            }
+            Frame::LinkCredit { limit, initial_window } => self.sender.apply_credit(limit, initial_window),
+            Frame::Reclaim { keep } => {
+                self.sender.return_credit(keep);
+                self.control.returned = true;
+            }
+            Frame::Returned { total } => {
+                self.receiver.apply_return(total)?;
+                self.control.link_credit |= self.receiver.refill(now, self.liveness.rtt());
+            }
+            Frame::Credit { circuit, lane, freed, limit } => {
+                if let Some(slot) = self.find_slot(circuit) {
+                    self.apply_lane_credit(slot, lane, freed, limit);
+                }
+            }
+            Frame::Blocked(None) => {
+                let _ = self.receiver.refill(now, self.liveness.rtt());
+                self.control.link_credit = true;
+            }
+            Frame::Blocked(Some((circuit, lane))) => {
+                if let Some(slot) = self.find_slot(circuit) {
+                    self.queue_report(slot, lane);
+                }
+            }
+            Frame::Create { circuit: id, hop_index, is_urgent, handshake } => {
+                self.check_create(id, handshake)?;
+                return Ok(Some(Incoming::Create { id, hop_index, is_urgent, handshake }));
+            }
+            Frame::Created { circuit: id, handshake } => {
+                if !self.is_local_id(id) || handshake.len() > MAX_REPLY_SIZE {
+                    return Err(Violation::UnexpectedFrame.into());
+                }
+                return Ok(self.find_owner(id).map(|circuit| Incoming::Created { circuit, handshake }));
+            }
+            Frame::Destroy { teardown, circuits } => {
+                let remove_circuit = |id| self.find_slot(id).and_then(|slot| self.remove_circuit(slot));
+                let circuits = circuits.into_iter().filter_map(remove_circuit).map(|circuit| circuit.owner).collect();
+                return Ok(Some(Incoming::Destroyed { circuits, teardown }));
+            }
+            Frame::Notice { circuit, notice } => {
+                return Ok(self.find_owner(circuit).map(|circuit| Incoming::Notice { circuit, notice }));
+            }
+            Frame::BulkMoved => self.bulk_connection.has_peer_moved = true,
+            Frame::Gossip { is_last, fragment } => return Ok(self.append_gossip(is_last, fragment)?),
+            Frame::Welcome { .. } | Frame::Close(_) | Frame::Padding => return Err(Violation::UnexpectedFrame.into()),
+        }
+        Ok(None)
+    }
+
+    fn find_owner(&mut self, id: CircuitId) -> Option<T> {
+        let slot = self.find_slot(id)?;
+        get_circuit(&mut self.circuits, slot).map(|circuit| circuit.owner)
+    }
+
+    fn apply_lane_credit(&mut self, slot: Slot, lane: Lane, freed: u64, limit: u64) {
+        let Some(circuit) = get_circuit(&mut self.circuits, slot) else { return };
+        let state = &mut circuit.lanes[lane as usize];
+        state.sender.apply_credit(freed, limit);
+        if state.has_cells && !std::mem::replace(&mut state.is_scheduled, true) {
+            self.schedulers[lane as usize].push_backlogged(slot);
+        }
+    }
+
+    fn check_create(&mut self, id: CircuitId, handshake: &[u8]) -> Result<(), Violation> {
+        if self.is_local_id(id) || id.0 <= self.highest_peer_circuit_id || id > CircuitId::MAX {
+            return Err(Violation::InvalidCircuitId);
+        }
+        if handshake.len() > MAX_REQUEST_SIZE {
+            return Err(Violation::MalformedFrame);
+        }
+        let max_backlog = MAX_DESTROY_BACKLOG * if self.peer.role == weir_directory::Role::Client { 1 } else { 64 };
+        if self.destroyed_count > max_backlog {
+            return Err(Violation::ReplyBacklog);
+        }
+        self.highest_peer_circuit_id = id.0;
+        Ok(())
+    }
+
+    fn append_gossip<'a>(&mut self, is_last: bool, fragment: &[u8]) -> Result<Option<Incoming<'a, T>>, Violation> {
+        if self.incoming_gossip.len() + fragment.len() > self.max_gossip_size {
+            return Err(Violation::InvalidGossip);
+        }
+        self.incoming_gossip.extend_from_slice(fragment);
+        if !is_last {
+            return Ok(None);
+        }
+        let gossip = weir_directory::decode(&std::mem::take(&mut self.incoming_gossip));
+        gossip.map(|gossip| Some(Incoming::Gossip(gossip))).ok_or(Violation::InvalidGossip)
+    }
+}

@@ -1,0 +1,505 @@
+//! All links of one node or worker, with their timers and the actions that the driver owes them.
+
+use std::{collections::VecDeque, time::Duration};
+
+use slotmap::{Key, KeyData, SlotMap};
+use weir_directory::{Directory, Name, Role, VerifyingKey};
+
+use super::{
+    Attachment, BulkLimit, CircuitControl, Connection, Incoming, Link, LinkId, LinkOptions, Peer, WaitCounts,
+    get_circuit, get_notice_bit, receive::Failure,
+};
+use crate::{
+    Instant, TokenBucket,
+    node::CellSource,
+    time::{TimerQueue, to_u32},
+    wire::{
+        CELL_SIZE, CircuitId, CloseReason, Frame, Gossip, Lane, Notice, Purpose, Reason, RecordWriter, Teardown,
+        read_item,
+    },
+};
+
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(5);
+const COARSE_TIMER_STEP: Duration = Duration::from_millis(20);
+/// A timer this late means that this process was not running. Its peers get this long again to be heard.
+const STALL_THRESHOLD: Duration = Duration::from_millis(400);
+
+/// A connection for the driver to open. It must report the result with `handle_connected` or `handle_failure`.
+#[derive(Debug, Clone)]
+pub struct Dial {
+    pub relay: Name,
+    pub addresses: Vec<String>,
+    pub key: VerifyingKey,
+    pub purpose: Purpose,
+    pub timeout: Duration,
+}
+
+impl Dial {
+    /// Returns `None` unless `relay` is an enrolled relay.
+    pub fn new(directory: &Directory, relay: &Name, worker_index: Option<u8>, timeout: Duration) -> Option<Self> {
+        let entry = directory.contents().relays.get(relay.as_str())?;
+        let (key, purpose) = (entry.keys?.signing, Purpose::Link { worker_index });
+        Some(Self { relay: relay.clone(), addresses: entry.addresses.clone(), key, purpose, timeout })
+    }
+}
+
+#[derive(Debug)]
+pub enum Action {
+    Dial(LinkId, Connection, Box<Dial>),
+    /// The link may have records to send.
+    Transmit(LinkId),
+    /// The link's bulk connection may now be read.
+    Receive(LinkId),
+    /// Close both connections and cancel any dial, after trying to send this record.
+    Close(LinkId, Option<Vec<u8>>),
+}
+
+#[derive(Debug)]
+pub enum LinkEvent<T> {
+    Connected,
+    /// Only for a link with a silence grace period. Others close at once.
+    Silent,
+    Revived,
+    /// The node must end the circuits that `link` still lists.
+    Closed {
+        link: Box<Link<T>>,
+        reason: CloseReason,
+        is_remote: bool,
+    },
+}
+
+impl<T: Copy> Link<T> {
+    /// Describes this link's failure, for the circuits that it carried.
+    pub fn create_teardown(&self, now: Instant, reason: Reason, close_reason: CloseReason) -> Teardown {
+        let silence = if close_reason == CloseReason::Silent {
+            now - self.liveness.estimate_failure_time()
+        } else {
+            Duration::ZERO
+        };
+        let neighbor = (self.peer.role != Role::Client).then(|| self.peer.name.clone());
+        Teardown { neighbor, silence_ms: to_u32(silence.as_millis()), ..Teardown::new(reason) }
+    }
+
+    fn next_deadline(&self) -> Instant {
+        if !self.is_connected {
+            return Instant::NEVER;
+        }
+        let coarse_deadline = self.liveness.next_deadline().min(self.housekeeping_at).round_up(COARSE_TIMER_STEP);
+        let is_paced = self.bulk_limit == BulkLimit::Pacing;
+        coarse_deadline.min(if is_paced { self.congestion.get_retry_time() } else { Instant::NEVER })
+    }
+}
+
+/// Operations on a link or circuit that no longer exists do nothing, because its end is already a queued event.
+#[derive(Debug)]
+pub struct LinkTable<T> {
+    /// Boxed so that the table stays small after a peak.
+    links: SlotMap<LinkId, Box<Link<T>>>,
+    actions: VecDeque<Action>,
+    events: VecDeque<(LinkId, LinkEvent<T>)>,
+    timers: TimerQueue<LinkId>,
+    silence_suppressed_until: Instant,
+    bandwidth: Option<TokenBucket>,
+    /// Links that wait for `bandwidth`, served in turn.
+    bandwidth_queue: VecDeque<LinkId>,
+    bandwidth_retry_at: Instant,
+}
+
+impl<T: Copy> LinkTable<T> {
+    /// `bandwidth_limit`, in bytes per second, covers the cells of all links together.
+    pub fn new(bandwidth_limit: Option<u64>) -> Self {
+        let create_bucket = |rate| TokenBucket::new(rate as f64, (rate as f64 * 0.01).max(16.0 * CELL_SIZE as f64));
+        Self {
+            links: SlotMap::with_key(),
+            actions: VecDeque::new(),
+            events: VecDeque::new(),
+            timers: TimerQueue::default(),
+            silence_suppressed_until: Instant::ZERO,
+            bandwidth: bandwidth_limit.map(create_bucket),
+            bandwidth_queue: VecDeque::new(),
+            bandwidth_retry_at: Instant::NEVER,
+        }
+    }
+
+    pub fn get(&self, id: LinkId) -> Option<&Link<T>> {
+        self.links.get(id).map(Box::as_ref)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (LinkId, &Link<T>)> {
+        self.links.iter().map(|(id, link)| (id, link.as_ref()))
+    }
+
+    pub fn count_waiting(&self) -> WaitCounts {
+        let mut counts = WaitCounts::default();
+        self.links.values().for_each(|link| link.count_waiting(&mut counts));
+        counts
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        let action = self.actions.pop_front()?;
+        if let Action::Transmit(id) = action
+            && let Some(link) = self.links.get_mut(id)
+        {
+            link.is_transmit_queued = false;
+        }
+        Some(action)
+    }
+
+    pub fn action_count(&self) -> usize {
+        self.actions.len()
+    }
+
+    /// The driver reports a completed dial, after it has sent the `Hello`.
+    pub fn handle_connected(&mut self, now: Instant, id: LinkId, connection: Connection) {
+        self.update_link(id, |link| match connection {
+            Connection::Bulk => link.bulk_connection.attach(now),
+            Connection::Interactive => {
+                link.is_connected = true;
+                link.liveness.note_received(now);
+                link.liveness.expect_reply(now);
+                link.control.ping = true;
+                link.control.link_credit |= link.receiver.refill(now, link.liveness.rtt());
+            }
+        });
+        if connection == Connection::Interactive && self.links.contains_key(id) {
+            self.events.push_back((id, LinkEvent::Connected));
+        }
+    }
+
+    /// The driver reports a failed dial or connection.
+    pub fn handle_failure(&mut self, now: Instant, id: LinkId, connection: Connection) {
+        match self.links.get_mut(id) {
+            Some(link) if connection == Connection::Bulk && !link.bulk_connection.is_attached() => {
+                link.bulk_connection.handle_dial_failure(now);
+            }
+            _ => self.remove_link(id, CloseReason::ConnectionLost, true),
+        }
+    }
+
+    /// The driver reports that bytes arrived. `plaintext_length` is 0 for part of a record.
+    pub fn note_received(&mut self, now: Instant, id: LinkId, connection: Connection, plaintext_length: usize) {
+        let Some(link) = self.links.get_mut(id) else { return };
+        if connection == Connection::Bulk {
+            link.bulk_connection.received_bytes += plaintext_length as u64;
+        }
+        if link.liveness.note_received(now) {
+            link.bulk_connection.restart_stall_timer();
+            self.events.push_back((id, LinkEvent::Revived));
+        }
+    }
+
+    pub(crate) fn poll_event(&mut self) -> Option<(LinkId, LinkEvent<T>)> {
+        self.events.pop_front()
+    }
+
+    pub(crate) fn dial(&mut self, now: Instant, dial: Dial, options: LinkOptions) -> LinkId {
+        let peer = Peer { name: dial.relay.clone(), role: Role::Relay, signed_credential: None };
+        let id = self.links.insert(Box::new(Link::new(now, peer, Some(dial.clone()), options)));
+        self.actions.push_back(Action::Dial(id, Connection::Interactive, Box::new(dial)));
+        id
+    }
+
+    pub(crate) fn accept(&mut self, now: Instant, peer: Peer, options: LinkOptions, worker: (u8, u8)) -> LinkId {
+        let id = self.links.insert(Box::new(Link::new(now, peer, None, options)));
+        let (worker_index, worker_count) = worker;
+        self.links[id].control.welcome = Some(Frame::Welcome { token: id.data().as_ffi(), worker_index, worker_count });
+        self.handle_connected(now, id, Connection::Interactive);
+        id
+    }
+
+    /// Attaches a bulk connection to the link that `token` names, if that link belongs to `peer` and has none.
+    pub(crate) fn accept_bulk_connection(&mut self, now: Instant, peer: &Peer, token: u64) -> Option<LinkId> {
+        let id = LinkId::from(KeyData::from_ffi(token));
+        let link = self.links.get(id)?;
+        let is_valid = link.peer.name == peer.name && !link.is_dialer() && !link.has_bulk_connection();
+        is_valid.then(|| self.handle_connected(now, id, Connection::Bulk)).map(|()| id)
+    }
+
+    pub fn close(&mut self, id: LinkId, reason: CloseReason) {
+        self.remove_link(id, reason, false);
+    }
+
+    fn remove_link(&mut self, id: LinkId, reason: CloseReason, is_remote: bool) {
+        let Some(link) = self.links.remove(id) else { return };
+        self.actions.push_back(Action::Close(id, (!is_remote).then(|| Frame::Close(reason).encode_record())));
+        self.events.push_back((id, LinkEvent::Closed { link, reason, is_remote }));
+    }
+
+    /// Applies a change that gives the link something to send or moves its deadline.
+    fn update_link<R>(&mut self, id: LinkId, update: impl FnOnce(&mut Link<T>) -> R) -> Option<R> {
+        let link = self.links.get_mut(id)?;
+        let result = update(link);
+        let deadline = link.next_deadline();
+        self.timers.schedule(id, &mut link.queued_deadline, deadline);
+        queue_transmit(&mut self.actions, id, link);
+        Some(result)
+    }
+
+    /// Returns whether the interval changed.
+    pub(crate) fn set_heartbeat_interval(&mut self, id: LinkId, interval: Duration, is_announced: bool) -> bool {
+        let has_changed = self.links.get(id).is_some_and(|link| link.liveness.heartbeat_interval != interval);
+        if has_changed {
+            self.update_link(id, |link| {
+                link.liveness.heartbeat_interval = interval;
+                link.control.ping |= is_announced;
+            });
+        }
+        has_changed
+    }
+
+    /// Pings now, so that the link is known to be alive or silent within one timeout.
+    pub(crate) fn check_liveness(&mut self, now: Instant, id: LinkId) {
+        if self.links.get(id).is_some_and(|link| link.is_connected && !link.liveness.is_awaiting_reply()) {
+            self.update_link(id, |link| {
+                link.liveness.expect_reply(now);
+                link.control.ping = true;
+            });
+        }
+    }
+
+    /// The caller checks `is_sending_gossip` first, so that a slow peer never has a backlog.
+    pub(crate) fn send_gossip(&mut self, id: LinkId, gossip: &Gossip) {
+        self.update_link(id, |link| {
+            link.outgoing_gossip.get_or_insert_with(|| (weir_directory::encode(gossip), 0));
+        });
+    }
+
+    pub(crate) fn create_circuit(
+        &mut self,
+        id: LinkId,
+        owner: T,
+        hop_index: u8,
+        is_urgent: bool,
+        handshake: &[u8],
+    ) -> Result<Attachment, Reason> {
+        let circuit = CircuitId(self.links.get(id).ok_or(Reason::RelayUnreachable)?.next_circuit_id);
+        if circuit > CircuitId::MAX {
+            // Ids are never reused, so the link is replaced and its streams resume.
+            self.remove_link(id, CloseReason::Idle, false);
+            return Err(Reason::RelayUnreachable);
+        }
+        let create_slot = |link: &mut Link<T>| {
+            let slot = link.insert_circuit(circuit, owner)?;
+            link.next_circuit_id += 2;
+            link.queue_handshake(slot, &Frame::Create { circuit, hop_index, is_urgent, handshake });
+            Some(Attachment { link: id, slot })
+        };
+        self.update_link(id, create_slot).flatten().ok_or(Reason::BufferLimit)
+    }
+
+    /// Returns `None` if the circuit's floors cannot be reserved.
+    pub(crate) fn accept_circuit(&mut self, id: LinkId, circuit: CircuitId, owner: T) -> Option<Attachment> {
+        Some(Attachment { link: id, slot: self.links.get_mut(id)?.insert_circuit(circuit, owner)? })
+    }
+
+    pub(crate) fn refuse_circuit(&mut self, id: LinkId, circuit: CircuitId, teardown: &Teardown) {
+        self.update_link(id, |link| link.queue_destroy(circuit, teardown));
+    }
+
+    pub(crate) fn send_created(&mut self, Attachment { link, slot }: Attachment, handshake: &[u8]) {
+        self.update_link(link, |link| link.queue_handshake(slot, &Frame::Created { circuit: slot.id, handshake }));
+    }
+
+    pub(crate) fn destroy_circuit(&mut self, Attachment { link, slot }: Attachment, teardown: &Teardown) {
+        self.update_link(link, |link| {
+            // A peer that never got the `Create` needs no `Destroy`.
+            if link.remove_circuit(slot).is_some_and(|it| it.handshake_frame.is_none() || !link.is_local_id(it.id)) {
+                link.queue_destroy(slot.id, teardown);
+            }
+        });
+    }
+
+    pub(crate) fn send_notice(&mut self, Attachment { link, slot }: Attachment, notice: Notice) {
+        self.update_link(link, |link| {
+            if let Some(circuit) = get_circuit(&mut link.circuits, slot)
+                && circuit.queued_notices & get_notice_bit(notice) == 0
+            {
+                circuit.queued_notices |= get_notice_bit(notice);
+                link.circuit_control.push_back((slot, CircuitControl::Notice(notice)));
+            }
+        });
+    }
+
+    /// Tells the link that the circuit has a cell to send on `lane`.
+    pub(crate) fn wake_lane(&mut self, Attachment { link: id, slot }: Attachment, lane: Lane) {
+        let Some(link) = self.links.get_mut(id) else { return };
+        let Some(circuit) = get_circuit(&mut link.circuits, slot) else { return };
+        let state = &mut circuit.lanes[lane as usize];
+        if std::mem::replace(&mut state.has_cells, true) {
+            return;
+        }
+        if !std::mem::replace(&mut state.is_scheduled, true) {
+            link.schedulers[lane as usize].push_sparse(slot);
+        }
+        if lane == Lane::Interactive || link.bulk_limit == BulkLimit::None {
+            queue_transmit(&mut self.actions, id, link);
+        }
+    }
+
+    /// Returns credit for cells that have left this node's memory.
+    pub(crate) fn free_cells(&mut self, Attachment { link: id, slot }: Attachment, lane: Lane, cell_count: u64) {
+        let Some(link) = self.links.get_mut(id) else { return };
+        let Some(circuit) = get_circuit(&mut link.circuits, slot) else { return };
+        if circuit.lanes[lane as usize].receiver.free_cells(&mut link.receiver, lane, cell_count) {
+            link.queue_report(slot, lane);
+            queue_transmit(&mut self.actions, id, link);
+        }
+    }
+
+    /// Consumes items from `record` until one concerns the node.
+    pub(crate) fn read_incoming<'a>(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        connection: Connection,
+        record: &mut &'a mut [u8],
+    ) -> Option<Incoming<'a, T>> {
+        while !record.is_empty() {
+            let link = self.links.get_mut(id)?;
+            let could_receive = link.can_receive(Connection::Bulk);
+            match read_item(record).map_err(Failure::from).and_then(|item| link.handle_item(now, connection, item)) {
+                Ok(None) if !could_receive && link.can_receive(Connection::Bulk) => {
+                    self.actions.push_back(Action::Receive(id));
+                }
+                Ok(None) => {}
+                Ok(incoming) => return incoming,
+                Err(Failure::Local(reason)) => self.remove_link(id, reason, false),
+                Err(Failure::Remote(reason)) => self.remove_link(id, reason, true),
+            }
+        }
+        let link = self.links.get_mut(id)?;
+        // A frame may have brought credit or opened the congestion window.
+        let has_cells = link.schedulers.iter().any(|it| !it.is_empty()) || link.parked.iter().any(|it| !it.is_empty());
+        if link.has_pending_output() || (has_cells && connection == Connection::Interactive) {
+            queue_transmit(&mut self.actions, id, link);
+        }
+        start_bulk_dial(&mut self.actions, now, id, link);
+        None
+    }
+
+    pub(crate) fn poll_transmit(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        connection: Connection,
+        buffer: &mut [u8],
+        source: &mut impl CellSource<T>,
+    ) -> usize {
+        let Some(link) = self.links.get_mut(id).filter(|link| link.is_connected) else { return 0 };
+        let mut writer = RecordWriter::new(buffer);
+        // While other links wait for bandwidth, only the link whose turn it is may spend it.
+        let mut empty_bucket = TokenBucket::new(0.0, 0.0);
+        let is_out_of_turn = self.bandwidth_queue.front().is_some_and(|&first| first != id);
+        let carries_bulk = (connection == Connection::Bulk) == link.bulk_connection.has_moved();
+        let bandwidth = if is_out_of_turn && carries_bulk { Some(&mut empty_bucket) } else { self.bandwidth.as_mut() };
+        link.write_record(now, connection, &mut writer, bandwidth, source);
+        match link.bulk_limit {
+            BulkLimit::Pacing => {
+                let deadline = link.congestion.get_retry_time().max(now + Duration::from_micros(1));
+                self.timers.schedule(id, &mut link.queued_deadline, deadline);
+            }
+            BulkLimit::Bandwidth if !std::mem::replace(&mut link.is_bandwidth_queued, true) => {
+                self.bandwidth_queue.push_back(id);
+                self.bandwidth_retry_at = self.bandwidth_retry_at.min(now + Duration::from_millis(1));
+            }
+            _ => {}
+        }
+        start_bulk_dial(&mut self.actions, now, id, link);
+        writer.len()
+    }
+
+    pub(crate) fn next_deadline(&self) -> Instant {
+        self.timers.next_deadline().min(self.bandwidth_retry_at)
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Instant) {
+        if now - self.timers.next_deadline() > STALL_THRESHOLD {
+            self.silence_suppressed_until = now + STALL_THRESHOLD;
+        }
+        while let Some((deadline, id)) = self.timers.pop_expired(now) {
+            if self.links.get(id).is_some_and(|link| link.queued_deadline == deadline) {
+                self.handle_link_timeout(now, id);
+            }
+        }
+        if now >= self.bandwidth_retry_at {
+            self.pass_bandwidth_turn(now);
+        }
+    }
+
+    fn pass_bandwidth_turn(&mut self, now: Instant) {
+        self.bandwidth_queue.rotate_left(usize::from(!self.bandwidth_queue.is_empty()));
+        self.bandwidth_retry_at = Instant::NEVER;
+        while let Some(&id) = self.bandwidth_queue.front() {
+            match self.links.get_mut(id) {
+                Some(link) if link.bulk_limit == BulkLimit::Bandwidth => {
+                    queue_transmit(&mut self.actions, id, link);
+                    // Long enough for a few cells, so that every link gets a similar amount per turn.
+                    let ready_at = self.bandwidth.as_ref().map_or(now, |bucket| bucket.get_ready_time(2 * CELL_SIZE));
+                    self.bandwidth_retry_at = ready_at.max(now + Duration::from_micros(500));
+                    return;
+                }
+                Some(link) => link.is_bandwidth_queued = false,
+                None => {}
+            }
+            self.bandwidth_queue.pop_front();
+        }
+    }
+
+    fn handle_link_timeout(&mut self, now: Instant, id: LinkId) {
+        let link = &mut self.links[id];
+        link.queued_deadline = Instant::NEVER;
+        let mut earliest_deadline = now + Duration::from_micros(1);
+        if now >= link.liveness.next_deadline() {
+            if !link.liveness.is_awaiting_reply() {
+                link.liveness.expect_reply(now);
+                link.control.ping = true;
+            } else if now < self.silence_suppressed_until {
+                earliest_deadline = self.silence_suppressed_until;
+            } else {
+                link.liveness.is_silent = true;
+                if !link.silence_grace.is_zero() {
+                    self.events.push_back((id, LinkEvent::Silent));
+                }
+            }
+        }
+        if link.is_silent() && now - link.last_received_at() >= link.silence_grace {
+            return self.remove_link(id, CloseReason::Silent, false);
+        }
+        if now >= link.housekeeping_at {
+            link.do_housekeeping(now);
+            if link.is_dialer() {
+                link.bulk_connection.schedule_keepalive(now);
+            }
+            // Only a pong shows whether the bulk connection still works.
+            link.control.ping |= link.bulk_connection.has_unacknowledged_bytes() && !link.is_silent();
+            let is_idle = link.liveness.heartbeat_interval > IDLE_HOUSEKEEPING_INTERVAL;
+            link.housekeeping_at = now + if is_idle { IDLE_HOUSEKEEPING_INTERVAL } else { HOUSEKEEPING_INTERVAL };
+        }
+        if link.bulk_limit == BulkLimit::Pacing && now >= link.congestion.get_retry_time() {
+            // The next transmission sets this again. If the socket is full, no timer is needed until it has room.
+            link.bulk_limit = BulkLimit::None;
+            queue_transmit(&mut self.actions, id, link);
+        } else if link.has_pending_output() {
+            queue_transmit(&mut self.actions, id, link);
+        }
+        // A reply would bring the next heartbeat forward, and receiving does not touch the timer queue.
+        let next_heartbeat = (now + link.liveness.heartbeat_interval).round_up(COARSE_TIMER_STEP);
+        let deadline = link.next_deadline().min(next_heartbeat).max(earliest_deadline);
+        self.timers.schedule(id, &mut link.queued_deadline, deadline);
+    }
+}
+
+fn queue_transmit<T>(actions: &mut VecDeque<Action>, id: LinkId, link: &mut Link<T>) {
+    if link.is_connected && !std::mem::replace(&mut link.is_transmit_queued, true) {
+        actions.push_back(Action::Transmit(id));
+    }
+}
+
+fn start_bulk_dial<T>(actions: &mut VecDeque<Action>, now: Instant, id: LinkId, link: &mut Link<T>) {
+    if let (true, Some(dial)) = (link.tuning.bulk_connection, &link.dial)
+        && let Some(purpose) = link.bulk_connection.start_dial(now)
+    {
+        actions.push_back(Action::Dial(id, Connection::Bulk, Box::new(Dial { purpose, ..Dial::clone(dial) })));
+    }
+}

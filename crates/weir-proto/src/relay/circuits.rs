@@ -1,0 +1,260 @@
+//! The life of a circuit at a relay: creation, extension and teardown.
+
+use std::{collections::VecDeque, time::Duration};
+
+use weir_directory::{Name, Role};
+
+use super::{CircuitKey, CircuitSide, Relay, Side};
+use crate::{
+    Instant,
+    handshake::{CONNECTOR_HOP_INDEX, MAX_REQUEST_SIZE, Responder},
+    link::{
+        Attachment, LinkId,
+        credit::{CELL_COST, headroom},
+    },
+    onion::Layer,
+    wire::{CircuitId, CloseReason, Lane, Message, Notice, Payload, Reason, Teardown, Violation, read_message},
+};
+
+/// About half a millisecond of work, after which forwarding gets its turn.
+const HANDSHAKES_PER_ROUND: usize = 4;
+/// About 0.8 s of work. Standby circuits may fill only a quarter of it.
+const MAX_PENDING_HANDSHAKES: usize = 8192;
+const BUSY_RETRY_MS: u32 = 500;
+const FULL_RETRY_MS: u32 = 2000;
+/// A circuit counts as stalled when no cell has left it for this long.
+const STALL_THRESHOLD: Duration = Duration::from_secs(2);
+
+pub(super) struct Circuit {
+    pub hop_index: u8,
+    pub previous: Attachment,
+    next: Option<Attachment>,
+    /// The next hop has answered.
+    pub is_extended: bool,
+    /// The client's handshake message, while it waits in the queue. The circuit's unused floors pay for it.
+    request: Option<Box<[u8]>>,
+    pub layer: Option<Layer>,
+    /// Cells by the side that they leave through, then by lane.
+    pub queues: [[VecDeque<Box<Payload>>; 2]; 2],
+    pub has_grown_queue: bool,
+    /// This relay's own encoded message to the client. A newer one replaces it.
+    pub reply: Option<Box<[u8]>>,
+    pub last_progress_at: Instant,
+}
+
+impl Circuit {
+    pub fn get_attachment(&self, side: Side) -> Option<Attachment> {
+        if side == Side::Previous { Some(self.previous) } else { self.next }
+    }
+
+    pub fn count_queued_cells(&self) -> usize {
+        self.queues.as_flattened().iter().map(VecDeque::len).sum()
+    }
+}
+
+impl Relay {
+    pub(super) fn handle_create(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        id: CircuitId,
+        hop_index: u8,
+        is_urgent: bool,
+        handshake: &[u8],
+    ) -> Result<(), CloseReason> {
+        let Some(peer) = self.links.get(link).map(|link| link.peer().clone()) else { return Ok(()) };
+        let is_valid_position = match peer.role {
+            Role::Client => hop_index == 0,
+            Role::Relay => (1..CONNECTOR_HOP_INDEX).contains(&hop_index),
+            Role::Connector => false,
+        };
+        if !is_valid_position {
+            return Err(CloseReason::Protocol(Violation::UnexpectedFrame));
+        }
+        let pending_count: usize = self.handshake_queues.iter().map(VecDeque::len).sum();
+        let (reason, retry_after_ms) = if self.shared.is_draining() {
+            (Reason::Draining, FULL_RETRY_MS)
+        } else if !self.shared.is_synchronized()
+            || pending_count >= MAX_PENDING_HANDSHAKES / if is_urgent { 1 } else { 4 }
+        {
+            (Reason::Busy, BUSY_RETRY_MS)
+        } else if self.count_client_circuits(&peer.name) >= self.shared.config.max_circuits_per_identity {
+            (Reason::IdentityLimit, FULL_RETRY_MS)
+        } else if let Ok(key) = self.insert_circuit(now, link, id, hop_index, handshake) {
+            self.handshake_queues[usize::from(!is_urgent)].push_back(key);
+            self.note_circuit_added(link);
+            return Ok(());
+        } else {
+            (Reason::BufferLimit, FULL_RETRY_MS)
+        };
+        *self.statistics.refused_circuit_counts.entry(reason.code()).or_default() += 1;
+        let teardown = Teardown { retry_after_ms, ..Teardown::reported_by(reason, &self.shared.name) };
+        self.links.refuse_circuit(link, id, &teardown);
+        Ok(())
+    }
+
+    fn insert_circuit(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        id: CircuitId,
+        hop_index: u8,
+        handshake: &[u8],
+    ) -> Result<CircuitKey, ()> {
+        self.circuits.try_insert_with_key(|key| {
+            Ok(Circuit {
+                hop_index,
+                previous: self.links.accept_circuit(link, id, CircuitSide { key, side: Side::Previous }).ok_or(())?,
+                next: None,
+                is_extended: false,
+                request: Some(handshake.into()),
+                layer: None,
+                queues: Default::default(),
+                has_grown_queue: false,
+                reply: None,
+                last_progress_at: now,
+            })
+        })
+    }
+
+    /// Returns whether more are waiting.
+    pub(super) fn run_handshakes(&mut self) -> bool {
+        for _ in 0..HANDSHAKES_PER_ROUND {
+            let Some(key) = self.handshake_queues.iter_mut().find_map(VecDeque::pop_front) else { return false };
+            let Some(circuit) = self.circuits.get_mut(key) else { continue };
+            let request = circuit.request.take().unwrap_or_default();
+            match Responder::start(circuit.hop_index, &self.shared.static_key, &request, &mut self.rng)
+                .and_then(|(responder, _)| responder.finish(&[]))
+            {
+                Ok((layer, reply)) => {
+                    circuit.layer = Some(layer);
+                    self.links.send_created(circuit.previous, &reply);
+                    self.statistics.created_circuit_count += 1;
+                    if self.is_draining {
+                        self.links.send_notice(circuit.previous, Notice::Draining { hop_index: circuit.hop_index });
+                    }
+                }
+                Err(violation) => self.fail_circuit(key, violation.into()),
+            }
+        }
+        self.handshake_queues.iter().any(|queue| !queue.is_empty())
+    }
+
+    /// Handles a cell that the client addressed to this relay.
+    pub(super) fn handle_own_cell(&mut self, now: Instant, key: CircuitKey, mut body: &[u8]) -> Result<(), Reason> {
+        match read_message(&mut body)? {
+            Some((Message::Ping { sent_at }, _)) => self.send_reply(key, &Message::Pong { sent_at }),
+            Some((Message::Extend { next_hop, is_urgent, handshake }, _))
+                if self.circuits[key].next.is_none() && handshake.len() <= MAX_REQUEST_SIZE =>
+            {
+                if let Err(reason) = self.extend_circuit(now, key, &next_hop, is_urgent, handshake) {
+                    if reason == Reason::InvalidNextHop {
+                        tracing::warn!(event = "extend_refused", %next_hop, reason = reason.code());
+                    }
+                    let neighbor = (reason != Reason::BufferLimit).then_some(next_hop);
+                    self.destroy_circuit(
+                        key,
+                        &Teardown { neighbor, ..Teardown::reported_by(reason, &self.shared.name) },
+                    );
+                }
+            }
+            _ => return Err(Violation::UnexpectedMessage.into()),
+        }
+        Ok(())
+    }
+
+    fn extend_circuit(
+        &mut self,
+        now: Instant,
+        key: CircuitKey,
+        next_hop: &Name,
+        is_urgent: bool,
+        handshake: &[u8],
+    ) -> Result<(), Reason> {
+        let circuit = &self.circuits[key];
+        let hop_index = circuit.hop_index + 1;
+        let expected_role = if hop_index == CONNECTOR_HOP_INDEX { Role::Connector } else { Role::Relay };
+        let role = self.directory.as_ref().and_then(|it| it.get_node(next_hop.as_str())).map(|(role, _)| role);
+        let is_loop = *next_hop == self.shared.name
+            || self.links.get(circuit.previous.link).is_some_and(|link| link.peer().name == *next_hop);
+        if role != Some(expected_role) || is_loop {
+            return Err(Reason::InvalidNextHop);
+        }
+        let link = match expected_role {
+            Role::Connector => self.get_neighbor_link(next_hop).ok_or(Reason::ConnectorNotAttached)?,
+            _ => self.connect_to_relay(now, next_hop).ok_or(Reason::RelayUnreachable)?,
+        };
+        let owner = CircuitSide { key, side: Side::Next };
+        self.circuits[key].next = Some(self.links.create_circuit(link, owner, hop_index, is_urgent, handshake)?);
+        self.note_circuit_added(link);
+        Ok(())
+    }
+
+    pub(super) fn handle_created(&mut self, key: CircuitKey, handshake: &[u8]) {
+        match self.circuits.get_mut(key).map(|circuit| std::mem::replace(&mut circuit.is_extended, true)) {
+            Some(false) => self.send_reply(key, &Message::Extended { handshake }),
+            _ => self.fail_circuit(key, Violation::UnexpectedFrame.into()),
+        }
+    }
+
+    fn send_reply(&mut self, key: CircuitKey, message: &Message<'_>) {
+        let circuit = &mut self.circuits[key];
+        circuit.reply = Some(weir_directory::encode(message).into());
+        self.links.wake_lane(circuit.previous, Lane::Interactive);
+    }
+
+    /// Ends a circuit for a reason that this relay found.
+    pub(super) fn fail_circuit(&mut self, key: CircuitKey, reason: Reason) {
+        tracing::warn!(event = "circuit_failed", reason = reason.code(), detail = %reason);
+        self.destroy_circuit(key, &Teardown::reported_by(reason, &self.shared.name));
+    }
+
+    pub(super) fn destroy_circuits(&mut self, circuits: impl IntoIterator<Item = CircuitSide>, teardown: &Teardown) {
+        circuits.into_iter().for_each(|circuit| self.destroy_circuit(circuit.key, teardown));
+    }
+
+    /// Drops the circuit's cells and tells each side that still has it.
+    fn destroy_circuit(&mut self, key: CircuitKey, teardown: &Teardown) {
+        let Some(circuit) = self.circuits.remove(key) else { return };
+        self.forwarder.queued_cell_count -= circuit.count_queued_cells();
+        *self.statistics.destroyed_circuit_counts.entry(teardown.reason.code()).or_default() += 1;
+        for attachment in [Some(circuit.previous), circuit.next].into_iter().flatten() {
+            self.links.destroy_circuit(attachment, teardown);
+        }
+    }
+
+    /// Tells both ends of each circuit that the client's link is silent. The circuits stay, in case it revives.
+    pub(super) fn report_silent_client(&mut self, id: LinkId) {
+        let circuits: Vec<_> = self.links.get(id).into_iter().flat_map(|link| link.circuits()).collect();
+        for circuit in circuits.iter().filter_map(|circuit| self.circuits.get(circuit.key)) {
+            for attachment in [Some(circuit.previous), circuit.next].into_iter().flatten() {
+                self.links.send_notice(attachment, Notice::ClientSilent);
+            }
+        }
+    }
+
+    /// The last resort when stalled circuits hold the memory that others need. Their streams resume.
+    pub(super) fn evict_stalled_circuits(&mut self, now: Instant) {
+        let budget = self.shared.budget();
+        if budget.available() >= headroom::for_eviction(budget.limit()) {
+            return;
+        }
+        let shortfall = headroom::for_admission(budget.limit()).saturating_sub(budget.available());
+        let mut cells_to_free = shortfall / CELL_COST / usize::from(self.shared.config.worker_count);
+        let mut stalled: Vec<_> = self
+            .circuits
+            .iter()
+            .map(|(key, circuit)| (circuit.count_queued_cells(), now - circuit.last_progress_at, key))
+            // Cells on the floors cost nothing that closing the circuit would give to others.
+            .filter(|&(cell_count, stall, _)| cell_count > 4 && stall >= STALL_THRESHOLD)
+            .collect();
+        stalled.sort_unstable();
+        let teardown = Teardown::reported_by(Reason::BufferLimit, &self.shared.name);
+        while cells_to_free > 0
+            && let Some((cell_count, _, key)) = stalled.pop()
+        {
+            cells_to_free = cells_to_free.saturating_sub(cell_count);
+            self.destroy_circuit(key, &teardown);
+        }
+    }
+}

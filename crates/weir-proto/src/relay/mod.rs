@@ -1,0 +1,276 @@
+//! A relay worker. It owns its links and circuits, so forwarding a cell takes no lock.
+
+mod circuits;
+mod forward;
+mod gossip;
+mod neighbors;
+mod shared;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use rand::{SeedableRng, rngs::StdRng};
+use slotmap::{SecondaryMap, SlotMap};
+use weir_directory::{Directory, Name};
+
+pub use self::shared::RelayShared;
+use self::{
+    circuits::Circuit,
+    forward::Forwarder,
+    neighbors::{LinkState, Neighbor},
+};
+pub(crate) use self::{
+    gossip::{STATUS_REFRESH_INTERVAL, get_uptime, insert_statuses},
+    neighbors::{ACTIVE_HEARTBEAT, MAX_GOSSIP_SIZE},
+};
+use crate::{
+    Instant, Node,
+    link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning, WaitCounts},
+    wire::{CloseReason, Notice, Teardown},
+};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+slotmap::new_key_type! {
+    struct CircuitKey;
+}
+
+#[derive(Debug, Clone)]
+pub struct RelayConfig {
+    pub total_buffer_limit: usize,
+    pub circuit_buffer_limit: usize,
+    pub worker_count: u8,
+    /// Bytes per second, for all workers together.
+    pub bandwidth_limit: Option<u64>,
+    /// Counted by each worker.
+    pub max_links_per_identity: usize,
+    /// Counted by each worker.
+    pub max_circuits_per_identity: usize,
+    /// How long a silent client keeps its link and circuits.
+    pub client_link_timeout: Duration,
+    pub tuning: Tuning,
+}
+
+impl Default for RelayConfig {
+    fn default() -> Self {
+        Self {
+            total_buffer_limit: 512 << 20,
+            circuit_buffer_limit: 16 << 20,
+            worker_count: 1,
+            bandwidth_limit: None,
+            max_links_per_identity: 16,
+            max_circuits_per_identity: 1024,
+            client_link_timeout: Duration::from_secs(60),
+            tuning: Tuning::default(),
+        }
+    }
+}
+
+/// The side of a circuit that faces the client, or the one that faces the connector.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Side {
+    Previous,
+    Next,
+}
+
+impl Side {
+    fn opposite(self) -> Self {
+        if self == Self::Previous { Self::Next } else { Self::Previous }
+    }
+}
+
+/// Names a circuit and which of its sides a link carries.
+#[derive(Debug, Clone, Copy)]
+pub struct CircuitSide {
+    key: CircuitKey,
+    side: Side,
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct RelayStatistics {
+    pub circuit_count: usize,
+    pub client_link_count: usize,
+    pub other_link_count: usize,
+    pub queued_cell_count: usize,
+    /// The most cells that any one circuit holds now.
+    pub largest_circuit_cell_count: usize,
+    pub pending_handshake_count: usize,
+    pub forwarded_cell_count: u64,
+    pub created_circuit_count: u64,
+    /// By [`crate::wire::Reason::code`].
+    pub refused_circuit_counts: BTreeMap<&'static str, u64>,
+    pub destroyed_circuit_counts: BTreeMap<&'static str, u64>,
+    pub waiting: WaitCounts,
+}
+
+pub struct Relay {
+    shared: Arc<RelayShared>,
+    worker_index: u8,
+    rng: StdRng,
+    /// This worker's copy of the shared directory, refreshed every tick.
+    directory: Option<Arc<Directory>>,
+    links: LinkTable<CircuitSide>,
+    link_states: SecondaryMap<LinkId, LinkState>,
+    /// Relays and connectors.
+    neighbors: BTreeMap<Name, Neighbor>,
+    client_links: BTreeMap<Name, Vec<LinkId>>,
+    /// Links to relays and connectors, so that a tick need not visit every client.
+    infrastructure_links: Vec<LinkId>,
+    circuits: SlotMap<CircuitKey, Circuit>,
+    forwarder: Forwarder,
+    /// Circuits that wait for their handshake: first those that streams are waiting on, then standbys.
+    handshake_queues: [VecDeque<CircuitKey>; 2],
+    statistics: RelayStatistics,
+    is_draining: bool,
+    tick_at: Instant,
+    sweep_at: Instant,
+}
+
+impl Relay {
+    pub fn new(shared: Arc<RelayShared>, worker_index: u8, seed: [u8; 32]) -> Self {
+        let config = &shared.config;
+        Self {
+            worker_index,
+            rng: StdRng::from_seed(seed),
+            directory: shared.get_directory(),
+            links: LinkTable::new(config.bandwidth_limit.map(|limit| limit / u64::from(config.worker_count))),
+            link_states: SecondaryMap::new(),
+            neighbors: BTreeMap::new(),
+            client_links: BTreeMap::new(),
+            infrastructure_links: Vec::new(),
+            circuits: SlotMap::with_key(),
+            forwarder: Forwarder::default(),
+            handshake_queues: Default::default(),
+            statistics: RelayStatistics::default(),
+            is_draining: false,
+            tick_at: Instant::ZERO,
+            sweep_at: Instant::ZERO,
+            shared,
+        }
+    }
+
+    pub fn shared(&self) -> &Arc<RelayShared> {
+        &self.shared
+    }
+
+    pub fn circuit_count(&self) -> usize {
+        self.circuits.len()
+    }
+
+    pub fn queued_cell_count(&self) -> usize {
+        self.forwarder.queued_cell_count
+    }
+
+    /// Visits every circuit, so it is for a metrics scrape and not for the event loop.
+    pub fn collect_statistics(&self) -> RelayStatistics {
+        RelayStatistics {
+            circuit_count: self.circuits.len(),
+            client_link_count: self.link_states.len() - self.infrastructure_links.len(),
+            other_link_count: self.infrastructure_links.len(),
+            queued_cell_count: self.forwarder.queued_cell_count,
+            largest_circuit_cell_count: self.circuits.values().map(Circuit::count_queued_cells).max().unwrap_or(0),
+            pending_handshake_count: self.handshake_queues.iter().map(VecDeque::len).sum(),
+            forwarded_cell_count: self.forwarder.forwarded_cell_count,
+            waiting: self.links.count_waiting(),
+            ..self.statistics.clone()
+        }
+    }
+
+    fn run_tick(&mut self, now: Instant) {
+        self.refresh_directory(now);
+        if self.shared.is_draining() && !std::mem::replace(&mut self.is_draining, true) {
+            for circuit in self.circuits.values() {
+                self.links.send_notice(circuit.previous, Notice::Draining { hop_index: circuit.hop_index });
+            }
+        }
+        self.evict_stalled_circuits(now);
+        if now >= self.sweep_at {
+            self.sweep_at = now + SWEEP_INTERVAL;
+            self.sweep_links(now);
+            self.forwarder.release_idle_memory(&mut self.circuits);
+        }
+        if self.worker_index == 0 {
+            self.maintain_gossip_links(now);
+            self.publish_status(now);
+        }
+        for index in 0..self.infrastructure_links.len() {
+            self.send_gossip(now, self.infrastructure_links[index]);
+        }
+    }
+}
+
+impl Node for Relay {
+    type Circuit = CircuitSide;
+
+    fn links(&mut self) -> &mut LinkTable<CircuitSide> {
+        &mut self.links
+    }
+
+    fn advance(&mut self, now: Instant) -> bool {
+        self.links.handle_timeout(now);
+        self.process_link_events(now);
+        if now >= self.tick_at {
+            self.tick_at = now + TICK_INTERVAL;
+            self.run_tick(now);
+        }
+        let has_more_handshakes = self.run_handshakes();
+        self.process_link_events(now);
+        has_more_handshakes
+    }
+
+    fn next_deadline(&self) -> Instant {
+        self.tick_at.min(self.links.next_deadline())
+    }
+
+    fn poll_transmit(&mut self, now: Instant, link: LinkId, connection: Connection, buffer: &mut [u8]) -> usize {
+        self.forwarder.write_record(now, &mut self.links, &mut self.circuits, link, connection, buffer)
+    }
+
+    fn handle_incoming(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        incoming: Incoming<'_, CircuitSide>,
+    ) -> Result<(), CloseReason> {
+        match incoming {
+            Incoming::Cell { circuit, lane, payload } => {
+                if let Err(reason) = self.handle_cell(now, circuit, lane, payload) {
+                    self.fail_circuit(circuit.key, reason);
+                }
+            }
+            Incoming::Create { id, hop_index, is_urgent, handshake } => {
+                self.handle_create(now, link, id, hop_index, is_urgent, handshake)?;
+            }
+            Incoming::Created { circuit, handshake } => self.handle_created(circuit.key, handshake),
+            Incoming::Destroyed { circuits, teardown } => self.destroy_circuits(circuits, &teardown),
+            Incoming::Violated { circuit, violation } => self.fail_circuit(circuit.key, violation.into()),
+            Incoming::Notice { circuit: CircuitSide { key, side }, notice } => {
+                // A client cannot speak for its entry relay.
+                let circuit = self.circuits.get(key).filter(|circuit| side == Side::Next || circuit.hop_index > 0);
+                if let Some(attachment) = circuit.and_then(|circuit| circuit.get_attachment(side.opposite())) {
+                    self.links.send_notice(attachment, notice);
+                }
+            }
+            Incoming::Gossip(gossip) => self.handle_gossip(now, link, *gossip),
+            Incoming::Heartbeat(interval) => self.handle_peer_heartbeat(link, interval),
+            Incoming::Welcome { .. } => self.handle_link_ready(now, link),
+        }
+        Ok(())
+    }
+
+    fn handle_link_event(&mut self, now: Instant, id: LinkId, event: LinkEvent<CircuitSide>) {
+        match event {
+            LinkEvent::Connected | LinkEvent::Revived => {}
+            LinkEvent::Silent => self.report_silent_client(id),
+            LinkEvent::Closed { link, reason, is_remote } => {
+                let teardown = self.handle_link_closed(now, id, &link, reason, is_remote);
+                let teardown = Teardown { reporter: Some(self.shared.name.clone()), ..teardown };
+                self.destroy_circuits(link.circuits(), &teardown);
+            }
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! A relay's links: accepting, dialing, choosing among and retiring them.
+
+use std::{sync::Arc, time::Duration};
+
+use weir_directory::{AdmissionError, Name, Role};
+
+use super::{CircuitSide, Relay, gossip::GossipState};
+use crate::{
+    Instant, Node,
+    budget::Reservation,
+    link::{
+        Dial, Link, LinkId, LinkOptions, Peer,
+        credit::{CreditPolicy, headroom},
+    },
+    time::Backoff,
+    wire::{CELL_SIZE, CloseReason, Purpose, Reason, Teardown},
+};
+
+/// With the liveness timeout, this finds a silent neighbor within 2.3 s.
+pub(crate) const ACTIVE_HEARTBEAT: Duration = Duration::from_millis(500);
+const IDLE_HEARTBEAT: Duration = Duration::from_secs(5);
+const MAX_CLIENT_HEARTBEAT: Duration = Duration::from_secs(60);
+/// Shorter than a stream's resume deadline, so that a client learns in time that it must choose another relay.
+const DIAL_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A link between relays that carries neither circuits nor gossip closes after this many sweeps.
+const MAX_IDLE_SWEEPS: u32 = 300;
+/// For the smallest write on each connection, which must be possible however full the budget is, and a client's query.
+const LINK_RESERVATION: usize = 4 * CELL_SIZE;
+pub(crate) const MAX_GOSSIP_SIZE: usize = 64 << 20;
+const MAX_CLIENT_GOSSIP_SIZE: usize = CELL_SIZE;
+
+pub(super) struct LinkState {
+    pub gossip: GossipState,
+    idle_sweep_count: u32,
+    _reservation: Option<Reservation>,
+}
+
+#[derive(Default)]
+pub(super) struct Neighbor {
+    /// Where new circuits go.
+    link: Option<LinkId>,
+    /// The last link or dial failed. Until one succeeds, extensions fail at once instead of waiting for a timeout.
+    pub is_down: bool,
+    backoff: Backoff,
+}
+
+impl Relay {
+    /// Takes over a connection that [`super::RelayShared::admit`] accepted. Returns the link that it belongs to.
+    pub fn accept_connection(&mut self, now: Instant, peer: Peer, purpose: Purpose) -> Result<LinkId, CloseReason> {
+        if let Purpose::Bulk { token, .. } = purpose {
+            return self.links.accept_bulk_connection(now, &peer, token).ok_or(CloseReason::Idle);
+        }
+        self.refresh_directory(now);
+        if let (Some(directory), Some(signed)) = (&self.directory, &peer.signed_credential) {
+            directory.check_revocation(signed).map_err(CloseReason::Refused)?;
+        }
+        let mut reservation = self.shared.budget().create_reservation();
+        let limit = self.shared.budget().limit();
+        let headroom = if peer.role == Role::Client { headroom::for_admission(limit) } else { 0 };
+        if !reservation.try_resize(LINK_RESERVATION, headroom) {
+            return Err(CloseReason::Unavailable { retry_after_ms: 2000 });
+        }
+        let (name, role) = (peer.name.clone(), peer.role);
+        let worker = (self.worker_index, self.shared.config.worker_count);
+        let id = self.links.accept(now, peer, self.create_link_options(role), worker);
+        self.register_link(id, role, Some(reservation));
+        if role == Role::Client {
+            self.register_client_link(name, id);
+        } else {
+            self.handle_link_ready(now, id);
+        }
+        self.process_link_events(now);
+        Ok(id)
+    }
+
+    fn create_link_options(&self, role: Role) -> LinkOptions {
+        let (config, is_client) = (&self.shared.config, role == Role::Client);
+        LinkOptions {
+            credit: CreditPolicy::for_relay(self.shared.budget().clone(), config.circuit_buffer_limit, is_client),
+            heartbeat_interval: if role == Role::Connector { ACTIVE_HEARTBEAT } else { IDLE_HEARTBEAT },
+            silence_grace: if is_client { config.client_link_timeout } else { Duration::ZERO },
+            max_gossip_size: if is_client { MAX_CLIENT_GOSSIP_SIZE } else { MAX_GOSSIP_SIZE },
+            tuning: config.tuning,
+        }
+    }
+
+    fn register_link(&mut self, id: LinkId, role: Role, reservation: Option<Reservation>) {
+        let state = LinkState { gossip: GossipState::default(), idle_sweep_count: 0, _reservation: reservation };
+        self.link_states.insert(id, state);
+        if role != Role::Client {
+            self.infrastructure_links.push(id);
+        }
+    }
+
+    /// A link over the limit replaces the quietest one, so a client that has changed address is never locked out.
+    fn register_client_link(&mut self, name: Name, id: LinkId) {
+        let ids = self.client_links.entry(name).or_insert_with(|| Vec::with_capacity(1));
+        if ids.len() >= self.shared.config.max_links_per_identity
+            && let Some(&quietest) = ids.iter().min_by_key(|&&id| self.links.get(id).map(Link::last_received_at))
+        {
+            self.links.close(quietest, CloseReason::Replaced);
+        }
+        ids.push(id);
+    }
+
+    pub(super) fn count_client_circuits(&self, name: &Name) -> usize {
+        let ids = self.client_links.get(name).into_iter().flatten();
+        ids.filter_map(|&id| self.links.get(id)).map(Link::circuit_count).sum()
+    }
+
+    /// Both sides have admitted a link to a relay or a connector.
+    pub(super) fn handle_link_ready(&mut self, now: Instant, id: LinkId) {
+        let Some(link) = self.links.get(id) else { return };
+        let peer = link.peer();
+        tracing::debug!(event = "link_opened", peer = %peer.name, role = %peer.role);
+        let neighbor = self.neighbors.entry(peer.name.clone()).or_default();
+        // When two relays dial each other at once, both settle on the link that the lower name dialed, so that one
+        // scheduler and one congestion controller see all traffic between them.
+        let current = neighbor.link.and_then(|id| self.links.get(id));
+        let keeps_current = current.is_some_and(Link::is_dialer) && self.shared.name < peer.name && !neighbor.is_down;
+        let link = if keeps_current { neighbor.link } else { Some(id) };
+        *neighbor = Neighbor { link, ..Neighbor::default() };
+        self.send_gossip(now, id);
+    }
+
+    pub(super) fn get_neighbor_link(&self, name: &Name) -> Option<LinkId> {
+        self.neighbors.get(name).filter(|neighbor| !neighbor.is_down)?.link
+    }
+
+    /// Returns a link that is open or being dialed, or `None` while the relay is known to be down.
+    pub(super) fn connect_to_relay(&mut self, now: Instant, name: &Name) -> Option<LinkId> {
+        if self.neighbors.get(name).is_none_or(|neighbor| neighbor.link.is_none() && neighbor.backoff.is_due(now)) {
+            let dial = Dial::new(self.directory.as_ref()?, name, Some(self.worker_index), DIAL_TIMEOUT)?;
+            let id = self.links.dial(now, dial, self.create_link_options(Role::Relay));
+            let mut reservation = self.shared.budget().create_reservation();
+            let reservation = reservation.try_resize(LINK_RESERVATION, 0).then_some(reservation);
+            self.register_link(id, Role::Relay, reservation);
+            self.neighbors.entry(name.clone()).or_default().link = Some(id);
+        }
+        self.get_neighbor_link(name)
+    }
+
+    pub(super) fn note_circuit_added(&mut self, id: LinkId) {
+        if self.links.get(id).is_some_and(|link| link.peer().role == Role::Relay) {
+            self.links.set_heartbeat_interval(id, ACTIVE_HEARTBEAT, false);
+        }
+    }
+
+    /// A client sets the pace, since it pays for the bytes. The margin lets its own pings come first.
+    pub(super) fn handle_peer_heartbeat(&mut self, id: LinkId, interval: Duration) {
+        if self.links.get(id).is_some_and(|link| link.peer().role == Role::Client) {
+            let interval = interval.clamp(ACTIVE_HEARTBEAT, MAX_CLIENT_HEARTBEAT);
+            self.links.set_heartbeat_interval(id, interval + (interval / 10).max(ACTIVE_HEARTBEAT), false);
+        }
+    }
+
+    /// Returns what to tell the other ends of the link's circuits.
+    pub(super) fn handle_link_closed(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        link: &Link<CircuitSide>,
+        reason: CloseReason,
+        is_remote: bool,
+    ) -> Teardown {
+        let Peer { name, role, .. } = link.peer();
+        let is_routine = match reason {
+            CloseReason::Refused(_) | CloseReason::Protocol(_) => false,
+            _ => *role == Role::Client || link.circuit_count() == 0,
+        };
+        if is_routine {
+            tracing::debug!(event = "link_closed", peer = %name, %role, %reason, is_remote);
+        } else {
+            tracing::warn!(event = "link_closed", peer = %name, %role, %reason, is_remote, circuits = link.circuit_count());
+        }
+        self.link_states.remove(id);
+        if let Some(ids) = self.client_links.get_mut(name) {
+            ids.retain(|&other| other != id);
+            if ids.is_empty() {
+                self.client_links.remove(name);
+            }
+        }
+        if *role != Role::Client {
+            self.infrastructure_links.retain(|&other| other != id);
+            self.replace_neighbor_link(now, id, name, reason);
+        }
+        let circuit_reason = match (role, reason) {
+            (Role::Client, CloseReason::Refused(error)) => Reason::Refused(error),
+            (Role::Client, CloseReason::Silent) => Reason::ClientLinkSilent,
+            (Role::Client, _) => Reason::ClientLinkLost,
+            (Role::Connector, _) => Reason::ConnectorLinkLost,
+            (Role::Relay, _) if link.is_welcomed() => Reason::RelayLinkLost,
+            (Role::Relay, _) => Reason::RelayUnreachable,
+        };
+        link.create_teardown(now, circuit_reason, reason)
+    }
+
+    fn replace_neighbor_link(&mut self, now: Instant, id: LinkId, name: &Name, reason: CloseReason) {
+        let Some(neighbor) = self.neighbors.get_mut(name).filter(|neighbor| neighbor.link == Some(id)) else { return };
+        let is_alternative = |link: &Link<_>| link.peer().name == *name && link.is_welcomed() && !link.is_overdue(now);
+        neighbor.link =
+            self.infrastructure_links.iter().copied().find(|&id| self.links.get(id).is_some_and(is_alternative));
+        if neighbor.link.is_none() && reason != CloseReason::Idle {
+            neighbor.is_down = true;
+            neighbor.backoff.record_failure(now, Duration::from_millis(100), Duration::from_secs(5), &mut self.rng);
+        }
+    }
+
+    /// Adopts a newer directory, and closes the links of identities that it no longer admits.
+    pub(super) fn refresh_directory(&mut self, now: Instant) {
+        self.shared.update_synchronization(now);
+        let Some(directory) = self.shared.get_directory() else { return };
+        if self.directory.as_ref().is_some_and(|current| Arc::ptr_eq(current, &directory)) {
+            return;
+        }
+        self.close_links_where(|_, peer| match &peer.signed_credential {
+            Some(signed) => directory.check_revocation(signed).err(),
+            None => directory.get_node(peer.name.as_str()).is_none().then_some(AdmissionError::NotListed),
+        });
+        // A dialed relay that has enrolled again under a new key is no longer the one on this link.
+        let previous = self.directory.replace(directory.clone());
+        self.close_links_where(|link, peer| {
+            let get_keys = |directory: &weir_directory::Directory| directory.get_node(peer.name.as_str());
+            let has_new_keys = link.is_dialer() && previous.as_deref().and_then(get_keys) != get_keys(&directory);
+            has_new_keys.then_some(AdmissionError::Revoked)
+        });
+        self.neighbors.retain(|name, _| directory.get_node(name.as_str()).is_some());
+    }
+
+    fn close_links_where(&mut self, check: impl Fn(&Link<CircuitSide>, &Peer) -> Option<AdmissionError>) {
+        let refusals: Vec<_> =
+            self.links.iter().filter_map(|(id, link)| Some((id, check(link, link.peer())?))).collect();
+        for (id, error) in refusals {
+            self.links.close(id, CloseReason::Refused(error));
+        }
+    }
+
+    /// Runs once a second.
+    pub(super) fn sweep_links(&mut self, now: Instant) {
+        let unix_time = self.shared.unix_time();
+        if unix_time.is_multiple_of(4) {
+            let is_directory_expired = self.directory.as_ref().is_some_and(|it| unix_time >= it.head().expires_at);
+            self.close_links_where(|_, peer| match &peer.signed_credential {
+                Some(signed) if unix_time >= signed.credential.expires_at => Some(AdmissionError::Expired),
+                _ => (is_directory_expired && peer.role == Role::Client).then_some(AdmissionError::DirectoryExpired),
+            });
+        }
+        for &id in &self.infrastructure_links {
+            let (Some(link), Some(state)) = (self.links.get(id), self.link_states.get_mut(id)) else { continue };
+            if link.peer().role != Role::Relay || link.circuit_count() > 0 {
+                state.idle_sweep_count = 0;
+                continue;
+            }
+            state.idle_sweep_count = if state.gossip.is_needed(now) { 0 } else { state.idle_sweep_count + 1 };
+            if link.is_dialer() && state.idle_sweep_count > MAX_IDLE_SWEEPS {
+                self.links.close(id, CloseReason::Idle);
+            } else {
+                self.links.set_heartbeat_interval(id, IDLE_HEARTBEAT, false);
+            }
+        }
+    }
+}

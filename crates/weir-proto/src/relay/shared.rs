@@ -1,0 +1,168 @@
+//! What a relay's workers share: the memory budget, the directory and the statuses. None of it is on a cell's path.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::{Mutex, RwLock};
+use weir_directory::{
+    AdmissionError, Directory, DirectoryError, Identity, Name, Role, Scope, SignedCredential, StatusTable, UnixSeconds,
+    Update, VerifyingKey,
+};
+
+use super::RelayConfig;
+use crate::{Instant, budget::Budget, handshake::StaticKey, wire::CloseReason};
+
+/// How long a starting relay prefers the controller's word to a peer's.
+const CONTROLLER_WAIT: Duration = Duration::from_secs(1);
+/// How long it collects versions from peers that are starting too.
+const PEER_WAIT: Duration = Duration::from_secs(3);
+/// How long it waits for anyone at all before it trusts its cached directory.
+const ISOLATION_WAIT: Duration = Duration::from_secs(15);
+
+pub struct RelayShared {
+    pub(super) name: Name,
+    pub(super) identity: Arc<Identity>,
+    pub(super) static_key: StaticKey,
+    pub(super) config: RelayConfig,
+    pub(super) statuses: Mutex<StatusTable>,
+    pub(super) publication: Mutex<super::gossip::Publication>,
+    budget: Budget,
+    directory: RwLock<Option<Arc<Directory>>>,
+    started_at: Instant,
+    /// The lowest version of a peer that has caught up, and the highest version of any peer.
+    peer_versions: Mutex<(Option<u64>, Option<u64>)>,
+    is_synchronized: AtomicBool,
+    is_draining: AtomicBool,
+    unix_time: AtomicU64,
+    cpu_percent: AtomicU8,
+}
+
+impl RelayShared {
+    pub fn new(now: Instant, identity: Arc<Identity>, directory: Option<Directory>, config: RelayConfig) -> Arc<Self> {
+        Arc::new(Self {
+            name: identity.name().clone(),
+            static_key: StaticKey::new(identity.keys.agreement),
+            identity,
+            budget: Budget::new(config.total_buffer_limit),
+            config,
+            statuses: Mutex::default(),
+            publication: Mutex::default(),
+            directory: RwLock::new(directory.map(Arc::new)),
+            started_at: now,
+            peer_versions: Mutex::default(),
+            is_synchronized: AtomicBool::new(false),
+            is_draining: AtomicBool::new(false),
+            unix_time: AtomicU64::new(now.as_micros() / 1_000_000),
+            cpu_percent: AtomicU8::new(0),
+        })
+    }
+
+    pub fn budget(&self) -> &Budget {
+        &self.budget
+    }
+
+    pub fn get_directory(&self) -> Option<Arc<Directory>> {
+        self.directory.read().clone()
+    }
+
+    pub fn apply_update(&self, update: Update) -> Result<(), DirectoryError> {
+        let current = self.directory.upgradable_read();
+        let directory = Directory::apply_update(current.as_deref(), &self.identity.chain, Scope::Full, update)?;
+        tracing::info!(event = "directory_updated", version = directory.version());
+        *parking_lot::RwLockUpgradableReadGuard::upgrade(current) = Some(Arc::new(directory));
+        Ok(())
+    }
+
+    /// The controller has confirmed that this relay's directory is current.
+    pub fn mark_synchronized(&self) {
+        if !self.is_synchronized.swap(true, Relaxed) {
+            tracing::info!(event = "synchronized");
+        }
+    }
+
+    /// Until this is true the relay admits no client, because its directory may lack a revocation.
+    pub fn is_synchronized(&self) -> bool {
+        self.is_synchronized.load(Relaxed)
+    }
+
+    pub(super) fn record_peer_version(&self, version: u64, is_peer_synchronized: bool) {
+        let (synchronized_version, highest_version) = &mut *self.peer_versions.lock();
+        *highest_version = (*highest_version).max(Some(version));
+        if is_peer_synchronized {
+            *synchronized_version = Some(synchronized_version.map_or(version, |lowest| lowest.min(version)));
+        }
+    }
+
+    pub(super) fn update_synchronization(&self, now: Instant) {
+        let Some(directory) = self.get_directory().filter(|_| !self.is_synchronized()) else { return };
+        let wait = match *self.peer_versions.lock() {
+            (_, Some(highest)) if highest > directory.version() => ISOLATION_WAIT * 4,
+            (Some(_), _) => CONTROLLER_WAIT,
+            (None, Some(_)) => PEER_WAIT,
+            (None, None) => ISOLATION_WAIT,
+        };
+        if now - self.started_at >= wait {
+            self.mark_synchronized();
+        }
+    }
+
+    /// Whether start-up is over. Until then, links to peers are retried as often as their backoff allows.
+    pub(super) fn is_settled(&self, now: Instant) -> bool {
+        now - self.started_at >= PEER_WAIT
+    }
+
+    /// Makes every worker refuse new circuits and ask the clients of existing ones to move.
+    pub fn start_draining(&self) {
+        self.is_draining.store(true, Relaxed);
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
+    }
+
+    pub fn set_unix_time(&self, unix_time: UnixSeconds) {
+        self.unix_time.store(unix_time, Relaxed);
+    }
+
+    pub(super) fn unix_time(&self) -> UnixSeconds {
+        self.unix_time.load(Relaxed)
+    }
+
+    pub fn set_cpu_percent(&self, percent: u8) {
+        self.cpu_percent.store(percent, Relaxed);
+    }
+
+    pub(super) fn get_load_percent(&self) -> u8 {
+        // Admission stops at about four fifths of the budget.
+        let memory_percent = (u32::from(self.budget.used_percent()) * 5 / 4).min(100) as u8;
+        memory_percent.max(self.cpu_percent.load(Relaxed))
+    }
+
+    /// Decides whether a dialer that proved `tls_key` may have a link. It verifies a signature, so a driver calls it
+    /// off the workers' threads.
+    pub fn admit(&self, signed: &SignedCredential, tls_key: VerifyingKey) -> Result<(), CloseReason> {
+        let credential = &signed.credential;
+        let verdict = match self.get_directory() {
+            _ if credential.keys.signing != tls_key => Err(AdmissionError::KeyMismatch),
+            Some(directory) => directory.admit(signed, self.unix_time()),
+            // A relay with no directory must still let a peer bring it one.
+            None => signed.verify(&self.identity.chain),
+        };
+        let is_available = match credential.role {
+            Role::Client => self.is_synchronized() && !self.is_draining(),
+            Role::Connector => !self.is_draining(),
+            Role::Relay => true,
+        };
+        match verdict {
+            Ok(()) if is_available => Ok(()),
+            // An outdated directory may be the cause of a refusal too.
+            Err(error) if self.is_synchronized() => Err(CloseReason::Refused(error)),
+            _ => Err(CloseReason::Unavailable { retry_after_ms: if self.is_draining() { 2000 } else { 250 } }),
+        }
+    }
+}

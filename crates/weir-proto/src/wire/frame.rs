@@ -1,0 +1,218 @@
+//! What a link carries: a record holds whole cells and whole control frames.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use weir_directory::{GroupId, Name, SignedCredential, SignedStatus, Update};
+
+use super::{CELL_SIZE, CellHeader, CircuitId, CloseReason, HEADER_SIZE, Lane, Payload, Teardown, Violation};
+
+/// The largest TLS plaintext, which is exactly 16 cells.
+pub const MAX_RECORD_SIZE: usize = 16384;
+
+/// The dialer's first record on a connection, after one byte that holds the protocol version.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub signed_credential: SignedCredential,
+    pub purpose: Purpose,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// A new link. Without a worker index the relay chooses one.
+    Link { worker_index: Option<u8> },
+    /// The second connection of the link that `Frame::Welcome` named.
+    Bulk { worker_index: u8, token: u64 },
+}
+
+impl Hello {
+    pub fn encode(&self) -> Vec<u8> {
+        weir_directory::encode(&(super::PROTOCOL_VERSION, self))
+    }
+
+    pub fn decode(record: &[u8]) -> Result<Self, CloseReason> {
+        match record.split_first() {
+            Some((&super::PROTOCOL_VERSION, rest)) => {
+                weir_directory::decode(rest).ok_or(CloseReason::Protocol(Violation::MalformedFrame))
+            }
+            _ => Err(CloseReason::UnsupportedVersion),
+        }
+    }
+}
+
+/// A warning about a circuit that still works. It travels hop by hop.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    ClientSilent,
+    /// The node at this hop index is shutting down.
+    Draining {
+        hop_index: u8,
+    },
+}
+
+/// Link control. Frames need no credit and are sent ahead of cells. Credit is counted in cells.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Frame<'a> {
+    Welcome {
+        token: u64,
+        worker_index: u8,
+        worker_count: u8,
+    },
+    Close(CloseReason),
+    Ping {
+        sent_at: u64,
+        heartbeat_ms: u32,
+    },
+    Pong {
+        sent_at: u64,
+        received_at: u64,
+        bulk_connection_bytes: u64,
+    },
+    LinkCredit {
+        limit: u64,
+        initial_window: u32,
+    },
+    Reclaim {
+        keep: u32,
+    },
+    Returned {
+        total: u64,
+    },
+    Credit {
+        circuit: CircuitId,
+        lane: Lane,
+        freed: u64,
+        limit: u64,
+    },
+    /// The sender is waiting for credit. `None` stands for link credit.
+    Blocked(Option<(CircuitId, Lane)>),
+    Create {
+        circuit: CircuitId,
+        hop_index: u8,
+        is_urgent: bool,
+        #[serde(serialize_with = "super::serialize_bytes")]
+        handshake: &'a [u8],
+    },
+    Created {
+        circuit: CircuitId,
+        #[serde(serialize_with = "super::serialize_bytes")]
+        handshake: &'a [u8],
+    },
+    Destroy {
+        teardown: Teardown,
+        circuits: Vec<CircuitId>,
+    },
+    Notice {
+        circuit: CircuitId,
+        notice: Notice,
+    },
+    /// Every later bulk cell from this side is on the bulk connection.
+    BulkMoved,
+    /// Keeps an idle bulk connection open through a NAT.
+    Padding,
+    /// A fragment of an encoded [`Gossip`].
+    Gossip {
+        is_last: bool,
+        #[serde(serialize_with = "super::serialize_bytes")]
+        fragment: &'a [u8],
+    },
+}
+
+impl Frame<'_> {
+    /// Encodes a record that holds only this frame.
+    pub fn encode_record(&self) -> Vec<u8> {
+        let mut record = vec![0; MAX_RECORD_SIZE];
+        let mut writer = RecordWriter::new(&mut record);
+        writer.write_frame(self);
+        let length = writer.len();
+        record[..length].to_vec()
+    }
+}
+
+/// Directory and status exchange between neighbors.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Gossip {
+    pub directory_version: u64,
+    /// The sender has caught up with the controller or with its peers since it started.
+    pub is_synchronized: bool,
+    pub is_draining: bool,
+    /// From a relay: push every new status to me.
+    pub is_subscribed: bool,
+    /// From a client: reply with the statuses needed to reach these sites.
+    pub query_sites: Vec<Name>,
+    pub update: Option<Update>,
+    /// Each with its age in milliseconds.
+    pub statuses: Vec<(Arc<SignedStatus>, u32)>,
+    /// To a client: the relays that the sender cannot reach.
+    pub unreachable_relays: Vec<Name>,
+    /// To a client: its current groups.
+    pub groups: Vec<GroupId>,
+    /// To a client: the sender's wall clock, so that the client can report a wrong one of its own.
+    pub unix_time: u64,
+}
+
+#[derive(Debug)]
+pub enum Item<'a> {
+    Cell(CellHeader, &'a mut Payload),
+    Frame(Frame<'a>),
+}
+
+/// Removes the first item from `record`, which must not be empty.
+pub fn read_item<'a>(record: &mut &'a mut [u8]) -> Result<Item<'a>, Violation> {
+    let bytes = std::mem::take(record);
+    if bytes.first().is_some_and(|first| first & 0x80 != 0) {
+        let (header, rest) = bytes.split_first_chunk_mut::<HEADER_SIZE>().ok_or(Violation::MalformedFrame)?;
+        let (payload, rest) = rest.split_first_chunk_mut().ok_or(Violation::MalformedFrame)?;
+        *record = rest;
+        return Ok(Item::Cell(CellHeader::decode(*header), payload));
+    }
+    let (length, rest) = bytes.split_first_chunk_mut::<2>().ok_or(Violation::MalformedFrame)?;
+    let (frame, rest) =
+        rest.split_at_mut_checked(u16::from_be_bytes(*length).into()).ok_or(Violation::MalformedFrame)?;
+    *record = rest;
+    weir_directory::decode(frame).map(Item::Frame).ok_or(Violation::MalformedFrame)
+}
+
+/// Appends items to the plaintext of one record.
+pub struct RecordWriter<'a> {
+    buffer: &'a mut [u8],
+    length: usize,
+}
+
+impl<'a> RecordWriter<'a> {
+    pub fn new(buffer: &'a mut [u8]) -> Self {
+        let capacity = buffer.len().min(MAX_RECORD_SIZE);
+        Self { buffer: &mut buffer[..capacity], length: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.length == 0
+    }
+
+    pub fn remaining(&self) -> usize {
+        self.buffer.len() - self.length
+    }
+
+    /// Returns whether the frame fitted.
+    pub fn write_frame(&mut self, frame: &Frame<'_>) -> bool {
+        let Some((prefix, rest)) = self.buffer[self.length..].split_first_chunk_mut::<2>() else { return false };
+        let Ok(encoded) = postcard::to_slice(frame, rest) else { return false };
+        *prefix = (encoded.len() as u16).to_be_bytes();
+        self.length += 2 + encoded.len();
+        true
+    }
+
+    /// Returns the space for the next cell's payload. The cell counts only after [`Self::commit_cell`].
+    pub fn next_payload(&mut self) -> Option<&mut Payload> {
+        self.buffer.get_mut(self.length + HEADER_SIZE..)?.first_chunk_mut()
+    }
+
+    pub fn commit_cell(&mut self, header: CellHeader) {
+        self.buffer[self.length..][..HEADER_SIZE].copy_from_slice(&header.encode());
+        self.length += CELL_SIZE;
+    }
+}

@@ -1,0 +1,21 @@
+//! Wire formats. Variant and field order is the encoding, so only append, and keep `docs/protocol.md` in step.
+
+mod cell;
+mod frame;
+mod message;
+mod reason;
+
+pub use cell::{
+    BODY_SIZE, CELL_SIZE, CellHeader, CircuitId, HEADER_SIZE, HOP_COUNT, Lane, PAYLOAD_SIZE, Payload, TAG_SIZE,
+    get_body, get_body_mut,
+};
+pub use frame::{Frame, Gossip, Hello, Item, MAX_RECORD_SIZE, Notice, Purpose, RecordWriter, read_item};
+pub use message::{BodyWriter, Message, read_message};
+pub use reason::{CloseReason, Outcome, Reason, Teardown, Violation};
+
+pub const PROTOCOL_VERSION: u8 = 1;
+
+/// Serializes a borrowed slice as a length and its bytes in one copy.
+fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}

@@ -1,0 +1,206 @@
+//! Why a link, circuit or stream ended.
+
+use std::{fmt, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use weir_directory::{AdmissionError, Name};
+
+/// A way in which a peer broke the protocol.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Violation {
+    #[error("malformed frame")]
+    MalformedFrame,
+    #[error("frame not allowed in this state")]
+    UnexpectedFrame,
+    #[error("invalid circuit id")]
+    InvalidCircuitId,
+    #[error("link credit exceeded")]
+    LinkCreditExceeded,
+    #[error("circuit credit exceeded")]
+    CircuitCreditExceeded,
+    #[error("malformed or oversized gossip")]
+    InvalidGossip,
+    #[error("too many replies left unread")]
+    ReplyBacklog,
+    #[error("circuit handshake failed")]
+    HandshakeFailed,
+    #[error("malformed message")]
+    MalformedMessage,
+    #[error("message not allowed in this state")]
+    UnexpectedMessage,
+    #[error("stream credit exceeded")]
+    StreamCreditExceeded,
+    #[error("invalid stream offset")]
+    InvalidOffset,
+}
+
+/// Why a link is closed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CloseReason {
+    #[error("the link is no longer needed")]
+    Idle,
+    #[error("{0}")]
+    Refused(AdmissionError),
+    #[error("the relay is starting, draining or full; retry in {retry_after_ms} ms")]
+    Unavailable { retry_after_ms: u32 },
+    #[error("the identity has too many links")]
+    Replaced,
+    #[error("protocol violation: {0}")]
+    Protocol(Violation),
+    #[error("the protocol version is not supported")]
+    UnsupportedVersion,
+    #[error("the peer is silent")]
+    Silent,
+    #[error("the connection failed")]
+    ConnectionLost,
+    #[error("the node is shutting down")]
+    Shutdown,
+}
+
+/// Why a circuit is destroyed, or a stream is interrupted, refused or reset.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Reason {
+    #[error("the circuit is no longer needed")]
+    Finished,
+    #[error("a link between relays failed")]
+    RelayLinkLost,
+    #[error("the client's link closed")]
+    ClientLinkLost,
+    #[error("the client's link is silent")]
+    ClientLinkSilent,
+    #[error("the connector's link failed")]
+    ConnectorLinkLost,
+    #[error("the next relay is unreachable")]
+    RelayUnreachable,
+    #[error("the connector is not attached to the last relay")]
+    ConnectorNotAttached,
+    #[error("the next hop is not in the directory or not allowed at this position")]
+    InvalidNextHop,
+    #[error("the node's buffer limit is reached")]
+    BufferLimit,
+    #[error("the node is busy or starting")]
+    Busy,
+    #[error("the node is shutting down")]
+    Draining,
+    #[error("a limit for this identity is reached")]
+    IdentityLimit,
+    #[error("a cell failed authentication")]
+    IntegrityFailure,
+    #[error("protocol violation: {0}")]
+    Protocol(Violation),
+    #[error("{0}")]
+    Refused(AdmissionError),
+    #[error("the operation timed out")]
+    Timeout,
+    #[error("no such service")]
+    UnknownService,
+    #[error("policy does not allow access to the service")]
+    Denied,
+    #[error("the service is down")]
+    ServiceDown,
+    #[error("a limit for this service is reached")]
+    ServiceLimit,
+    #[error("no connector of the service's site is reachable")]
+    SiteOffline,
+    #[error("no relay is reachable")]
+    NetworkUnavailable,
+    #[error("the application reset its connection")]
+    ApplicationReset,
+    #[error("the far endpoint no longer holds the stream")]
+    StreamUnknown,
+}
+
+impl Reason {
+    /// The stable name that logs and metrics use.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Finished => "finished",
+            Self::RelayLinkLost => "relay_link_lost",
+            Self::ClientLinkLost => "client_link_lost",
+            Self::ClientLinkSilent => "client_link_silent",
+            Self::ConnectorLinkLost => "connector_link_lost",
+            Self::RelayUnreachable => "relay_unreachable",
+            Self::ConnectorNotAttached => "connector_not_attached",
+            Self::InvalidNextHop => "invalid_next_hop",
+            Self::BufferLimit => "buffer_limit",
+            Self::Busy => "busy",
+            Self::Draining => "draining",
+            Self::IdentityLimit => "identity_limit",
+            Self::IntegrityFailure => "integrity_failure",
+            Self::Protocol(_) => "protocol_violation",
+            Self::Refused(AdmissionError::Revoked) => "revoked",
+            Self::Refused(_) => "credential_refused",
+            Self::Timeout => "timeout",
+            Self::UnknownService => "unknown_service",
+            Self::Denied => "denied",
+            Self::ServiceDown => "service_down",
+            Self::ServiceLimit => "service_limit",
+            Self::SiteOffline => "site_offline",
+            Self::NetworkUnavailable => "network_unavailable",
+            Self::ApplicationReset => "application_reset",
+            Self::StreamUnknown => "stream_unknown",
+        }
+    }
+}
+
+impl From<Violation> for Reason {
+    fn from(violation: Violation) -> Self {
+        Self::Protocol(violation)
+    }
+}
+
+impl From<weir_directory::AccessError> for Reason {
+    fn from(error: weir_directory::AccessError) -> Self {
+        match error {
+            weir_directory::AccessError::UnknownService => Self::UnknownService,
+            weir_directory::AccessError::Denied => Self::Denied,
+        }
+    }
+}
+
+/// Travels hop by hop, unchanged, when a circuit is destroyed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Teardown {
+    pub reason: Reason,
+    /// The relay or connector that ended the circuit.
+    pub reporter: Option<Name>,
+    /// The relay or connector at the other end of the failed link.
+    pub neighbor: Option<Name>,
+    /// How long the failed link had been silent, which dates the failure.
+    pub silence_ms: u32,
+    pub retry_after_ms: u32,
+}
+
+impl Teardown {
+    pub fn new(reason: Reason) -> Self {
+        Self { reason, reporter: None, neighbor: None, silence_ms: 0, retry_after_ms: 0 }
+    }
+
+    pub fn reported_by(reason: Reason, reporter: &Name) -> Self {
+        Self { reporter: Some(reporter.clone()), ..Self::new(reason) }
+    }
+
+    pub fn silence(&self) -> Duration {
+        Duration::from_millis(self.silence_ms.into())
+    }
+}
+
+impl fmt::Display for Teardown {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (&self.reporter, &self.neighbor) {
+            (Some(reporter), Some(neighbor)) => write!(formatter, "{} ({reporter} to {neighbor})", self.reason),
+            (Some(node), None) | (None, Some(node)) => write!(formatter, "{} ({node})", self.reason),
+            (None, None) => self.reason.fmt(formatter),
+        }
+    }
+}
+
+/// How a stream ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Both applications have all data and both FINs.
+    Complete,
+    /// The service received nothing, so the stream may be tried at another connector.
+    Refused(Reason),
+    Reset(Reason),
+}
