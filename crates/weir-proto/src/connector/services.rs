@@ -151,6 +151,10 @@ impl Connector {
         self.config.services = services;
     }
 
+    pub fn is_service_healthy(&self, service: &Name) -> bool {
+        !self.services.unhealthy.contains(service)
+    }
+
     pub fn count_unhealthy_services(&self) -> usize {
         self.services.unhealthy.len()
     }

@@ -4,7 +4,7 @@ use std::{fmt, time::Duration};
 
 use weir_directory::Name;
 
-use crate::wire::Teardown;
+use crate::wire::{Reason, Teardown};
 
 /// The same at both ends.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -62,4 +62,21 @@ pub struct StreamReport {
     /// Bytes given to the local application.
     pub received_offset: u64,
     pub age: Duration,
+}
+
+impl StreamReport {
+    /// Describes a stream that was refused before it had an id.
+    pub fn for_refusal(service: Name, reason: Reason) -> Self {
+        Self {
+            kind: ReportKind::Refused,
+            stream_id: StreamId::default(),
+            service,
+            peer: None,
+            cause: Some(Teardown::new(reason)),
+            sent_offset: 0,
+            confirmed_offset: 0,
+            received_offset: 0,
+            age: Duration::ZERO,
+        }
+    }
 }

@@ -262,6 +262,11 @@ impl Engine {
         self.schedule_stream(now, key);
     }
 
+    /// Whether the stream has bulk data in flight, so that the driver can serve it after the interactive ones.
+    pub fn is_sending_bulk(&self, key: StreamKey) -> bool {
+        self.streams.get(key).is_some_and(|stream| stream.send.retained() > 4 * INTERACTIVE_BURST)
+    }
+
     /// The application has closed its sending direction.
     pub fn finish_stream(&mut self, now: Instant, key: StreamKey) {
         if let Some(stream) = self.get_attached_stream(key) {

@@ -31,8 +31,10 @@ pub use self::{
 use crate::{
     Instant,
     scheduler::Scheduler,
-    wire::{CircuitId, Frame, Lane, Notice, Teardown},
+    wire::{CircuitId, Frame, Lane, MAX_RECORD_SIZE, Notice, Teardown},
 };
+
+const UNPACED_BATCH_SIZE: usize = 64 << 10;
 
 slotmap::new_key_type! {
     pub struct LinkId;
@@ -308,8 +310,18 @@ impl<T: Copy> Link<T> {
     }
 
     /// How many bytes the driver should pull for one write. More would commit cells long before they can be sent.
-    pub fn get_batch_size(&self) -> usize {
-        if self.tuning.pacing { 4 * self.congestion.get_burst_size() } else { usize::MAX }
+    pub fn get_batch_size(&self, connection: Connection) -> usize {
+        let bulk_size = if self.tuning.pacing { 4 * self.congestion.get_burst_size() } else { UNPACED_BATCH_SIZE };
+        if connection == Connection::Interactive { bulk_size.max(MAX_RECORD_SIZE) } else { bulk_size }
+    }
+
+    /// Whether the bulk connection may have something to send.
+    pub fn has_bulk_output(&self) -> bool {
+        let bulk = Lane::Bulk as usize;
+        self.bulk_connection.has_moved()
+            && (self.bulk_connection.is_keepalive_due
+                || !self.schedulers[bulk].is_empty()
+                || !self.parked[bulk].is_empty())
     }
 
     pub fn circuit_count(&self) -> usize {

@@ -1,0 +1,349 @@
+//! The client: one task that runs the protocol, and the handle that applications use.
+
+use std::{collections::HashMap, path::PathBuf, sync::Arc, task::Context, time::Duration};
+
+use prometheus_client::registry::Registry;
+use tokio::{
+    net::TcpStream,
+    sync::{mpsc, oneshot, watch},
+};
+use weir_directory::{AdmissionError, Credential, Directory, Identity, Name, Role, StateDirectory};
+use weir_proto::{
+    Instant, Node,
+    client::{ClientConfig, ClientSnapshot, PingResult},
+    endpoint::{EndpointNode, StreamReport},
+    wire::Reason,
+};
+use weir_runtime::{Clock, Handle, NodeState, StartError, Worker, create_channel, metrics::Snapshot, run_worker};
+use weir_transport::{DialError, Dialer, DialerConfig, Mode};
+
+use crate::{
+    Event, Stream, StreamError,
+    endpoint::{Endpoint, flush_resets},
+    pump::{ApplicationSocket, Attachment},
+    regions::measure_regions,
+    stream::Reports,
+};
+
+const DIAL_MODE_FILE: &str = "dial-mode";
+/// A client that keeps losing its network measures the regions again at most this often.
+const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(60);
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct ClientOptions {
+    pub state_directory: StateDirectory,
+    pub dialer: Dialer,
+    pub config: ClientConfig,
+}
+
+impl ClientOptions {
+    /// Uses the default configuration, and the proxy that the environment names.
+    pub fn new(state_directory: impl Into<PathBuf>) -> Result<Self, weir_transport::ConfigError> {
+        let dialer = Dialer::from_environment(&DialerConfig::default())?;
+        Ok(Self { state_directory: StateDirectory::new(state_directory), dialer, config: ClientConfig::default() })
+    }
+}
+
+/// Asks the client to carry an accepted TCP connection.
+pub struct AttachRequest {
+    pub service: Name,
+    /// Streams with different keys use different circuits.
+    pub isolation_key: u64,
+    pub socket: TcpStream,
+    /// Application data that was read from the socket along with a proxy handshake.
+    pub initial_data: Vec<u8>,
+    /// Written to the socket once the service has accepted.
+    pub success_reply: Vec<u8>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{reason}")]
+pub struct AttachError {
+    pub reason: Reason,
+    /// For an error reply. Its linger time is zero, so dropping it resets the connection.
+    pub socket: Option<TcpStream>,
+}
+
+/// A socket that the client is carrying. Dropping this changes nothing.
+#[derive(Debug)]
+pub struct Attached(Reports);
+
+impl Attached {
+    /// Resolves when the stream has ended. `Ok` means that both applications got all data and both FINs.
+    pub async fn wait_closed(mut self) -> Result<StreamReport, StreamError> {
+        self.0.wait_closed().await
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct ClientStatus {
+    pub snapshot: ClientSnapshot,
+    pub credential: Credential,
+    pub directory_version: u64,
+    pub streams: Vec<StreamReport>,
+    pub dial_mode: Option<Mode>,
+    pub last_dial_error: Option<DialError>,
+}
+
+/// A running client. Clones share it, and it stops when the last clone is dropped and its streams have ended.
+#[derive(Clone)]
+pub struct Client {
+    handle: Handle<ClientWorker>,
+}
+
+impl Client {
+    /// Starts a client on the current tokio runtime, with the identity that `weir enroll` saved.
+    pub async fn start(options: ClientOptions) -> Result<Self, StartError> {
+        let ClientOptions { state_directory, dialer, config } = options;
+        if let Ok(Some(mode)) = state_directory.load_file(DIAL_MODE_FILE) {
+            dialer.set_mode(mode);
+        }
+        let mut state = NodeState::load(&state_directory, Role::Client, &dialer)?;
+        if state.directory.borrow().is_none() {
+            // A renewal brings a directory with it.
+            let renewal = weir_enrollment::renew_identity(&dialer, &state_directory).await;
+            renewal.map_err(|error| StartError::NoDirectory(error.to_string()))?;
+            state = NodeState::load(&state_directory, Role::Client, &dialer)?;
+        }
+        let directory = state.directory.borrow().clone();
+        let directory = directory.ok_or_else(|| StartError::NoDirectory("the controller sent none".into()))?;
+        Ok(Self::spawn(state, directory, dialer, config, Some(state_directory)))
+    }
+
+    /// Starts a client that keeps nothing on disk and does not renew its credential. Many can share one `directory`.
+    pub fn start_in_memory(
+        identity: Arc<Identity>,
+        directory: Arc<Directory>,
+        dialer: Dialer,
+        config: ClientConfig,
+    ) -> Self {
+        Self::spawn(NodeState::from_memory(identity, directory.clone()), directory, dialer, config, None)
+    }
+
+    fn spawn(
+        state: NodeState,
+        directory: Arc<Directory>,
+        dialer: Dialer,
+        config: ClientConfig,
+        state_directory: Option<StateDirectory>,
+    ) -> Self {
+        let node = weir_proto::client::Client::new(state.identity.borrow().clone(), directory, config, rand::random());
+        let mut worker = ClientWorker {
+            saved_mode: dialer.get_mode(),
+            endpoint: Endpoint::new(node, Clock::default(), state, dialer),
+            state_directory,
+            pings: HashMap::new(),
+            next_ping_id: 0,
+            was_online: true,
+            measured_at: Instant::ZERO,
+            renewal_requested_at: Instant::ZERO,
+        };
+        worker.start_measurement();
+        let (handle, commands) = create_channel();
+        tokio::spawn(run_worker(worker, commands));
+        Self { handle }
+    }
+
+    /// Opens a stream to `service`, and returns once the service has accepted it.
+    pub async fn connect(&self, service: &str) -> Result<Stream, StreamError> {
+        self.connect_isolated(service, 0).await
+    }
+
+    /// Like [`Self::connect`]. Streams with different isolation keys use different circuits.
+    pub async fn connect_isolated(&self, service: &str, isolation_key: u64) -> Result<Stream, StreamError> {
+        let mut stream = self.open(service.parse().map_err(|_| Reason::UnknownService)?, isolation_key);
+        stream.reports.wait_opened().await?;
+        Ok(stream)
+    }
+
+    /// Returns a stream at once, so that a request can travel with the open and save a round trip. A refusal appears
+    /// as an error from a read or a write.
+    pub fn open(&self, service: Name, isolation_key: u64) -> Stream {
+        let (sender, receiver) = watch::channel(None);
+        let (stream, pipe) = Stream::new(Reports(receiver));
+        let attachment = Attachment { reports: Some(sender), ..Attachment::new(ApplicationSocket::Pipe(pipe)) };
+        self.handle.send(move |worker| worker.open_stream(service, isolation_key, attachment));
+        stream
+    }
+
+    /// Carries `request.socket` to the service, and returns once the service has accepted. The socket is reset unless
+    /// the stream ends cleanly, even if this process is killed.
+    pub async fn attach(&self, request: AttachRequest) -> Result<Attached, AttachError> {
+        let AttachRequest { service, isolation_key, socket, initial_data, success_reply } = request;
+        let ((reports, receiver), (open_result, opened)) = (watch::channel(None), oneshot::channel());
+        let attachment = Attachment {
+            initial_data,
+            success_reply,
+            open_result: Some(open_result),
+            reports: Some(reports),
+            ..Attachment::new(ApplicationSocket::from_tcp(socket))
+        };
+        self.handle.send(move |worker| worker.open_stream(service, isolation_key, attachment));
+        match opened.await.unwrap_or(Err((Reason::Draining, None))) {
+            Ok(()) => Ok(Attached(Reports(receiver))),
+            Err((reason, Some(ApplicationSocket::Tcp(socket)))) => Err(AttachError { reason, socket: Some(socket) }),
+            Err((reason, _)) => Err(AttachError { reason, socket: None }),
+        }
+    }
+
+    async fn call<R: Send + 'static>(&self, command: impl FnOnce(&mut ClientWorker) -> R + Send + 'static) -> R {
+        self.handle.call(command).await.expect("the client's task runs as long as its runtime and any handle")
+    }
+
+    pub async fn get_status(&self) -> ClientStatus {
+        self.call(ClientWorker::get_status).await
+    }
+
+    /// Pings the entry relays and asks for the newest directory, so that the status one round trip later is current.
+    pub fn refresh(&self) {
+        self.handle.send(|worker| worker.endpoint.node.refresh(worker.endpoint.clock.now()));
+    }
+
+    /// Measures the round trip to each hop of the path to `service`. The service itself is not contacted.
+    pub async fn ping(&self, service: &Name) -> PingResult {
+        let (service, (sender, receiver)) = (service.clone(), oneshot::channel());
+        self.handle.send(move |worker| {
+            worker.next_ping_id += 1;
+            match worker.endpoint.node.start_ping(worker.endpoint.clock.now(), worker.next_ping_id, &service) {
+                Ok(()) => drop(worker.pings.insert(worker.next_ping_id, sender)),
+                Err(reason) => drop(sender.send(Err(reason))),
+            }
+        });
+        receiver.await.unwrap_or(Err(Reason::Draining))
+    }
+
+    /// Follows the interruptions, resumptions, resets and refusals of all streams, starting with the most recent ones.
+    pub async fn subscribe(&self) -> mpsc::Receiver<Event> {
+        self.call(|worker| worker.endpoint.pump.reporter.subscribe()).await
+    }
+
+    pub async fn collect_metrics(&self) -> Registry {
+        self.call(|worker| {
+            let (mut metrics, directory) = (Snapshot::new("weir_client"), worker.endpoint.node.directory().clone());
+            metrics.add_gauge("online", "1 while a relay can be heard", worker.endpoint.node.is_online());
+            worker.endpoint.add_metrics(&mut metrics, Some(&directory));
+            metrics.into_registry()
+        })
+        .await
+    }
+
+    /// Resets every stream, and waits briefly for the connectors to acknowledge that.
+    pub async fn shutdown(&self) {
+        flush_resets(&self.handle, |worker| &mut worker.endpoint).await;
+    }
+}
+
+struct ClientWorker {
+    endpoint: Endpoint<weir_proto::client::Client>,
+    state_directory: Option<StateDirectory>,
+    saved_mode: Option<Mode>,
+    pings: HashMap<u64, oneshot::Sender<PingResult>>,
+    next_ping_id: u64,
+    was_online: bool,
+    measured_at: Instant,
+    renewal_requested_at: Instant,
+}
+
+impl ClientWorker {
+    fn open_stream(&mut self, service: Name, isolation_key: u64, attachment: Attachment) {
+        let Endpoint { node, pump, clock, .. } = &mut self.endpoint;
+        match node.open_stream(clock.now(), service.clone(), isolation_key) {
+            Ok(key) => pump.attach(key, attachment),
+            Err(reason) => pump.refuse(service, reason, attachment),
+        }
+    }
+
+    fn get_status(&mut self) -> ClientStatus {
+        let Endpoint { node, pump, clock, driver, state, dialer, .. } = &mut self.endpoint;
+        let now = clock.now();
+        ClientStatus {
+            snapshot: node.create_snapshot(now),
+            credential: state.identity.borrow().credential().clone(),
+            directory_version: node.directory().version(),
+            streams: pump
+                .keys()
+                .filter_map(|key| node.engine().describe_stream(now, key))
+                .map(|report| *report)
+                .collect(),
+            dial_mode: dialer.get_mode(),
+            last_dial_error: driver.last_dial_error().cloned(),
+        }
+    }
+
+    fn start_measurement(&mut self) {
+        self.measured_at = self.endpoint.clock.now();
+        let (dialer, directory) = (self.endpoint.dialer.clone(), self.endpoint.node.directory().clone());
+        let report = self.endpoint.create_rtt_reporter();
+        while self.endpoint.state.tasks.try_join_next().is_some() {}
+        self.endpoint.state.tasks.spawn(async move { measure_regions(&dialer, &directory, report).await });
+    }
+
+    /// Passes on what the background tasks and the protocol have learned.
+    fn synchronize_state(&mut self) {
+        let Endpoint { node, state, clock, dialer, .. } = &mut self.endpoint;
+        if clock.detect_sleep() {
+            node.check_all_links(clock.now());
+        }
+        let now = clock.now();
+        if state.identity.has_changed().unwrap_or(false) {
+            node.set_identity(state.identity.borrow_and_update().clone());
+            // A renewal saves the controller's directory, which rescues a client whose cached relays are all gone.
+            let saved =
+                self.state_directory.as_ref().and_then(|it| it.load_directory(&state.identity.borrow()).ok()?);
+            saved.into_iter().for_each(|directory| node.set_directory(Arc::new(directory)));
+        }
+        weir_runtime::publish_directory(&state.directory, node.directory());
+        let is_outdated = matches!(node.refusal(), Some(AdmissionError::Expired | AdmissionError::RetiredKey));
+        if is_outdated && now - self.renewal_requested_at > MIN_RENEWAL_INTERVAL {
+            self.renewal_requested_at = now;
+            state.renew_now.notify_one();
+        }
+        let is_online = node.is_online();
+        if is_online == std::mem::replace(&mut self.was_online, is_online) || !is_online {
+            return;
+        }
+        // The client has come online, possibly on another network.
+        if let (Some(state_directory), Some(mode)) = (self.state_directory.clone(), dialer.get_mode())
+            && self.saved_mode.replace(mode) != Some(mode)
+        {
+            tokio::task::spawn_blocking(move || state_directory.save_file(DIAL_MODE_FILE, &mode));
+        }
+        if now - self.measured_at > MIN_MEASUREMENT_INTERVAL
+            || !self.endpoint.has_region_rtts && now - self.measured_at > MIN_RENEWAL_INTERVAL
+        {
+            self.start_measurement();
+        }
+    }
+}
+
+impl Worker for ClientWorker {
+    fn clock(&self) -> &Clock {
+        &self.endpoint.clock
+    }
+
+    fn run_round(&mut self) -> bool {
+        if let Some(rtts) = self.endpoint.take_region_rtts() {
+            self.endpoint.node.set_region_rtts(rtts);
+        }
+        let has_more = self.endpoint.run_round(|_, _, event| Some(event));
+        while let Some((id, result)) = self.endpoint.node.poll_ping() {
+            self.pings.remove(&id).into_iter().for_each(|sender| drop(sender.send(result.clone())));
+        }
+        self.synchronize_state();
+        has_more || self.endpoint.node.links().action_count() > 0
+    }
+
+    fn next_deadline(&self) -> Instant {
+        self.endpoint.next_deadline()
+    }
+
+    fn poll_ready(&self, context: &Context<'_>) -> bool {
+        self.endpoint.poll_ready(context)
+    }
+
+    fn record_load(&mut self, _: u8) {}
+
+    fn is_finished(&self) -> bool {
+        self.endpoint.pump.is_empty()
+    }
+}

@@ -1,0 +1,187 @@
+//! The connector: one task that runs the protocol and connects streams to the site's services.
+
+use std::{collections::BTreeMap, task::Context, time::Duration};
+
+use prometheus_client::registry::Registry;
+use tokio::task::JoinSet;
+use weir_directory::{AdmissionError, DirectoryError, Name, Role, StateDirectory, Update};
+use weir_proto::{Instant, connector::ConnectorConfig, endpoint::StreamEvent, wire::CloseReason};
+use weir_runtime::{
+    Clock, Handle, NodeState, StartError, Worker, create_channel, follow_controller, metrics::Snapshot, run_worker,
+};
+use weir_transport::Dialer;
+
+use crate::{
+    Target,
+    endpoint::{Endpoint, SHUTDOWN_POLL_INTERVAL, flush_resets},
+    regions::measure_regions,
+    targets::Targets,
+};
+
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(300);
+const MEASUREMENT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+pub struct ConnectorOptions {
+    pub state_directory: StateDirectory,
+    pub dialer: Dialer,
+    /// Its `services` is replaced by the limits in `targets`.
+    pub config: ConnectorConfig,
+    pub targets: BTreeMap<Name, Target>,
+    /// How long [`Connector::shutdown`] lets open streams finish.
+    pub drain_timeout: Duration,
+}
+
+/// A running connector. Dropping it resets its streams.
+pub struct Connector {
+    handle: Handle<ConnectorWorker>,
+    drain_timeout: Duration,
+    _tasks: JoinSet<()>,
+}
+
+impl Connector {
+    /// Starts a connector on the current tokio runtime.
+    pub async fn start(options: ConnectorOptions) -> Result<Self, StartError> {
+        let ConnectorOptions { state_directory, dialer, config, targets, drain_timeout } = options;
+        let (state, clock) = (NodeState::load(&state_directory, Role::Connector, &dialer)?, Clock::default());
+        let (identities, directories) = (state.identity.clone(), state.directory.subscribe());
+        let (identity, directory) = (identities.borrow().clone(), directories.borrow().clone());
+        tracing::info!(event = "connector_started", name = %identity.name(), service_count = targets.len());
+        let node = weir_proto::connector::Connector::new(clock.now(), identity, directory, config, rand::random());
+        let endpoint = Endpoint::new(node, clock, state, dialer.clone());
+        let mut worker = ConnectorWorker { endpoint, targets: Targets::default(), measured_at: Instant::ZERO };
+        worker.endpoint.pump.reporter.is_auditing = true;
+        worker.set_targets(targets);
+        worker.measure_regions_if_due();
+
+        let ((handle, commands), mut tasks) = (create_channel(), JoinSet::new());
+        tasks.spawn(run_worker(worker, commands));
+        let worker_handle = handle.clone();
+        let adopt = move |update| {
+            let handle = worker_handle.clone();
+            async move { handle.call(|worker: &mut ConnectorWorker| worker.adopt_update(update)).await.unwrap_or(Ok(None)) }
+        };
+        tasks.spawn(follow_controller(dialer, identities, directories, adopt));
+        Ok(Self { handle, drain_timeout, _tasks: tasks })
+    }
+
+    /// Open streams keep running, whatever happens to their service's entry.
+    pub fn set_targets(&self, targets: BTreeMap<Name, Target>) {
+        self.handle.send(|worker| worker.set_targets(targets));
+    }
+
+    pub async fn collect_metrics(&self) -> Registry {
+        let collect = |worker: &mut ConnectorWorker| {
+            let (mut metrics, node) = (Snapshot::new("weir_connector"), &worker.endpoint.node);
+            metrics.add_gauge(
+                "attached_relays",
+                "Relays that have admitted this connector",
+                node.get_attached_relays().len(),
+            );
+            metrics.add_gauge(
+                "unhealthy_services",
+                "Services whose last connection failed",
+                node.count_unhealthy_services(),
+            );
+            metrics.add_gauge("synchronized", "1 once the directory is known to be current", node.is_synchronized());
+            let directory = node.directory().cloned();
+            worker.endpoint.add_metrics(&mut metrics, directory.as_deref());
+            metrics.into_registry()
+        };
+        self.handle.call(collect).await.unwrap_or_default()
+    }
+
+    /// Sends new streams to other replicas, lets open ones finish for the drain timeout, and resets the rest.
+    pub async fn shutdown(&self) {
+        tracing::info!(event = "drain_started");
+        self.handle.send(|worker| worker.endpoint.node.start_draining());
+        let wait_until_empty = async {
+            while self.handle.call(|worker| worker.endpoint.pump.is_empty()).await == Some(false) {
+                tokio::time::sleep(SHUTDOWN_POLL_INTERVAL).await;
+            }
+        };
+        let _ = tokio::time::timeout(self.drain_timeout, wait_until_empty).await;
+        flush_resets(&self.handle, |worker| &mut worker.endpoint).await;
+    }
+}
+
+struct ConnectorWorker {
+    endpoint: Endpoint<weir_proto::connector::Connector>,
+    targets: Targets,
+    measured_at: Instant,
+}
+
+impl ConnectorWorker {
+    fn set_targets(&mut self, targets: BTreeMap<Name, Target>) {
+        self.targets.replace(&mut self.endpoint.node, &mut self.endpoint.pump, targets);
+    }
+
+    fn adopt_update(
+        &mut self,
+        update: Option<Update>,
+    ) -> Result<Option<std::sync::Arc<weir_directory::Directory>>, DirectoryError> {
+        let Endpoint { node, clock, .. } = &mut self.endpoint;
+        match update.map(|update| node.apply_update(clock.now(), update)) {
+            None | Some(Ok(()) | Err(DirectoryError::NotNewer { .. })) => node.mark_synchronized(),
+            Some(Err(error)) => return Err(error),
+        }
+        Ok(node.directory().cloned())
+    }
+
+    fn measure_regions_if_due(&mut self) {
+        let (now, endpoint) = (self.endpoint.clock.now(), &mut self.endpoint);
+        let interval = if endpoint.has_region_rtts { MEASUREMENT_INTERVAL } else { MEASUREMENT_RETRY_INTERVAL };
+        if let Some(directory) = endpoint.node.directory().cloned().filter(|_| now - self.measured_at >= interval) {
+            self.measured_at = now;
+            let (dialer, report) = (endpoint.dialer.clone(), endpoint.create_rtt_reporter());
+            while endpoint.state.tasks.try_join_next().is_some() {}
+            endpoint.state.tasks.spawn(async move { measure_regions(&dialer, &directory, report).await });
+        }
+    }
+}
+
+impl Worker for ConnectorWorker {
+    fn clock(&self) -> &Clock {
+        &self.endpoint.clock
+    }
+
+    fn run_round(&mut self) -> bool {
+        let Self { endpoint, targets, .. } = self;
+        if let Some(rtts) = endpoint.take_region_rtts() {
+            endpoint.node.set_region_rtts(rtts);
+        }
+        let now = endpoint.clock.now();
+        targets.poll_connects(&mut endpoint.node, &mut endpoint.pump, now);
+        endpoint.run_round(|node, pump, event| match event {
+            StreamEvent::Connect(key, service) => {
+                targets.start_connect(node, pump, now, key, service);
+                None
+            }
+            StreamEvent::Closed(key, ..) => {
+                targets.cancel_connect(key);
+                Some(event)
+            }
+            event => Some(event),
+        })
+    }
+
+    fn next_deadline(&self) -> Instant {
+        self.endpoint.next_deadline()
+    }
+
+    fn poll_ready(&self, context: &Context<'_>) -> bool {
+        self.endpoint.poll_ready(context) || self.targets.poll_ready(context)
+    }
+
+    /// This is also the connector's once-a-second housekeeping.
+    fn record_load(&mut self, cpu_percent: u8) {
+        let Endpoint { node, state, clock, .. } = &mut self.endpoint;
+        node.set_cpu_percent(cpu_percent);
+        node.set_unix_time(weir_runtime::get_unix_seconds());
+        node.directory().iter().for_each(|directory| weir_runtime::publish_directory(&state.directory, directory));
+        if let Some(CloseReason::Refused(AdmissionError::Expired | AdmissionError::RetiredKey)) = node.take_refusal() {
+            state.renew_now.notify_one();
+        }
+        self.targets.run_health_checks(node, clock.now());
+        self.measure_regions_if_due();
+    }
+}

@@ -1,0 +1,39 @@
+//! Weir's client and connector, and the library API.
+//!
+//! ```no_run
+//! use tokio::io::{AsyncReadExt, AsyncWriteExt};
+//! use weir_endpoint::{Client, ClientOptions};
+//!
+//! # async fn fetch_page() -> Result<(), Box<dyn std::error::Error>> {
+//! // The state directory is the one that `weir enroll` wrote.
+//! let client = Client::start(ClientOptions::new("/var/lib/weir")?).await?;
+//! let mut stream = client.connect("tickets").await?;
+//! stream.write_all(b"GET / HTTP/1.0\r\n\r\n").await?;
+//! let mut reply = Vec::new();
+//! // This succeeds only if the service itself closed the stream. A break is an error that holds a `StreamError`.
+//! stream.read_to_end(&mut reply).await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod connector;
+mod endpoint;
+mod events;
+mod pump;
+mod regions;
+mod stream;
+mod targets;
+
+pub use client::{AttachError, AttachRequest, Attached, Client, ClientOptions, ClientStatus};
+pub use connector::{Connector, ConnectorOptions};
+pub use events::Event;
+pub use stream::{Stream, StreamError};
+pub use targets::Target;
+pub use weir_proto::{
+    client::{ClientConfig, ClientSnapshot, PingResult},
+    connector::{ConnectorConfig, ServiceLimits},
+    endpoint::{ReportKind, StreamReport},
+    wire::Reason,
+};
+pub use weir_runtime::StartError;

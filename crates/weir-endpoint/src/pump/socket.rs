@@ -1,0 +1,110 @@
+//! The application's side of a stream: a TCP socket, or the library's pipe.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::atomic::Ordering::Relaxed,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use socket2::SockRef;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+};
+use weir_transport::platform;
+
+use crate::{events::Addresses, stream::Pipe};
+
+/// Where the kernel cannot say what it still holds, writes are kept to this size, and twice this is assumed held.
+const BLIND_BUFFER_SIZE: usize = 256 << 10;
+
+pub(crate) enum ApplicationSocket {
+    Tcp(TcpStream),
+    Pipe(Pipe),
+}
+
+impl ApplicationSocket {
+    /// With a linger time of zero, the kernel resets the connection however this process ends.
+    pub fn from_tcp(socket: TcpStream) -> Self {
+        let options = SockRef::from(&socket);
+        let _ = (options.set_linger(Some(Duration::ZERO)), options.set_tcp_nodelay(true));
+        if cfg!(windows) {
+            let _ = options.set_send_buffer_size(BLIND_BUFFER_SIZE);
+        }
+        Self::Tcp(socket)
+    }
+
+    pub fn get_addresses(&self) -> Option<Addresses> {
+        let Self::Tcp(socket) = self else { return None };
+        Some(Addresses { local: socket.local_addr().ok()?, peer: socket.peer_addr().ok()? })
+    }
+
+    pub fn poll_read(&mut self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+        let mut buffer = ReadBuf::new(buffer);
+        match self {
+            Self::Tcp(socket) => ready!(Pin::new(socket).poll_read(context, &mut buffer))?,
+            Self::Pipe(pipe) => ready!(Pin::new(&mut pipe.duplex).poll_read(context, &mut buffer))?,
+        }
+        let is_aborted =
+            buffer.filled().is_empty() && matches!(self, Self::Pipe(pipe) if pipe.flags.is_aborted.load(Relaxed));
+        Poll::Ready(if is_aborted { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(buffer.filled().len()) })
+    }
+
+    pub fn poll_write(&mut self, context: &mut Context<'_>, parts: [&[u8]; 2]) -> Poll<io::Result<usize>> {
+        match self {
+            Self::Tcp(socket) if cfg!(windows) || parts[1].is_empty() => {
+                let length = if cfg!(windows) { parts[0].len().min(BLIND_BUFFER_SIZE) } else { parts[0].len() };
+                Pin::new(socket).poll_write(context, &parts[0][..length])
+            }
+            Self::Tcp(socket) => Pin::new(socket).poll_write_vectored(context, &parts.map(IoSlice::new)),
+            Self::Pipe(pipe) => Pin::new(&mut pipe.duplex).poll_write_vectored(context, &parts.map(IoSlice::new)),
+        }
+    }
+
+    pub fn send_fin(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        match self {
+            Self::Tcp(socket) => SockRef::from(&*socket).shutdown(std::net::Shutdown::Write),
+            Self::Pipe(pipe) => {
+                // The pipe's lock orders this store before the reader's EOF.
+                pipe.flags.is_fin_delivered.store(true, Relaxed);
+                Pin::new(&mut pipe.duplex)
+                    .poll_shutdown(context)
+                    .map(drop)
+                    .is_ready()
+                    .then_some(())
+                    .ok_or(io::ErrorKind::WouldBlock.into())
+            }
+        }
+    }
+
+    /// Returns how many written bytes, counting a FIN as one, a reset would discard.
+    pub fn count_unconfirmed(&self, has_sent_fin: bool) -> u64 {
+        let Self::Tcp(socket) = self else { return 0 };
+        match platform::get_unacknowledged_bytes(socket) {
+            Ok(byte_count) => byte_count as u64,
+            // After a FIN the socket is closed gracefully, and the kernel then delivers whatever it holds.
+            Err(_) if has_sent_fin => 0,
+            Err(_) => 2 * BLIND_BUFFER_SIZE as u64,
+        }
+    }
+
+    /// Takes a pending error, which an idle socket reports in no other way.
+    pub fn take_error(&self) -> Option<io::Error> {
+        match self {
+            Self::Tcp(socket) => socket.take_error().ok().flatten(),
+            Self::Pipe(pipe) => {
+                let is_dropped = std::sync::Arc::strong_count(&pipe.flags) == 1;
+                (is_dropped && pipe.flags.is_aborted.load(Relaxed)).then(|| io::ErrorKind::ConnectionReset.into())
+            }
+        }
+    }
+
+    /// Makes the coming drop a clean close.
+    pub fn allow_clean_close(&self) {
+        if let Self::Tcp(socket) = self {
+            let _ = SockRef::from(socket).set_linger(None);
+        }
+    }
+}

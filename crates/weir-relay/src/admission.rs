@@ -1,0 +1,98 @@
+//! Takes a new connection from its TLS handshake to the worker that will own it.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use tokio::io::AsyncWriteExt;
+use weir_directory::Identity;
+use weir_proto::{
+    Node,
+    link::Connection,
+    relay::RelayShared,
+    wire::{CloseReason, Frame, Hello, Purpose},
+};
+use weir_transport::{DetachedSocket, HandshakePermit, Incoming, LinkTls, RecordLayer, SecureConnection};
+
+use crate::worker::{RelayWorker, WorkerHandle};
+
+/// How long a refused peer gets to read the reason. Closing with its data unread would send a reset instead.
+const REFUSAL_LINGER: Duration = Duration::from_secs(2);
+
+pub(crate) struct Admission {
+    tls: LinkTls,
+    shared: Arc<RelayShared>,
+    workers: Arc<[WorkerHandle]>,
+    next_worker_index: AtomicUsize,
+}
+
+type Parts = (DetachedSocket, RecordLayer, Vec<u8>);
+
+impl Admission {
+    pub fn new(identity: &Identity, shared: Arc<RelayShared>, workers: Arc<[WorkerHandle]>) -> Self {
+        Self { tls: LinkTls::new(&identity.keys.signing), shared, workers, next_worker_index: AtomicUsize::new(0) }
+    }
+
+    /// The permit is held until a worker has the connection, which bounds the workers' command queues.
+    pub async fn admit_connection(self: Arc<Self>, incoming: Incoming, permit: HandshakePermit) {
+        let Ok(mut connection) = self.tls.accept(incoming).await else { return };
+        let Ok(record) = connection.read_record().await else { return };
+        let hello = Hello::decode(&record);
+        let peer_name = hello.as_ref().ok().map(|hello| hello.signed_credential.credential.name.clone());
+        let hello =
+            hello.and_then(|hello| self.shared.admit(&hello.signed_credential, connection.peer_key).map(|()| hello));
+        let (reason, connection) = match hello {
+            Ok(hello) => match self.hand_over(hello, connection).await {
+                Some(refusal) => refusal,
+                None => return permit.release(),
+            },
+            Err(reason) => (reason, connection),
+        };
+        if !matches!(reason, CloseReason::Unavailable { .. } | CloseReason::Idle) {
+            let (peer, address) = (peer_name.map(tracing::field::display), connection.socket.peer_address().ok());
+            tracing::warn!(event = "link_refused", peer, address = address.map(tracing::field::display), %reason);
+        }
+        let _ = tokio::time::timeout(REFUSAL_LINGER, send_refusal(connection, reason)).await;
+    }
+
+    /// Returns the connection if the worker refuses it.
+    async fn hand_over(&self, hello: Hello, connection: SecureConnection) -> Option<(CloseReason, SecureConnection)> {
+        let worker_index = match hello.purpose {
+            Purpose::Link { worker_index: Some(index) } | Purpose::Bulk { worker_index: index, .. } => index.into(),
+            Purpose::Link { worker_index: None } => self.next_worker_index.fetch_add(1, Relaxed),
+        };
+        let SecureConnection { socket, records, received, peer_key } = connection;
+        let parts = (socket.detach().ok()?, records, received);
+        let worker = &self.workers[worker_index % self.workers.len()];
+        let (reason, (socket, records, received)) =
+            worker.handle.call(move |worker| worker.accept(hello, parts)).await??;
+        Some((reason, SecureConnection { socket: socket.attach().ok()?, records, received, peer_key }))
+    }
+}
+
+impl RelayWorker {
+    fn accept(&mut self, hello: Hello, parts: Parts) -> Option<(CloseReason, Parts)> {
+        let now = self.clock.now();
+        let link = match self.relay.accept_connection(now, hello.signed_credential.into(), hello.purpose) {
+            Ok(link) => link,
+            Err(reason) => return Some((reason, parts)),
+        };
+        let connection =
+            if let Purpose::Bulk { .. } = hello.purpose { Connection::Bulk } else { Connection::Interactive };
+        let (socket, records, received) = parts;
+        if self.driver.attach_connection((link, connection), socket, records, received).is_err() {
+            self.relay.links().handle_failure(now, link, connection);
+        }
+        None
+    }
+}
+
+async fn send_refusal(mut connection: SecureConnection, reason: CloseReason) -> std::io::Result<u64> {
+    connection.write_record(&Frame::Close(reason).encode_record()).await?;
+    connection.socket.shutdown().await?;
+    tokio::io::copy(&mut connection.socket, &mut tokio::io::sink()).await
+}

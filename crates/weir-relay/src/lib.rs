@@ -1,0 +1,125 @@
+//! Weir's relay: the listener and the worker threads.
+//!
+//! The caller's runtime accepts connections, runs TLS handshakes and checks credentials. It then hands each socket to
+//! a worker thread, which runs one [`weir_proto::relay::Relay`] and never waits for any of that.
+
+mod admission;
+mod metrics;
+mod worker;
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use prometheus_client::registry::Registry;
+use weir_directory::{DirectoryError, Role, StateDirectory};
+pub use weir_proto::relay::RelayConfig;
+use weir_proto::relay::RelayShared;
+pub use weir_runtime::StartError;
+use weir_runtime::{Clock, NodeState, follow_controller};
+use weir_transport::{Dialer, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes};
+
+use self::{admission::Admission, worker::WorkerHandle};
+
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(500);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Long enough for the relay's last status to leave, so that clients stop choosing it.
+const MIN_DRAIN_TIME: Duration = Duration::from_millis(250);
+
+pub struct RelayOptions {
+    pub state_directory: StateDirectory,
+    pub dialer: Dialer,
+    pub listener: ListenerConfig,
+    pub config: RelayConfig,
+    /// How long [`Relay::shutdown`] waits for circuits to move away.
+    pub drain_timeout: Duration,
+}
+
+/// A running relay. Dropping it stops the relay without draining.
+pub struct Relay {
+    shared: Arc<RelayShared>,
+    workers: Arc<[WorkerHandle]>,
+    state: NodeState,
+    pending_handshakes: PendingHandshakes,
+    local_addresses: Vec<SocketAddr>,
+    drain_timeout: Duration,
+}
+
+impl Relay {
+    pub async fn start(options: RelayOptions) -> Result<Self, StartError> {
+        let RelayOptions { state_directory, dialer, mut listener, config, drain_timeout } = options;
+        let mut state = NodeState::load(&state_directory, Role::Relay, &dialer)?;
+        // Credit leaves an eighth of the budget free. Half of that is for handshakes and half for record buffers.
+        let affordable_handshakes = (config.total_buffer_limit / 16 / PENDING_HANDSHAKE_BYTES).max(1);
+        listener.max_pending_handshakes = listener.max_pending_handshakes.min(affordable_handshakes);
+        let handshake_bytes = listener.max_pending_handshakes * PENDING_HANDSHAKE_BYTES;
+        let listener = Listener::bind(listener).await?;
+
+        let (clock, identity, worker_count) = (Clock::default(), state.identity.borrow().clone(), config.worker_count);
+        let directory = state.directory.borrow().as_deref().cloned();
+        let shared = RelayShared::new(clock.now(), identity.clone(), directory, config);
+        let spawn_worker =
+            |index| WorkerHandle::spawn(&shared, index, &clock, &dialer, &state.identity, handshake_bytes);
+        let workers: Arc<[_]> =
+            (0..worker_count).map(spawn_worker).collect::<Result<_, _>>().map_err(StartError::Thread)?;
+
+        let (pending_handshakes, local_addresses) =
+            (listener.pending_handshakes(), listener.local_addresses().to_vec());
+        let admission = Arc::new(Admission::new(&identity, shared.clone(), workers.clone()));
+        state.tasks.spawn(listener.serve(move |incoming, permit| admission.clone().admit_connection(incoming, permit)));
+        state.tasks.spawn(run_housekeeping(shared.clone(), workers.clone(), state.directory.clone()));
+        let relay_state = shared.clone();
+        let adopt = move |update: Option<_>| {
+            let result = match update.map(|update| relay_state.apply_update(update)) {
+                None | Some(Ok(()) | Err(DirectoryError::NotNewer { .. })) => Ok(relay_state.get_directory()),
+                Some(Err(error)) => Err(error),
+            };
+            std::future::ready(result.inspect(|_| relay_state.mark_synchronized()))
+        };
+        state.tasks.spawn(follow_controller(dialer, state.identity.clone(), state.directory.subscribe(), adopt));
+        tracing::info!(event = "relay_started", name = %identity.name(), address = %local_addresses[0], worker_count);
+        Ok(Self { shared, workers, state, pending_handshakes, local_addresses, drain_timeout })
+    }
+
+    pub fn local_addresses(&self) -> &[SocketAddr] {
+        &self.local_addresses
+    }
+
+    pub async fn collect_metrics(&self) -> Registry {
+        metrics::collect_metrics(self).await
+    }
+
+    /// Asks clients to move their circuits away, and returns when they have or when the drain timeout has passed.
+    pub async fn shutdown(&self) {
+        tracing::info!(event = "drain_started");
+        self.shared.start_draining();
+        tokio::time::sleep(MIN_DRAIN_TIME.min(self.drain_timeout)).await;
+        let wait_until_empty = async {
+            while self.count_circuits().await > 0 {
+                tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+            }
+        };
+        let _ = tokio::time::timeout(self.drain_timeout, wait_until_empty).await;
+        let circuit_count = self.count_circuits().await;
+        tracing::info!(event = "drain_finished", circuit_count);
+    }
+
+    async fn count_circuits(&self) -> usize {
+        let mut circuit_count = 0;
+        for worker in self.workers.iter() {
+            circuit_count += worker.handle.call(|worker| worker.relay.circuit_count()).await.unwrap_or(0);
+        }
+        circuit_count
+    }
+}
+
+async fn run_housekeeping(
+    shared: Arc<RelayShared>,
+    workers: Arc<[WorkerHandle]>,
+    directories: tokio::sync::watch::Sender<Option<Arc<weir_directory::Directory>>>,
+) {
+    loop {
+        tokio::time::sleep(HOUSEKEEPING_INTERVAL).await;
+        shared.set_unix_time(weir_runtime::get_unix_seconds());
+        shared.set_cpu_percent(workers.iter().map(WorkerHandle::get_cpu_percent).max().unwrap_or(0));
+        shared.get_directory().iter().for_each(|directory| weir_runtime::publish_directory(&directories, directory));
+    }
+}

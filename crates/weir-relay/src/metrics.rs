@@ -1,0 +1,59 @@
+//! The relay's Prometheus metrics.
+
+use prometheus_client::registry::Registry;
+use weir_proto::{link::credit::CELL_COST, relay::RelayStatistics, wire::CELL_SIZE};
+use weir_runtime::metrics::Snapshot;
+use weir_transport::PENDING_HANDSHAKE_BYTES;
+
+use crate::Relay;
+
+pub(crate) async fn collect_metrics(relay: &Relay) -> Registry {
+    let (mut workers, mut links) = (Vec::new(), Vec::new());
+    for worker in relay.workers.iter() {
+        let collect =
+            worker.handle.call(|worker| (worker.relay.collect_statistics(), worker.driver.collect_statistics()));
+        let (statistics, link_statistics) = collect.await.unwrap_or_default();
+        links.push((link_statistics, statistics.waiting));
+        workers.push(statistics);
+    }
+    let sum = |get_value: fn(&RelayStatistics) -> usize| workers.iter().map(get_value).sum::<usize>();
+    let (budget, queued_bytes) = (relay.shared.budget(), sum(|it| it.queued_cell_count) * CELL_COST);
+    let handshake_count = relay.pending_handshakes.count();
+    let transport_bytes =
+        links.iter().map(|(links, _)| links.buffer_bytes).sum::<usize>() + handshake_count * PENDING_HANDSHAKE_BYTES;
+    let largest_circuit = workers.iter().map(|it| it.largest_circuit_cell_count).max().unwrap_or(0) * CELL_COST;
+
+    let mut metrics = Snapshot::new("weir_relay");
+    metrics.add_gauge("circuits", "Open circuits", sum(|it| it.circuit_count));
+    metrics.add_gauge(
+        "buffer_bytes",
+        "Bytes in cell queues, TLS buffers and handshakes",
+        queued_bytes + transport_bytes,
+    );
+    metrics.add_gauge("buffer_limit_bytes", "The value of relay.total_buffer_limit", budget.limit());
+    metrics.add_gauge("reserved_bytes", "Bytes in buffers or promised as credit", budget.reserved());
+    metrics.add_gauge("queued_bytes", "Bytes in cell queues", queued_bytes);
+    metrics.add_gauge("largest_circuit_bytes", "The most bytes that one circuit has queued", largest_circuit);
+    let forwarded_cells: u64 = workers.iter().map(|it| it.forwarded_cell_count).sum();
+    metrics.add_counter("forwarded_bytes", "Bytes of cells forwarded", forwarded_cells * CELL_SIZE as u64);
+    metrics.add_counter(
+        "created_circuits",
+        "Circuit handshakes completed",
+        workers.iter().map(|it| it.created_circuit_count).sum(),
+    );
+    let refused = workers.iter().flat_map(|it| it.refused_circuit_counts.clone());
+    metrics.add_counters("refused_circuits", "Circuits refused", "reason", refused);
+    let destroyed = workers.iter().flat_map(|it| it.destroyed_circuit_counts.clone());
+    metrics.add_counters("destroyed_circuits", "Circuits ended", "reason", destroyed);
+    let link_counts = [("client", sum(|it| it.client_link_count)), ("infrastructure", sum(|it| it.other_link_count))];
+    metrics.add_gauges("links", "Open links", "peer", &link_counts);
+    let handshakes = [("tls", handshake_count), ("circuit", sum(|it| it.pending_handshake_count))];
+    metrics.add_gauges("pending_handshakes", "Handshakes in progress or queued", "kind", &handshakes);
+    metrics.add_gauge("synchronized", "1 once the directory is known to be current", relay.shared.is_synchronized());
+    metrics.add_gauge("draining", "1 while the relay shuts down", relay.shared.is_draining());
+    let cpu_percent = relay.workers.iter().map(|worker| worker.get_cpu_percent()).max().unwrap_or(0);
+    metrics.add_gauge("worker_busy_percent", "How busy the busiest worker was in the last second", cpu_percent);
+    metrics.add_links(&links);
+    metrics.add_expiry_times(&relay.state.identity.borrow(), relay.shared.get_directory().as_deref());
+    metrics.into_registry()
+}

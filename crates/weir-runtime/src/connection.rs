@@ -1,0 +1,198 @@
+//! One TLS connection of a link. Records are opened and sealed in place in the thread's scratch buffer, so an idle
+//! connection holds no buffer at all.
+
+use std::{io, pin::Pin, task::Poll};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use weir_proto::{
+    link::{Connection, LinkId},
+    wire::CELL_SIZE,
+};
+use weir_transport::{
+    MAX_RECORD_PLAINTEXT, MAX_RECORD_SIZE, PENDING_HANDSHAKE_BYTES, RECORD_HEADER_SIZE, RECORD_TRAILER_SIZE,
+    RecordLayer, Socket, platform,
+};
+
+use crate::TokenWaker;
+
+pub(crate) const RECORD_OVERHEAD: usize = RECORD_HEADER_SIZE + RECORD_TRAILER_SIZE;
+/// Holds any one cell or frame.
+pub(crate) const MIN_BATCH_SIZE: usize = CELL_SIZE + 256 + RECORD_OVERHEAD;
+
+pub(crate) type Token = (LinkId, Connection);
+
+pub(crate) struct ConnectionIo {
+    socket: Socket,
+    records: RecordLayer,
+    pub waker: TokenWaker<Token>,
+    /// The start of a record whose end has not arrived.
+    partial_record: Vec<u8>,
+    /// `partial_record` came from the handshake and may hold whole records.
+    has_unopened_records: bool,
+    /// Sealed bytes that the socket did not take, and how many of them it has taken since.
+    unsent: Vec<u8>,
+    unsent_offset: usize,
+    needs_flush: bool,
+    unsent_limit: usize,
+    /// The kernel may hold more than a heartbeat for this socket.
+    was_busy: bool,
+    pub is_read_queued: bool,
+    pub is_write_queued: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct ReadResult {
+    pub byte_count: usize,
+    /// The socket may have more, and has not been asked to wake the task.
+    pub has_more: bool,
+}
+
+impl ConnectionIo {
+    pub fn new(socket: Socket, records: RecordLayer, received: Vec<u8>, waker: TokenWaker<Token>) -> Self {
+        waker.wake();
+        Self {
+            socket,
+            records,
+            waker,
+            has_unopened_records: !received.is_empty(),
+            partial_record: if received.is_empty() { Vec::new() } else { received },
+            unsent: Vec::new(),
+            unsent_offset: 0,
+            needs_flush: false,
+            unsent_limit: platform::UNSENT_LIMIT,
+            was_busy: false,
+            is_read_queued: false,
+            is_write_queued: false,
+        }
+    }
+
+    /// What this connection's buffers count against a relay's budget. A partial record counts as a whole one, so that
+    /// finishing it never needs more.
+    pub fn get_buffer_cost(&self) -> usize {
+        let tunnel_cost = if matches!(self.socket, Socket::Tunnel(_)) { PENDING_HANDSHAKE_BYTES / 2 } else { 0 };
+        let unsent_cost = if self.unsent.len() > MIN_BATCH_SIZE { self.unsent.len() } else { 0 };
+        tunnel_cost + unsent_cost + if self.has_partial_record() { MAX_RECORD_SIZE } else { 0 }
+    }
+
+    pub fn has_partial_record(&self) -> bool {
+        !self.partial_record.is_empty()
+    }
+
+    pub fn is_write_blocked(&self) -> bool {
+        !self.unsent.is_empty() || self.needs_flush
+    }
+
+    /// Makes one read of up to `max_size` bytes, and passes each record's plaintext to `handle_record`.
+    pub fn read_records(
+        &mut self,
+        scratch: &mut [u8],
+        max_size: usize,
+        mut handle_record: impl FnMut(&mut [u8]),
+    ) -> io::Result<ReadResult> {
+        let carried_size = self.partial_record.len();
+        let capacity = scratch.len().min(carried_size + max_size);
+        let mut buffer = ReadBuf::new(&mut scratch[carried_size..capacity]);
+        let is_ready = std::mem::take(&mut self.has_unopened_records)
+            || match Pin::new(&mut self.socket).poll_read(&mut self.waker.context(), &mut buffer)? {
+                Poll::Ready(()) if buffer.filled().is_empty() => return Err(io::ErrorKind::UnexpectedEof.into()),
+                poll => poll.is_ready(),
+            };
+        if !is_ready {
+            return Ok(ReadResult::default());
+        }
+        let byte_count = buffer.filled().len();
+        self.was_busy |= byte_count > 2 * CELL_SIZE;
+        scratch[..carried_size].copy_from_slice(&self.partial_record);
+        let mut remaining = &mut scratch[..carried_size + byte_count];
+        while let Some(record) = self.records.open(remaining).map_err(io::Error::other)? {
+            handle_record(&mut remaining[record.plaintext]);
+            remaining = &mut remaining[record.consumed..];
+        }
+        if remaining.is_empty() {
+            self.partial_record = Vec::new();
+        } else {
+            self.partial_record.clear();
+            self.partial_record.reserve_exact(remaining.len());
+            self.partial_record.extend_from_slice(remaining);
+        }
+        Ok(ReadResult { byte_count, has_more: true })
+    }
+
+    /// Writes what an earlier call left over. Returns whether the socket is ready for a new batch.
+    pub fn flush(&mut self) -> io::Result<bool> {
+        if !self.unsent.is_empty() {
+            self.unsent_offset += write_available(&mut self.socket, &self.waker, &self.unsent[self.unsent_offset..])?;
+            if self.unsent_offset < self.unsent.len() {
+                return Ok(false);
+            }
+            (self.unsent, self.unsent_offset) = (Vec::new(), 0);
+        }
+        if self.needs_flush {
+            self.needs_flush = Pin::new(&mut self.socket).poll_flush(&mut self.waker.context())?.is_pending();
+        }
+        Ok(!self.needs_flush)
+    }
+
+    /// Seals records from `write_record` into `batch` and sends them with one system call. Returns the size of the
+    /// batch, and whether it ended for lack of room.
+    pub fn write_records(
+        &mut self,
+        batch: &mut [u8],
+        mut write_record: impl FnMut(&mut [u8]) -> usize,
+    ) -> io::Result<(usize, bool)> {
+        let mut size = self.records.write_key_update(batch);
+        let is_full = loop {
+            if batch.len() - size < MIN_BATCH_SIZE {
+                break true;
+            }
+            let record = &mut batch[size..];
+            let capacity = (record.len() - RECORD_OVERHEAD).min(MAX_RECORD_PLAINTEXT);
+            match write_record(&mut record[RECORD_HEADER_SIZE..][..capacity]) {
+                0 => break false,
+                length => {
+                    self.records.seal(&mut record[..length + RECORD_OVERHEAD]);
+                    size += length + RECORD_OVERHEAD;
+                }
+            }
+        };
+        if size > 0 {
+            self.was_busy |= size > 2 * CELL_SIZE;
+            let written = write_available(&mut self.socket, &self.waker, &batch[..size])?;
+            self.unsent = batch[written..size].to_vec();
+            self.needs_flush = true;
+            if self.unsent.is_empty() {
+                self.flush()?;
+            }
+        }
+        Ok((size, is_full))
+    }
+
+    /// Lets the kernel hold about one batch unsent: less would split writes, and more would defeat the scheduler.
+    pub fn adapt_unsent_limit(&mut self, batch_size: usize) {
+        let limit = batch_size.max(platform::UNSENT_LIMIT).next_power_of_two();
+        if limit > self.unsent_limit || limit * 4 <= self.unsent_limit {
+            self.unsent_limit = limit;
+            let _ = platform::set_unsent_limit(&self.socket, limit);
+        }
+    }
+
+    /// Skips the system call for a socket that has carried only heartbeats since it was last found empty.
+    pub fn measure_kernel_memory(&mut self) -> usize {
+        let memory = (self.was_busy || self.is_write_blocked()).then(|| platform::get_socket_memory(&self.socket).ok());
+        let size = memory.flatten().map_or(0, |memory| memory.receive_bytes + memory.send_bytes);
+        self.was_busy = size > 0;
+        size
+    }
+}
+
+fn write_available(socket: &mut Socket, waker: &TokenWaker<Token>, bytes: &[u8]) -> io::Result<usize> {
+    let mut written = 0;
+    while written < bytes.len() {
+        match Pin::new(&mut *socket).poll_write(&mut waker.context(), &bytes[written..])? {
+            Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Poll::Ready(count) => written += count,
+            Poll::Pending => break,
+        }
+    }
+    Ok(written)
+}

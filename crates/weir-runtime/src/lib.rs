@@ -1,0 +1,20 @@
+//! The event loop and link I/O that Weir's relay and endpoints share.
+//!
+//! One task runs one protocol state machine and polls all of its sockets, so no cell crosses a channel or a lock.
+
+mod clock;
+mod connection;
+mod control_plane;
+mod event_loop;
+mod link_driver;
+pub mod metrics;
+mod ready;
+mod scratch;
+
+pub use clock::Clock;
+pub use control_plane::{NodeState, StartError, follow_controller, publish_directory};
+pub use event_loop::{Commands, Handle, Worker, create_channel, run_worker};
+pub use link_driver::{LinkDriver, LinkDriverOptions, LinkStatistics};
+pub use ready::{ReadyQueue, TokenWaker};
+pub use scratch::{SCRATCH_SIZE, with_scratch};
+pub use weir_enrollment::get_unix_seconds;

@@ -1,0 +1,419 @@
+//! Performs the I/O of a node's links.
+//!
+//! Each round serves every interactive connection that is ready, and then a bounded amount of bulk traffic.
+
+use std::{collections::VecDeque, io, sync::Arc, task::Context, time::Duration};
+
+use slotmap::SecondaryMap;
+use tokio::{
+    sync::{oneshot, watch},
+    task::AbortHandle,
+};
+use weir_directory::Identity;
+use weir_proto::{
+    Instant, Node,
+    budget::Reservation,
+    link::{Action, Connection, Dial, LinkId},
+    wire::Hello,
+};
+use weir_transport::{DetachedSocket, DialError, Dialer, LinkTls, MAX_RECORD_SIZE, RecordLayer};
+
+use crate::{
+    Clock, ReadyQueue, SCRATCH_SIZE, TokenWaker,
+    connection::{ConnectionIo, MIN_BATCH_SIZE, RECORD_OVERHEAD, Token},
+    with_scratch,
+};
+
+/// A connection that has more than this waiting is served with the bulk ones.
+const INTERACTIVE_READ_SIZE: usize = 32 << 10;
+const BULK_READ_SIZE: usize = SCRATCH_SIZE - MAX_RECORD_SIZE;
+/// About a quarter of a millisecond of work in each direction.
+const BULK_BYTES_PER_ROUND: usize = 192 << 10;
+/// What a system call costs, in bytes, so that many small transfers end a round too.
+const SYSTEM_CALL_COST: usize = 8 << 10;
+const BUDGET_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+pub struct LinkDriverOptions {
+    pub dialer: Dialer,
+    pub identity: watch::Receiver<Arc<Identity>>,
+    /// Where dials run, so that their handshakes do not delay forwarding.
+    pub dial_runtime: tokio::runtime::Handle,
+    /// Pays for partial records and unsent bytes. It grows only while it leaves the given headroom in its budget.
+    pub reservation: (Reservation, usize),
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct LinkStatistics {
+    /// Partial records, unsent bytes and tunnel buffers.
+    pub buffer_bytes: usize,
+    pub kernel_bytes: usize,
+    pub received_bytes: u64,
+    pub sent_bytes: u64,
+}
+
+type DialResult = Result<(DetachedSocket, RecordLayer, Vec<u8>), Option<DialError>>;
+
+enum Slot {
+    Dialing(PendingDial),
+    Open(Box<ConnectionIo>),
+}
+
+struct PendingDial {
+    result: oneshot::Receiver<DialResult>,
+    task: AbortHandle,
+    waker: TokenWaker<Token>,
+}
+
+impl Drop for PendingDial {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+pub struct LinkDriver {
+    options: LinkDriverOptions,
+    links: SecondaryMap<LinkId, [Option<Slot>; 2]>,
+    ready: ReadyQueue<Token>,
+    tokens: Vec<Token>,
+    bulk_reads: VecDeque<Token>,
+    bulk_writes: VecDeque<Token>,
+    /// Connections that were left unread because the budget could not cover a partial record.
+    deferred_reads: Vec<Token>,
+    deferred_until: Instant,
+    statistics: LinkStatistics,
+    last_dial_error: Option<DialError>,
+}
+
+impl LinkDriver {
+    pub fn new(options: LinkDriverOptions) -> Self {
+        Self {
+            options,
+            links: SecondaryMap::new(),
+            ready: ReadyQueue::default(),
+            tokens: Vec::new(),
+            bulk_reads: VecDeque::new(),
+            bulk_writes: VecDeque::new(),
+            deferred_reads: Vec::new(),
+            deferred_until: Instant::NEVER,
+            statistics: LinkStatistics::default(),
+            last_dial_error: None,
+        }
+    }
+
+    pub fn poll_ready(&self, context: &Context<'_>) -> bool {
+        self.ready.poll_ready(context)
+    }
+
+    pub fn next_deadline(&self) -> Instant {
+        self.deferred_until
+    }
+
+    /// Why the last dial failed, unless one has succeeded since.
+    pub fn last_dial_error(&self) -> Option<&DialError> {
+        self.last_dial_error.as_ref()
+    }
+
+    pub fn collect_statistics(&mut self) -> LinkStatistics {
+        let connections = self.links.values_mut().flatten().flatten();
+        let measure = |slot: &mut Slot| if let Slot::Open(io) = slot { io.measure_kernel_memory() } else { 0 };
+        LinkStatistics { kernel_bytes: connections.map(measure).sum(), ..self.statistics }
+    }
+
+    /// Takes over an established connection. On an error the caller reports the failure to its node.
+    pub fn attach_connection(
+        &mut self,
+        token: Token,
+        socket: DetachedSocket,
+        records: RecordLayer,
+        received: Vec<u8>,
+    ) -> io::Result<()> {
+        let io = ConnectionIo::new(socket.attach()?, records, received, self.ready.create_waker(token));
+        if !self.reserve_buffers(io.get_buffer_cost()) {
+            return Err(io::ErrorKind::OutOfMemory.into());
+        }
+        self.statistics.buffer_bytes += io.get_buffer_cost();
+        self.set_slot(token, Slot::Open(Box::new(io)));
+        Ok(())
+    }
+
+    fn set_slot(&mut self, (link, connection): Token, slot: Slot) {
+        if let Some(entry) = self.links.entry(link) {
+            entry.or_default()[connection as usize] = Some(slot);
+        }
+    }
+
+    fn get_io(&mut self, (link, connection): Token) -> Option<&mut ConnectionIo> {
+        match &mut self.links.get_mut(link)?[connection as usize] {
+            Some(Slot::Open(io)) => Some(io),
+            _ => None,
+        }
+    }
+
+    fn reserve_buffers(&mut self, additional: usize) -> bool {
+        let (reservation, headroom) = &mut self.options.reservation;
+        reservation.try_resize(self.statistics.buffer_bytes + additional, *headroom)
+    }
+
+    /// Runs `operation` on a connection, and accounts for the buffers that it leaves behind.
+    fn use_io<R>(&mut self, token: Token, operation: impl FnOnce(&mut ConnectionIo) -> R) -> Option<R> {
+        let io = self.get_io(token)?;
+        let cost_before = io.get_buffer_cost();
+        let result = operation(io);
+        let cost_after = io.get_buffer_cost();
+        self.statistics.buffer_bytes = self.statistics.buffer_bytes + cost_after - cost_before;
+        self.options.reservation.0.shrink_to(self.statistics.buffer_bytes);
+        Some(result)
+    }
+
+    /// Handles the sockets that have become ready, except for bulk reads, which it queues.
+    pub fn receive_interactive(&mut self, node: &mut impl Node, clock: &Clock) {
+        let mut tokens = std::mem::take(&mut self.tokens);
+        self.ready.take_tokens(&mut tokens);
+        if self.deferred_until != Instant::NEVER && clock.now() >= self.deferred_until {
+            self.deferred_until = Instant::NEVER;
+            self.bulk_reads.extend(self.deferred_reads.drain(..));
+        }
+        for token in tokens.drain(..) {
+            let Some(io) = self.get_io(token) else {
+                self.poll_dial(node, clock, token);
+                continue;
+            };
+            io.waker.rearm();
+            let (is_write_blocked, is_read_queued) = (io.is_write_blocked(), io.is_read_queued);
+            if !is_read_queued
+                && (token.1 == Connection::Bulk || self.read(node, clock, token, INTERACTIVE_READ_SIZE).1)
+            {
+                self.queue_read(token);
+            }
+            if is_write_blocked {
+                self.queue_write(token);
+            }
+        }
+        self.tokens = tokens;
+    }
+
+    /// Reads a bounded amount from the bulk connections, in turn.
+    pub fn receive_bulk(&mut self, node: &mut impl Node, clock: &Clock) {
+        let mut cost = 0;
+        while cost < BULK_BYTES_PER_ROUND
+            && let Some(token) = self.bulk_reads.pop_front()
+        {
+            let Some(io) = self.get_io(token) else { continue };
+            io.is_read_queued = false;
+            let (byte_count, has_more) = self.read(node, clock, token, BULK_READ_SIZE);
+            cost += byte_count + if byte_count > 0 { SYSTEM_CALL_COST } else { 0 };
+            if has_more {
+                self.queue_read(token);
+            }
+        }
+    }
+
+    fn queue_read(&mut self, token: Token) {
+        if self.get_io(token).is_some_and(|io| !std::mem::replace(&mut io.is_read_queued, true)) {
+            self.bulk_reads.push_back(token);
+        }
+    }
+
+    fn queue_write(&mut self, token: Token) {
+        if self.get_io(token).is_some_and(|io| !std::mem::replace(&mut io.is_write_queued, true)) {
+            self.bulk_writes.push_back(token);
+        }
+    }
+
+    /// Reads until the socket is empty or `max_size` bytes have come. Returns the count, and whether more may wait.
+    fn read(&mut self, node: &mut impl Node, clock: &Clock, token: Token, max_size: usize) -> (usize, bool) {
+        let (link, connection) = token;
+        let mut total = 0;
+        while total < max_size / 2 {
+            if !node.links().get(link).is_some_and(|link| link.can_receive(connection)) {
+                return (total, false);
+            }
+            if self.get_io(token).is_some_and(|io| !io.has_partial_record()) && !self.reserve_buffers(MAX_RECORD_SIZE) {
+                self.get_io(token).into_iter().for_each(|io| io.is_read_queued = true);
+                self.deferred_reads.push(token);
+                self.deferred_until = self.deferred_until.min(clock.now() + BUDGET_RETRY_DELAY);
+                return (total, false);
+            }
+            let mut now = None;
+            let handle_record = |record: &mut [u8]| {
+                node.handle_record(*now.get_or_insert_with(|| clock.now()), link, connection, record);
+            };
+            match self.use_io(token, |io| with_scratch(|scratch| io.read_records(scratch, max_size, handle_record))) {
+                Some(Ok(result)) if result.has_more => {
+                    total += result.byte_count;
+                    self.statistics.received_bytes += result.byte_count as u64;
+                    if now.is_none() {
+                        // On a slow link, part of a record is the only sign of life for a long time.
+                        node.links().note_received(clock.now(), link, connection, 0);
+                    }
+                }
+                Some(Err(error)) => {
+                    self.fail_connection(node, clock, token, &error);
+                    return (total, false);
+                }
+                _ => return (total, false),
+            }
+        }
+        (total, true)
+    }
+
+    fn fail_connection(&mut self, node: &mut impl Node, clock: &Clock, token: Token, error: &io::Error) {
+        tracing::debug!(event = "connection_failed", %error);
+        // The peer's reason for closing may be waiting on the other connection, or behind a failed write.
+        let (link, interactive) = (token.0, Connection::Interactive);
+        let handle_record = |record: &mut [u8]| node.handle_record(clock.now(), link, interactive, record);
+        if error.kind() != io::ErrorKind::Other && self.reserve_buffers(MAX_RECORD_SIZE) {
+            self.use_io((link, interactive), |io| {
+                with_scratch(|scratch| io.read_records(scratch, BULK_READ_SIZE, handle_record))
+            });
+        }
+        node.links().handle_failure(clock.now(), link, interactive);
+        node.process_link_events(clock.now());
+    }
+
+    /// Performs the node's actions and sends what interactive connections have. Bulk writes are queued.
+    pub fn transmit_interactive(&mut self, node: &mut impl Node, clock: &Clock) {
+        while let Some(action) = node.links().poll_action() {
+            match action {
+                Action::Transmit(link) => {
+                    self.write(node, clock, clock.now(), (link, Connection::Interactive));
+                    if node.links().get(link).is_some_and(|link| link.has_bulk_output()) {
+                        self.queue_write((link, Connection::Bulk));
+                    }
+                }
+                Action::Receive(link) => self.queue_read((link, Connection::Bulk)),
+                Action::Dial(link, connection, dial) => self.start_dial((link, connection), *dial),
+                Action::Close(link, farewell) => self.close_link(link, farewell),
+            }
+        }
+    }
+
+    /// Sends a bounded amount on the connections that have more, in turn. Returns whether any I/O is left over.
+    pub fn transmit_bulk(&mut self, node: &mut impl Node, clock: &Clock) -> bool {
+        let mut cost = 0;
+        // Twice the read budget, so that queues drain.
+        while cost < 2 * BULK_BYTES_PER_ROUND
+            && let Some(token) = self.bulk_writes.pop_front()
+        {
+            let Some(io) = self.get_io(token) else { continue };
+            io.is_write_queued = false;
+            let now = clock.now();
+            let size = self.write(node, clock, now, token);
+            cost += size + if size > 0 { SYSTEM_CALL_COST } else { 0 };
+            if token.1 == Connection::Bulk {
+                // The congestion controller's ping must follow its burst directly.
+                self.write(node, clock, now, (token.0, Connection::Interactive));
+            }
+        }
+        self.transmit_interactive(node, clock);
+        !self.bulk_reads.is_empty() || !self.bulk_writes.is_empty()
+    }
+
+    /// Sends one batch, queues the connection again if there may be more, and returns the batch's size.
+    fn write(&mut self, node: &mut impl Node, clock: &Clock, now: Instant, token: Token) -> usize {
+        let (link, connection) = token;
+        let Some(plaintext_size) = node.links().get(link).map(|link| link.get_batch_size(connection)) else { return 0 };
+        let record_count = plaintext_size.min(SCRATCH_SIZE).div_ceil(weir_transport::MAX_RECORD_PLAINTEXT);
+        let mut batch_size =
+            plaintext_size.saturating_add(record_count * RECORD_OVERHEAD).clamp(MIN_BATCH_SIZE + 64, SCRATCH_SIZE);
+        if !self.reserve_buffers(batch_size) {
+            // Each link has reserved this much for itself.
+            batch_size = MIN_BATCH_SIZE;
+        }
+        let send_batch = |io: &mut ConnectionIo| -> io::Result<(usize, bool)> {
+            if !io.flush()? {
+                return Ok((0, false));
+            }
+            if connection == Connection::Bulk {
+                io.adapt_unsent_limit(batch_size);
+            }
+            let write_record = |buffer: &mut [u8]| node.poll_transmit(now, link, connection, buffer);
+            let (size, is_full) = with_scratch(|scratch| io.write_records(&mut scratch[..batch_size], write_record))?;
+            Ok((size, is_full && !io.is_write_blocked()))
+        };
+        match self.use_io(token, send_batch) {
+            Some(Ok((size, has_more))) => {
+                self.statistics.sent_bytes += size as u64;
+                if has_more {
+                    self.queue_write(token);
+                }
+                size
+            }
+            Some(Err(error)) => {
+                self.fail_connection(node, clock, token, &error);
+                0
+            }
+            None => 0,
+        }
+    }
+
+    fn close_link(&mut self, link: LinkId, mut farewell: Option<Vec<u8>>) {
+        for slot in self.links.remove(link).into_iter().flatten().flatten() {
+            let Slot::Open(mut io) = slot else { continue };
+            self.statistics.buffer_bytes -= io.get_buffer_cost();
+            // The first slot is the interactive connection.
+            let mut record = farewell.take().filter(|_| !io.is_write_blocked());
+            let write_record = |buffer: &mut [u8]| {
+                record.take().map_or(0, |record| {
+                    buffer[..record.len()].copy_from_slice(&record);
+                    record.len()
+                })
+            };
+            let _ = with_scratch(|scratch| io.write_records(&mut scratch[..2 * MIN_BATCH_SIZE], write_record));
+        }
+        self.options.reservation.0.shrink_to(self.statistics.buffer_bytes);
+    }
+
+    fn start_dial(&mut self, token: Token, dial: Dial) {
+        let (dialer, identity) = (self.options.dialer.clone(), self.options.identity.borrow().clone());
+        let (sender, result) = oneshot::channel();
+        let task = self.options.dial_runtime.spawn(async move {
+            let result = tokio::time::timeout(dial.timeout, dial_relay(&dialer, &identity, &dial)).await;
+            if let Ok(Err(Some(error))) = &result {
+                tracing::debug!(event = "dial_failed", relay = %dial.relay, %error);
+            }
+            let _ = sender.send(result.unwrap_or(Err(None)));
+        });
+        let waker = self.ready.create_waker(token);
+        waker.wake();
+        self.set_slot(token, Slot::Dialing(PendingDial { result, task: task.abort_handle(), waker }));
+    }
+
+    fn poll_dial(&mut self, node: &mut impl Node, clock: &Clock, token: Token) {
+        let (link, connection) = token;
+        let Some(slot) = self.links.get_mut(link).map(|slots| &mut slots[connection as usize]) else { return };
+        let Some(Slot::Dialing(dial)) = slot else { return };
+        dial.waker.rearm();
+        let std::task::Poll::Ready(result) = std::pin::Pin::new(&mut dial.result).poll(&mut dial.waker.context())
+        else {
+            return;
+        };
+        *slot = None;
+        let is_attached = match result.unwrap_or(Err(None)) {
+            Ok((socket, records, received)) => {
+                self.last_dial_error = None;
+                self.attach_connection(token, socket, records, received).is_ok()
+            }
+            Err(error) => {
+                self.last_dial_error = error.or(self.last_dial_error.take());
+                false
+            }
+        };
+        let now = clock.now();
+        if is_attached {
+            node.links().handle_connected(now, link, connection);
+        } else {
+            node.links().handle_failure(now, link, connection);
+        }
+        node.process_link_events(now);
+    }
+}
+
+async fn dial_relay(dialer: &Dialer, identity: &Identity, dial: &Dial) -> DialResult {
+    let tls = LinkTls::new(&identity.keys.signing);
+    let mut connection = dialer.dial(&dial.addresses, |socket| tls.connect(socket, dial.key)).await?;
+    // Only the winner of the race says hello, because that has an effect at the relay.
+    let hello = Hello { signed_credential: identity.signed_credential.clone(), purpose: dial.purpose };
+    connection.write_record(&hello.encode()).await.map_err(|_| None)?;
+    Ok((connection.socket.detach().map_err(|_| None)?, connection.records, connection.received))
+}
