@@ -11,7 +11,8 @@ use crate::{
 /// 1. It reports connections through [`LinkTable`] and passes each received record to [`Node::handle_record`].
 /// 2. It calls [`Node::advance`], and again without waiting for as long as that returns `true`.
 /// 3. It performs each [`LinkTable::poll_action`]. For `Transmit` it calls [`Node::poll_transmit`] until that
-///    returns 0 or the socket is full, and in the second case again when the socket has room.
+///    returns 0 or the socket is full, and in the second case again when the socket has room. After polling a
+///    bulk connection it polls the interactive one, for the ping that follows a burst.
 /// 4. It waits for I/O or for [`Node::next_deadline`].
 pub trait Node {
     /// What a link stores beside each of its circuits.

@@ -7,7 +7,7 @@ use weir_directory::{AdmissionError, Name, path::Path};
 use super::Client;
 use crate::{
     Instant,
-    endpoint::{CircuitKey, SessionKey},
+    endpoint::{CircuitKey, SessionKey, StreamKey},
     wire::{HOP_COUNT, Message, Reason},
 };
 
@@ -67,11 +67,7 @@ impl Client {
         let sessions = self.sessions.iter().map(|(key, state)| SessionSnapshot {
             site: state.route.site.clone(),
             active_path: self.get_active_path(key).cloned(),
-            standby_path: state
-                .spare
-                .map(|spare| &self.circuits[spare])
-                .filter(|it| it.is_ready())
-                .and_then(|it| it.path.clone()),
+            standby_path: self.get_standby_path(key).cloned(),
             stream_count: self.engine.sessions[key].streams.len(),
             is_interrupted: self.engine.sessions[key].interruption.is_some(),
         });
@@ -84,6 +80,16 @@ impl Client {
             refusal: self.refusal,
             relay_time: self.relay_clock.map(|(unix_time, read_at)| unix_time + (now - read_at).as_secs()),
         }
+    }
+
+    fn get_standby_path(&self, key: SessionKey) -> Option<&Path> {
+        self.circuits.get(self.sessions.get(key)?.spare?).filter(|circuit| circuit.is_ready())?.path.as_ref()
+    }
+
+    /// Returns the path that carries the stream, and the path of its ready standby.
+    pub fn get_stream_paths(&self, key: StreamKey) -> (Option<&Path>, Option<&Path>) {
+        let session = self.engine.streams.get(key).and_then(|stream| stream.session);
+        (session.and_then(|it| self.get_active_path(it)), session.and_then(|it| self.get_standby_path(it)))
     }
 
     /// Pings every link and asks for the newest directory, so that a snapshot one round trip later is current.

@@ -47,6 +47,23 @@ pub mod headroom {
     }
 }
 
+/// One side's view of link credit, in cells.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct CreditBalance {
+    /// What this side may still send.
+    pub spendable: u64,
+    /// What this side has granted and neither received nor got back.
+    pub outstanding: u64,
+    /// What this side has received and not yet freed.
+    pub held: u64,
+}
+
+impl CreditBalance {
+    pub(super) fn new(sender: &LinkSender, receiver: &LinkReceiver) -> Self {
+        Self { spendable: sender.limit - sender.spent, outstanding: receiver.outstanding(), held: receiver.held }
+    }
+}
+
 /// How much a receiver grants on one link.
 #[derive(Debug, Clone)]
 pub struct CreditPolicy {

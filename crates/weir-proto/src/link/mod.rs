@@ -341,6 +341,10 @@ impl<T: Copy> Link<T> {
         (self.receiver.committed_bytes(), self.receiver.reserved_bytes())
     }
 
+    pub fn get_credit_balance(&self) -> credit::CreditBalance {
+        credit::CreditBalance::new(&self.sender, &self.receiver)
+    }
+
     fn count_waiting(&self, counts: &mut WaitCounts) {
         for (_, circuit) in &self.circuits {
             for lane in Lane::ALL.into_iter().filter(|&lane| circuit.lanes[lane as usize].has_cells) {

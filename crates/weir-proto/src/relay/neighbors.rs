@@ -32,7 +32,7 @@ const MAX_CLIENT_GOSSIP_SIZE: usize = CELL_SIZE;
 pub(super) struct LinkState {
     pub gossip: GossipState,
     idle_sweep_count: u32,
-    _reservation: Option<Reservation>,
+    reservation: Option<Reservation>,
 }
 
 #[derive(Default)]
@@ -73,6 +73,11 @@ impl Relay {
         Ok(id)
     }
 
+    /// What this worker's links reserve apart from credit.
+    pub fn count_link_overhead_bytes(&self) -> usize {
+        self.link_states.values().filter_map(|state| state.reservation.as_ref()).map(Reservation::size).sum()
+    }
+
     fn create_link_options(&self, role: Role) -> LinkOptions {
         let (config, is_client) = (&self.shared.config, role == Role::Client);
         LinkOptions {
@@ -85,7 +90,7 @@ impl Relay {
     }
 
     fn register_link(&mut self, id: LinkId, role: Role, reservation: Option<Reservation>) {
-        let state = LinkState { gossip: GossipState::default(), idle_sweep_count: 0, _reservation: reservation };
+        let state = LinkState { gossip: GossipState::default(), idle_sweep_count: 0, reservation };
         self.link_states.insert(id, state);
         if role != Role::Client {
             self.infrastructure_links.push(id);

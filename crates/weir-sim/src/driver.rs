@@ -1,0 +1,259 @@
+//! A worker's event loop, in the steps that [`Node`] documents.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use weir_directory::VerifyingKey;
+use weir_proto::{
+    Instant, Node,
+    link::{Action, Connection, Dial, LinkId},
+    wire::{CELL_SIZE, CloseReason, Frame, Hello, Item, MAX_RECORD_SIZE, Purpose, read_item},
+};
+
+use crate::{
+    Failure, HostId, Route, Simulation, SocketId,
+    clock::Event,
+    network::Segment,
+    process::{Machine, SocketState, Task, with_node},
+};
+
+/// A node that never waits longer than `SPIN_INTERVAL` in this many iterations would spin in a real process.
+const MAX_ITERATION_COUNT: usize = 5000;
+const SPIN_INTERVAL: Duration = Duration::from_micros(2);
+const LAST_HANDSHAKE_FLIGHT: u8 = 3;
+
+impl Simulation {
+    pub(crate) fn set_timer(&mut self, worker: usize, deadline: Instant) {
+        if deadline < self.workers[worker].timer_at {
+            self.workers[worker].timer_at = deadline.max(self.clock.now);
+            self.clock.schedule(deadline, Event::Timer(worker));
+        }
+    }
+
+    pub(crate) fn run_worker(&mut self, worker: usize) -> Result<(), Failure> {
+        let (now, host) = (self.clock.now, self.workers[worker].host);
+        if self.processes[host.0].is_paused || matches!(self.workers[worker].machine, Machine::Killed) {
+            return Ok(());
+        }
+        let _span =
+            tracing::info_span!("run", at = ?self.get_elapsed(), node = %self.topology.get_name(host)).entered();
+        match &mut self.workers[worker].machine {
+            Machine::Relay(relay) => relay.shared().set_unix_time(now.as_micros() / 1_000_000),
+            Machine::Connector(connector) => connector.set_unix_time(now.as_micros() / 1_000_000),
+            _ => {}
+        }
+        for _ in 0..MAX_ITERATION_COUNT {
+            while let Some(task) = self.workers[worker].tasks.pop_front() {
+                self.run_task(worker, task)?;
+            }
+            let has_deferred_work = with_node!(self.workers[worker].machine, node => node.advance(now));
+            self.handle_stream_events(worker)?;
+            self.observe_client_streams(worker);
+            while let Some(action) = with_node!(self.workers[worker].machine, node => node.links().poll_action()) {
+                self.perform_action(worker, action);
+            }
+            let has_had_events = self.handle_stream_events(worker)?;
+            let deadline = with_node!(self.workers[worker].machine, node => node.next_deadline());
+            if !has_deferred_work && !has_had_events && deadline > now && self.workers[worker].tasks.is_empty() {
+                let spin_count = &mut self.workers[worker].spin_count;
+                *spin_count = if deadline - now <= SPIN_INTERVAL { *spin_count + 1 } else { 0 };
+                if *spin_count > MAX_ITERATION_COUNT {
+                    break;
+                }
+                self.set_timer(worker, deadline);
+                return self.check_conservation(worker);
+            }
+        }
+        Err(self.create_failure(format!("{} is in a busy loop", self.topology.get_name(host))))
+    }
+
+    fn run_task(&mut self, worker: usize, task: Task) -> Result<(), Failure> {
+        match task {
+            Task::Read(socket) => self.read_socket(worker, socket),
+            Task::Write(socket) => self.write_socket(socket),
+            Task::ExpireDial(socket) => {
+                if let Some((_, SocketState::Dialing(..))) = self.socket_states[socket.0] {
+                    self.fail_socket(socket);
+                }
+            }
+            Task::OpenStream(handle) => self.open_stream(worker, handle)?,
+            Task::FinishConnect(handle, key) => self.finish_connect(worker, handle, key)?,
+            Task::RunApplication(handle, side) => self.run_application(handle, side)?,
+        }
+        Ok(())
+    }
+
+    fn perform_action(&mut self, worker: usize, action: Action) {
+        let sockets = &mut self.workers[worker].sockets;
+        match action {
+            Action::Dial(link, connection, dial) => self.start_dial(worker, link, connection, &dial),
+            Action::Transmit(link) => {
+                let sockets = [Connection::Interactive, Connection::Bulk].map(|it| sockets.get(&(link, it)).copied());
+                sockets.into_iter().flatten().for_each(|socket| self.write_socket(socket));
+            }
+            Action::Receive(link) => {
+                let task = sockets.get(&(link, Connection::Bulk)).copied().map(Task::Read);
+                self.workers[worker].tasks.extend(task);
+            }
+            Action::Close(link, record) => {
+                let sockets = [Connection::Interactive, Connection::Bulk].map(|it| sockets.remove(&(link, it)));
+                if let (Some(socket), Some(record)) = (sockets[0], record)
+                    && let Some((_, SocketState::Linked(..))) = self.socket_states[socket.0]
+                {
+                    self.send_record(socket, record);
+                }
+                sockets.into_iter().flatten().for_each(|socket| self.close_socket(socket));
+            }
+        }
+    }
+
+    /// Returns the dialer's socket, which has no state yet.
+    pub(crate) fn create_connection(&mut self, dialer: HostId, relay: HostId, tls_key: VerifyingKey) -> SocketId {
+        let socket = self.network.create_connection(&self.topology, dialer, relay);
+        let listener = self.processes[relay.0].workers.clone().next();
+        self.socket_states.extend([None, listener.map(|worker| (worker, SocketState::AwaitingHello(tls_key)))]);
+        if listener.is_none() {
+            let refused_at = self.clock.now + self.topology.get_rtt(dialer, relay) / 2;
+            self.clock.schedule(refused_at, Event::RefuseConnection(socket.peer()));
+        }
+        socket
+    }
+
+    fn start_dial(&mut self, worker: usize, link: LinkId, connection: Connection, dial: &Dial) {
+        tracing::debug!(event = "dial", relay = %dial.relay, ?connection);
+        let host = self.workers[worker].host;
+        let relay = self.topology.find_host(&dial.relay).expect("the directory lists only hosts of the topology");
+        let socket = self.create_connection(host, relay, self.enrollment.get_identity(host).credential().keys.signing);
+        self.socket_states[socket.0] = Some((worker, SocketState::Dialing(link, connection, dial.purpose)));
+        self.workers[worker].sockets.insert((link, connection), socket);
+        self.network.send_segment(&mut self.clock, socket, Segment::Handshake(0));
+        self.clock.schedule(self.clock.now + dial.timeout, Event::Task(worker, Task::ExpireDial(socket)));
+    }
+
+    pub(crate) fn close_socket(&mut self, socket: SocketId) {
+        self.socket_states[socket.0] = None;
+        self.network.close_socket(&mut self.clock, socket);
+    }
+
+    fn fail_socket(&mut self, socket: SocketId) {
+        if let Some((worker, SocketState::Dialing(link, connection, _) | SocketState::Linked(link, connection))) =
+            self.socket_states[socket.0]
+        {
+            let (now, worker) = (self.clock.now, &mut self.workers[worker]);
+            worker.sockets.remove(&(link, connection));
+            with_node!(worker.machine, node => node.links().handle_failure(now, link, connection));
+        }
+        self.close_socket(socket);
+    }
+
+    fn read_socket(&mut self, worker: usize, socket: SocketId) {
+        let now = self.clock.now;
+        while let Some((_, state)) = self.socket_states[socket.0].filter(|(owner, _)| *owner == worker) {
+            let machine = &mut self.workers[worker].machine;
+            if let SocketState::Linked(link, connection) = state
+                && with_node!(*machine, node => node.links().get(link).is_none_or(|it| !it.can_receive(connection)))
+            {
+                return;
+            }
+            match (self.network.receive_segment(&mut self.clock, socket), state) {
+                (None, _) => return,
+                (Some(Segment::Fin), _) => self.fail_socket(socket),
+                (Some(Segment::Handshake(LAST_HANDSHAKE_FLIGHT)), SocketState::Dialing(link, connection, purpose)) => {
+                    with_node!(*machine, node => node.links().handle_connected(now, link, connection));
+                    let identity = self.enrollment.get_identity(self.workers[worker].host);
+                    let hello = Hello { signed_credential: identity.signed_credential.clone(), purpose };
+                    self.network.send_segment(&mut self.clock, socket, Segment::Record(hello.encode()));
+                    self.socket_states[socket.0] = Some((worker, SocketState::Linked(link, connection)));
+                }
+                (Some(Segment::Handshake(flight)), _) => {
+                    self.network.send_segment(&mut self.clock, socket, Segment::Handshake(flight + 1));
+                }
+                (Some(Segment::Record(record)), SocketState::AwaitingHello(tls_key)) => {
+                    if let Err(reason) = self.accept_connection(socket, &record, tls_key) {
+                        self.send_record(socket, Frame::Close(reason).encode_record());
+                        self.close_socket(socket);
+                    }
+                }
+                (Some(Segment::Record(mut record)), SocketState::Linked(link, connection)) => {
+                    with_node!(*machine, node => node.handle_record(now, link, connection, &mut record));
+                }
+                (Some(Segment::Fragment), SocketState::Linked(link, connection)) => {
+                    with_node!(*machine, node => node.links().note_received(now, link, connection, 0));
+                }
+                (Some(Segment::Fragment | Segment::Record(_)), _) => {}
+            }
+        }
+    }
+
+    /// Admits the dialer and hands its socket to the worker that the `Hello` names.
+    fn accept_connection(&mut self, socket: SocketId, record: &[u8], tls_key: VerifyingKey) -> Result<(), CloseReason> {
+        let Hello { signed_credential, purpose } = Hello::decode(record)?;
+        let mut workers = self.processes[self.network.get_host(socket).0].workers.clone();
+        let (worker_index, connection) = match purpose {
+            Purpose::Link { worker_index } => (worker_index, Connection::Interactive),
+            Purpose::Bulk { worker_index, .. } => (Some(worker_index), Connection::Bulk),
+        };
+        let worker_index = worker_index.map_or_else(|| self.rng.random_range(0..workers.len()), usize::from);
+        let worker = workers.nth(worker_index % workers.len()).expect("the index is below the worker count");
+        let Machine::Relay(relay) = &mut self.workers[worker].machine else { unreachable!("only relays listen") };
+        relay.shared().admit(&signed_credential, tls_key)?;
+        let link = relay.accept_connection(self.clock.now, signed_credential.into(), purpose)?;
+        self.workers[worker].sockets.insert((link, connection), socket);
+        self.socket_states[socket.0] = Some((worker, SocketState::Linked(link, connection)));
+        self.clock.schedule(self.clock.now, Event::Task(worker, Task::Read(socket)));
+        Ok(())
+    }
+
+    fn write_socket(&mut self, socket: SocketId) {
+        let Some((worker, SocketState::Linked(link, connection))) = self.socket_states[socket.0] else { return };
+        self.write_records(worker, link, connection, socket);
+        // The congestion controller's ping follows its burst.
+        if connection == Connection::Bulk
+            && let Some(&socket) = self.workers[worker].sockets.get(&(link, Connection::Interactive))
+        {
+            self.write_socket(socket);
+        }
+    }
+
+    fn write_records(&mut self, worker: usize, link: LinkId, connection: Connection, socket: SocketId) {
+        while let capacity @ 1.. = self.network.poll_send_capacity(socket) {
+            let (now, buffer) = (self.clock.now, &mut self.record_buffer[..capacity.clamp(CELL_SIZE, MAX_RECORD_SIZE)]);
+            let length =
+                with_node!(self.workers[worker].machine, it => it.poll_transmit(now, link, connection, buffer));
+            if length == 0 {
+                return;
+            }
+            let record = buffer[..length].to_vec();
+            let (source, destination) = (self.network.get_host(socket), self.network.get_host(socket.peer()));
+            match &mut self.interceptor {
+                None => self.send_record(socket, record),
+                Some(interceptor) => {
+                    let records = interceptor(&Route { now, socket, source, destination, connection }, record);
+                    records.into_iter().filter(|it| !it.is_empty()).for_each(|record| self.send_record(socket, record));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn send_record(&mut self, socket: SocketId, record: Vec<u8>) {
+        let destination = self.topology.get_name(self.network.get_host(socket.peer()));
+        tracing::trace!(event = "send", %destination, socket = socket.0, items = describe_record(record.clone()));
+        self.update_digest(socket, &record);
+        self.network.send_segment(&mut self.clock, socket, Segment::Record(record));
+    }
+}
+
+fn describe_record(mut record: Vec<u8>) -> String {
+    let (mut rest, mut descriptions) = (record.as_mut_slice(), Vec::new());
+    while !rest.is_empty() {
+        descriptions.push(match read_item(&mut rest) {
+            Ok(Item::Cell(header, _)) => format!("Cell({}, {:?})", header.circuit.0, header.lane),
+            Ok(Item::Frame(Frame::Gossip { .. })) => "Gossip".into(),
+            Ok(Item::Frame(Frame::Create { circuit, .. })) => format!("Create({})", circuit.0),
+            Ok(Item::Frame(Frame::Created { circuit, .. })) => format!("Created({})", circuit.0),
+            Ok(Item::Frame(frame)) => format!("{frame:?}"),
+            Err(violation) => violation.to_string(),
+        });
+    }
+    descriptions.join(" ")
+}

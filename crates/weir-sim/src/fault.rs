@@ -1,0 +1,119 @@
+//! Faults of processes and of the network.
+
+use rand::RngExt;
+use weir_directory::{Role, Scope};
+use weir_proto::{Instant, Node};
+
+use crate::{
+    Failure, HostId, Simulation,
+    process::{Machine, with_node},
+    promises::DisturbanceKind,
+};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    Inbound,
+    Outbound,
+    Both,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fault {
+    /// SIGKILL.
+    Crash(HostId),
+    /// SIGSTOP, or a sleeping laptop. The kernel still takes packets.
+    Pause(HostId),
+    /// Drops the host's packets.
+    Cut(HostId, Direction),
+    /// Drops the packets from the first host to the second.
+    CutPair(HostId, HostId),
+    /// SIGTERM for a relay or a connector, without the exit.
+    Drain(HostId),
+    /// The host's open connections go silent for good.
+    ChangeAddress(HostId),
+    /// Signs a directory without the identity and gives it to one relay.
+    Revoke(HostId),
+    /// Ends the host's cuts, and wakes or restarts its process.
+    Recover(HostId),
+}
+
+impl Simulation {
+    pub fn inject_fault(&mut self, fault: Fault) -> Result<(), Failure> {
+        tracing::info!(event = "fault", at = ?self.get_elapsed(), ?fault);
+        match fault {
+            Fault::Crash(host) => {
+                self.record_disturbance(host, DisturbanceKind::Crash);
+                self.kill_process(host);
+            }
+            Fault::Pause(host) => {
+                self.record_disturbance(host, DisturbanceKind::Silence);
+                self.processes[host.0].is_paused = !self.processes[host.0].workers.is_empty();
+            }
+            Fault::Cut(host, direction) => {
+                self.record_disturbance(host, DisturbanceKind::Silence);
+                self.network.interfaces[host.0].is_inbound_cut |= direction != Direction::Outbound;
+                self.network.interfaces[host.0].is_outbound_cut |= direction != Direction::Inbound;
+            }
+            Fault::CutPair(source, destination) => {
+                self.record_disturbance(source, DisturbanceKind::Partition);
+                self.network.cut_pairs.push((source, destination));
+            }
+            Fault::Drain(host) => {
+                self.record_disturbance(host, DisturbanceKind::Drain);
+                for worker in self.processes[host.0].workers.clone() {
+                    match &mut self.workers[worker].machine {
+                        Machine::Relay(relay) => relay.shared().start_draining(),
+                        Machine::Connector(connector) => connector.start_draining(),
+                        _ => {}
+                    }
+                    self.run_worker(worker)?;
+                }
+            }
+            Fault::ChangeAddress(host) => {
+                self.record_disturbance(host, DisturbanceKind::Silence);
+                self.disturbances.last_mut().expect("one was just recorded").ended_at = self.clock.now;
+                self.network.select_sockets(host).into_iter().for_each(|socket| self.network.sever_connection(socket));
+            }
+            Fault::Revoke(host) => {
+                self.record_disturbance(host, DisturbanceKind::Revocation);
+                self.enrollment.revoke_identity(host);
+                let relays = self.topology.select_hosts(Role::Relay);
+                if let Some(relay) = relays.into_iter().find_map(|relay| self.get_relay_workers(relay).next()) {
+                    let update = self.enrollment.directory.create_update(0, Scope::Full);
+                    relay.shared().apply_update(update).map_err(|error| self.create_failure(error.to_string()))?;
+                }
+            }
+            Fault::Recover(host) => self.recover_host(host)?,
+        }
+        Ok(())
+    }
+
+    fn recover_host(&mut self, host: HostId) -> Result<(), Failure> {
+        let now = self.clock.now;
+        for disturbance in &mut self.disturbances {
+            if disturbance.host == host && disturbance.kind != DisturbanceKind::Revocation {
+                disturbance.ended_at = disturbance.ended_at.min(now);
+            }
+        }
+        let interface = &mut self.network.interfaces[host.0];
+        (interface.is_inbound_cut, interface.is_outbound_cut) = (false, false);
+        self.network.cut_pairs.retain(|&(source, _)| source != host);
+        if self.processes[host.0].workers.is_empty() {
+            self.start_process(host);
+        } else if std::mem::take(&mut self.processes[host.0].is_paused) {
+            for worker in self.processes[host.0].workers.clone() {
+                let state = &mut self.workers[worker];
+                state.timer_at = Instant::NEVER;
+                // A process can be stopped anywhere in its loop, so its timers may run before it reads.
+                if self.rng.random() {
+                    with_node!(state.machine, node => node.advance(now));
+                }
+                if let Machine::Client(client) = &mut state.machine {
+                    client.check_all_links(now);
+                }
+                self.run_worker(worker)?;
+            }
+        }
+        Ok(())
+    }
+}

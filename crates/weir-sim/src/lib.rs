@@ -1,0 +1,30 @@
+//! Runs the real relay, client and connector state machines on a virtual clock and a simulated network.
+//!
+//! Describe hosts with a [`Topology`], start a [`Simulation`], add [`StreamPlan`]s and [`Fault`]s, and run it. Every
+//! step is checked, and the same seed always gives the same run. `docs/simulator.md` is the manual.
+
+mod application;
+mod clock;
+mod conservation;
+mod credit_faults;
+mod driver;
+mod enrollment;
+mod fault;
+mod network;
+mod payload;
+mod process;
+mod promises;
+mod random_scenario;
+mod simulation;
+mod streams;
+mod topology;
+
+pub use application::{Application, Side, Source, Stream, StreamEnd, StreamHandle, StreamPlan};
+pub use credit_faults::create_credit_interceptor;
+pub use enrollment::{Enrollment, get_service_name};
+pub use fault::{Direction, Fault};
+pub use network::SocketId;
+pub use promises::Expectation;
+pub use random_scenario::{Summary, explore_seeds, run_seed};
+pub use simulation::{Failure, Interceptor, Route, Simulation};
+pub use topology::{AccessLink, HostId, Topology};

@@ -1,0 +1,180 @@
+//! The processes on the hosts: starting and killing them, and the state that their drivers keep.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
+
+use rand::RngExt;
+use weir_directory::{Directory, Role, VerifyingKey};
+use weir_proto::{
+    Instant,
+    client::Client,
+    connector::Connector,
+    endpoint::{EndpointNode, Engine, StreamEvent, StreamKey, StreamReport},
+    link::{Connection, LinkId},
+    relay::{Relay, RelayShared},
+    wire::Purpose,
+};
+
+use crate::{HostId, Side, Simulation, SocketId, StreamHandle, get_service_name};
+
+pub(crate) enum Machine {
+    Relay(Box<Relay>),
+    Client(Box<Client>),
+    Connector(Box<Connector>),
+    Killed,
+}
+
+/// Evaluates `$body` with `$node` bound to the state machine, whichever its type.
+macro_rules! with_node {
+    ($machine:expr, $node:ident => $body:expr) => {
+        match &mut $machine {
+            $crate::process::Machine::Relay($node) => $body,
+            $crate::process::Machine::Client($node) => $body,
+            $crate::process::Machine::Connector($node) => $body,
+            $crate::process::Machine::Killed => unreachable!("a killed worker never runs"),
+        }
+    };
+}
+pub(crate) use with_node;
+
+impl Machine {
+    pub fn get_engine(&mut self) -> Option<&mut Engine> {
+        match self {
+            Self::Client(client) => Some(client.engine()),
+            Self::Connector(connector) => Some(connector.engine()),
+            _ => None,
+        }
+    }
+
+    pub fn poll_stream_event(&mut self) -> Option<StreamEvent> {
+        match self {
+            Self::Client(client) => client.poll_stream_event(),
+            Self::Connector(connector) => connector.poll_stream_event(),
+            _ => None,
+        }
+    }
+}
+
+/// Work that waits for a worker, for as long as its process is paused.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Task {
+    Read(SocketId),
+    Write(SocketId),
+    ExpireDial(SocketId),
+    OpenStream(StreamHandle),
+    FinishConnect(StreamHandle, StreamKey),
+    RunApplication(StreamHandle, Side),
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum SocketState {
+    Dialing(LinkId, Connection, Purpose),
+    /// Holds the key that the dialer proved in TLS.
+    AwaitingHello(VerifyingKey),
+    Linked(LinkId, Connection),
+}
+
+/// One state machine and its event loop. A restarted process gets new workers, so no old event reaches it.
+pub(crate) struct Worker {
+    pub host: HostId,
+    pub machine: Machine,
+    pub tasks: VecDeque<Task>,
+    pub sockets: BTreeMap<(LinkId, Connection), SocketId>,
+    pub streams: BTreeMap<StreamKey, StreamHandle>,
+    /// A client's streams that may still change their id, by moving to another session.
+    pub unopened_streams: BTreeSet<StreamKey>,
+    /// A connector's reports about streams that the service has not accepted yet.
+    pub early_reports: BTreeMap<StreamKey, Vec<(Instant, StreamReport)>>,
+    pub timer_at: Instant,
+    pub spin_count: usize,
+}
+
+pub(crate) struct Process {
+    /// Empty while the process is not running.
+    pub workers: Range<usize>,
+    pub is_paused: bool,
+    pub cached_directory: Arc<Directory>,
+}
+
+impl Simulation {
+    pub(crate) fn start_process(&mut self, host: HostId) {
+        let (now, first_worker) = (self.clock.now, self.workers.len());
+        let (identity, has_controller) = (self.enrollment.get_identity(host).clone(), self.topology.has_controller);
+        let directory =
+            if has_controller { &self.enrollment.directory } else { &self.processes[host.0].cached_directory }.clone();
+        let machines = match self.topology.get_role(host) {
+            Role::Relay => {
+                let config = self.topology.get_relay_config(host).clone();
+                let worker_indexes = 0..config.worker_count;
+                let shared = RelayShared::new(now, identity, Some(Directory::clone(&directory)), config);
+                if has_controller {
+                    shared.mark_synchronized();
+                }
+                let create_worker = |index| Relay::new(shared.clone(), index, self.rng.random());
+                worker_indexes.map(create_worker).map(Box::new).map(Machine::Relay).collect()
+            }
+            Role::Client => {
+                let mut client =
+                    Client::new(identity, directory, self.topology.client_config.clone(), self.rng.random());
+                client.set_region_rtts(self.topology.measure_region_rtts(host));
+                vec![Machine::Client(Box::new(client))]
+            }
+            Role::Connector => {
+                let mut config = self.topology.connector_config.clone();
+                if let Some(site) = self.topology.hosts[host.0].site {
+                    config.services.entry(get_service_name(site)).or_default();
+                }
+                let mut connector = Connector::new(now, identity, Some(directory), config, self.rng.random());
+                connector.set_region_rtts(self.topology.measure_region_rtts(host));
+                if has_controller {
+                    connector.mark_synchronized();
+                }
+                vec![Machine::Connector(Box::new(connector))]
+            }
+        };
+        for machine in machines {
+            self.workers.push(Worker {
+                host,
+                machine,
+                tasks: VecDeque::new(),
+                sockets: BTreeMap::new(),
+                streams: BTreeMap::new(),
+                unopened_streams: BTreeSet::new(),
+                early_reports: BTreeMap::new(),
+                timer_at: Instant::NEVER,
+                spin_count: 0,
+            });
+            self.set_timer(self.workers.len() - 1, now);
+        }
+        self.processes[host.0].workers = first_worker..self.workers.len();
+    }
+
+    /// The kernel closes the process's connections and resets its applications' sockets.
+    pub(crate) fn kill_process(&mut self, host: HostId) {
+        let process = &mut self.processes[host.0];
+        process.is_paused = false;
+        for worker in &mut self.workers[std::mem::take(&mut process.workers)] {
+            let (directory, side) = match std::mem::replace(&mut worker.machine, Machine::Killed) {
+                Machine::Relay(relay) => (relay.shared().get_directory(), Side::Service),
+                Machine::Client(client) => (Some(client.directory().clone()), Side::Client),
+                Machine::Connector(connector) => (connector.directory().cloned(), Side::Service),
+                Machine::Killed => continue,
+            };
+            process.cached_directory = directory.expect("every node starts with a directory");
+            for handle in std::mem::take(&mut worker.streams).into_values() {
+                self.streams[handle.0].split_ends(side).0.closed_at = Some(self.clock.now);
+            }
+            for task in worker.tasks.drain(..) {
+                if let Task::OpenStream(handle) = task {
+                    self.streams[handle.0].has_started = true;
+                }
+            }
+        }
+        for socket in self.network.select_sockets(host) {
+            self.close_socket(socket);
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! Draws a topology, a workload and faults from a seed.
+
+use std::{
+    ops::Range,
+    panic::catch_unwind,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use weir_directory::Role;
+use weir_proto::endpoint::ReportKind;
+
+use crate::{
+    AccessLink, Application, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StreamPlan, Topology,
+    create_credit_interceptor,
+};
+
+/// Covers the start of a network without a controller.
+const WARM_UP: Duration = Duration::from_secs(4);
+/// Between one fault's recovery and the next fault, when availability is expected.
+const FAULT_SPACING: Duration = Duration::from_secs(16);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// What one or more runs did.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub digest: u64,
+    pub step_count: u64,
+    pub fault_count: usize,
+    pub stream_count: usize,
+    pub completed_count: usize,
+    pub resumed_count: usize,
+}
+
+/// Runs the seeds on `thread_count` threads. Returns the sum of the passing runs, and the failures in seed order.
+pub fn explore_seeds(seeds: Range<u64>, thread_count: usize) -> (Summary, Vec<(u64, String)>) {
+    let (next_seed, results) = (AtomicU64::new(seeds.start), Mutex::new((Summary::default(), Vec::new())));
+    let run_seeds = || {
+        while let Some(seed) = Some(next_seed.fetch_add(1, Relaxed)).filter(|seed| seeds.contains(seed)) {
+            let result = catch_unwind(|| run_seed(seed).map_err(|failure| failure.to_string()));
+            let (total, failures) = &mut *results.lock().expect("no thread panics while it holds the lock");
+            match result.unwrap_or_else(|_| Err("panicked".into())) {
+                Ok(summary) => {
+                    total.digest ^= summary.digest;
+                    total.step_count += summary.step_count;
+                    total.fault_count += summary.fault_count;
+                    total.stream_count += summary.stream_count;
+                    total.completed_count += summary.completed_count;
+                    total.resumed_count += summary.resumed_count;
+                }
+                Err(message) => failures.push((seed, message)),
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..thread_count).for_each(|_| drop(scope.spawn(run_seeds))));
+    let (total, mut failures) = results.into_inner().expect("no thread panics while it holds the lock");
+    failures.sort();
+    (total, failures)
+}
+
+/// Even seeds have one fault at a time and expect availability. Odd seeds overlap faults and shrink buffers.
+pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
+    let expectation = if seed.is_multiple_of(2) { Expectation::Availability } else { Expectation::Safety };
+    let mut generator = Generator { rng: StdRng::seed_from_u64(!seed), is_harsh: expectation == Expectation::Safety };
+    let topology = generator.draw_topology();
+    tracing::info!(?expectation, ?topology);
+    let mut simulation = Simulation::new(topology, seed);
+    simulation.expectation = expectation;
+    if simulation.topology.has_controller {
+        simulation.run_for(Duration::from_secs(1))?;
+    } else {
+        simulation.run_for(WARM_UP)?;
+    }
+    if generator.rng.random_bool(0.3) {
+        let (probability, ends_at) = (generator.choose(&[0.02, 0.2, 0.6]), simulation.now() + Duration::from_secs(12));
+        tracing::info!(event = "credit_faults", probability);
+        simulation.interceptor = Some(create_credit_interceptor(seed, probability, ends_at));
+    }
+    for _ in 0..generator.rng.random_range(1..=2) {
+        generator.add_streams(&mut simulation);
+        if generator.is_harsh {
+            for _ in 0..generator.rng.random_range(1..=4) {
+                simulation.run_for(generator.draw_duration(3000))?;
+                generator.schedule_fault(&mut simulation);
+            }
+        } else {
+            simulation.run_for(generator.draw_duration(6000))?;
+            let duration = generator.schedule_fault(&mut simulation);
+            simulation.run_for(duration + FAULT_SPACING)?;
+        }
+    }
+    simulation.run_for(if generator.is_harsh { FAULT_SPACING } else { Duration::ZERO })?;
+    simulation.run_until_idle(CLOSE_TIMEOUT)?;
+    let streams = simulation.streams();
+    let client_ends = streams.iter().filter_map(|stream| stream.client.as_ref());
+    Ok(Summary {
+        digest: simulation.get_digest(),
+        step_count: simulation.step_count(),
+        fault_count: simulation.disturbances.len(),
+        stream_count: streams.len(),
+        completed_count: streams.iter().filter(|stream| stream.is_complete()).count(),
+        resumed_count: client_ends.map(|end| end.select_reports(ReportKind::Resumed).count()).sum(),
+    })
+}
+
+struct Generator {
+    rng: StdRng,
+    /// Only safety is expected.
+    is_harsh: bool,
+}
+
+impl Generator {
+    fn choose<T: Copy>(&mut self, options: &[T]) -> T {
+        *options.choose(&mut self.rng).expect("options is not empty")
+    }
+
+    /// Half of the draws are scaled down, so that races at every time scale occur.
+    fn draw_duration(&mut self, max_milliseconds: u64) -> Duration {
+        let shift = self.choose(&[0, 0, 0, 2, 4, 6]);
+        Duration::from_micros(self.rng.random_range(0..max_milliseconds * 1000) >> shift)
+    }
+
+    fn draw_topology(&mut self) -> Topology {
+        let mut topology = Topology::default();
+        let region_count = self.rng.random_range(1..=3);
+        topology.inter_region_rtt = Duration::from_millis(self.choose(&[5, 20, 40]));
+        topology.has_controller = self.rng.random_bool(0.8);
+        topology.relay_config.worker_count = self.choose(&[1, 1, 1, 2]);
+        topology.relay_config.circuit_buffer_limit = self.choose(&[8 << 10, 64 << 10, 16 << 20, 16 << 20]);
+        let roaming_timeout = Duration::from_secs(self.choose(&[15, 15, 15, 60]));
+        topology.relay_config.client_link_timeout = roaming_timeout;
+        topology.client_config.roaming_timeout = roaming_timeout;
+        topology.connector_config.roaming_timeout = roaming_timeout;
+        topology.client_config.idle_circuit_timeout = Duration::from_secs(self.choose(&[2, 6, 20]));
+        if self.is_harsh {
+            topology.relay_config.total_buffer_limit = self.choose(&[256 << 10, 1 << 20, 512 << 20]);
+            topology.client_config.buffer_limit = self.choose(&[64 << 10, 1 << 20, 256 << 20]);
+            topology.connector_config.buffer_limit = self.choose(&[64 << 10, 1 << 20, 256 << 20]);
+            topology.client_config.standby_circuits = self.rng.random_bool(0.8);
+        }
+        for index in 0..self.choose(&[3, 4, 4, 5, 6, 6, 7]) {
+            topology.add_relay(index % region_count);
+        }
+        for site in self.choose(&[[0].as_slice(), &[0], &[0, 0], &[0, 1]]) {
+            topology.add_connector(self.rng.random_range(0..region_count), *site);
+        }
+        for _ in 0..self.rng.random_range(1..=2) {
+            let cellular = AccessLink::new(2_000_000, Duration::from_millis(60));
+            let (broadband, satellite) = (AccessLink::BROADBAND, AccessLink::SATELLITE);
+            let access = self.choose(&[broadband, broadband, broadband, cellular, satellite, AccessLink::NARROWBAND]);
+            topology.add_client(self.rng.random_range(0..region_count), access);
+        }
+        topology
+    }
+
+    fn draw_application(&mut self, max_bytes: u64) -> Application {
+        let source = match self.rng.random_range(0..5) {
+            0 => Source::Bytes(self.choose(&[0, 1, 8192])),
+            1 | 2 => Source::Bytes(self.rng.random_range(0..max_bytes)),
+            _ => {
+                let (size, count) = (self.choose(&[1, 32, 700, max_bytes / 16]), self.rng.random_range(1..16));
+                Source::Periodic { size, interval: Duration::from_millis(self.choose(&[40, 500, 1000])), count }
+            }
+        };
+        let mut application = Application::from(source);
+        application.read_bytes_per_second = self.rng.random_bool(0.2).then_some(max_bytes / 6);
+        if self.rng.random_bool(0.25) {
+            let start = self.draw_duration(2000);
+            application.stall = start..start + self.draw_duration(12_000);
+        }
+        application.abort_after = self.rng.random_bool(0.08).then(|| self.draw_duration(8000));
+        application
+    }
+
+    fn add_streams(&mut self, simulation: &mut Simulation) {
+        let sites: Vec<_> = simulation.topology.hosts.iter().filter_map(|host| host.site).collect();
+        for _ in 0..self.rng.random_range(1..=5) {
+            let client_host = self.choose(&simulation.topology.select_hosts(Role::Client));
+            let max_bytes = simulation.topology.hosts[client_host.0].access.uplink_bits_per_second.min(1_500_000) / 4;
+            let (mut client, mut service) = (self.draw_application(max_bytes), self.draw_application(max_bytes));
+            match self.rng.random_range(0..4) {
+                0 => client.closes_after_eof = true,
+                1 => service.closes_after_eof = true,
+                2 => (service.source, service.closes_after_eof) = (Source::Echo, true),
+                _ => {}
+            }
+            let plan = StreamPlan {
+                client_host,
+                site: self.choose(&sites),
+                isolation_key: self.choose(&[0, 0, 0, 1]),
+                start_delay: self.draw_duration(8000),
+                client,
+                service,
+                is_optimistic: self.rng.random(),
+                accept_delay: if self.rng.random_bool(0.2) { self.draw_duration(4000) } else { Duration::ZERO },
+                refusal_count: if self.rng.random_bool(0.1) { self.rng.random_range(1..=2) } else { 0 },
+            };
+            tracing::info!(stream = simulation.streams.len(), ?plan);
+            simulation.add_stream(plan);
+        }
+    }
+
+    /// Prefers the relays that carry streams.
+    fn draw_relay(&mut self, simulation: &Simulation) -> HostId {
+        let paths = (0..simulation.streams.len()).filter_map(|index| simulation.get_path(crate::StreamHandle(index)));
+        let mut relays: Vec<_> = paths.flat_map(|path| path.into_iter().take(3)).collect();
+        relays.push(self.choose(&simulation.topology.select_hosts(Role::Relay)));
+        self.choose(&relays)
+    }
+
+    /// Starts one fault now, and returns the time until its recovery.
+    fn schedule_fault(&mut self, simulation: &mut Simulation) -> Duration {
+        let role = self.choose(&[Role::Relay, Role::Relay, Role::Relay, Role::Relay, Role::Client, Role::Connector]);
+        let host = match role {
+            Role::Relay => self.draw_relay(simulation),
+            _ => self.choose(&simulation.topology.select_hosts(role)),
+        };
+        let mut duration = if self.rng.random() { self.draw_duration(12_000) } else { Duration::from_secs(6) };
+        let fault = match (self.rng.random_range(0..9), role) {
+            (0 | 1, _) => Fault::Crash(host),
+            (2 | 3, _) => Fault::Pause(host),
+            (4, _) => Fault::Cut(host, Direction::Both),
+            (5 | 6, _) => Fault::Cut(host, self.choose(&[Direction::Inbound, Direction::Outbound])),
+            (7, Role::Client) => Fault::Revoke(host),
+            (_, Role::Client) => Fault::ChangeAddress(host),
+            (7, _) if self.is_harsh => Fault::CutPair(host, self.draw_relay(simulation)),
+            _ => Fault::Drain(host),
+        };
+        simulation.schedule_fault(Duration::ZERO, fault);
+        if fault == Fault::Drain(host) {
+            simulation.schedule_fault(duration, Fault::Crash(host));
+            duration += self.draw_duration(2000);
+        }
+        simulation.schedule_fault(duration, Fault::Recover(host));
+        duration
+    }
+}
