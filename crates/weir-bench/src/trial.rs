@@ -1,0 +1,231 @@
+//! One run of one case on one system.
+
+use std::{
+    net::SocketAddr,
+    path::Path,
+    time::{Duration, SystemTime},
+};
+
+use serde::Serialize;
+use weir_lab::{DuplexLink, Lab, LabOptions, LinkConfig, Nodes, Selector};
+use weir_load::{Access, History, Network, Report, Service, Target, Workload, dial::Transport, run_workload};
+
+use crate::{
+    cases::{Case, Position, STEP_INTERVAL, Variant},
+    system::{CLIENT_COUNT, System},
+};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+const CONCURRENT_OPENS: usize = 200;
+
+pub struct Trial<'a> {
+    pub case: &'a Case,
+    pub variant: Variant,
+    pub system: &'a System,
+    pub seed: u64,
+    pub duration: Duration,
+    pub congestion_control: &'a str,
+    pub is_traced: bool,
+}
+
+#[derive(Debug, Serialize)]
+pub struct TrialResult {
+    case: &'static str,
+    variant: String,
+    system: String,
+    seed: u64,
+    /// Absent if a keystroke was lost.
+    pub added_p99_ms: Option<f64>,
+    unloaded_p99_ms: Option<f64>,
+    pub loaded_p50_ms: Option<f64>,
+    loaded_p99_ms: Option<f64>,
+    pub busy_percent: f64,
+    pub goodput_mbit_s: f64,
+    competitor_mbit_s: Option<f64>,
+    pub error_count: u64,
+    /// How late the emulator itself delivered packets.
+    lateness_p99_ms: f64,
+}
+
+/// The bottleneck during one sample interval.
+struct Sample {
+    ended_at: SystemTime,
+    statistics: weir_lab::LinkStatistics,
+}
+
+impl Trial<'_> {
+    pub fn run(&self) -> anyhow::Result<TrialResult> {
+        let case = self.case;
+        let is_fast = case.rates_mbit.iter().any(|&rate| rate > 50.0);
+        let lab = Lab::with_options(LabOptions { seed: self.seed, spin: is_fast, delivery_thread_count: 2 })?;
+        let host = lab.add_loopback_host("network")?;
+        host.set_congestion_control(self.congestion_control)?;
+        let start_service = || host.run(|| Service::start(([127, 0, 0, 1], 0).into(), 1, History::disabled()));
+        let (service, competitor_service) = (start_service()?, start_service()?);
+        let (address, competitor_address) = (service.local_address(), competitor_service.local_address());
+        let directory = tempfile::tempdir()?;
+        let settings: &[_] = match case.position {
+            Position::Access => &[],
+            Position::Site => &["connector.relay_count=1", "client.standby_circuits=false"],
+        };
+        let launched = self.system.launch(&host, directory.path(), address, settings)?;
+        let network_path = launched.as_ref().map(|(_, path)| path.as_path());
+        let link = self.add_bottleneck(&lab, network_path, address, competitor_address)?;
+        let target = match network_path {
+            Some(path) => Network::load(path)?.create_target(Access::Auto)?,
+            None => Target::direct(address, CLIENT_COUNT),
+        };
+        let mut samples = Vec::new();
+        let (report, competitor) = host.run(|| {
+            tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+                tokio::select! {
+                    reports = self.run_traffic(&target, competitor_address) => reports,
+                    error = self.drive_link(&link, &mut samples) => Err(error),
+                }
+            })
+        })?;
+        let lateness = lab.get_statistics().lateness.get_quantile(0.99);
+        drop((link, host, lab));
+        if let Some((mut launcher, _)) = launched {
+            launcher.wait()?;
+        }
+        Ok(self.summarize(&report, competitor.as_ref(), &samples, lateness))
+    }
+
+    fn create_link_config(&self, rate_mbit: f64) -> LinkConfig {
+        let case = self.case;
+        let highest_rate = case.rates_mbit.iter().copied().fold(0.0, f64::max);
+        LinkConfig::default()
+            .with_rate_mbit(rate_mbit)
+            .with_delay(case.rtt / 2)
+            .with_jitter(case.jitter)
+            .with_loss(case.loss)
+            .with_queue_bytes((highest_rate * 1e6 / 8.0 * case.queue_time.as_secs_f64()) as u64)
+    }
+
+    /// The link's forward direction leads toward the service.
+    fn add_bottleneck(
+        &self,
+        lab: &Lab,
+        network: Option<&Path>,
+        service: SocketAddr,
+        competitor: SocketAddr,
+    ) -> anyhow::Result<DuplexLink> {
+        let select_port = |address: SocketAddr| Selector::from_ports([address.port()]);
+        let (near, far) = match (network.map(Nodes::load).transpose()?, self.case.position) {
+            (None, _) => (!select_port(service), select_port(service)),
+            (Some(nodes), Position::Access) => (nodes.select("client")?, nodes.select("relay")?),
+            // Tor has no connector: its last relay dials the service.
+            (Some(nodes), Position::Site) => {
+                (nodes.select("relay")?, nodes.select("connector").unwrap_or(select_port(service)))
+            }
+        };
+        let link = lab.connect("bottleneck", near, far, self.create_link_config(self.case.rates_mbit[0]))?;
+        lab.add_route(!select_port(competitor), select_port(competitor), &link.forward)?;
+        lab.add_route(select_port(competitor), !select_port(competitor), &link.reverse)?;
+        Ok(link)
+    }
+
+    async fn run_traffic(&self, target: &Target, competitor: SocketAddr) -> anyhow::Result<(Report, Option<Report>)> {
+        let case = self.case;
+        let _idle_streams = open_idle_circuits(target, case.idle_circuit_count).await?;
+        let unloaded = (case.probe_interval * 600 / case.probe_count as u32).min(self.duration);
+        let common_options = format!(
+            "--seed {} --unloaded {}ms --loaded {}ms --warmup {}ms --timeout 60s --threads 1 --direction {}",
+            self.seed,
+            unloaded.as_millis(),
+            self.duration.as_millis(),
+            case.warmup.as_millis(),
+            if self.variant.is_upload() { "up" } else { "down" },
+        );
+        let workload = Workload::parse_arguments(&format!(
+            "{common_options} --probes {} --probe-clients 0 --probe-interval {}ms --bulk {} --bulk-clients {}",
+            case.probe_count,
+            case.probe_interval.as_millis(),
+            case.bulk_count,
+            self.variant.bulk_clients(),
+        ))?;
+        let run_competitor = async {
+            if !case.has_competitor {
+                return Ok(None);
+            }
+            let workload = Workload::parse_arguments(&format!("{common_options} --bulk 1"))?;
+            run_workload(&Target::direct(competitor, 1), &workload, History::disabled()).await.map(Some)
+        };
+        Ok(tokio::try_join!(run_workload(target, &workload, History::disabled()), run_competitor)?)
+    }
+
+    /// Steps the rate and samples the loaded direction, until it is cancelled or fails.
+    async fn drive_link(&self, link: &DuplexLink, samples: &mut Vec<Sample>) -> anyhow::Error {
+        let loaded_link = if self.variant.is_upload() { &link.forward } else { &link.reverse };
+        let samples_per_step = STEP_INTERVAL.div_duration_f64(SAMPLE_INTERVAL) as usize;
+        let mut interval = tokio::time::interval(SAMPLE_INTERVAL);
+        loop {
+            interval.tick().await;
+            samples.push(Sample { ended_at: SystemTime::now(), statistics: loaded_link.get_statistics() });
+            loaded_link.reset_statistics();
+            if samples.len().is_multiple_of(samples_per_step) {
+                let rates = self.case.rates_mbit;
+                let config = self.create_link_config(rates[samples.len() / samples_per_step % rates.len()]);
+                if let Err(error) = link.forward.set_config(config).and(link.reverse.set_config(config)) {
+                    return error.into();
+                }
+            }
+        }
+    }
+
+    fn summarize(
+        &self,
+        report: &Report,
+        competitor: Option<&Report>,
+        samples: &[Sample],
+        lateness: Duration,
+    ) -> TrialResult {
+        let started_at =
+            SystemTime::UNIX_EPOCH + Duration::from_micros(report.loaded_started_at.as_microsecond() as u64);
+        let (mut busy_time, mut elapsed_time) = (Duration::ZERO, Duration::ZERO);
+        for Sample { ended_at, statistics } in samples {
+            let Some(offset) = ended_at.duration_since(started_at).ok().filter(|&offset| offset <= self.duration)
+            else {
+                continue;
+            };
+            if offset > self.case.warmup {
+                (busy_time, elapsed_time) = (busy_time + statistics.busy_time, elapsed_time + statistics.elapsed_time);
+            }
+            if self.is_traced {
+                let (median, maximum) =
+                    (statistics.queue_delay.get_quantile(0.5), statistics.queue_delay.get_maximum());
+                let busy_percent = 100.0 * statistics.get_utilization();
+                eprintln!(
+                    "{:6.1} s  busy {busy_percent:3.0}%  queue {median:8.1?} max {maximum:8.1?}",
+                    offset.as_secs_f64()
+                );
+            }
+        }
+        let get_figure = |name: &str| report.summary.get(name).copied();
+        let get_goodput = |report: &Report| report.summary.get("goodput_gbit_s").map_or(0.0, |gbit| gbit * 1000.0);
+        TrialResult {
+            case: self.case.name,
+            variant: self.variant.to_string(),
+            system: self.system.name.clone(),
+            seed: self.seed,
+            added_p99_ms: get_figure("added_p99_ms"),
+            unloaded_p99_ms: get_figure("unloaded_p99_ms"),
+            loaded_p50_ms: get_figure("loaded_p50_ms"),
+            loaded_p99_ms: get_figure("loaded_p99_ms"),
+            busy_percent: 100.0 * busy_time.div_duration_f64(elapsed_time),
+            goodput_mbit_s: get_goodput(report),
+            competitor_mbit_s: competitor.map(get_goodput),
+            error_count: report.count_errors(),
+            lateness_p99_ms: lateness.as_secs_f64() * 1000.0,
+        }
+    }
+}
+
+/// Opens one silent stream on each of `count` circuits, spread over the clients.
+async fn open_idle_circuits(target: &Target, count: usize) -> anyhow::Result<Vec<Box<dyn Transport>>> {
+    use futures_util::{StreamExt, TryStreamExt, stream};
+    let open_stream =
+        |index: usize| target.clients[index % target.clients.len()].open_stream(&target.services[0], Some(index));
+    Ok(stream::iter(0..count).map(open_stream).buffer_unordered(CONCURRENT_OPENS).try_collect().await?)
+}
