@@ -82,7 +82,7 @@ impl Simulation {
         with_node!(self.workers[worker].machine, node => node.links().get(link).map(|link| link.get_credit_balance()))
     }
 
-    /// A sender never holds more link credit than its receiver has outstanding, and on a quiet link just as much.
+    /// The receiver's grants cover what the sender has sent and may send. When idle, every cell has been counted.
     fn check_link_credit(&mut self, worker: usize, is_idle: bool) -> Result<(), String> {
         let sockets = std::mem::take(&mut self.workers[worker].sockets);
         let mut links = sockets.iter().filter(|((_, connection), _)| *connection == Connection::Interactive);
@@ -93,15 +93,14 @@ impl Simulation {
 
     fn compare_credit(&mut self, worker: usize, link: LinkId, socket: SocketId, is_idle: bool) -> Result<(), String> {
         if let Some((peer_worker, SocketState::Linked(peer_link, _))) = self.socket_states[socket.peer().0]
-            && let Some(CreditBalance { spendable, .. }) = self.get_credit_balance(worker, link)
-            && let Some(CreditBalance { outstanding, .. }) = self.get_credit_balance(peer_worker, peer_link)
+            && let Some(sender) = self.get_credit_balance(worker, link)
+            && let Some(receiver) = self.get_credit_balance(peer_worker, peer_link)
+            && !self.has_forged_cells
         {
-            let is_quiet = is_idle && !self.network.has_packets_in_flight(socket);
-            ensure!(
-                self.has_forged_cells || spendable == outstanding || (spendable < outstanding && !is_quiet),
-                "it may send {spendable} cells to {}, which has {outstanding} outstanding",
-                self.topology.get_name(self.workers[peer_worker].host)
-            );
+            let is_covered = sender.sent + sender.spendable <= receiver.received + receiver.outstanding;
+            let is_settled = sender.sent == receiver.received && receiver.outstanding <= 2 * receiver.idle_window;
+            let peer = self.topology.get_name(self.workers[peer_worker].host);
+            ensure!(is_covered && (is_settled || !is_idle), "it has {sender:?} and {peer} has {receiver:?}");
         }
         Ok(())
     }

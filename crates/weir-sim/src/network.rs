@@ -163,10 +163,6 @@ impl Network {
         self.pipes[socket.peer().0].is_severed = true;
     }
 
-    pub fn has_packets_in_flight(&self, socket: SocketId) -> bool {
-        self.pipes[socket.0].buffered_bytes + self.pipes[socket.peer().0].buffered_bytes > 0
-    }
-
     /// Returns the free space in the send buffer. After 0, a `Writable` event follows when there is some.
     pub fn poll_send_capacity(&mut self, socket: SocketId) -> usize {
         let pipe = &mut self.pipes[socket.0];

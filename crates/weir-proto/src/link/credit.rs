@@ -56,11 +56,22 @@ pub struct CreditBalance {
     pub outstanding: u64,
     /// What this side has received and not yet freed.
     pub held: u64,
+    pub sent: u64,
+    pub received: u64,
+    /// What this side keeps outstanding on an idle link.
+    pub idle_window: u64,
 }
 
 impl CreditBalance {
     pub(super) fn new(sender: &LinkSender, receiver: &LinkReceiver) -> Self {
-        Self { spendable: sender.limit - sender.spent, outstanding: receiver.outstanding(), held: receiver.held }
+        Self {
+            spendable: sender.limit - sender.spent,
+            outstanding: receiver.outstanding(),
+            held: receiver.held,
+            sent: sender.spent - sender.returned,
+            received: receiver.received,
+            idle_window: receiver.policy.idle_link_window,
+        }
     }
 }
 
