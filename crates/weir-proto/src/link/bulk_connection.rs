@@ -47,8 +47,14 @@ impl BulkConnection {
         self.state == State::Moved
     }
 
+    /// The dialer moves after the listener, because the listener may yet refuse the connection.
     pub fn is_move_pending(&self) -> bool {
-        self.state == State::Attached
+        self.state == State::Attached && (self.purpose.is_none() || self.has_peer_moved)
+    }
+
+    /// Whether a failure of the connection may have lost cells.
+    pub fn is_in_use(&self) -> bool {
+        self.has_peer_moved || self.has_moved() || self.is_move_pending()
     }
 
     pub fn count_cells(&mut self, cell_count: u32) {

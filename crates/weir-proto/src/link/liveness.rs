@@ -66,6 +66,11 @@ impl Liveness {
         self.last_received_at.max(ping_time - self.heartbeat_interval.min(Duration::from_secs(1)))
     }
 
+    /// How long after a failure either side declares the link silent, at most.
+    pub fn estimate_detection_delay(&self) -> Duration {
+        self.heartbeat_interval.min(Duration::from_secs(1)) + self.get_timeout()
+    }
+
     pub fn is_awaiting_reply(&self) -> bool {
         self.unanswered_since.is_some()
     }

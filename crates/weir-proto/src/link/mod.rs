@@ -422,6 +422,8 @@ impl<T: Copy> Link<T> {
     fn do_housekeeping(&mut self, now: Instant) {
         self.control.link_credit |= self.receiver.refill(now, self.liveness.rtt());
         self.control.reclaim = self.receiver.get_reclaim_target();
+        // A sender cannot return a grant that it never heard of.
+        self.control.link_credit |= self.control.reclaim.is_some();
         // Probes are skipped while earlier control is unsent, which bounds the queue when the peer does not read.
         if self.circuit_control.is_empty() {
             self.probe_blocked_lanes();
@@ -448,6 +450,8 @@ impl<T: Copy> Link<T> {
                 }
                 let sent_count = state.sender.sent() as u16;
                 self.control.link_blocked |= state.is_parked;
+                // A receiver that has missed a return takes that credit for outstanding, and grants no more.
+                self.control.returned |= state.is_parked && self.sender.returned() > 0;
                 if std::mem::replace(&mut state.checked_sent_count, sent_count) == sent_count {
                     self.circuit_control.push_back((slot, CircuitControl::Blocked(lane)));
                 }

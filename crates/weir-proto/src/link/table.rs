@@ -22,6 +22,7 @@ use crate::{
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(5);
 const COARSE_TIMER_STEP: Duration = Duration::from_millis(20);
+const BLOCKED_PING_INTERVAL: Duration = Duration::from_millis(5);
 /// A timer this late means that this process was not running. Its peers get this long again to be heard.
 const STALL_THRESHOLD: Duration = Duration::from_millis(400);
 
@@ -72,10 +73,11 @@ pub enum LinkEvent<T> {
 impl<T: Copy> Link<T> {
     /// Describes this link's failure, for the circuits that it carried.
     pub fn create_teardown(&self, now: Instant, reason: Reason, close_reason: CloseReason) -> Teardown {
-        let silence = if close_reason == CloseReason::Silent {
-            now - self.liveness.estimate_failure_time()
-        } else {
-            Duration::ZERO
+        let silence = match close_reason {
+            CloseReason::Silent if self.is_silent() => now - self.liveness.estimate_failure_time(),
+            // In a one-way cut only the peer hears the silence.
+            CloseReason::Silent => self.liveness.estimate_detection_delay(),
+            _ => Duration::ZERO,
         };
         let neighbor = (self.peer.role != Role::Client).then(|| self.peer.name.clone());
         Teardown { neighbor, silence_ms: to_u32(silence.as_millis()), ..Teardown::new(reason) }
@@ -170,7 +172,7 @@ impl<T: Copy> LinkTable<T> {
     /// The driver reports a failed dial or connection.
     pub fn handle_failure(&mut self, now: Instant, id: LinkId, connection: Connection) {
         match self.links.get_mut(id) {
-            Some(link) if connection == Connection::Bulk && !link.bulk_connection.is_attached() => {
+            Some(link) if connection == Connection::Bulk && !link.bulk_connection.is_in_use() => {
                 link.bulk_connection.handle_dial_failure(now);
             }
             _ => self.remove_link(id, CloseReason::ConnectionLost, true),
@@ -396,7 +398,9 @@ impl<T: Copy> LinkTable<T> {
         link.write_record(now, connection, &mut writer, bandwidth, source);
         match link.bulk_limit {
             BulkLimit::Pacing => {
-                let deadline = link.congestion.get_retry_time().max(now + Duration::from_micros(1));
+                // A retry time in the past is a ping that waits for room on the interactive connection.
+                let retry_at = link.congestion.get_retry_time();
+                let deadline = if retry_at > now { retry_at } else { now + BLOCKED_PING_INTERVAL };
                 self.timers.schedule(id, &mut link.queued_deadline, deadline);
             }
             BulkLimit::Bandwidth if !std::mem::replace(&mut link.is_bandwidth_queued, true) => {

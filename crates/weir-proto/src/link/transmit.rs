@@ -71,6 +71,7 @@ impl<T: Copy> Link<T> {
             || control.returned
             || control.reclaim.is_some()
             || self.bulk_connection.is_keepalive_due
+            || self.bulk_connection.is_move_pending()
             || !self.circuit_control.is_empty()
     }
 
