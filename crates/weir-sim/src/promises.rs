@@ -6,7 +6,7 @@ use weir_directory::{Role, path::Path};
 use weir_proto::{
     Instant,
     endpoint::{ReportKind, StreamReport},
-    wire::{Outcome, Reason},
+    wire::{Outcome, Reason, Teardown},
 };
 
 use crate::{Failure, HostId, Side, Simulation, StreamEnd, StreamHandle, clock::Event, process::Machine};
@@ -78,6 +78,20 @@ impl Simulation {
         }
     }
 
+    /// The connector can still be on a circuit that the client has left, or hold a stream that the client has closed.
+    fn record_late_exposure(&mut self, handle: StreamHandle, cause: &Teardown) {
+        let is_named = |disturbance: &Disturbance| {
+            let name = Some(self.topology.get_name(disturbance.host));
+            self.clock.now <= disturbance.ended_at + AFTEREFFECT
+                && (cause.reporter.as_ref() == name || cause.neighbor.as_ref() == name)
+        };
+        let stream = &mut self.streams[handle.0];
+        if let Some(index) = self.disturbances.iter().rposition(is_named).filter(|it| !stream.exposures.contains(it)) {
+            stream.exposures.push(index);
+            stream.lacked_alternative |= self.topology.hosts[stream.plan.client_host.0].access.rtt > MAX_REBUILD_RTT;
+        }
+    }
+
     /// Whether a matching disturbance of the stream's client, or of a connector of its site, can explain an event now.
     fn is_endpoint_disturbed(&self, handle: StreamHandle, is_match: impl Fn(&Disturbance, Side) -> bool) -> bool {
         let stream = &self.streams[handle.0];
@@ -125,13 +139,16 @@ impl Simulation {
         outcome: Option<Outcome>,
     ) -> Result<(), Failure> {
         tracing::info!(event = report.kind.event_name(), stream = handle.0, cause = ?report.cause);
-        let (now, kind, reason) = (self.clock.now, report.kind, report.cause.as_ref().map(|cause| cause.reason));
+        let (now, kind, cause) = (self.clock.now, report.kind, report.cause.clone());
         let (end, far_end) = self.streams[handle.0].split_ends(side);
         let verdict = check_report(end, far_end, &report, outcome);
         let interrupted_at = end.get_interruption_time();
         end.reports.push((now, report));
         (end.outcome, end.closed_at) = (outcome, outcome.map(|_| now));
         verdict.map_err(|message| self.create_stream_failure(handle, &format!("{side:?}: {message}")))?;
+        if let (Side::Service, Some(cause)) = (side, &cause) {
+            self.record_late_exposure(handle, cause);
+        }
         if let Some(Outcome::Reset(reason) | Outcome::Refused(reason)) = outcome {
             self.check_loss(handle, reason)?;
         }
@@ -139,7 +156,7 @@ impl Simulation {
             return Ok(());
         }
         let message = if kind == ReportKind::Interrupted && self.streams[handle.0].exposures.is_empty() {
-            format!("{side:?}: interrupted by {reason:?} although no fault touched its path")
+            format!("{side:?}: interrupted by {cause:?} although no fault touched its path")
         } else if interrupted_at.is_some_and(|time| now - time > FAILOVER_TIMEOUT) {
             format!("{side:?}: interrupted for more than 5 s")
         } else {

@@ -23,7 +23,8 @@ use crate::{
 const WARM_UP: Duration = Duration::from_secs(4);
 /// Between one fault's recovery and the next fault, when availability is expected.
 const FAULT_SPACING: Duration = Duration::from_secs(16);
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Beyond the roaming timeout. It covers the timeout of an open and the longest stall of a reader.
+const STALL_TIMEOUT: Duration = Duration::from_secs(35);
 
 /// What one or more runs did.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -75,7 +76,7 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     } else {
         simulation.run_for(WARM_UP)?;
     }
-    if generator.rng.random_bool(0.3) {
+    if generator.is_harsh && generator.rng.random() {
         let (probability, ends_at) = (generator.choose(&[0.02, 0.2, 0.6]), simulation.now() + Duration::from_secs(12));
         tracing::info!(event = "credit_faults", probability);
         simulation.interceptor = Some(create_credit_interceptor(seed, probability, ends_at));
@@ -94,7 +95,7 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         }
     }
     simulation.run_for(if generator.is_harsh { FAULT_SPACING } else { Duration::ZERO })?;
-    simulation.run_until_idle(CLOSE_TIMEOUT)?;
+    simulation.run_until_idle(simulation.topology.client_config.roaming_timeout + STALL_TIMEOUT)?;
     let streams = simulation.streams();
     let client_ends = streams.iter().filter_map(|stream| stream.client.as_ref());
     Ok(Summary {

@@ -128,12 +128,17 @@ impl Simulation {
         Ok(())
     }
 
-    /// Runs until both ends of every stream have closed.
+    /// Runs until both ends of every stream have closed. It fails if a stream delivers nothing for `timeout`.
     pub fn run_until_closed(&mut self, timeout: Duration) -> Result<(), Failure> {
-        let deadline = self.clock.now + timeout;
-        while let Some(index) = self.streams.iter().position(|stream| !stream.is_closed()) {
-            if self.clock.now >= deadline {
-                return Err(self.create_stream_failure(StreamHandle(index), &format!("still open after {timeout:?}")));
+        let mut progress = vec![(0, self.clock.now); self.streams.len()];
+        while self.streams.iter().any(|stream| !stream.is_closed()) {
+            for (index, (read_bytes, read_at)) in progress.iter_mut().enumerate() {
+                let stream = &self.streams[index];
+                if stream.count_read_bytes() > *read_bytes || stream.is_closed() {
+                    (*read_bytes, *read_at) = (stream.count_read_bytes(), self.clock.now);
+                } else if self.clock.now - *read_at > timeout {
+                    return Err(self.create_stream_failure(StreamHandle(index), &format!("stuck for {timeout:?}")));
+                }
             }
             self.run_for(POLL_INTERVAL)?;
         }

@@ -8,7 +8,7 @@ use weir_directory::{AdmissionError, Name, path::Path};
 use super::{Client, Route, builder::Stage, entries::is_clearly_lower};
 use crate::{
     Instant,
-    endpoint::{CircuitKey, RESUME_TIMEOUT, SessionKey},
+    endpoint::{CircuitKey, RESUME_TIMEOUT, SessionKey, StreamKey},
     handshake::CONNECTOR_HOP_INDEX,
     link::LinkId,
     time::{Backoff, to_u32},
@@ -47,7 +47,8 @@ pub(super) struct SessionState {
     backoff: Backoff,
     overlap_backoff: Backoff,
     activated_at: Instant,
-    created_at: Instant,
+    /// When a build first found that the site has no connector for this session.
+    offline_since: Option<Instant>,
     pub last_used_at: Instant,
 }
 
@@ -68,7 +69,7 @@ impl Client {
             backoff: Backoff::default(),
             overlap_backoff: Backoff::default(),
             activated_at: now,
-            created_at: now,
+            offline_since: None,
             last_used_at: now,
         };
         self.sessions.insert(key, state);
@@ -98,7 +99,7 @@ impl Client {
 
     /// Gives up a session whose connector cannot be reached. Streams that no service can have seen start again.
     fn abandon_session(&mut self, now: Instant, key: SessionKey, reason: Reason) {
-        self.reroute_streams(now, key, true);
+        self.reroute_streams(now, key, false);
         self.remove_session(now, key, reason);
     }
 
@@ -179,6 +180,14 @@ impl Client {
             }
             if now >= interruption.deadline() {
                 let reason = interruption.cause.reason;
+                let is_new = |&stream: &StreamKey| {
+                    self.engine.streams[stream].is_live() && self.engine.streams[stream].interruption.is_none()
+                };
+                // The service may already have accepted a stream whose `Open` followed the `Activate`.
+                if state.activation_sent_at.is_some() && session.streams.values().any(is_new) {
+                    self.engine.expire_interruption(now, key);
+                    return true;
+                }
                 self.abandon_session(now, key, reason);
                 return false;
             }
@@ -279,9 +288,10 @@ impl Client {
             return;
         }
         if !is_known {
-            return self.abandon_session(now, key, Reason::StreamUnknown);
+            self.reroute_streams(now, key, true);
+            return self.remove_session(now, key, Reason::StreamUnknown);
         }
-        self.engine.confirm_session(key);
+        self.engine.confirm_session(now, key);
         let state = &mut self.sessions[key];
         (state.is_established, state.activation_sent_at) = (true, None);
         for previous in std::mem::take(&mut state.previous_circuits) {
@@ -395,7 +405,8 @@ impl Client {
         if state.incarnation.is_none() {
             let is_hopeless =
                 is_connector_missing || matches!(teardown.reason, Reason::IdentityLimit | Reason::Refused(_));
-            if is_hopeless && (now - state.created_at > SITE_OFFLINE_TIMEOUT || !state.excluded_connectors.is_empty()) {
+            let has_no_replica = teardown.reason == Reason::SiteOffline && !state.excluded_connectors.is_empty();
+            if is_hopeless && (now - *state.offline_since.get_or_insert(now) > SITE_OFFLINE_TIMEOUT || has_no_replica) {
                 let reason = if is_connector_missing { Reason::SiteOffline } else { teardown.reason };
                 self.fail_requests(now, key, reason);
                 self.remove_session(now, key, reason);

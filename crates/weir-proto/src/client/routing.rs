@@ -144,15 +144,15 @@ impl Client {
         }
     }
 
-    /// Closes the session to new streams and moves away those whose `Open` never left. When the session is being
-    /// abandoned, those that sent an `Open` and no data move too, since no byte can be delivered twice.
-    pub(super) fn reroute_streams(&mut self, now: Instant, session: SessionKey, is_abandoned: bool) {
+    /// Closes the session to new streams and moves away those whose `Open` never left. If the connector does not
+    /// know the session, it has ignored the `Open`s sent since the last break, so those streams move too.
+    pub(super) fn reroute_streams(&mut self, now: Instant, session: SessionKey, is_unknown: bool) {
         self.sessions[session].is_accepting = false;
         for key in self.engine.get_stream_keys(session) {
             let stream = &self.engine.streams[key];
             let is_unseen =
                 stream.phase == Phase::Opening && !stream.send.has_sent_data() && stream.interruption.is_none();
-            if self.requests.contains_key(key) && (stream.phase == Phase::Unsent || (is_abandoned && is_unseen)) {
+            if self.requests.contains_key(key) && (stream.phase == Phase::Unsent || (is_unknown && is_unseen)) {
                 self.restart_stream(now, key);
             }
         }
@@ -185,10 +185,7 @@ impl Client {
         let session = &self.engine.sessions[session_key];
         let Some(&key) = session.streams.get(&index) else { return false };
         let stream = &self.engine.streams[key];
-        let (Phase::Opening, None, Some(request)) = (stream.phase, &stream.interruption, self.requests.get_mut(key))
-        else {
-            return false;
-        };
+        let (Phase::Opening, Some(request)) = (stream.phase, self.requests.get_mut(key)) else { return false };
         request.refusals.extend(session.peer.clone());
         request.last_refusal = Some(reason);
         let site = &self.sessions[session_key].route.site;

@@ -114,6 +114,8 @@ impl Engine {
         stream.phase = Phase::Open;
         stream.deadline.take_if(|_| !stream.is_aborting);
         if is_client {
+            // A repeated `Open` that has not left would take the stream back to `Opening`.
+            stream.pending.ack |= std::mem::take(&mut stream.pending.open);
             self.events.push_back(StreamEvent::Opened(key));
         } else {
             stream.pending.ack = true;
@@ -156,10 +158,16 @@ impl Engine {
     }
 
     /// Client only: the connector has answered the `Activate`.
-    pub(crate) fn confirm_session(&mut self, key: SessionKey) {
+    pub(crate) fn confirm_session(&mut self, now: Instant, key: SessionKey) {
         let session = &mut self.sessions[key];
         (session.is_bulk_allowed, session.interruption) = (true, None);
         self.wake_session(key, Lane::Bulk);
+        // Other streams resume on their `Ack`, which a connector does not send until the service has accepted.
+        for stream_key in self.get_stream_keys(key) {
+            if self.streams[stream_key].phase == Phase::Opening {
+                self.resume_stream(now, stream_key);
+            }
+        }
     }
 
     pub(crate) fn send_reply(&mut self, key: SessionKey, message: Message<'static>) {
@@ -192,6 +200,16 @@ impl Engine {
         interruption.timeout = interruption.timeout.max(timeout);
         for stream_key in self.get_stream_keys(key) {
             self.interrupt_stream(now, stream_key, cause);
+        }
+    }
+
+    /// Client only: resets the interrupted streams, and keeps the session for those that were opened since.
+    pub(crate) fn expire_interruption(&mut self, now: Instant, key: SessionKey) {
+        let Some(interruption) = self.sessions[key].interruption.take() else { return };
+        for stream_key in self.get_stream_keys(key) {
+            if self.streams[stream_key].interruption.is_some() {
+                self.end_stream(now, stream_key, Outcome::Reset(interruption.cause.reason));
+            }
         }
     }
 

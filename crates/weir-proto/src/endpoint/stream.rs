@@ -142,7 +142,7 @@ impl Stream {
         let threshold = (self.window as u64 / 4).min(1 << 20);
         let new_credit = (self.receive.delivered() + self.window as u64).saturating_sub(self.receive.limit());
         (new_credit >= threshold && !self.receive.has_final_offset())
-            || self.receive.get_ack().0 - self.acknowledged.0 >= 2 * threshold
+            || self.receive.get_ack().0.saturating_sub(self.acknowledged.0) >= 2 * threshold
     }
 
     fn get_max_unsent(&self) -> usize {
