@@ -267,7 +267,11 @@ impl LinkDriver {
                 with_scratch(|scratch| io.read_records(scratch, BULK_READ_SIZE, handle_record))
             });
         }
-        node.links().handle_failure(clock.now(), link, interactive);
+        // A link survives the failure of a bulk connection that it had not started to use.
+        if let Some(Slot::Open(io)) = self.links.get_mut(link).and_then(|slots| slots[token.1 as usize].take()) {
+            self.statistics.buffer_bytes -= io.get_buffer_cost();
+        }
+        node.links().handle_failure(clock.now(), link, token.1);
         node.process_link_events(clock.now());
     }
 

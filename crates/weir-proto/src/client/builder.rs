@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use weir_directory::{
-    Name, StatusBody,
+    Name, Status, StatusBody,
     path::{Path, PathRequest, draw_load_cost, select_path},
 };
 
@@ -175,7 +175,14 @@ impl Client {
             active: active.as_ref(),
             get_penalty: &get_penalty,
         };
-        select_path(&request, &mut self.rng).ok_or(Reason::SiteOffline)
+        let path = select_path(&request, &mut self.rng);
+        let is_attached = |status: &Status| matches!(&status.body, StatusBody::Relay(it) if it.connector_rtts.contains_key(&connector));
+        if path.is_none() && self.statuses.get(entry.as_str()).is_some_and(is_attached) {
+            // The entry relay is the only one that reaches the connector, so the path must start at another.
+            self.penalize(&entry, now + HOP_TIMEOUT);
+            self.request_tick();
+        }
+        path.ok_or(Reason::SiteOffline)
     }
 
     /// Spreads sessions over a site's replicas by spare capacity.
