@@ -1,0 +1,6 @@
+//! Unit and property tests of credentials, the signed directory and the state files.
+
+mod admission;
+mod store;
+mod support;
+mod updates;

@@ -1,0 +1,68 @@
+use std::{fs, path::Path};
+
+use weir_directory::*;
+
+use crate::support::*;
+
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/directory/fixtures/format-1");
+
+fn save_state(path: &Path, name: &str, role: Role) -> (StateDirectory, Identity, Directory) {
+    let (state_directory, mut authority) = (StateDirectory::new(path), create_authority());
+    authority.rotate_key(create_key(2));
+    let identity = create_identity(&authority, name, role);
+    let update = sign_contents(&authority, create_contents(), 7).create_update(0, role.into());
+    let directory = apply_update(None, role.into(), update).unwrap();
+    state_directory.save_identity(&identity).unwrap();
+    state_directory.save_directory(&directory).unwrap();
+    (state_directory, identity, directory)
+}
+
+/// Enrolled nodes keep these files across upgrades, so the fixture must never be regenerated.
+#[test]
+fn reads_format_1() {
+    let state_directory = StateDirectory::new(FIXTURE_DIRECTORY);
+    let identity = state_directory.load_identity().unwrap().unwrap();
+    let directory = state_directory.load_directory(&identity).unwrap().unwrap();
+
+    assert_eq!((identity.name().as_str(), identity.keys.public_keys()), ("relay-0", identity.credential().keys));
+    assert_eq!((directory.version(), directory.admit(&identity.signed_credential, NOW)), (7, Ok(())));
+    assert_eq!(directory.authorize(&[OPS], "ssh").unwrap().port, 22);
+    assert_eq!(directory.contents().get_minimum_generation("revoked"), 6);
+}
+
+#[test]
+fn saved_state_loads_for_each_scope_and_is_owner_only() {
+    for (name, role) in [("ada", Role::Client), ("relay-0", Role::Relay)] {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("new/state");
+        assert!(StateDirectory::new(&path).load_identity().unwrap().is_none());
+        let (state_directory, identity, directory) = save_state(&path, name, role);
+
+        assert_eq!(encode(&state_directory.load_identity().unwrap().unwrap()), encode(&identity));
+        assert_eq!(state_directory.load_directory(&identity).unwrap().unwrap().contents(), directory.contents());
+        #[cfg(unix)]
+        for entry in fs::read_dir(&path).unwrap() {
+            assert_eq!(std::os::unix::fs::MetadataExt::mode(&entry.unwrap().metadata().unwrap()) & 0o777, 0o600);
+        }
+    }
+}
+
+#[test]
+fn damaged_files_give_typed_errors() {
+    let parent = tempfile::tempdir().unwrap();
+    let (state_directory, identity, _) = save_state(parent.path(), "relay-0", Role::Relay);
+    let path = parent.path().join("directory");
+    let original = fs::read(&path).unwrap();
+    let load_bytes = |bytes: &[u8]| {
+        fs::write(&path, bytes).unwrap();
+        state_directory.load_directory(&identity).unwrap_err()
+    };
+    for length in 0..original.len() {
+        assert!(matches!(load_bytes(&original[..length]), StoreError::Malformed { .. }), "length {length}");
+    }
+    assert!(matches!(load_bytes(&[&original[..], &[0]].concat()), StoreError::Malformed { .. }));
+    assert!(matches!(load_bytes(b"weir\x02"), StoreError::UnsupportedVersion { version: 2, .. }));
+    let mut edited = original.clone();
+    edited[original.windows(7).position(|window| window == b"revoked").unwrap()] = b'x';
+    assert!(matches!(load_bytes(&edited), StoreError::Directory { error: DirectoryError::HashMismatch, .. }));
+}
