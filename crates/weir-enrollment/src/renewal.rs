@@ -7,7 +7,7 @@ use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, sleep_until},
 };
-use weir_directory::{Credential, Directory, Identity, NodeKeys, StateDirectory, UnixSeconds};
+use weir_directory::{Credential, Identity, NodeKeys, StateDirectory, UnixSeconds};
 use weir_transport::Dialer;
 
 use crate::{
@@ -44,7 +44,9 @@ pub async fn run_renewal(
         let directory = state_directory.load_directory(&identity).ok().flatten();
         let credential = identity.credential();
         let lifetime = Duration::from_secs(credential.expires_at.saturating_sub(credential.issued_at));
-        let age = estimate_age(credential, load_receipt_time(&state_directory, credential), directory.as_ref());
+        let received_at = load_receipt_time(&state_directory, credential);
+        let signed_at = directory.as_ref().map_or(0, |directory| directory.head().issued_at);
+        let age = estimate_age(credential.issued_at, signed_at, received_at, get_unix_seconds());
         let is_rotated = directory.is_some_and(|held| held.head().chain.newest_index() > identity.chain.newest_index());
 
         let mut delay = (lifetime / 10).clamp(MIN_RETRY_DELAY, MAX_CHECK_INTERVAL);
@@ -123,12 +125,31 @@ fn load_receipt_time(state_directory: &StateDirectory, credential: &Credential) 
 }
 
 /// Compares the local clock only with itself, so a constant error cancels and a large step causes one early renewal.
-/// The directory's issue time covers a clock that has stopped.
-fn estimate_age(credential: &Credential, received_at: UnixSeconds, directory: Option<&Directory>) -> Duration {
-    let signed_age = directory.map_or(0, |directory| directory.head().issued_at.saturating_sub(credential.issued_at));
-    Duration::from_secs(get_unix_seconds().abs_diff(received_at).max(signed_age))
+/// `signed_at`, the directory's issue time, covers a clock that has stopped.
+fn estimate_age(
+    issued_at: UnixSeconds,
+    signed_at: UnixSeconds,
+    received_at: UnixSeconds,
+    now: UnixSeconds,
+) -> Duration {
+    Duration::from_secs(now.abs_diff(received_at).max(signed_at.saturating_sub(issued_at)))
 }
 
 fn add_jitter(delay: Duration) -> Duration {
     delay.mul_f64(rand::rng().random_range(0.5..1.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn age_does_not_depend_on_the_error_of_the_local_clock() {
+        let issued_at = 1_800_000_000;
+        for received_at in [0, issued_at, 2 * issued_at] {
+            assert_eq!(estimate_age(issued_at, issued_at - 9, received_at, received_at + 60).as_secs(), 60);
+            assert_eq!(estimate_age(issued_at, issued_at + 60, received_at, received_at).as_secs(), 60);
+        }
+        assert_eq!(estimate_age(issued_at, 0, issued_at, 0).as_secs(), issued_at, "a reset clock makes it due");
+    }
 }
