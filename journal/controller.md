@@ -49,6 +49,8 @@ The current figures are in docs/admin.md.
 - The first measurement of 1,000 enrollments gave 10 s, and 44 to 49 s with ten times the services. The harness ran every node's directory verification and file syncs on one thread. With one task per node it is 2.8 s on SQLite. Enrollment still grows with the directory, since each node receives all of it.
 - Five `SIGKILL`s of a SQLite controller under three writers: 283 revocations were confirmed, and all 283 were there afterwards.
 
-## A wrong test
+## The replica failure test
 
-The replica failure test first timed out. After each restart it polled until the controller answered "unchanged", which never happens under four continuous writers. It now waits for a delta that verifies, and polls to "unchanged" once the writers have stopped. Its faults, load and final checks are the same.
+It first timed out through a fault of its own. After each restart it polled until the controller answered "unchanged", which never happens under four continuous writers. It now waits for a delta that verifies, and polls to "unchanged" once the writers have stopped. Its faults, load and final checks are the same.
+
+It then failed in two of three runs on two cores, and that was the system. A restarted replica waited for its peer's next heartbeat, sent every 500 ms, although the peer was confirming writes. When the peer stopped first, the replica needed relay reports and refused writes until it had them. Now each write of a serving replica is also a heartbeat, and the baseline is read before the port opens.

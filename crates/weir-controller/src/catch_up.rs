@@ -21,7 +21,7 @@ const MAX_VERSION: u64 = 1 << 62;
 pub(crate) struct CatchUp {
     started_at: Instant,
     reporters: HashSet<Name>,
-    first_heartbeat_count: Option<u64>,
+    first_heartbeat_count: u64,
     /// The newest directory that this replica has held, until it has been merged.
     own_directory: Option<Directory>,
     /// The database was seen to lose writes.
@@ -29,9 +29,14 @@ pub(crate) struct CatchUp {
 }
 
 impl Controller {
-    pub(crate) fn start_catch_up(&self, own_directory: Option<Directory>, is_rollback: bool) {
+    pub(crate) fn start_catch_up(
+        &self,
+        own_directory: Option<Directory>,
+        first_heartbeat_count: u64,
+        is_rollback: bool,
+    ) {
         let (started_at, reporters) = (Instant::now(), HashSet::new());
-        let catch_up = CatchUp { started_at, reporters, first_heartbeat_count: None, own_directory, is_rollback };
+        let catch_up = CatchUp { started_at, reporters, first_heartbeat_count, own_directory, is_rollback };
         self.catch_up.send_replace(Some(catch_up));
     }
 
@@ -67,7 +72,7 @@ impl Controller {
                 return false;
             };
             let (reported_count, relay_count) = catch_up.count_reports(directory);
-            let has_peer = heartbeat_count > *catch_up.first_heartbeat_count.get_or_insert(heartbeat_count);
+            let has_peer = heartbeat_count > catch_up.first_heartbeat_count;
             let has_all = relay_count > 0 && reported_count == relay_count;
             let has_half =
                 2 * reported_count >= relay_count && catch_up.started_at.elapsed() >= self.config.catch_up_period;

@@ -31,6 +31,8 @@ pub struct Controller {
     pub(crate) snapshot: watch::Sender<Arc<Snapshot>>,
     /// `Some` while the database may be behind the network.
     pub(crate) catch_up: watch::Sender<Option<CatchUp>>,
+    /// Only a serving replica catches up, so only its writes show other replicas that the database is current.
+    pub(crate) is_serving: bool,
 }
 
 /// Locked for each transaction and refresh, so that the database's counters are observed in order.
@@ -96,6 +98,7 @@ impl Controller {
             snapshot: watch::Sender::new(Arc::new(Snapshot::create_empty(&key_file.authority))),
             replica: Mutex::new(Replica { key_file, write_count: 0 }),
             catch_up: watch::Sender::new(None),
+            is_serving: false,
             config,
             state_directory,
         };
@@ -139,7 +142,7 @@ impl Controller {
         let snapshot = self.get_snapshot();
         if write_count < replica.write_count || version < snapshot.directory.version() {
             tracing::error!(event = "database_rolled_back", write_count, previous_write_count = replica.write_count);
-            self.start_catch_up(Some(snapshot.directory.clone()), true);
+            self.start_catch_up(Some(snapshot.directory.clone()), get_unsigned(network, "heartbeat_count")?, true);
         }
         replica.write_count = write_count;
         if version != snapshot.directory.version() {

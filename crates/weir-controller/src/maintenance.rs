@@ -25,11 +25,11 @@ pub(crate) struct Maintenance {
 
 impl Maintenance {
     /// Starts the catch-up, so it must be called before any request is served.
-    pub fn new(controller: Arc<Controller>, metrics: Metrics) -> Self {
+    pub async fn start(controller: Arc<Controller>, metrics: Metrics) -> Result<Self, Error> {
         let copy = controller.load_directory_copy();
         let copied_version = copy.as_ref().map_or(0, |directory| directory.version());
-        controller.start_catch_up(copy, false);
-        Self { controller, metrics, copied_version, last_heartbeat: Instant::now() }
+        controller.start_catch_up(copy, controller.refresh_snapshot().await?, false);
+        Ok(Self { controller, metrics, copied_version, last_heartbeat: Instant::now() })
     }
 
     pub async fn run(mut self) {

@@ -50,6 +50,7 @@ pub async fn run(
 pub struct Server {
     listener: Listener,
     controller: Arc<Controller>,
+    maintenance: Maintenance,
     metrics: Metrics,
 }
 
@@ -60,8 +61,9 @@ impl Server {
         metrics: Metrics,
     ) -> Result<Self, Error> {
         let listener_config = ListenerConfig::new([config.listen]);
-        let controller = Arc::new(Controller::open(config, state_directory).await?);
-        Ok(Self { listener: Listener::bind(listener_config).await?, controller, metrics })
+        let controller = Arc::new(Controller { is_serving: true, ..Controller::open(config, state_directory).await? });
+        let maintenance = Maintenance::start(controller.clone(), metrics.clone()).await?;
+        Ok(Self { listener: Listener::bind(listener_config).await?, controller, maintenance, metrics })
     }
 
     pub fn local_address(&self) -> SocketAddr {
@@ -71,8 +73,7 @@ impl Server {
     /// Requests in progress at shutdown are dropped: each has either committed or rolled back, and callers retry.
     pub async fn serve(self, shutdown: impl Future<Output = ()>) {
         tracing::info!(event = "controller_started", address = %self.local_address());
-        let Self { listener, controller, metrics } = self;
-        let maintenance = Maintenance::new(controller.clone(), metrics.clone());
+        let Self { listener, controller, maintenance, metrics } = self;
         let node_writes = Semaphore::new(MAX_QUEUED_NODE_WRITES);
         let shared = Arc::new(Shared { controller: controller.clone(), metrics, node_writes });
         let (stop_sender, stop_receiver) = watch::channel(());

@@ -33,17 +33,21 @@ pub(crate) struct Transaction<'a> {
 impl Controller {
     /// Begins a write, unless the controller is catching up.
     pub(crate) async fn begin_transaction(&self, actor: &str) -> Result<Transaction<'_>, Error> {
-        let transaction = self.begin_recovery_transaction(actor).await?;
+        let transaction = self.lock_network(actor, self.is_serving).await?;
         self.check_caught_up()?;
         Ok(transaction)
     }
 
     pub(crate) async fn begin_recovery_transaction(&self, actor: &str) -> Result<Transaction<'_>, Error> {
+        self.lock_network(actor, false).await
+    }
+
+    async fn lock_network(&self, actor: &str, is_heartbeat: bool) -> Result<Transaction<'_>, Error> {
         let mut replica = self.replica.lock().await;
         let mut sql = self.database.pool.begin().await?;
-        let statement = "UPDATE network SET write_count = write_count + 1 \
-                         RETURNING write_count - 1 AS write_count, directory_version";
-        let network = sqlx::query(statement).fetch_one(&mut *sql).await?;
+        let statement = "UPDATE network SET write_count = write_count + 1, heartbeat_count = heartbeat_count + $1 \
+                         RETURNING write_count - 1 AS write_count, heartbeat_count, directory_version";
+        let network = sqlx::query(statement).bind(i64::from(is_heartbeat)).fetch_one(&mut *sql).await?;
         self.synchronize_snapshot(&mut replica, &mut sql, &network).await?;
         let base = self.get_snapshot();
         Ok(Transaction {
