@@ -18,7 +18,7 @@ use weir_runtime::{Clock, Handle, NodeState, StartError, Worker, create_channel,
 use weir_transport::{DialError, Dialer, DialerConfig, Mode};
 
 use crate::{
-    Event, Stream, StreamError,
+    Event, InputFilter, Stream, StreamError,
     endpoint::{Endpoint, flush_resets},
     pump::{ApplicationSocket, Attachment},
     regions::measure_regions,
@@ -54,6 +54,7 @@ pub struct AttachRequest {
     pub initial_data: Vec<u8>,
     /// Written to the socket once the service has accepted.
     pub success_reply: Vec<u8>,
+    pub input_filter: Option<InputFilter>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -169,11 +170,12 @@ impl Client {
     /// Carries `request.socket` to the service, and returns once the service has accepted. The socket is reset unless
     /// the stream ends cleanly, even if this process is killed.
     pub async fn attach(&self, request: AttachRequest) -> Result<Attached, AttachError> {
-        let AttachRequest { service, isolation_key, socket, initial_data, success_reply } = request;
+        let AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter } = request;
         let ((reports, receiver), (open_result, opened)) = (watch::channel(None), oneshot::channel());
         let attachment = Attachment {
             initial_data,
             success_reply,
+            input_filter,
             open_result: Some(open_result),
             reports: Some(reports),
             ..Attachment::new(ApplicationSocket::from_tcp(socket))

@@ -28,6 +28,7 @@ mod targets;
 pub use client::{AttachError, AttachRequest, Attached, Client, ClientOptions, ClientStatus};
 pub use connector::{Connector, ConnectorOptions};
 pub use events::Event;
+pub use pump::{InputFilter, Verdict};
 pub use stream::{Stream, StreamError};
 pub use targets::Target;
 pub use weir_proto::{

@@ -33,6 +33,16 @@ const BULK_BYTES_PER_ROUND: usize = 256 << 10;
 /// The result of opening a stream for a socket. A refusal gives the socket back, for an error reply.
 pub(crate) type OpenResult = Result<(), (Reason, Option<ApplicationSocket>)>;
 
+/// Sees each chunk of an application's data before it is sent, until it returns a verdict.
+pub type InputFilter = Box<dyn FnMut(&[u8]) -> Option<Verdict> + Send>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    Allow,
+    /// Discards the chunk and resets the stream.
+    Reset,
+}
+
 /// What the owner of a new stream hands over.
 pub(crate) struct Attachment {
     pub socket: ApplicationSocket,
@@ -40,6 +50,7 @@ pub(crate) struct Attachment {
     pub initial_data: Vec<u8>,
     /// Written to the socket when the service has accepted, before any of its data.
     pub success_reply: Vec<u8>,
+    pub input_filter: Option<InputFilter>,
     pub open_result: Option<oneshot::Sender<OpenResult>>,
     pub reports: Option<watch::Sender<Option<Box<StreamReport>>>>,
     pub is_open: bool,
@@ -53,6 +64,7 @@ impl Attachment {
             socket,
             initial_data,
             success_reply,
+            input_filter: None,
             open_result: None,
             reports: None,
             is_open: false,
@@ -398,8 +410,8 @@ impl Application {
         key: StreamKey,
         buffer: &mut [u8],
     ) -> Poll<io::Result<usize>> {
-        let Attachment { socket, initial_data, .. } = &mut self.attachment;
-        let result = if initial_data.is_empty() {
+        let Attachment { socket, initial_data, input_filter, .. } = &mut self.attachment;
+        let mut result = if initial_data.is_empty() {
             socket.poll_read(&mut self.waker.context(), buffer)
         } else {
             let count = initial_data.len().min(buffer.len());
@@ -407,6 +419,13 @@ impl Application {
             *initial_data = initial_data.split_off(count);
             Poll::Ready(Ok(count))
         };
+        if let (Poll::Ready(Ok(count)), Some(filter)) = (&result, input_filter.as_mut()) {
+            match filter(&buffer[..*count]) {
+                Some(Verdict::Allow) => *input_filter = None,
+                Some(Verdict::Reset) => result = Poll::Ready(Err(io::ErrorKind::PermissionDenied.into())),
+                None => {}
+            }
+        }
         engine.write_stream(now, key, &buffer[..if let Poll::Ready(Ok(count)) = result { count } else { 0 }]);
         result
     }
