@@ -1,0 +1,79 @@
+//! Renders the status and a ping for people.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use crate::control::{PathStatus, Ping, Status};
+
+pub fn format_status(status: &Status) -> String {
+    let state = match (&status.problem, status.dial_mode) {
+        (Some(problem), _) => format!("not connected. {}", problem.message),
+        (None, Some(mode)) => format!("connected ({mode})"),
+        (None, None) => "connected".into(),
+    };
+    let expiry = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(status.credential_expires_at));
+    let version = status.directory_version;
+    let summary = format!("{}: {state}\ncredential expires {expiry}, directory version {version}\n", status.name);
+
+    let listeners = &status.listeners;
+    let proxies = [("socks", listeners.socks), ("http", listeners.http)];
+    let proxies = proxies.into_iter().filter_map(|(name, address)| Some([name.into(), address?.to_string()]));
+    let forwards = listeners.forwards.iter().map(|(name, address)| [format!("forward {name}"), address.to_string()]);
+    let relays = status.relays.iter().map(|relay| {
+        let state = if relay.silent { "silent" } else { "up" };
+        [relay.name.to_string(), state.into(), relay.rtt_ms.map_or("-".into(), format_rtt)]
+    });
+    let paths = status.sites.iter().flat_map(|site| {
+        let state = if site.interrupted { "interrupted" } else { "active" };
+        [(state, &site.active_path), ("standby", &site.standby_path)].map(|(state, path)| {
+            [site.name.to_string(), state.into(), path.as_ref().map_or("none".into(), format_path)]
+        })
+    });
+    let streams = status.streams.iter().map(|stream| {
+        [
+            stream.stream_id.clone(),
+            stream.service.to_string(),
+            if stream.interrupted { "interrupted" } else { "open" }.into(),
+            stream.sent_offset.to_string(),
+            stream.confirmed_offset.to_string(),
+            stream.received_offset.to_string(),
+            humantime::format_duration(Duration::from_secs(stream.age_ms / 1000)).to_string(),
+        ]
+    });
+    let services =
+        status.services.iter().map(|service| [service.name.to_string(), format!("{}:{}", service.host, service.port)]);
+    let sections = [
+        Some(summary),
+        format_table(["LISTENER", "ADDRESS"], proxies.chain(forwards)),
+        format_table(["RELAY", "STATE", "RTT"], relays),
+        format_table(["SITE", "STATE", "PATH"], paths),
+        format_table(["STREAM", "SERVICE", "STATE", "SENT", "CONFIRMED", "RECEIVED", "AGE"], streams),
+        format_table(["SERVICE", "ADDRESS"], services),
+    ];
+    sections.into_iter().flatten().collect::<Vec<_>>().join("\n")
+}
+
+pub fn format_ping(ping: &Ping) -> String {
+    let positions = ["entry relay", "middle relay", "last relay", "connector"];
+    let rows = positions.into_iter().zip(&ping.hops);
+    let rows = rows.map(|(position, hop)| [position.into(), hop.name.to_string(), format_rtt(hop.rtt_ms)]);
+    format_table(["HOP", "NAME", "RTT"], rows).unwrap_or_default()
+}
+
+fn format_path(PathStatus { relays: [entry, middle, last], connector }: &PathStatus) -> String {
+    format!("{entry} > {middle} > {last} > {connector}")
+}
+
+fn format_rtt(rtt_ms: f64) -> String {
+    format!("{rtt_ms:.2} ms")
+}
+
+/// Returns `None` if there are no rows.
+fn format_table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> Option<String> {
+    let rows: Vec<_> = std::iter::once(header.map(String::from)).chain(rows).collect();
+    let widths: [usize; N] = std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let format_row = |row: &[String; N]| {
+        let cells: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        format!("{}\n", cells.trim_end())
+    };
+    (rows.len() > 1).then(|| rows.iter().map(format_row).collect())
+}

@@ -1,0 +1,104 @@
+//! The settings of the local interfaces.
+
+use std::{
+    collections::BTreeMap,
+    net::{Ipv4Addr, SocketAddr},
+};
+
+use serde::{Deserialize, Serialize};
+use weir_directory::Name;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LocalConfig {
+    /// The SOCKS5 listener. In a file, `None` is `"off"` or `false`.
+    #[serde(with = "optional_address")]
+    pub socks: Option<SocketAddr>,
+    /// The HTTP proxy, which also serves the PAC file.
+    #[serde(with = "optional_address")]
+    pub http: Option<SocketAddr>,
+    /// The control API. Commands find its port in the state directory.
+    #[serde(with = "optional_address")]
+    pub control: Option<SocketAddr>,
+    /// Allows listen addresses other than loopback. Whoever reaches them uses this client's identity.
+    pub allow_remote: bool,
+    /// Further host names that a browser may use for a local port, and whose pages may send requests to services.
+    /// `*` turns the check of browser requests off.
+    pub allowed_hosts: Vec<String>,
+    /// The listen address for each forwarded service.
+    pub forwards: BTreeMap<Name, SocketAddr>,
+}
+
+impl Default for LocalConfig {
+    fn default() -> Self {
+        let create_address = |port: u16| Some(SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+        Self {
+            socks: create_address(1080),
+            http: create_address(8118),
+            control: create_address(0),
+            allow_remote: false,
+            allowed_hosts: Vec::new(),
+            forwards: BTreeMap::new(),
+        }
+    }
+}
+
+mod optional_address {
+    use std::{fmt, net::SocketAddr};
+
+    use serde::{
+        Deserializer, Serializer,
+        de::{Error, Unexpected, Visitor},
+    };
+
+    const OFF: &str = "off";
+
+    pub fn serialize<S: Serializer>(address: &Option<SocketAddr>, serializer: S) -> Result<S::Ok, S::Error> {
+        match address {
+            Some(address) => serializer.collect_str(address),
+            None => serializer.serialize_str(OFF),
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<SocketAddr>, D::Error> {
+        deserializer.deserialize_any(AddressVisitor)
+    }
+
+    struct AddressVisitor;
+
+    impl Visitor<'_> for AddressVisitor {
+        type Value = Option<SocketAddr>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            write!(formatter, "\"IP:PORT\" or \"{OFF}\"")
+        }
+
+        fn visit_bool<E: Error>(self, value: bool) -> Result<Self::Value, E> {
+            if value { Err(E::invalid_value(Unexpected::Bool(value), &self)) } else { Ok(None) }
+        }
+
+        fn visit_str<E: Error>(self, text: &str) -> Result<Self::Value, E> {
+            (text != OFF).then(|| text.parse().map_err(|_| E::invalid_value(Unexpected::Str(text), &self))).transpose()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn listeners_can_be_turned_off_and_the_setting_survives_serialization() {
+        let text = "socks = false\nhttp = 'off'\nforwards = { Files = '[::1]:4450' }";
+        let config: LocalConfig = toml::from_str(text).unwrap();
+        assert_eq!((config.socks, config.http, config.control), (None, None, LocalConfig::default().control));
+        assert_eq!(config.forwards["files"].port(), 4450);
+        assert_eq!(toml::from_str::<LocalConfig>(&toml::to_string(&config).unwrap()).unwrap(), config);
+    }
+
+    #[test]
+    fn invalid_address_is_quoted_in_the_error() {
+        let error = toml::from_str::<LocalConfig>("socks = 'localhost'").unwrap_err();
+        assert_eq!(error.message(), "invalid value: string \"localhost\", expected \"IP:PORT\" or \"off\"");
+    }
+}

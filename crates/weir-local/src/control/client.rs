@@ -1,0 +1,139 @@
+//! The calling side of the control API.
+
+use std::{io, time::Duration};
+
+use http_body_util::{BodyExt, Empty};
+use hyper::{
+    Method, Request, Response, StatusCode,
+    body::{Bytes, Incoming},
+    client::conn::http1,
+    header,
+};
+use hyper_util::rt::TokioIo;
+use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
+use weir_directory::{Name, StateDirectory};
+
+use super::{
+    ControlFile, Diagnosis, Ping, Status,
+    api::{DIAGNOSIS_PATH, EVENTS_PATH, PING_PATH, REPORT_HEADER, REPORT_PATH, STATUS_PATH},
+};
+use crate::target::DOMAIN_SUFFIX;
+
+/// Above the longest time that a client takes to answer, so it expires only if the client is suspended.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ControlError {
+    #[error("no client is running; start one with `weir client`")]
+    NotRunning,
+    #[error("cannot reach the running client: {0}")]
+    Io(#[from] io::Error),
+    #[error("the connection to the running client was lost")]
+    Http(#[from] hyper::Error),
+    #[error("the running client did not answer within {RESPONSE_TIMEOUT:?}")]
+    Timeout,
+    #[error("the running client answered with status {0}; it may be another release")]
+    Status(StatusCode),
+    #[error("the running client's answer is malformed; it may be another release: {0}")]
+    Malformed(#[from] serde_json::Error),
+    /// The network did not carry out the request.
+    #[error("{}", .0.message)]
+    Failed(Diagnosis),
+}
+
+#[derive(Clone)]
+pub struct ControlClient {
+    pub(crate) file: ControlFile,
+}
+
+/// A blocking socket that carries a stream. It takes data before the service has accepted.
+pub(crate) struct OpenTunnel {
+    pub socket: std::net::TcpStream,
+    /// The start of the service's data.
+    pub initial_data: Bytes,
+    pub report: PendingReport,
+}
+
+pub(crate) struct PendingReport(Response<Incoming>);
+
+impl PendingReport {
+    /// Waits until the stream has ended.
+    pub async fn receive_report(self) -> Result<Diagnosis, ControlError> {
+        decode_body(self.0).await
+    }
+}
+
+impl ControlClient {
+    /// Finds the client that runs with `state_directory`, or returns [`ControlError::NotRunning`].
+    pub fn locate(state_directory: &StateDirectory) -> Result<Self, ControlError> {
+        ControlFile::load(state_directory)?.map(|file| Self { file }).ok_or(ControlError::NotRunning)
+    }
+
+    /// Makes the client ping its relays, and returns its state after the first reply.
+    pub async fn get_status(&self) -> Result<Status, ControlError> {
+        decode_body(self.send_request(Method::GET, STATUS_PATH, None).await?).await
+    }
+
+    /// Measures the round trip to each hop of the path to `service`, which is built if need be.
+    pub async fn ping_service(&self, service: &Name) -> Result<Ping, ControlError> {
+        decode_body(self.send_request(Method::GET, &format!("{PING_PATH}/{service}"), None).await?).await
+    }
+
+    pub async fn get_diagnosis(&self, service: Option<&Name>) -> Result<Diagnosis, ControlError> {
+        let path = service.map_or(DIAGNOSIS_PATH.into(), |service| format!("{DIAGNOSIS_PATH}/{service}"));
+        decode_body(self.send_request(Method::GET, &path, None).await?).await
+    }
+
+    /// Returns a body of JSON lines: the recent events, then new ones until the client stops.
+    pub(crate) async fn follow_events(&self) -> Result<Incoming, ControlError> {
+        Ok(self.send_request(Method::GET, EVENTS_PATH, None).await?.into_body())
+    }
+
+    pub(crate) async fn open_tunnel(&self, service: &Name) -> Result<OpenTunnel, ControlError> {
+        let report = self.send_request(Method::POST, REPORT_PATH, None).await?;
+        let authority = format!("{service}{DOMAIN_SUFFIX}");
+        let response = self.send_request(Method::CONNECT, &authority, report.headers().get(REPORT_HEADER)).await?;
+        let upgraded = hyper::upgrade::on(response).await?;
+        let parts = upgraded.downcast::<TokioIo<TcpStream>>().expect("`send_request` uses this type");
+        let socket = parts.io.into_inner().into_std()?;
+        socket.set_nonblocking(false)?;
+        Ok(OpenTunnel { socket, initial_data: parts.read_buf, report: PendingReport(report) })
+    }
+
+    async fn send_request(
+        &self,
+        method: Method,
+        uri: &str,
+        report_id: Option<&header::HeaderValue>,
+    ) -> Result<Response<Incoming>, ControlError> {
+        let mut request = Request::builder()
+            .method(method)
+            .uri(uri)
+            .header(header::HOST, self.file.address.to_string())
+            .header(header::AUTHORIZATION, format!("Bearer {}", self.file.token));
+        if let Some(report_id) = report_id {
+            request = request.header(REPORT_HEADER, report_id);
+        }
+        let request = request.body(Empty::<Bytes>::new()).map_err(io::Error::other)?;
+        let exchange = async {
+            let socket = TcpStream::connect(self.file.address).await?;
+            // If this process is killed, a service must not see the end of its input.
+            socket.set_zero_linger()?;
+            socket.set_nodelay(true)?;
+            let (mut sender, connection) = http1::handshake(TokioIo::new(socket)).await?;
+            tokio::spawn(connection.with_upgrades());
+            let response = sender.send_request(request).await?;
+            match response.status() {
+                StatusCode::OK => Ok(response),
+                StatusCode::BAD_GATEWAY => Err(ControlError::Failed(decode_body(response).await?)),
+                status => Err(ControlError::Status(status)),
+            }
+        };
+        tokio::time::timeout(RESPONSE_TIMEOUT, exchange).await.map_err(|_| ControlError::Timeout)?
+    }
+}
+
+async fn decode_body<T: DeserializeOwned>(response: Response<Incoming>) -> Result<T, ControlError> {
+    Ok(serde_json::from_slice(&response.into_body().collect().await?.to_bytes())?)
+}

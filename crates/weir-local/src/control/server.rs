@@ -1,0 +1,167 @@
+//! The serving side of the control API.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use futures_util::{Stream, StreamExt, stream};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::{
+    Method, Request, Response, StatusCode,
+    body::{Bytes, Frame, Incoming},
+    header::{self, HeaderValue},
+};
+use serde::Serialize;
+use tokio::{
+    io::AsyncWriteExt,
+    net::{TcpListener, TcpStream},
+    sync::oneshot,
+};
+use weir_directory::Name;
+
+use super::{
+    ControlFile, Diagnosis, Ping, Status,
+    api::{DIAGNOSIS_PATH, EVENTS_PATH, PING_PATH, REPORT_HEADER, REPORT_PATH, STATUS_PATH},
+};
+use crate::{
+    ListenAddresses,
+    diagnosis::{Observation, diagnose_client, explain_refusal},
+    gateway::{Gateway, Tunnel},
+    http::{
+        Body, create_response,
+        server::{CONNECT_REPLY, Detached, Reply, serve_requests},
+        wrap_body,
+    },
+    listeners::accept_connections,
+    target::{Target, parse_service},
+};
+
+const JSON_TYPE: &str = "application/json";
+/// How long the status waits for a relay's reply. It covers a new link over a satellite.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+
+type ReportSender = oneshot::Sender<Diagnosis>;
+
+pub struct ControlServer {
+    gateway: Gateway,
+    authorization: String,
+    addresses: ListenAddresses,
+    /// The report requests whose CONNECT has not arrived yet.
+    reports: Mutex<HashMap<HeaderValue, ReportSender>>,
+}
+
+impl ControlServer {
+    pub fn new(gateway: Gateway, file: &ControlFile, addresses: ListenAddresses) -> Self {
+        Self { gateway, authorization: format!("Bearer {}", file.token), addresses, reports: Mutex::default() }
+    }
+
+    pub async fn serve(self: Arc<Self>, listener: TcpListener) {
+        accept_connections(listener, |socket| self.clone().serve_connection(socket)).await;
+    }
+
+    async fn serve_connection(self: Arc<Self>, socket: TcpStream) {
+        let detached = serve_requests(socket, |request| self.handle_request(request)).await;
+        let Some(Detached { mut socket, unread_data, value: (service, report_sender) }) = detached else { return };
+        // The reply does not wait for the service, so that the caller's first bytes travel with the open.
+        if socket.write_all(CONNECT_REPLY).await.is_err() {
+            return;
+        }
+        let target = Target::new(service.clone(), b"");
+        let tunnel = Tunnel { target, socket, initial_data: unread_data, success_reply: Vec::new() };
+        let report = match self.gateway.attach_socket(tunnel).await.map_err(|error| error.reason) {
+            Ok(attached) => Diagnosis::from_stream_end(&service, attached.wait_closed().await),
+            Err(reason) => explain_refusal(&self.gateway.client, &service, reason).await,
+        };
+        // The caller may have exited.
+        report_sender.into_iter().for_each(|sender| drop(sender.send(report.clone())));
+    }
+
+    async fn handle_request(&self, request: Request<Incoming>) -> Reply<(Name, Option<ReportSender>)> {
+        if let Err(status) = self.authorize_request(&request) {
+            return Reply::Response(create_status_response(status));
+        }
+        if request.method() == Method::CONNECT {
+            let report_sender = request.headers().get(REPORT_HEADER).and_then(|id| self.lock_reports().remove(id));
+            return match request.uri().authority().map(|authority| parse_service(authority.as_str())) {
+                Some(Ok(service)) => Reply::Detach((service, report_sender)),
+                _ => Reply::Response(create_status_response(StatusCode::BAD_REQUEST)),
+            };
+        }
+        let path = request.uri().path();
+        let (path, service) = match path.rsplit_once('/') {
+            Some((prefix @ (PING_PATH | DIAGNOSIS_PATH), name)) => match name.parse::<Name>() {
+                Ok(service) => (prefix, Some(service)),
+                Err(_) => return Reply::Response(create_status_response(StatusCode::BAD_REQUEST)),
+            },
+            _ => (path, None),
+        };
+        let client = &self.gateway.client;
+        Reply::Response(match (request.method(), path, service) {
+            (&Method::GET, STATUS_PATH, _) => {
+                let observation = Observation::take(client, STATUS_TIMEOUT).await;
+                create_json_response(StatusCode::OK, &Status::new(observation, self.addresses.clone()))
+            }
+            (&Method::GET, PING_PATH, Some(service)) => match client.ping(&service).await {
+                Ok(rtts) => create_json_response(StatusCode::OK, &Ping::new(service, rtts)),
+                Err(reason) => {
+                    create_json_response(StatusCode::BAD_GATEWAY, &explain_refusal(client, &service, reason).await)
+                }
+            },
+            (&Method::GET, DIAGNOSIS_PATH, service) => {
+                create_json_response(StatusCode::OK, &diagnose_client(client, service).await)
+            }
+            (&Method::GET, EVENTS_PATH, _) => {
+                let mut events = client.subscribe().await;
+                create_json_stream(stream::poll_fn(move |context| events.poll_recv(context)))
+            }
+            (&Method::POST, REPORT_PATH, _) => self.register_report(),
+            _ => create_status_response(StatusCode::NOT_FOUND),
+        })
+    }
+
+    /// The token alone stops a web page. The other checks keep a token that has leaked to one useless.
+    fn authorize_request(&self, request: &Request<Incoming>) -> Result<(), StatusCode> {
+        let get_header = |name| request.headers().get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
+        if request.headers().contains_key(header::ORIGIN)
+            || !self.gateway.policy.allows_authority(get_header(header::HOST))
+        {
+            return Err(StatusCode::FORBIDDEN);
+        }
+        verify_slices_are_equal(get_header(header::AUTHORIZATION).as_bytes(), self.authorization.as_bytes())
+            .map_err(|_| StatusCode::UNAUTHORIZED)
+    }
+
+    fn register_report(&self) -> Response<Body> {
+        let (id, (sender, receiver)) = (HeaderValue::from(rand::random::<u64>()), oneshot::channel());
+        let mut reports = self.lock_reports();
+        reports.retain(|_, sender| !sender.is_closed());
+        reports.insert(id.clone(), sender);
+        let mut response = create_json_stream(stream::once(receiver).flat_map(stream::iter));
+        response.headers_mut().insert(REPORT_HEADER, id);
+        response
+    }
+
+    fn lock_reports(&self) -> MutexGuard<'_, HashMap<HeaderValue, ReportSender>> {
+        self.reports.lock().expect("no code panics while it holds the reports")
+    }
+}
+
+fn encode_line(value: &impl Serialize) -> Bytes {
+    (serde_json::to_string(value).expect("the API's maps have string keys") + "\n").into()
+}
+
+fn create_json_response(status: StatusCode, value: &impl Serialize) -> Response<Body> {
+    create_response(status, JSON_TYPE, encode_line(value))
+}
+
+fn create_json_stream(values: impl Stream<Item: Serialize> + Send + 'static) -> Response<Body> {
+    let frames = values.map(|value| Ok(Frame::data(encode_line(&value))));
+    wrap_body(StatusCode::OK, "application/jsonl", StreamBody::new(frames).boxed_unsync())
+}
+
+fn create_status_response(status: StatusCode) -> Response<Body> {
+    create_response(status, "text/plain", format!("{status}\n"))
+}

@@ -1,0 +1,221 @@
+//! One sentence for each problem: what is wrong, and what to do.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_directory::{AdmissionError, Name};
+use weir_endpoint::{Reason, StartError, StreamError, StreamReport};
+use weir_transport::{DialError, Interception};
+
+const OK_CODE: &str = "ok";
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Diagnosis {
+    /// A stable name for scripts.
+    pub code: String,
+    /// One line without control characters.
+    pub message: String,
+}
+
+impl Diagnosis {
+    pub fn is_ok(&self) -> bool {
+        self.code == OK_CODE
+    }
+
+    /// `message` may quote what a proxy or a portal has sent, and ends up on a terminal.
+    fn new(code: &str, message: impl AsRef<str>) -> Self {
+        Self { code: code.into(), message: message.as_ref().replace(char::is_control, "\u{fffd}") }
+    }
+
+    pub(crate) fn for_success(identity: &Name, services: &[Name]) -> Self {
+        let detail = match services {
+            [] => "; run `weir doctor SERVICE` to check a service".into(),
+            [service] => format!(", and {service} accepts connections"),
+            _ => format!(", and {} services accept connections", services.len()),
+        };
+        Self::new(OK_CODE, format!("No problem found: {identity} is connected{detail}."))
+    }
+
+    pub(crate) fn for_empty_policy(identity: &Name) -> Self {
+        let message =
+            format!("Access is denied: the policy allows {identity} no service; ask your administrator for access.");
+        Self::new(Reason::Denied.code(), message)
+    }
+
+    pub(crate) fn for_silence() -> Self {
+        let message = "No relay answers, so the network is down or its port is blocked; check the connection, or set \
+                       HTTPS_PROXY if this network has a proxy.";
+        Self::new(Reason::NetworkUnavailable.code(), message)
+    }
+
+    /// `skew` is the local time minus a relay's, in seconds.
+    pub(crate) fn from_clock_skew(skew: i64) -> Self {
+        let amount = humantime::format_duration(Duration::from_secs(skew.unsigned_abs()));
+        let direction = if skew > 0 { "ahead" } else { "behind" };
+        let message = format!(
+            "This computer's clock is {amount} {direction}, which Weir tolerates but a service's login or certificate \
+             check may not; correct the date and time."
+        );
+        Self::new("clock_wrong", message)
+    }
+
+    pub(crate) fn from_start_error(error: &StartError) -> Self {
+        match error {
+            StartError::NotEnrolled(path) => {
+                let message = format!(
+                    "This computer is not enrolled ({} holds no identity); get a token from your administrator and run \
+                     `weir enroll TOKEN`.",
+                    path.display()
+                );
+                Self::new("not_enrolled", message)
+            }
+            _ => {
+                Self::new("state_unusable", format!("The client cannot start ({error}); correct that or enroll again."))
+            }
+        }
+    }
+
+    pub(crate) fn from_admission_error(error: AdmissionError) -> Self {
+        const ENROLL: &str = "get a new token from your administrator and run `weir enroll TOKEN`";
+        match error {
+            AdmissionError::Revoked => {
+                Self::new("revoked", format!("This client's credential has been revoked; {ENROLL}."))
+            }
+            AdmissionError::Expired | AdmissionError::RetiredKey => Self::new(
+                "credential_expired",
+                format!(
+                    "This client's credential has expired and no controller has renewed it; try again later, or {ENROLL}."
+                ),
+            ),
+            AdmissionError::DirectoryExpired => Self::new(
+                "directory_expired",
+                "The relays' directory has expired, so they admit nobody; ask your administrator to check the controller.",
+            ),
+            _ => Self::new("credential_refused", format!("The relays refuse this client ({error}); {ENROLL}.")),
+        }
+    }
+
+    pub(crate) fn from_dial_error(error: &DialError) -> Self {
+        let (code, message) = match error {
+            DialError::ProxyAuthentication { proxy, schemes, has_credentials } => {
+                let has_basic = schemes.iter().any(|scheme| scheme.eq_ignore_ascii_case("basic"));
+                let advice = match (has_basic, has_credentials) {
+                    (false, _) => {
+                        "Weir supports only Basic, so run a local authenticating proxy and set HTTPS_PROXY to it".into()
+                    }
+                    (true, true) => {
+                        "it rejected the configured one, so correct USER:PASSWORD in the proxy's URL".into()
+                    }
+                    (true, false) => format!("set HTTPS_PROXY=http://USER:PASSWORD@{proxy}"),
+                };
+                let schemes = if schemes.is_empty() { "no scheme named".into() } else { schemes.join(", ") };
+                ("proxy_authentication", format!("The proxy {proxy} wants a password ({schemes}); {advice}."))
+            }
+            // A portal that is also the proxy answers with a redirect or with 511 (RFC 6585).
+            DialError::ProxyRefused { status: 300..400 | 511, .. }
+            | DialError::Intercepted {
+                evidence: Interception::PlainHttp | Interception::WebSocketRefused(200..400 | 511),
+                ..
+            } => (
+                "captive_portal",
+                "A captive portal answers in place of the relays; open any http:// page in a browser and log in."
+                    .into(),
+            ),
+            DialError::Intercepted { address, evidence } => (
+                "intercepted",
+                format!(
+                    "A captive portal or a firewall answers in place of the relay {address} ({evidence}); log in with \
+                     a browser, or use another network."
+                ),
+            ),
+            DialError::ProxyRefused { proxy, address, status } => (
+                "proxy_refused",
+                format!(
+                    "The proxy {proxy} refuses to connect to {address} (status {status}); ask its operator to allow \
+                     that, or use another network."
+                ),
+            ),
+            DialError::ProxyUnreachable { proxy, reason } => (
+                "proxy_unreachable",
+                format!(
+                    "The proxy {proxy} is unreachable ({reason}); correct or remove HTTPS_PROXY or the proxy setting."
+                ),
+            ),
+            DialError::TimedOut { .. } | DialError::Refused { .. } | DialError::Handshake { .. } => (
+                "port_blocked",
+                format!(
+                    "This network blocks the relays' port, or the relays are down ({error}); set HTTPS_PROXY if the \
+                     network has a proxy, or use another network."
+                ),
+            ),
+            DialError::Dns { .. } | DialError::Unreachable { .. } => (
+                Reason::NetworkUnavailable.code(),
+                format!(
+                    "This computer has no route to the relays ({error}); check its connection, or set HTTPS_PROXY."
+                ),
+            ),
+            DialError::WrongKey { .. } | DialError::NoAddresses | DialError::InvalidAddress { .. } => (
+                "directory_outdated",
+                format!("The directory does not match the relays ({error}); tell your administrator, or enroll again."),
+            ),
+        };
+        Self::new(code, message)
+    }
+
+    pub(crate) fn from_reason(service: &Name, reason: Reason) -> Self {
+        let message = match reason {
+            Reason::Refused(error) => return Self::from_admission_error(error),
+            Reason::UnknownService => {
+                format!("There is no service named {service}; run `weir status` to list the services that you may use.")
+            }
+            Reason::Denied => {
+                format!("Access to {service} is denied by the policy; ask your administrator for access.")
+            }
+            Reason::ServiceDown => {
+                format!("The service {service} is down, although its site is online; tell the service's operator.")
+            }
+            Reason::SiteOffline => format!(
+                "The site of {service} is offline: none of its connectors is reachable; tell the site's operator."
+            ),
+            Reason::NetworkUnavailable => "No relay is reachable; run `weir doctor` to learn why.".into(),
+            _ => format!("The connection to {service} failed ({reason}); try again, and report it if it persists."),
+        };
+        Self::new(reason.code(), message)
+    }
+
+    pub(crate) fn from_stream_end(service: &Name, end: Result<StreamReport, StreamError>) -> Self {
+        let Err(StreamError { reason, report }) = end else {
+            return Self::new(OK_CODE, format!("The stream to {service} is complete."));
+        };
+        let cause =
+            report.as_ref().and_then(|report| report.cause.as_ref()).map_or(reason.to_string(), ToString::to_string);
+        let details = report.map(|report| {
+            let StreamReport { stream_id, sent_offset, confirmed_offset, received_offset, .. } = *report;
+            format!(
+                " stream_id={stream_id} sent_offset={sent_offset} confirmed_offset={confirmed_offset} \
+                 received_offset={received_offset}"
+            )
+        });
+        let (code, details) = (reason.code(), details.unwrap_or_default());
+        Self::new(code, format!("The stream to {service} was reset: {cause} [reason={code}{details}]"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_from_a_proxy_cannot_control_the_terminal() {
+        let schemes = vec!["NTLM\x1b[2J\n".into()];
+        let error = DialError::ProxyAuthentication { proxy: "proxy:3128".into(), schemes, has_credentials: true };
+        let message = Diagnosis::from_dial_error(&error).message;
+        assert!(message.contains("(NTLM\u{fffd}[2J\u{fffd}); Weir supports only Basic"), "{message}");
+    }
+
+    #[test]
+    fn clock_skew_has_an_amount_and_a_direction() {
+        assert!(Diagnosis::from_clock_skew(3660).message.contains("clock is 1h 1m ahead"));
+        assert!(Diagnosis::from_clock_skew(-900).message.contains("clock is 15m behind"));
+    }
+}

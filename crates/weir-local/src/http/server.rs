@@ -1,0 +1,168 @@
+//! Serves HTTP/1.1 on one socket, and gives the socket back when a request turns it into a tunnel.
+
+use std::{
+    future::poll_fn,
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use hyper::{Request, Response, StatusCode, body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+};
+
+use super::Body;
+use crate::gateway::{HANDSHAKE_TIMEOUT, close_with_reply};
+
+pub const CONNECT_REPLY: &[u8] = b"HTTP/1.1 200 Connection established\r\n\r\n";
+const KEEPALIVE_TIME: Duration = Duration::from_secs(15);
+
+pub enum Reply<T> {
+    Response(Response<Body>),
+    /// Ends HTTP after this response, which has status 101.
+    Upgrade(Response<Body>, T),
+    /// Ends HTTP without a response.
+    Detach(T),
+    /// Resets the connection.
+    Abort,
+}
+
+pub struct Detached<T> {
+    pub socket: TcpStream,
+    /// What the peer sent after the request.
+    pub unread_data: Vec<u8>,
+    pub value: T,
+}
+
+/// The socket is closed with a FIN only if every response was complete.
+pub async fn serve_requests<T, F>(
+    socket: TcpStream,
+    handle_request: impl Fn(Request<Incoming>) -> F,
+) -> Option<Detached<T>>
+where
+    F: Future<Output = Reply<T>>,
+{
+    let shared = Arc::new(SharedSocket { socket, is_flushed: AtomicBool::new(true) });
+    let (has_request, is_detached, slot) = (&AtomicBool::new(false), &AtomicBool::new(false), &Mutex::new(None));
+    let store_value = |value| *slot.lock().expect("no code panics while it holds the slot") = Some(value);
+    let service = service_fn(|request| {
+        has_request.store(true, Relaxed);
+        let reply = handle_request(request);
+        Box::pin(async move {
+            match reply.await {
+                Reply::Response(response) => Ok(response),
+                Reply::Upgrade(response, value) => {
+                    debug_assert_eq!(response.status(), StatusCode::SWITCHING_PROTOCOLS);
+                    store_value(value);
+                    Ok(response)
+                }
+                Reply::Detach(value) => {
+                    store_value(value);
+                    is_detached.store(true, Relaxed);
+                    std::future::pending().await
+                }
+                Reply::Abort => Err("the handler aborted the connection"),
+            }
+        })
+    });
+    let mut connection = http1::Builder::new()
+        .half_close(true)
+        .preserve_header_case(true)
+        .auto_date_header(false)
+        .header_read_timeout(None)
+        .serve_connection(TokioIo::new(SocketHandle(shared.clone())), service);
+    let serve = poll_fn(|context| match connection.poll_without_shutdown(context) {
+        // The response to an earlier, pipelined request may still be in hyper's buffer.
+        Poll::Pending if is_detached.load(Relaxed) && shared.is_flushed.load(Relaxed) => Poll::Ready(Ok(())),
+        poll => poll,
+    });
+    let result = tokio::select! {
+        result = serve => result,
+        () = wait_until_abandoned(&shared.socket, has_request) => return None,
+    };
+    let unread_data = connection.into_parts().read_buf.to_vec();
+    let socket = Arc::into_inner(shared)?.socket;
+    let value = slot.lock().ok()?.take();
+    match (result, value) {
+        (Ok(()), Some(value)) => return Some(Detached { socket, unread_data, value }),
+        // After a parse error, hyper has sent an error response of its own.
+        (Err(error), _) if !error.is_parse() => tracing::debug!(%error, "resetting an HTTP connection"),
+        _ => close_with_reply(socket, b"").await,
+    }
+    None
+}
+
+/// A peer that has closed looks like one that has half-closed and awaits its response, until a keepalive probe fails.
+async fn wait_until_abandoned(socket: &TcpStream, has_request: &AtomicBool) {
+    loop {
+        tokio::time::sleep(HANDSHAKE_TIMEOUT).await;
+        let keepalive = SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME));
+        if !has_request.load(Relaxed) || !matches!(keepalive.and(socket.take_error()), Ok(None)) {
+            return;
+        }
+    }
+}
+
+struct SharedSocket {
+    socket: TcpStream,
+    /// Whether hyper's write buffer is empty.
+    is_flushed: AtomicBool,
+}
+
+struct SocketHandle(Arc<SharedSocket>);
+
+impl AsyncRead for SocketHandle {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        loop {
+            ready!(self.0.socket.poll_read_ready(context))?;
+            match self.0.socket.try_read_buf(buffer) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result.map(drop)),
+            }
+        }
+    }
+}
+
+impl AsyncWrite for SocketHandle {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(data)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.0.is_flushed.store(false, Relaxed);
+        loop {
+            ready!(self.0.socket.poll_write_ready(context))?;
+            match self.0.socket.try_write_vectored(slices) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.0.is_flushed.store(true, Relaxed);
+        Poll::Ready(Ok(()))
+    }
+
+    /// [`serve_requests`] decides between a FIN and a reset.
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}

@@ -1,0 +1,20 @@
+//! The client's local interfaces: SOCKS5, an HTTP proxy, port forwards, the control API, and the commands that use it.
+//!
+//! Every accepted socket has `SO_LINGER` 0 until its data is complete, so that an application sees a reset, never EOF,
+//! when a stream breaks or this process is killed.
+
+mod browser;
+mod command;
+mod config;
+pub mod control;
+mod diagnosis;
+mod gateway;
+mod http;
+mod listeners;
+mod socks;
+mod target;
+
+pub use command::{Command, CommandContext, run_command};
+pub use config::LocalConfig;
+pub use control::ControlClient;
+pub use listeners::{BindError, ListenAddresses, Listeners};
