@@ -49,7 +49,7 @@ impl Default for ControllerConfig {
 }
 
 impl ControllerConfig {
-    pub(crate) fn validate(&self) -> Result<(), Error> {
+    pub fn validate(&self) -> Result<(), Error> {
         check_lifetime("controller.credential_lifetime", self.credential_lifetime)
             .and(check_lifetime("controller.directory_lifetime", self.directory_lifetime))
             .and(check_lifetime("controller.token_lifetime", self.token_lifetime))

@@ -1,0 +1,144 @@
+//! The `[connector]` table.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use serde::{
+    Deserialize, Deserializer,
+    de::{Error, MapAccess, Visitor, value::MapAccessDeserializer},
+};
+use weir_directory::Name;
+use weir_endpoint::Target;
+use weir_proto::{
+    connector::{ConnectorConfig, ServiceLimits},
+    link::Tuning,
+};
+
+use super::{
+    DEFAULT_DRAIN_TIMEOUT,
+    value::{
+        HostPort, MIB, parse_count, parse_duration, parse_interval, parse_limit, parse_rate, parse_size, parse_text,
+    },
+};
+
+#[derive(Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConnectorSettings {
+    #[serde(deserialize_with = "parse_size::<MIB, _>")]
+    buffer_limit: usize,
+    #[serde(deserialize_with = "parse_count::<1, 1000, _>")]
+    relay_count: usize,
+    #[serde(deserialize_with = "parse_duration::<0, _>")]
+    roaming_timeout: Duration,
+    #[serde(deserialize_with = "parse_limit")]
+    max_streams_per_identity: usize,
+    #[serde(deserialize_with = "parse_limit")]
+    max_circuits_per_identity: usize,
+    #[serde(deserialize_with = "parse_duration::<0, _>")]
+    pub drain_timeout: Duration,
+    pacing: bool,
+    bulk_connection: bool,
+    services: BTreeMap<Name, ServiceEntry>,
+}
+
+impl Default for ConnectorSettings {
+    fn default() -> Self {
+        let config = ConnectorConfig::default();
+        Self {
+            buffer_limit: config.buffer_limit,
+            relay_count: config.relay_count,
+            roaming_timeout: config.roaming_timeout,
+            max_streams_per_identity: config.max_streams_per_identity,
+            max_circuits_per_identity: config.max_circuits_per_identity,
+            drain_timeout: DEFAULT_DRAIN_TIMEOUT,
+            pacing: config.tuning.pacing,
+            bulk_connection: config.tuning.bulk_connection,
+            services: BTreeMap::new(),
+        }
+    }
+}
+
+impl ConnectorSettings {
+    /// The connector fills in `services` from [`Self::to_targets`].
+    pub fn to_connector_config(&self) -> ConnectorConfig {
+        ConnectorConfig {
+            buffer_limit: self.buffer_limit,
+            relay_count: self.relay_count,
+            roaming_timeout: self.roaming_timeout,
+            max_streams_per_identity: self.max_streams_per_identity,
+            max_circuits_per_identity: self.max_circuits_per_identity,
+            services: BTreeMap::new(),
+            tuning: Tuning { pacing: self.pacing, bulk_connection: self.bulk_connection },
+        }
+    }
+
+    pub fn to_targets(&self) -> BTreeMap<Name, Target> {
+        let create_target = |service: &ServiceSettings| Target {
+            address: service.target.to_string(),
+            limits: ServiceLimits {
+                max_streams: service.max_streams,
+                max_pending_connects: service.max_pending_connects,
+            },
+            rate_limit: service.rate_limit,
+            health_check_interval: service.health_check_interval,
+            connect_timeout: service.connect_timeout,
+        };
+        self.services.iter().map(|(name, ServiceEntry(service))| (name.clone(), create_target(service))).collect()
+    }
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ServiceSettings {
+    #[serde(deserialize_with = "parse_text")]
+    target: HostPort,
+    #[serde(default = "get_default_max_streams", deserialize_with = "parse_limit")]
+    max_streams: usize,
+    #[serde(default = "get_default_max_pending_connects", deserialize_with = "parse_limit")]
+    max_pending_connects: usize,
+    #[serde(default, deserialize_with = "parse_rate")]
+    rate_limit: Option<u64>,
+    #[serde(default, deserialize_with = "parse_interval")]
+    health_check_interval: Option<Duration>,
+    #[serde(default = "get_default_connect_timeout", deserialize_with = "parse_duration::<10, _>")]
+    connect_timeout: Duration,
+}
+
+fn get_default_max_streams() -> usize {
+    ServiceLimits::default().max_streams
+}
+
+fn get_default_max_pending_connects() -> usize {
+    ServiceLimits::default().max_pending_connects
+}
+
+fn get_default_connect_timeout() -> Duration {
+    Target::new("").connect_timeout
+}
+
+/// A table, or only its `target`. An untagged enum would hide which key of the table is wrong.
+#[derive(Debug)]
+struct ServiceEntry(ServiceSettings);
+
+impl<'de> Deserialize<'de> for ServiceEntry {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(ServiceVisitor).map(Self)
+    }
+}
+
+struct ServiceVisitor;
+
+impl<'de> Visitor<'de> for ServiceVisitor {
+    type Value = ServiceSettings;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("\"HOST:PORT\" or a table with the key `target`")
+    }
+
+    fn visit_str<E: Error>(self, target: &str) -> Result<ServiceSettings, E> {
+        ServiceSettings::deserialize(serde::de::value::MapDeserializer::new([("target", target)].into_iter()))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<ServiceSettings, A::Error> {
+        ServiceSettings::deserialize(MapAccessDeserializer::new(map))
+    }
+}

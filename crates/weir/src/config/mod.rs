@@ -1,0 +1,207 @@
+//! The configuration file, which has one format for every role. `docs/configuration.md` lists its keys.
+
+mod client;
+mod connector;
+#[cfg(feature = "server")]
+mod relay;
+#[cfg(test)]
+mod tests;
+pub mod value;
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow};
+use directories::ProjectDirs;
+use serde::{Deserialize, de::DeserializeOwned};
+use toml::{Table, Value};
+use tracing::level_filters::LevelFilter;
+use weir_directory::StateDirectory;
+use weir_transport::{ConfigError, Dialer, DialerConfig};
+
+const DEFAULT_FILE_NAME: &str = "weir.toml";
+const DEFAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+/// Keys whose values may hold a password, which no error message quotes.
+const SECRET_KEYS: [&str; 2] = ["dialer.proxy", "controller.database"];
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The file that was read, if any.
+    #[serde(skip)]
+    pub path: Option<PathBuf>,
+    state_directory: Option<PathBuf>,
+    pub log: LogSettings,
+    pub metrics: MetricsSettings,
+    dialer: DialerConfig,
+    pub client: client::ClientSettings,
+    pub connector: connector::ConnectorSettings,
+    #[cfg(feature = "server")]
+    pub relay: relay::RelaySettings,
+    #[cfg(feature = "server")]
+    pub controller: weir_controller::ControllerConfig,
+    #[cfg(feature = "server")]
+    pub admin: weir_controller::admin::AdminConfig,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogSettings {
+    #[serde(deserialize_with = "value::parse_text")]
+    pub level: LevelFilter,
+    pub file: Option<PathBuf>,
+}
+
+impl Default for LogSettings {
+    fn default() -> Self {
+        Self { level: LevelFilter::INFO, file: None }
+    }
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MetricsSettings {
+    pub listen: Option<SocketAddr>,
+}
+
+/// An invalid setting.
+struct KeyError {
+    /// From the top level down.
+    keys: Vec<String>,
+    message: String,
+}
+
+impl Config {
+    /// Reads `path`. Without one it reads the default file, which need not exist.
+    pub fn load(path: Option<&Path>) -> Result<Self> {
+        let default_path = || Some(get_project_directories()?.config_dir().join(DEFAULT_FILE_NAME));
+        let Some(path) = path.map(PathBuf::from).or_else(|| default_path().filter(|path| path.exists())) else {
+            return Ok(Self::default());
+        };
+        let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let mut config = Self::parse(&text).with_context(|| path.display().to_string())?;
+        config.resolve_paths(std::path::absolute(&path)?.parent().unwrap_or(Path::new("")));
+        Ok(Self { path: Some(path), ..config })
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let text = text.strip_prefix('\u{feff}').unwrap_or(text);
+        Self::from_table(text.parse().map_err(|error| describe_syntax_error(text, &error))?)
+    }
+
+    pub fn from_table(table: Table) -> Result<Self> {
+        Self::deserialize_tables(table.clone()).map_err(|error| error.describe(&table.into()))
+    }
+
+    fn deserialize_tables(mut table: Table) -> Result<Self, KeyError> {
+        if !cfg!(feature = "server") {
+            table.retain(|key, _| !matches!(key, "relay" | "controller" | "admin"));
+        }
+        let client_table = table.get_mut("client").and_then(Value::as_table_mut).map(std::mem::take);
+        let client = client::ClientSettings::from_table(client_table.unwrap_or_default())?;
+        let config = Self { client, ..deserialize_table("", table)? };
+        config.validate().map(|()| config)
+    }
+
+    /// Checks what the parser of a single value cannot.
+    fn validate(&self) -> Result<(), KeyError> {
+        match self.create_dialer() {
+            Ok(_) => {}
+            Err(error @ ConfigError::InvalidProxy) => return Err(KeyError::new("dialer.proxy", error)),
+            Err(error @ ConfigError::MissingProxy) => return Err(KeyError::new("dialer.mode", error)),
+            Err(error) => return Err(KeyError::new("dialer.congestion_control", error)),
+        }
+        #[cfg(feature = "server")]
+        {
+            let congestion_control = self.relay.congestion_control.clone();
+            Dialer::new(&DialerConfig { congestion_control, ..DialerConfig::default() })
+                .map_err(|error| KeyError::new("relay.congestion_control", error))?;
+            match (&self.relay.certificate_file, &self.relay.key_file) {
+                (Some(_), None) => return Err(KeyError::new("relay.certificate_file", "relay.key_file is not set")),
+                (None, Some(_)) => return Err(KeyError::new("relay.key_file", "relay.certificate_file is not set")),
+                _ => {}
+            }
+            self.controller.validate().map_err(|error| KeyError::new("", error))?;
+        }
+        Ok(())
+    }
+
+    fn resolve_paths(&mut self, base_directory: &Path) {
+        let paths = [
+            &mut self.state_directory,
+            &mut self.log.file,
+            #[cfg(feature = "server")]
+            &mut self.relay.certificate_file,
+            #[cfg(feature = "server")]
+            &mut self.relay.key_file,
+            #[cfg(feature = "server")]
+            &mut self.admin.credential,
+        ];
+        for path in paths.into_iter().flatten() {
+            *path = base_directory.join(&path);
+        }
+    }
+
+    pub fn get_state_directory(&self) -> Result<StateDirectory> {
+        let get_default_path = || {
+            let directories = get_project_directories()?;
+            Some(directories.state_dir().unwrap_or(directories.data_local_dir()).into())
+        };
+        let path = self.state_directory.clone().or_else(get_default_path);
+        path.map(StateDirectory::new).context("state_directory is not set, and the user has no home directory")
+    }
+
+    pub fn create_dialer(&self) -> Result<Dialer, ConfigError> {
+        Dialer::from_environment(&self.dialer)
+    }
+}
+
+impl KeyError {
+    fn new(key: &str, message: impl ToString) -> Self {
+        Self { keys: key.split_terminator('.').map(String::from).collect(), message: message.to_string() }
+    }
+
+    /// Formats the error as `KEY = VALUE: MESSAGE`.
+    fn describe(self, root: &Value) -> anyhow::Error {
+        let (mut keys, mut value) = (Vec::new(), root);
+        for key in &self.keys {
+            let Some(child) = value.get(key) else { break };
+            keys.push(key.as_str());
+            value = child;
+        }
+        let (key, message) = (keys.join("."), self.message);
+        if key.is_empty() {
+            anyhow!(message)
+        } else if value.is_table() || SECRET_KEYS.contains(&key.as_str()) {
+            anyhow!("{key}: {message}")
+        } else {
+            anyhow!("{key} = {value}: {message}")
+        }
+    }
+}
+
+/// `key` is where `table` is in the file.
+fn deserialize_table<T: DeserializeOwned>(key: &str, table: Table) -> Result<T, KeyError> {
+    serde_path_to_error::deserialize(Value::Table(table)).map_err(|error| {
+        let mut key_error = KeyError::new(key, error.inner().message());
+        key_error.keys.extend(error.path().iter().map(ToString::to_string));
+        key_error
+    })
+}
+
+fn describe_syntax_error(text: &str, error: &toml::de::Error) -> anyhow::Error {
+    let offset = error.span().map_or(0, |span| span.start);
+    let line_index = text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+    let line = text.lines().nth(line_index).unwrap_or_default().trim();
+    // A URL's password is followed by `@`.
+    let line = if line.contains('@') { line.split('=').next().unwrap_or_default().trim_end() } else { line };
+    anyhow!("line {}: {line}: {}", line_index + 1, error.message().trim_end())
+}
+
+fn get_project_directories() -> Option<ProjectDirs> {
+    ProjectDirs::from("", "", "weir")
+}

@@ -1,0 +1,96 @@
+//! JSON-line logs, written by a background thread so that a slow disk does not delay forwarding.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::Path,
+    sync::{Mutex, MutexGuard, PoisonError},
+    thread::{self, Thread},
+};
+
+use anyhow::{Context, Result};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::{filter::Targets, layer::SubscriberExt};
+
+use crate::config::LogSettings;
+
+/// Above this, the thread that logs waits for the output, which bounds memory without dropping a line.
+const MAX_PENDING_BYTES: usize = 8 << 20;
+
+static PENDING_LINES: Mutex<Vec<u8>> = Mutex::new(Vec::new());
+/// Locked before `PENDING_LINES` and for the whole write, so that lines stay in order.
+static OUTPUT: Mutex<Option<Box<dyn Write + Send>>> = Mutex::new(None);
+
+/// Starts logging to the configured file, or to standard error.
+pub fn start(settings: &LogSettings) -> Result<()> {
+    *lock_mutex(&OUTPUT) = Some(match &settings.file {
+        Some(path) => Box::new(open_file(path).with_context(|| format!("cannot open log.file {}", path.display()))?),
+        None => Box::new(io::stderr()),
+    });
+    let writer_thread = thread::Builder::new().name("log".into()).spawn(|| {
+        loop {
+            thread::park();
+            flush();
+        }
+    })?;
+    let layer = tracing_subscriber::fmt::layer()
+        .json()
+        .flatten_event(true)
+        .with_target(false)
+        .with_current_span(false)
+        .with_span_list(false)
+        .with_writer(move || LineWriter(writer_thread.thread().clone()));
+    let filter = Targets::new().with_default(settings.level.min(LevelFilter::WARN)).with_target("weir", settings.level);
+    Ok(tracing::subscriber::set_global_default(tracing_subscriber::registry().with(layer).with(filter))?)
+}
+
+/// Returns once every line that has been logged is written.
+pub fn flush() {
+    let mut output = lock_mutex(&OUTPUT);
+    let lines = std::mem::take(&mut *lock_mutex(&PENDING_LINES));
+    if let Some(Err(error)) = output.as_mut().map(|output| output.write_all(&lines)) {
+        _ = writeln!(io::stderr(), "cannot write {} bytes to the log: {error}", lines.len());
+    }
+}
+
+/// Makes a panic on any thread end the process. A node that has lost a thread could look alive and forward nothing.
+pub fn install_panic_hook() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        tracing::error!(event = "panicked", thread = thread::current().name(), error = %panic);
+        flush();
+        print_panic(panic);
+        std::process::exit(101);
+    }));
+}
+
+fn open_file(path: &Path) -> io::Result<File> {
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    File::options().create(true).append(true).open(path)
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Queues lines for the thread that it holds. The subscriber passes each line in one call.
+struct LineWriter(Thread);
+
+impl Write for LineWriter {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let mut pending_lines = lock_mutex(&PENDING_LINES);
+        pending_lines.extend_from_slice(line);
+        let is_full = pending_lines.len() > MAX_PENDING_BYTES;
+        drop(pending_lines);
+        if is_full {
+            flush();
+        } else {
+            self.0.unpark();
+        }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,158 @@
+//! The `weir` command line.
+
+mod config;
+#[cfg(feature = "server")]
+mod dev;
+mod http;
+mod logging;
+mod node;
+mod signals;
+
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+    process::ExitCode,
+};
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+use weir_directory::Role;
+
+use crate::config::Config;
+
+/// Reach private services through relays when both ends can only dial out
+#[derive(Parser)]
+#[command(name = "weir", version)]
+struct CommandLine {
+    /// The configuration file [default: weir.toml in the user's configuration directory, if it exists]
+    #[arg(long, global = true, value_name = "FILE", env = "WEIR_CONFIG", display_order = 100)]
+    config: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a whole network on loopback, each node its own process
+    #[cfg(feature = "server")]
+    Dev(dev::DevArgs),
+    /// Join a network with a token from its admin
+    Enroll {
+        token: String,
+        /// Replace an identity of another name or network
+        #[arg(long)]
+        replace: bool,
+    },
+    /// Run a client, which offers the network's services through local proxies and port forwards
+    Client,
+    #[command(flatten)]
+    Local(weir_local::Command),
+    /// Run a connector, which connects streams to a site's services
+    Connector,
+    /// Run a relay
+    #[cfg(feature = "server")]
+    Relay,
+    /// Run a controller, which enrolls nodes and signs the directory
+    #[cfg(feature = "server")]
+    Controller,
+    #[cfg(feature = "server")]
+    Admin(weir_controller::admin::AdminArgs),
+    /// Print a shell completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    logging::install_panic_hook();
+    let exit_code = run_command(CommandLine::parse()).unwrap_or_else(|error| {
+        tracing::error!(event = "failed", error = format!("{error:#}"));
+        logging::flush();
+        _ = writeln!(io::stderr(), "error: {error:#}");
+        ExitCode::FAILURE
+    });
+    logging::flush();
+    exit_code
+}
+
+fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Result<ExitCode> {
+    let load_config = || Config::load(config_path.as_deref());
+    match command {
+        #[cfg(feature = "server")]
+        Command::Dev(args) => run_single_threaded(dev::run_network(args))?,
+        Command::Enroll { token, replace } => run_single_threaded(enroll_node(load_config()?, &token, replace))?,
+        Command::Client => run_single_threaded(node::run_client(load_config()?))?,
+        Command::Local(command) => {
+            let config = load_config()?;
+            let context = weir_local::CommandContext {
+                state_directory: config.get_state_directory()?,
+                dialer: config.create_dialer()?,
+                client_config: config.client.to_client_config(),
+            };
+            return run_single_threaded(async { Ok(weir_local::run_command(command, context).await) });
+        }
+        Command::Connector => run_single_threaded(node::run_connector(load_config()?))?,
+        #[cfg(feature = "server")]
+        Command::Relay => run_multi_threaded(node::run_relay(load_config()?))?,
+        #[cfg(feature = "server")]
+        Command::Controller => run_multi_threaded(node::run_controller(load_config()?))?,
+        #[cfg(feature = "server")]
+        Command::Admin(args) => {
+            let config = load_config()?;
+            let context = weir_controller::admin::AdminContext {
+                state_directory: config.get_state_directory()?,
+                dialer: config.create_dialer()?,
+                admin: config.admin,
+                controller: config.controller,
+            };
+            run_single_threaded(async { Ok(weir_controller::admin::run(args, &context, &mut io::stdout()).await?) })?;
+        }
+        Command::Completions { shell } => {
+            // `generate` panics if its writer fails, as a closed pipe does.
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut CommandLine::command(), "weir", &mut script);
+            io::stdout().write_all(&script)?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn enroll_node(config: Config, token: &str, should_replace: bool) -> Result<()> {
+    let (dialer, state_directory) = (config.create_dialer()?, config.get_state_directory()?);
+    let identity = if should_replace {
+        weir_enrollment::replace_identity(&dialer, token, &state_directory).await?
+    } else {
+        weir_enrollment::enroll(&dialer, token, &state_directory).await?
+    };
+    let role: Role = identity.credential().role;
+    let config_option = config.path.map(|path| format!(" --config {}", path.display())).unwrap_or_default();
+    println!("Enrolled the {role} {}. Its keys are in {}.", identity.name(), state_directory.path().display());
+    println!("Start it with: weir {role}{config_option}");
+    Ok(())
+}
+
+fn run_single_threaded<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    run_task(&mut tokio::runtime::Builder::new_current_thread(), task)
+}
+
+/// Two threads are enough: a relay's workers have their own, and a controller is not on the data path.
+#[cfg(feature = "server")]
+fn run_multi_threaded<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    run_task(tokio::runtime::Builder::new_multi_thread().worker_threads(2), task)
+}
+
+fn run_task<T>(builder: &mut tokio::runtime::Builder, task: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = builder.enable_all().build()?;
+    let result = runtime.block_on(task);
+    // Dropping the runtime would wait for blocking calls, such as a DNS lookup or a read of standard input.
+    runtime.shutdown_background();
+    result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn command_line_definition_is_consistent() {
+        CommandLine::command().debug_assert();
+    }
+}

@@ -1,0 +1,147 @@
+//! Runs one role as a process: logs, metrics, signals and shutdown.
+
+use std::{convert::Infallible, future::pending, pin::pin};
+
+use anyhow::{Context, Result, bail};
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+use weir_endpoint::{Client, ClientOptions, Connector, ConnectorOptions};
+
+use crate::{
+    config::Config,
+    http, logging,
+    signals::{ReloadSignal, StopSignals},
+};
+
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub async fn run_client(config: Config) -> Result<()> {
+    let process = Process::start("client", &config).await?;
+    let state_directory = config.get_state_directory()?;
+    let listeners = weir_local::Listeners::bind(&config.client.local, &state_directory).await?;
+    let client = Client::start(ClientOptions {
+        state_directory,
+        dialer: config.create_dialer()?,
+        config: config.client.to_client_config(),
+    })
+    .await?;
+    let serve_listeners = async {
+        listeners.serve(client.clone()).await;
+        bail!("the local listeners stopped")
+    };
+    process.run(async || client.collect_metrics().await, serve_listeners, client.shutdown()).await
+}
+
+pub async fn run_connector(config: Config) -> Result<()> {
+    let mut reload_signal = ReloadSignal::new()?;
+    let process = Process::start("connector", &config).await?;
+    let connector = Connector::start(ConnectorOptions {
+        state_directory: config.get_state_directory()?,
+        dialer: config.create_dialer()?,
+        config: config.connector.to_connector_config(),
+        targets: config.connector.to_targets(),
+        drain_timeout: config.connector.drain_timeout,
+    })
+    .await?;
+    let reload_services = async {
+        loop {
+            reload_signal.receive().await;
+            match Config::load(config.path.as_deref()).map(|config| config.connector.to_targets()) {
+                Ok(targets) => {
+                    let service_count = targets.len();
+                    connector.set_targets(targets);
+                    tracing::info!(event = "services_reloaded", service_count);
+                }
+                Err(error) => tracing::error!(event = "reload_failed", error = format!("{error:#}")),
+            }
+        }
+    };
+    process.run(async || connector.collect_metrics().await, reload_services, connector.shutdown()).await
+}
+
+#[cfg(feature = "server")]
+pub async fn run_relay(config: Config) -> Result<()> {
+    let process = Process::start("relay", &config).await?;
+    let relay = weir_relay::Relay::start(weir_relay::RelayOptions {
+        state_directory: config.get_state_directory()?,
+        dialer: config.create_dialer()?,
+        listener: config.relay.to_listener_config(),
+        config: config.relay.to_relay_config(),
+        drain_timeout: config.relay.drain_timeout,
+    })
+    .await?;
+    process.run(async || relay.collect_metrics().await, pending(), relay.shutdown()).await
+}
+
+#[cfg(feature = "server")]
+pub async fn run_controller(config: Config) -> Result<()> {
+    let process = Process::start("controller", &config).await?;
+    let mut registry = Registry::default();
+    let metrics = weir_controller::Metrics::register(&mut registry);
+    let server =
+        weir_controller::Server::bind(config.controller.clone(), config.get_state_directory()?, metrics).await?;
+    let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
+    let server_task = tokio::spawn(server.serve(async { _ = stop_receiver.await }));
+    let shutdown = async {
+        drop(stop_sender);
+        _ = server_task.await;
+    };
+    process.run(async || &registry, pending(), shutdown).await
+}
+
+/// What every role has around its node.
+struct Process {
+    stop_signals: StopSignals,
+    metrics_listener: Option<TcpListener>,
+}
+
+impl Process {
+    async fn start(role: &str, config: &Config) -> Result<Self> {
+        let stop_signals = StopSignals::new()?;
+        logging::start(&config.log)?;
+        let descriptor_limit = weir_transport::platform::raise_descriptor_limit()
+            .inspect_err(|error| tracing::warn!(event = "descriptor_limit_not_raised", %error))
+            .ok();
+        let (version, pid) = (env!("CARGO_PKG_VERSION"), std::process::id());
+        tracing::info!(event = "starting", role, version, pid, descriptor_limit);
+        let mut metrics_listener = None;
+        if let Some(address) = config.metrics.listen {
+            let result = TcpListener::bind(address).await;
+            metrics_listener = Some(result.with_context(|| format!("cannot listen on metrics.listen {address}"))?);
+        }
+        Ok(Self { stop_signals, metrics_listener })
+    }
+
+    /// Polls `task` until a stop signal, then `shutdown` until it completes or a second signal arrives. Metrics are
+    /// served throughout.
+    async fn run<R: std::borrow::Borrow<Registry>>(
+        mut self,
+        collect_metrics: impl AsyncFn() -> R,
+        task: impl Future<Output = Result<Infallible>>,
+        shutdown: impl Future<Output = ()>,
+    ) -> Result<()> {
+        let encode_metrics = async || {
+            let mut text = String::new();
+            prometheus_client::encoding::text::encode(&mut text, collect_metrics().await.borrow())
+                .expect("writing to a String cannot fail");
+            text
+        };
+        let mut serve_metrics = pin!(async {
+            if let Some(listener) = self.metrics_listener {
+                http::serve_document(listener, "/metrics", METRICS_CONTENT_TYPE, encode_metrics).await;
+            }
+            pending::<Infallible>().await
+        });
+        tokio::select! {
+            () = self.stop_signals.receive() => tracing::info!(event = "stopping"),
+            Err(error) = task => return Err(error),
+            never = &mut serve_metrics => match never {},
+        }
+        tokio::select! {
+            () = shutdown => tracing::info!(event = "stopped"),
+            () = self.stop_signals.receive() => tracing::warn!(event = "drain_interrupted"),
+            never = serve_metrics => match never {},
+        }
+        Ok(())
+    }
+}
