@@ -250,6 +250,11 @@ impl Relay {
                 _ => (is_directory_expired && peer.role == Role::Client).then_some(AdmissionError::DirectoryExpired),
             });
         }
+        // Clients avoid a relay that is listed as down, so no extension would ever show that it has returned.
+        let down = self.neighbors.iter().filter(|(_, neighbor)| neighbor.is_down).map(|(name, _)| name.clone());
+        for name in down.collect::<Vec<_>>() {
+            self.connect_to_relay(now, &name);
+        }
         for &id in &self.infrastructure_links {
             let (Some(link), Some(state)) = (self.links.get(id), self.link_states.get_mut(id)) else { continue };
             if link.peer().role != Role::Relay || link.circuit_count() > 0 {
