@@ -25,8 +25,12 @@ const MAX_CONCURRENT_BUILDS: usize = 128;
 const HOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Above the cost of sharing a relay with the active circuit.
 const FAILED_RELAY_COST: Duration = Duration::from_secs(60);
+/// Above any penalty, because this client's own evidence outranks another node's blame.
+const UNRESPONSIVE_RELAY_COST: Duration = Duration::from_secs(120);
 /// Keeps the other entry relay out of a path, so that a disjoint standby can start there.
 const OTHER_ENTRY_COST: Duration = Duration::from_secs(5);
+/// Keeps one of the connector's last two free relays from the middle, so that a disjoint standby can end there.
+const SCARCE_RELAY_COST: Duration = Duration::from_millis(10);
 
 pub(super) struct CircuitState {
     pub session: SessionKey,
@@ -159,11 +163,16 @@ impl Client {
             None => self.select_connector(now, session).ok_or(Reason::SiteOffline)?,
         };
         let active = self.get_active_path(session).cloned();
+        let unresponsive = self.select_unresponsive_entries(now);
+        let attached = self.statuses.iter().filter(|status| has_connector(status, &connector));
+        let last_relays: Vec<_> = attached.map(|it| &it.name).filter(|it| !self.entries.contains_relay(it)).collect();
         let get_penalty = |name: &Name| {
             Some(match self.penalties.get(name).filter(|&&until| now < until) {
+                _ if unresponsive.contains(name) => UNRESPONSIVE_RELAY_COST,
                 // Among relays that have all failed, the one that failed first is the most likely to be back.
                 Some(&until) => FAILED_RELAY_COST + (until - now),
                 None if self.entries.contains_relay(name) => OTHER_ENTRY_COST,
+                None if last_relays.len() == 2 && last_relays.contains(&name) => SCARCE_RELAY_COST,
                 None => Duration::ZERO,
             })
         };
@@ -176,8 +185,7 @@ impl Client {
             get_penalty: &get_penalty,
         };
         let path = select_path(&request, &mut self.rng);
-        let is_attached = |status: &Status| matches!(&status.body, StatusBody::Relay(it) if it.connector_rtts.contains_key(&connector));
-        if path.is_none() && self.statuses.get(entry.as_str()).is_some_and(is_attached) {
+        if path.is_none() && self.statuses.get(entry.as_str()).is_some_and(|it| has_connector(it, &connector)) {
             // The entry relay is the only one that reaches the connector, so the path must start at another.
             self.penalize(&entry, now + HOP_TIMEOUT);
             self.request_tick();
@@ -190,11 +198,7 @@ impl Client {
         let (directory, state) = (self.directory.clone(), &self.sessions[session]);
         let first_stream = self.engine.sessions[session].streams.values().next();
         let service = first_stream.map(|&stream| &self.engine.streams[stream].service);
-        let is_attached = |connector: &Name| {
-            self.statuses
-                .iter()
-                .any(|it| matches!(&it.body, StatusBody::Relay(relay) if relay.connector_rtts.contains_key(connector)))
-        };
+        let is_attached = |connector: &Name| self.statuses.iter().any(|status| has_connector(status, connector));
         let mut candidates = Vec::new();
         for (name, connector) in directory.contents().connectors.iter() {
             if connector.site == state.route.site && !state.excluded_connectors.contains(name) && is_attached(name) {
@@ -238,4 +242,8 @@ impl Client {
         let was_active = self.engine.remove_circuit(&mut self.links, key, &Teardown::new(reason)).is_some();
         Some((state, was_active))
     }
+}
+
+fn has_connector(status: &Status, connector: &Name) -> bool {
+    matches!(&status.body, StatusBody::Relay(relay) if relay.connector_rtts.contains_key(connector))
 }

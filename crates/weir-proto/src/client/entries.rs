@@ -41,6 +41,8 @@ pub(super) struct Entries {
     backoffs: BTreeMap<Name, Backoff>,
     region_rtts: BTreeMap<Name, Duration>,
     next_dial_at: Instant,
+    /// Spaces the dials for a better entry relay, since the new link may turn out to be no better.
+    improvement_backoff: Backoff,
     /// The RTT of the last link that worked.
     last_rtt: Duration,
 }
@@ -118,7 +120,7 @@ pub(super) fn is_clearly_lower(candidate: Duration, current: Duration) -> bool {
 impl Client {
     /// The driver measures these when it starts and when the client has been offline.
     pub fn set_region_rtts(&mut self, region_rtts: BTreeMap<Name, Duration>) {
-        self.entries.region_rtts = region_rtts;
+        (self.entries.region_rtts, self.entries.improvement_backoff) = (region_rtts, Backoff::default());
         self.request_tick();
     }
 
@@ -133,6 +135,29 @@ impl Client {
 
     fn is_preferred(&self, now: Instant, entry: &Entry) -> bool {
         self.is_link_usable(entry.link) && !entry.is_retiring && !self.is_penalized(now, &entry.name)
+    }
+
+    /// The entry relays whose reply is late on all their links.
+    pub(super) fn select_unresponsive_entries(&self, now: Instant) -> Vec<Name> {
+        let links = self.links.iter().map(|(_, link)| link).filter(|link| link.is_connected());
+        let (late, timely): (Vec<_>, Vec<_>) = links.partition(|link| link.is_overdue(now));
+        let names = late.into_iter().map(|link| link.peer().name.clone());
+        names.filter(|name| timely.iter().all(|link| link.peer().name != *name)).collect()
+    }
+
+    /// Whether two or more links existed at `time` and none of them answers, which means the own network failed.
+    pub(super) fn have_links_failed(&self, now: Instant, time: Instant) -> bool {
+        let links = self.links.iter().map(|(_, link)| link).filter(|it| it.is_welcomed() && it.created_at() < time);
+        let lateness: Vec<_> = links.map(|link| link.is_overdue(now)).collect();
+        lateness.len() >= 2 && !lateness.contains(&false)
+    }
+
+    /// Whether the link's reply is late, and another link has been heard since.
+    pub(super) fn is_link_failing(&self, now: Instant, id: LinkId) -> bool {
+        let overdue_at = self.links.get(id).map_or(Instant::NEVER, Link::overdue_at);
+        let is_heard = |link: &Link<_>| link.last_received_at() >= overdue_at && !link.is_overdue(now);
+        let mut others = self.entries.list.iter().filter(|entry| self.is_preferred(now, entry));
+        others.any(|entry| self.links.get(entry.link).is_some_and(is_heard))
     }
 
     fn get_region(&self, relay: &Name) -> Option<&Name> {
@@ -180,14 +205,19 @@ impl Client {
         }
         let max_dial_count = if is_short { MAX_CONCURRENT_DIALS } else { 1 };
         let is_improvement = |client: &Self, name: &Name| {
-            is_short
-                || nearest_rtt.is_some_and(|nearest| is_clearly_lower(client.get_region_rtt(name), nearest))
-                || (has_other_region && client.get_region(name) != region_in_use.as_ref())
+            let is_better = nearest_rtt.is_some_and(|nearest| is_clearly_lower(client.get_region_rtt(name), nearest))
+                || (has_other_region && client.get_region(name) != region_in_use.as_ref());
+            is_short || (is_better && !client.is_penalized(now, name))
         };
         if dials.len() < max_dial_count
+            && (is_short || self.entries.improvement_backoff.is_due(now))
             && (dials.is_empty() || now >= self.entries.next_dial_at)
             && let Some(name) = self.select_relay_to_dial(now, is_improvement)
         {
+            if !is_short {
+                let (first, longest) = (Duration::from_secs(1), Duration::from_secs(120));
+                self.entries.improvement_backoff.record_failure(now, first, longest, &mut self.rng);
+            }
             self.dial_entry(now, name);
             return false;
         }

@@ -8,7 +8,7 @@ use weir_directory::{AdmissionError, Name, path::Path};
 use super::{Client, Route, builder::Stage, entries::is_clearly_lower};
 use crate::{
     Instant,
-    endpoint::{CircuitKey, RESUME_TIMEOUT, SessionKey, StreamKey},
+    endpoint::{CircuitKey, RESUME_TIMEOUT, SessionKey},
     handshake::CONNECTOR_HOP_INDEX,
     link::LinkId,
     time::{Backoff, to_u32},
@@ -136,7 +136,9 @@ impl Client {
                 return false;
             }
             // A ready spare on a silent link is kept while the client is offline, because that link may revive first.
-            let is_stranded = !self.is_link_usable(self.circuits[spare].link) && self.is_online();
+            let link = self.circuits[spare].link;
+            let is_stranded = (!self.is_link_usable(link) && self.is_online())
+                || (self.is_build_urgent(key) && !self.circuits[spare].is_ready() && self.is_link_failing(now, link));
             if is_stranded || self.is_circuit_draining(spare) || self.is_overlap_retry_due(now, key, spare) {
                 self.remove_circuit(spare, Reason::Finished);
             }
@@ -157,10 +159,13 @@ impl Client {
         is_spare_settled && state.activation_sent_at.is_none() && !self.is_build_urgent(key)
     }
 
+    fn get_roaming_hold(&self) -> Duration {
+        self.config.roaming_timeout.max(RESUME_TIMEOUT) + RECONNECT_TIMEOUT
+    }
+
     /// Returns whether the session still exists.
     fn check_deadlines(&mut self, now: Instant, key: SessionKey) -> bool {
-        let is_online = self.is_online();
-        let (session, state) = (&mut self.engine.sessions[key], &mut self.sessions[key]);
+        let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
         if !session.streams.is_empty() {
             state.last_used_at = now;
         }
@@ -174,24 +179,10 @@ impl Client {
             self.remove_session(now, key, Reason::Timeout);
             return false;
         }
-        if let Some(interruption) = &mut session.interruption {
-            if !is_online {
-                interruption.timeout = self.config.roaming_timeout.max(RESUME_TIMEOUT) + RECONNECT_TIMEOUT;
-            }
-            if now >= interruption.deadline() {
-                let reason = interruption.cause.reason;
-                let is_new = |&stream: &StreamKey| {
-                    self.engine.streams[stream].is_live() && self.engine.streams[stream].interruption.is_none()
-                };
-                // The service may already have accepted a stream whose `Open` followed the `Activate`.
-                if state.activation_sent_at.is_some() && session.streams.values().any(is_new) {
-                    self.engine.expire_interruption(now, key);
-                    return true;
-                }
-                self.abandon_session(now, key, reason);
-                return false;
-            }
+        if !self.check_interruption(now, key) {
+            return false;
         }
+        let (session, state) = (&self.engine.sessions[key], &self.sessions[key]);
         if let (Some(sent_at), Some(circuit)) = (state.activation_sent_at, session.circuit)
             && now - sent_at > SHORT_PENALTY + 2 * session.rtt
             && self.is_circuit_usable(circuit)
@@ -200,6 +191,31 @@ impl Client {
             self.handle_circuit_lost(now, circuit, &Teardown::new(Reason::Timeout), now);
         }
         self.sessions.contains_key(key)
+    }
+
+    /// Holds or gives up the streams of an interrupted session. Returns whether the session still exists.
+    fn check_interruption(&mut self, now: Instant, key: SessionKey) -> bool {
+        let Some(interruption) = &self.engine.sessions[key].interruption else { return true };
+        // Over a slow link, the deadline can come before the second link has been declared silent.
+        let is_roaming = !self.is_online()
+            || (now >= interruption.deadline() && self.have_links_failed(now, interruption.failed_at));
+        let roaming_hold = self.get_roaming_hold();
+        let Some(interruption) = &mut self.engine.sessions[key].interruption else { return true };
+        if is_roaming {
+            interruption.timeout = roaming_hold;
+        }
+        if now < interruption.deadline() {
+            return true;
+        }
+        let reason = interruption.cause.reason;
+        let mut streams = self.engine.sessions[key].streams.values();
+        // The connector may already have resumed streams and accepted new ones, so it must hear which have ended.
+        if self.sessions[key].activation_sent_at.is_some() && streams.any(|&it| self.engine.streams[it].is_live()) {
+            self.engine.expire_interruption(now, key);
+            return true;
+        }
+        self.abandon_session(now, key, reason);
+        false
     }
 
     /// A standby that had to share a relay is built again from time to time, in case that relay is no longer needed.
@@ -383,6 +399,15 @@ impl Client {
         timeout: Duration,
     ) {
         self.engine.interrupt_session(now, key, cause, failed_at, timeout);
+        // A build that waits for the failed relay would time out too late.
+        let is_suspect = |relay: &Name| cause.neighbor.as_ref() == Some(relay) || self.is_penalized(now, relay);
+        let is_doomed = |spare: &CircuitKey| {
+            let state = &self.circuits[*spare];
+            !state.is_ready() && state.path.as_ref().is_some_and(|path| path.relays[1..].iter().any(is_suspect))
+        };
+        if let Some(spare) = self.sessions[key].spare.filter(is_doomed) {
+            self.remove_circuit(spare, Reason::Finished);
+        }
         let state = &mut self.sessions[key];
         (state.needs_activation, state.activation_sent_at, state.backoff) = (true, None, Backoff::default());
         self.changed_sessions.push(key);
@@ -471,7 +496,9 @@ impl Client {
         self.changed_sessions.push(key);
         match notice {
             Notice::ClientSilent if self.engine.sessions[key].circuit == Some(circuit) => {
-                self.interrupt_session(now, key, &Teardown::new(Reason::ClientLinkSilent), now, RESUME_TIMEOUT);
+                // This client's own network is at fault, perhaps only its uplink, and the connector holds the streams.
+                let timeout = self.get_roaming_hold();
+                self.interrupt_session(now, key, &Teardown::new(Reason::ClientLinkSilent), now, timeout);
             }
             Notice::ClientSilent => {}
             Notice::Draining { hop_index: CONNECTOR_HOP_INDEX.. } => self.stop_accepting(now, key),

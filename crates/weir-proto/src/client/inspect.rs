@@ -78,7 +78,9 @@ impl Client {
             sessions: sessions.collect(),
             services: services.map(|(name, service)| (name.clone(), service.port)).collect(),
             refusal: self.refusal,
-            relay_time: self.relay_clock.map(|(unix_time, read_at)| unix_time + (now - read_at).as_secs()),
+            relay_time: self
+                .relay_clock
+                .map(|(unix_time, read_at)| unix_time.saturating_add((now - read_at).as_secs())),
         }
     }
 

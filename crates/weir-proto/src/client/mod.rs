@@ -241,7 +241,8 @@ impl Node for Client {
             Incoming::Violated { circuit, violation } => failure = Some((circuit, violation.into())),
             Incoming::Notice { circuit, notice } => self.handle_notice(now, circuit, notice),
             Incoming::Destroyed { circuits, teardown } => {
-                let travel_time = self.links.get(link).map_or(Duration::ZERO, |link| link.rtt() / 2);
+                // A whole RTT, because any queue may be in this direction.
+                let travel_time = self.links.get(link).map_or(Duration::ZERO, |link| link.rtt());
                 let failed_at = now - teardown.silence() - travel_time;
                 circuits.into_iter().for_each(|circuit| self.handle_circuit_lost(now, circuit, &teardown, failed_at));
             }
