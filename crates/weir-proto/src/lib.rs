@@ -22,3 +22,10 @@ pub mod wire;
 pub use node::Node;
 pub use rate::TokenBucket;
 pub use time::Instant;
+
+/// The seed is fixed, so that a failing property fails on every run.
+#[cfg(test)]
+fn create_property_config(cases: u32) -> proptest::test_runner::Config {
+    use proptest::test_runner::{Config, RngSeed};
+    Config { cases, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() }
+}

@@ -82,3 +82,75 @@ pub fn are_slots_unused(payload: &Payload, hop_index: u8) -> bool {
 fn is_zero(slots: &[u8]) -> bool {
     slots.as_chunks::<TAG_SIZE>().0.iter().all(|slot| u128::from_ne_bytes(*slot) == 0)
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+    use crate::wire::{BODY_SIZE, PAYLOAD_SIZE, get_body, get_body_mut};
+
+    /// Returns the sealing side and the opening side of each hop.
+    fn create_layers(key: [u8; 16]) -> (Vec<Layer>, Vec<Layer>) {
+        let create_pair = |hop_index| {
+            let key = key.map(|byte| byte ^ hop_index);
+            (Layer::new(hop_index, key, [0; 16]), Layer::new(hop_index, [0; 16], key))
+        };
+        (0..HOP_COUNT as u8).map(create_pair).unzip()
+    }
+
+    fn seal_body(layers: &mut [Layer], lane: Lane, body: &[u8]) -> Payload {
+        let mut payload = [0; PAYLOAD_SIZE];
+        get_body_mut(&mut payload).copy_from_slice(body);
+        layers.iter_mut().rev().for_each(|layer| layer.seal(lane, &mut payload));
+        payload
+    }
+
+    proptest! {
+        #![proptest_config(crate::create_property_config(300))]
+
+        #[test]
+        fn a_cell_is_clear_at_its_own_hop_only(
+            key: [u8; 16],
+            body in vec(any::<u8>(), BODY_SIZE),
+            cells in vec((0..HOP_COUNT, 0..2usize), 1..20),
+        ) {
+            let (mut sealing, mut opening) = create_layers(key);
+            for (last_hop, lane) in cells.into_iter().map(|(hop, lane_index)| (hop, Lane::ALL[lane_index])) {
+                let mut payload = seal_body(&mut sealing[..=last_hop], lane, &body);
+                for (hop, layer) in opening[..=last_hop].iter_mut().enumerate() {
+                    prop_assert_eq!(layer.open(lane, &mut payload), Ok(()));
+                    prop_assert_eq!([is_innermost(&payload), get_body(&payload) == body], [hop == last_hop; 2]);
+                }
+            }
+        }
+
+        #[test]
+        fn the_next_hop_catches_a_flipped_bit(
+            key: [u8; 16],
+            hop in 0..HOP_COUNT,
+            bit in prop_oneof![0..8 * HOP_COUNT * TAG_SIZE, 0..8 * PAYLOAD_SIZE],
+        ) {
+            let (mut sealing, mut opening) = create_layers(key);
+            let mut payload = seal_body(&mut sealing[hop..], Lane::Bulk, &[7; BODY_SIZE]);
+            payload[bit / 8] ^= 1 << (bit % 8);
+            prop_assert_eq!(opening[hop].open(Lane::Bulk, &mut payload), Err(IntegrityError));
+        }
+
+        #[test]
+        fn only_the_next_cell_of_its_lane_opens(
+            key: [u8; 16],
+            opened_count in 0..4usize,
+            index in 0..5usize,
+            lane_index in 0..2usize,
+        ) {
+            let (mut sealing, mut opening) = create_layers(key);
+            let cells = [(); 5].map(|()| seal_body(&mut sealing, Lane::Interactive, &[7; BODY_SIZE]));
+            for mut cell in cells.into_iter().take(opened_count) {
+                prop_assert_eq!(opening[0].open(Lane::Interactive, &mut cell), Ok(()));
+            }
+            let is_opened = opening[0].open(Lane::ALL[lane_index], &mut cells[index].clone()).is_ok();
+            prop_assert_eq!(is_opened, index == opened_count && lane_index == 0);
+        }
+    }
+}

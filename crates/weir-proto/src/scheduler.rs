@@ -79,3 +79,52 @@ impl<K: Copy> Scheduler<K> {
         self.backlogged.retain(&is_live);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    const BACKLOGGED_COUNT: usize = 3;
+    const FLOW_COUNT: usize = 6;
+
+    proptest! {
+        #![proptest_config(crate::create_property_config(300))]
+
+        /// Before each cell, one of the other flows may gain cells, however it times its pauses.
+        #[test]
+        fn no_flow_starves_a_backlogged_one(arrivals in vec((BACKLOGGED_COUNT..2 * FLOW_COUNT, 1..10u32), 1000)) {
+            let (mut scheduler, mut backlogs) = (Scheduler::default(), [0; FLOW_COUNT]);
+            let (mut is_queued, mut sent_counts) = ([false; FLOW_COUNT], [0usize; FLOW_COUNT]);
+            for (flow, cell_count) in (0..BACKLOGGED_COUNT).map(|flow| (flow, u32::MAX)).chain(arrivals) {
+                if flow < FLOW_COUNT && backlogs[flow] == 0 {
+                    backlogs[flow] = cell_count;
+                    if !std::mem::replace(&mut is_queued[flow], true) {
+                        scheduler.push_sparse(flow);
+                    }
+                }
+                while let Some(idle_flow) = scheduler.current().filter(|&flow| backlogs[flow] == 0) {
+                    is_queued[idle_flow] = !scheduler.retire_current();
+                }
+                let flow = scheduler.current().unwrap();
+                (backlogs[flow], sent_counts[flow]) = (backlogs[flow] - 1, sent_counts[flow] + 1);
+                scheduler.charge_current();
+                prop_assert_eq!(scheduler.len(), is_queued.iter().filter(|&&is_queued| is_queued).count());
+            }
+            let (lowest, quantum) = (*sent_counts[..BACKLOGGED_COUNT].iter().min().unwrap(), usize::from(QUANTUM));
+            prop_assert!(sent_counts[..BACKLOGGED_COUNT].iter().all(|&count| count <= lowest + quantum));
+            // A flow that pauses can have a sparse turn and a backlogged one in the same round.
+            prop_assert!(sent_counts.iter().all(|&count| count <= 2 * (lowest + quantum)), "{sent_counts:?}");
+        }
+
+        #[test]
+        fn an_idle_flow_goes_next(flow_count in 1..50usize, cell_count in 0..500usize) {
+            let mut scheduler = Scheduler::default();
+            (0..flow_count).for_each(|flow| scheduler.push_backlogged(flow));
+            (0..cell_count).for_each(|_| scheduler.charge_current());
+            scheduler.push_sparse(flow_count);
+            prop_assert_eq!(scheduler.current(), Some(flow_count));
+        }
+    }
+}

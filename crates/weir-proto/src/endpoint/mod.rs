@@ -12,6 +12,8 @@ mod report;
 mod send_half;
 mod session;
 mod stream;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 

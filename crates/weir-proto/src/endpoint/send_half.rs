@@ -157,7 +157,8 @@ impl SendHalf {
 
     /// Takes the last confirmation, from an `End`.
     pub fn apply_final_confirmation(&mut self, confirmed: u64) {
-        self.confirmed = self.confirmed.max(confirmed.min(self.highest_sent + u64::from(self.is_finished())));
+        let is_fin_possible = self.is_finished() && self.highest_sent == self.end();
+        self.confirmed = self.confirmed.max(confirmed.min(self.highest_sent + u64::from(is_fin_possible)));
     }
 
     /// Prepares to send everything unacknowledged again. The receiver drops what it already has.

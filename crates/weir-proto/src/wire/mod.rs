@@ -4,6 +4,8 @@ mod cell;
 mod frame;
 mod message;
 mod reason;
+#[cfg(test)]
+mod tests;
 
 pub use cell::{
     BODY_SIZE, CELL_SIZE, CellHeader, CircuitId, HEADER_SIZE, HOP_COUNT, Lane, PAYLOAD_SIZE, Payload, TAG_SIZE,

@@ -1,0 +1,105 @@
+//! Property tests: every decoder survives any input, and reads back what was written.
+
+use proptest::{collection::vec, prelude::*};
+use weir_directory::{SignedCredential, SignedStatus, Update, decode, encode};
+
+use super::*;
+use crate::{
+    create_property_config,
+    handshake::{Initiator, Responder, StaticKey},
+};
+
+/// Small bytes are variant indexes and short lengths, so they lead deep into a decoder.
+fn generate_bytes(max_length: usize) -> impl Strategy<Value = Vec<u8>> {
+    vec(prop_oneof![4 => 0..16u8, 1 => Just(b'a'), 1 => Just(0xff), 1 => any::<u8>()], 0..max_length)
+}
+
+proptest! {
+    #![proptest_config(create_property_config(2000))]
+
+    #[test]
+    fn read_item_consumes_input_or_fails(mut record in generate_bytes(2 * CELL_SIZE)) {
+        let mut rest = record.as_mut_slice();
+        while let length @ 1.. = rest.len() && read_item(&mut rest).is_ok() {
+            prop_assert!(rest.len() < length);
+        }
+    }
+
+    #[test]
+    fn a_decoded_frame_is_written_and_read_back(bytes in generate_bytes(40)) {
+        for frame in (0..=bytes.len()).filter_map(|length| decode::<Frame>(&bytes[..length])) {
+            let mut record = frame.encode_record();
+            let item = read_item(&mut record.as_mut_slice());
+            prop_assert!(matches!(item, Ok(Item::Frame(read)) if read == frame));
+            let length = record.len();
+            prop_assert!(read_item(&mut &mut record[..length - 1]).is_err());
+        }
+    }
+
+    #[test]
+    fn a_decoded_message_is_written_and_read_back(bytes in generate_bytes(BODY_SIZE)) {
+        let mut rest = bytes.as_slice();
+        while let Ok(Some((message, data))) = read_message(&mut rest) {
+            let encoded = [encode(&message).as_slice(), data].concat();
+            prop_assert_eq!(read_message(&mut encoded.as_slice()), Ok(Some((message, data))));
+        }
+    }
+
+    #[test]
+    fn data_messages_fill_a_body_exactly(writes in vec((any::<u64>(), any::<u64>(), 0..1500usize), 1..8)) {
+        let (mut body, mut expected) = ([0xff; BODY_SIZE], Vec::new());
+        let mut writer = BodyWriter::new(&mut body);
+        for (stream, offset, available) in writes {
+            if let Some(space) = writer.write_data(stream, offset, available) {
+                prop_assert!((1..=available).contains(&space.len()));
+                space.fill(stream as u8);
+                expected.push((Message::Data { stream, offset, length: space.len() as u16 }, space.to_vec()));
+            }
+        }
+        prop_assume!(writer.finish());
+        let mut rest = body.as_slice();
+        let messages = std::iter::from_fn(|| read_message(&mut rest).unwrap().map(|(it, data)| (it, data.to_vec())));
+        prop_assert_eq!(messages.collect::<Vec<_>>(), expected);
+    }
+
+    #[test]
+    fn a_cell_header_is_read_back(word: u32) {
+        let bytes = (word | 1 << 31).to_be_bytes();
+        prop_assert_eq!(CellHeader::decode(bytes).encode(), bytes);
+    }
+
+    #[test]
+    fn decoded_structures_have_a_stable_encoding(bytes in generate_bytes(400)) {
+        macro_rules! check { ($($type:ty),*) => { $(
+            if let Ok((value, _)) = postcard::take_from_bytes::<$type>(&bytes) {
+                prop_assert_eq!(decode::<$type>(&encode(&value)).map(|it| encode(&it)), Some(encode(&value)));
+            }
+        )* } }
+        check!(Gossip, Hello, SignedCredential, SignedStatus, Update, Teardown);
+        let is_version_refused = Hello::decode(&bytes) == Err(CloseReason::UnsupportedVersion);
+        prop_assert_eq!(is_version_refused, bytes.first() != Some(&PROTOCOL_VERSION));
+    }
+}
+
+proptest! {
+    #![proptest_config(create_property_config(200))]
+
+    #[test]
+    fn a_random_or_altered_handshake_fails(hop_index in 0..HOP_COUNT as u8, bit: usize, junk in generate_bytes(1100)) {
+        let rng = &mut <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(bit as u64);
+        let keys = weir_directory::NodeKeys::generate(rng);
+        let (client_key, hop_key) = (StaticKey::new([1; 32]), StaticKey::new(keys.agreement));
+        let corrupt = |message: &[u8]| {
+            let mut altered = message.to_vec();
+            altered[bit / 8 % message.len()] ^= 1 << (bit % 8);
+            [altered, junk.clone()]
+        };
+        for index in 0..2 {
+            let public_key = keys.public_keys().agreement;
+            let (initiator, request) = Initiator::start(hop_index, &client_key, &public_key, b"", rng)?;
+            prop_assert!(Responder::start(hop_index, &hop_key, &corrupt(&request)[index], rng).is_err());
+            let (_, reply) = Responder::start(hop_index, &hop_key, &request, rng)?.0.finish(b"")?;
+            prop_assert!(initiator.finish(&corrupt(&reply)[index]).is_err());
+        }
+    }
+}
