@@ -20,6 +20,8 @@ use crate::{
 /// A node that never waits longer than `SPIN_INTERVAL` in this many iterations would spin in a real process.
 const MAX_ITERATION_COUNT: usize = 5000;
 const SPIN_INTERVAL: Duration = Duration::from_micros(2);
+/// From one worker to one relay.
+const MAX_DIALS_PER_SECOND: usize = 16;
 const LAST_HANDSHAKE_FLIGHT: u8 = 3;
 
 impl Simulation {
@@ -50,7 +52,7 @@ impl Simulation {
             self.handle_stream_events(worker)?;
             self.observe_client_streams(worker);
             while let Some(action) = with_node!(self.workers[worker].machine, node => node.links().poll_action()) {
-                self.perform_action(worker, action);
+                self.perform_action(worker, action)?;
             }
             let has_had_events = self.handle_stream_events(worker)?;
             let deadline = with_node!(self.workers[worker].machine, node => node.next_deadline());
@@ -83,10 +85,10 @@ impl Simulation {
         Ok(())
     }
 
-    fn perform_action(&mut self, worker: usize, action: Action) {
+    fn perform_action(&mut self, worker: usize, action: Action) -> Result<(), Failure> {
         let sockets = &mut self.workers[worker].sockets;
         match action {
-            Action::Dial(link, connection, dial) => self.start_dial(worker, link, connection, &dial),
+            Action::Dial(link, connection, dial) => self.start_dial(worker, link, connection, &dial)?,
             Action::Transmit(link) => {
                 let sockets = [Connection::Interactive, Connection::Bulk].map(|it| sockets.get(&(link, it)).copied());
                 sockets.into_iter().flatten().for_each(|socket| self.write_socket(socket));
@@ -105,6 +107,7 @@ impl Simulation {
                 sockets.into_iter().flatten().for_each(|socket| self.close_socket(socket));
             }
         }
+        Ok(())
     }
 
     /// Returns the dialer's socket, which has no state yet.
@@ -119,7 +122,7 @@ impl Simulation {
         socket
     }
 
-    fn start_dial(&mut self, worker: usize, link: LinkId, connection: Connection, dial: &Dial) {
+    fn start_dial(&mut self, worker: usize, link: LinkId, connection: Connection, dial: &Dial) -> Result<(), Failure> {
         tracing::debug!(event = "dial", relay = %dial.relay, ?connection);
         let host = self.workers[worker].host;
         let relay = self.topology.find_host(&dial.relay).expect("the directory lists only hosts of the topology");
@@ -128,6 +131,17 @@ impl Simulation {
         self.workers[worker].sockets.insert((link, connection), socket);
         self.network.send_segment(&mut self.clock, socket, Segment::Handshake(0));
         self.clock.schedule(self.clock.now + dial.timeout, Event::Task(worker, Task::ExpireDial(socket)));
+        let dials = &mut self.workers[worker].dials;
+        dials.retain(|(time, _)| self.clock.now - *time < Duration::from_secs(1));
+        dials.push_back((self.clock.now, relay));
+        if !self.has_forged_cells && dials.iter().filter(|(_, host)| *host == relay).count() > MAX_DIALS_PER_SECOND {
+            return Err(self.create_failure(format!(
+                "{} floods {} with dials",
+                self.topology.get_name(host),
+                dial.relay
+            )));
+        }
+        Ok(())
     }
 
     pub(crate) fn close_socket(&mut self, socket: SocketId) {

@@ -1,6 +1,6 @@
 //! Faults of processes and of the network.
 
-use rand::RngExt;
+use rand::{RngExt, seq::IndexedRandom};
 use weir_directory::{Role, Scope};
 use weir_proto::{Instant, Node};
 
@@ -31,6 +31,8 @@ pub enum Fault {
     Drain(HostId),
     /// The host's open connections go silent for good.
     ChangeAddress(HostId),
+    /// A middlebox resets one of the host's connections, drawn at random.
+    ResetConnection(HostId),
     /// Signs a directory without the identity and gives it to one relay.
     Revoke(HostId),
     /// Ends the host's cuts, and wakes or restarts its process.
@@ -73,6 +75,13 @@ impl Simulation {
                 self.record_disturbance(host, DisturbanceKind::Silence);
                 self.disturbances.last_mut().expect("one was just recorded").ended_at = self.clock.now;
                 self.network.select_sockets(host).into_iter().for_each(|socket| self.network.sever_connection(socket));
+            }
+            Fault::ResetConnection(host) => {
+                self.record_disturbance(host, DisturbanceKind::Partition);
+                let socket = self.network.select_sockets(host).choose(&mut self.rng).copied();
+                for socket in socket.into_iter().flat_map(|socket| [socket, socket.peer()]) {
+                    self.network.close_socket(&mut self.clock, socket);
+                }
             }
             Fault::Revoke(host) => {
                 self.record_disturbance(host, DisturbanceKind::Revocation);

@@ -28,3 +28,9 @@ pub use promises::Expectation;
 pub use random_scenario::{Summary, explore_seeds, run_seed};
 pub use simulation::{Failure, Interceptor, Route, Simulation};
 pub use topology::{AccessLink, HostId, Topology};
+
+/// Prints the events of every simulation in this process to stdout. Only the first call has an effect.
+pub fn print_trace(level: tracing::Level) {
+    let _ =
+        tracing_subscriber::fmt().with_max_level(level).without_time().with_target(false).with_level(false).try_init();
+}

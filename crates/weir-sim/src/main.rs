@@ -31,7 +31,7 @@ enum Command {
 fn main() -> ExitCode {
     let (summary, failures) = match Command::parse() {
         Command::Run { seed, level } => {
-            tracing_subscriber::fmt().with_max_level(level).without_time().with_target(false).with_level(false).init();
+            weir_sim::print_trace(level);
             match weir_sim::run_seed(seed) {
                 Ok(summary) => (Some(summary), Vec::new()),
                 Err(failure) => (None, vec![(seed, failure.to_string())]),

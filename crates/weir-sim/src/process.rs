@@ -90,6 +90,8 @@ pub(crate) struct Worker {
     pub early_reports: BTreeMap<StreamKey, Vec<(Instant, StreamReport)>>,
     pub timer_at: Instant,
     pub spin_count: usize,
+    /// The time and relay of each recent dial.
+    pub dials: VecDeque<(Instant, HostId)>,
 }
 
 pub(crate) struct Process {
@@ -146,6 +148,7 @@ impl Simulation {
                 early_reports: BTreeMap::new(),
                 timer_at: Instant::NEVER,
                 spin_count: 0,
+                dials: VecDeque::new(),
             });
             self.set_timer(self.workers.len() - 1, now);
         }
@@ -173,8 +176,7 @@ impl Simulation {
                 }
             }
         }
-        for socket in self.network.select_sockets(host) {
-            self.close_socket(socket);
-        }
+        let sockets = (0..self.socket_states.len()).map(SocketId).filter(|&it| self.network.get_host(it) == host);
+        sockets.collect::<Vec<_>>().into_iter().for_each(|socket| self.close_socket(socket));
     }
 }

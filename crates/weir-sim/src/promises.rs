@@ -92,6 +92,12 @@ impl Simulation {
         }
     }
 
+    /// Nothing is promised to a raw socket's stream.
+    fn is_availability_expected(&self, handle: StreamHandle) -> bool {
+        let stream = &self.streams[handle.0];
+        self.expectation == Expectation::Availability && (stream.client.is_some() || stream.service.is_none())
+    }
+
     /// Whether a matching disturbance of the stream's client, or of a connector of its site, can explain an event now.
     fn is_endpoint_disturbed(&self, handle: StreamHandle, is_match: impl Fn(&Disturbance, Side) -> bool) -> bool {
         let stream = &self.streams[handle.0];
@@ -152,7 +158,7 @@ impl Simulation {
         if let Some(Outcome::Reset(reason) | Outcome::Refused(reason)) = outcome {
             self.check_loss(handle, reason)?;
         }
-        if self.expectation == Expectation::Safety || self.is_endpoint_disturbed(handle, |_, _| true) {
+        if !self.is_availability_expected(handle) || self.is_endpoint_disturbed(handle, |_, _| true) {
             return Ok(());
         }
         let message = if kind == ReportKind::Interrupted && self.streams[handle.0].exposures.is_empty() {
@@ -180,7 +186,7 @@ impl Simulation {
             is_unopened || !(is_roaming || disturbance.kind == DisturbanceKind::Drain)
         };
         let lacks_relays = self.topology.select_hosts(Role::Relay).len() <= 3 && !self.disturbances.is_empty();
-        let is_explained = self.expectation == Expectation::Safety
+        let is_explained = !self.is_availability_expected(handle)
             || is_aborted
             || stream.refused_count > 0
             || stream.lacked_alternative

@@ -12,11 +12,11 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use weir_directory::Role;
-use weir_proto::endpoint::ReportKind;
+use weir_proto::{connector::ServiceLimits, endpoint::ReportKind};
 
 use crate::{
     AccessLink, Application, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StreamPlan, Topology,
-    create_credit_interceptor,
+    create_credit_interceptor, get_service_name,
 };
 
 /// Covers the start of a network without a controller.
@@ -81,12 +81,13 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         tracing::info!(event = "credit_faults", probability);
         simulation.interceptor = Some(create_credit_interceptor(seed, probability, ends_at));
     }
+    let mut recovered_at = simulation.now();
     for _ in 0..generator.rng.random_range(1..=2) {
         generator.add_streams(&mut simulation);
         if generator.is_harsh {
             for _ in 0..generator.rng.random_range(1..=4) {
                 simulation.run_for(generator.draw_duration(3000))?;
-                generator.schedule_fault(&mut simulation);
+                recovered_at = recovered_at.max(simulation.now() + generator.schedule_fault(&mut simulation));
             }
         } else {
             simulation.run_for(generator.draw_duration(6000))?;
@@ -94,7 +95,7 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
             simulation.run_for(duration + FAULT_SPACING)?;
         }
     }
-    simulation.run_for(if generator.is_harsh { FAULT_SPACING } else { Duration::ZERO })?;
+    simulation.run_for(recovered_at - simulation.now())?;
     simulation.run_until_idle(simulation.topology.client_config.roaming_timeout + STALL_TIMEOUT)?;
     let streams = simulation.streams();
     let client_ends = streams.iter().filter_map(|stream| stream.client.as_ref());
@@ -142,6 +143,13 @@ impl Generator {
             topology.client_config.buffer_limit = self.choose(&[64 << 10, 1 << 20, 256 << 20]);
             topology.connector_config.buffer_limit = self.choose(&[64 << 10, 1 << 20, 256 << 20]);
             topology.client_config.standby_circuits = self.rng.random_bool(0.8);
+            topology.relay_config.bandwidth_limit = self.rng.random_bool(0.2).then_some(400_000);
+            topology.relay_config.max_circuits_per_identity = self.choose(&[2, 1024, 1024, 1024]);
+            topology.connector_config.max_streams_per_identity = self.choose(&[2, 4096, 4096, 4096]);
+            topology.connector_config.relay_count = self.choose(&[1, 2, 4, 4]);
+            let limits =
+                ServiceLimits { max_streams: self.choose(&[3, 100]), max_pending_connects: self.choose(&[1, 100]) };
+            topology.connector_config.services.insert(get_service_name(0), limits);
         }
         for index in 0..self.choose(&[3, 4, 4, 5, 6, 6, 7]) {
             topology.add_relay(index % region_count);
@@ -221,7 +229,11 @@ impl Generator {
             _ => self.choose(&simulation.topology.select_hosts(role)),
         };
         let mut duration = if self.rng.random() { self.draw_duration(12_000) } else { Duration::from_secs(6) };
+        if self.is_harsh && self.rng.random_bool(0.1) {
+            duration += Duration::from_secs(20);
+        }
         let fault = match (self.rng.random_range(0..9), role) {
+            _ if self.is_harsh && self.rng.random_bool(0.15) => Fault::ResetConnection(host),
             (0 | 1, _) => Fault::Crash(host),
             (2 | 3, _) => Fault::Pause(host),
             (4, _) => Fault::Cut(host, Direction::Both),

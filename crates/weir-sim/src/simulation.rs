@@ -267,6 +267,12 @@ impl Simulation {
         self.create_connection(host, relay, tls_key)
     }
 
+    /// Serves `plan.service` to the stream with this `id`, which the caller opens over a raw socket.
+    pub fn add_raw_stream(&mut self, id: StreamId, plan: StreamPlan) {
+        self.handles_by_id.insert(id, StreamHandle(self.streams.len()));
+        self.streams.push_mut(Stream::new(plan, &mut self.rng)).has_started = true;
+    }
+
     pub fn write_raw_record(&mut self, socket: SocketId, record: Vec<u8>) {
         self.send_record(socket, record);
     }

@@ -1,1 +1,11 @@
+//! Scenario tests, one module for each promise and for each kind of bad input.
+
+mod admission;
+mod delivery;
+mod failure;
+mod fairness;
+mod integrity;
+mod memory;
+mod robustness;
 mod seeds;
+mod support;

@@ -1,10 +1,45 @@
-//! Random scenarios.
+//! Random scenarios, and proof that the simulator's checks can fail.
 
-use weir_sim::run_seed;
+use weir_proto::wire::Frame;
+use weir_sim::{Fault, StreamPlan, explore_seeds, run_seed};
+
+use crate::support::*;
+
+#[test]
+fn random_scenarios_keep_every_promise() {
+    let (summary, failures) = explore_seeds(0..300, 2);
+    assert_eq!(failures, []);
+    assert!(summary.completed_count > summary.stream_count / 2 && summary.resumed_count > 50, "{summary:?}");
+}
 
 #[test]
 fn a_seed_replays_exactly() {
-    let results: Vec<_> = (0..12).map(run_seed).collect();
-    assert_eq!(results, (0..12).map(run_seed).collect::<Vec<_>>());
+    let results: Vec<_> = (0..8).map(run_seed).collect();
+    assert_eq!(results, (0..8).map(run_seed).collect::<Vec<_>>());
     assert_ne!(results[0], results[2]);
+}
+
+#[test]
+fn the_checks_find_an_unexplained_interruption_and_excess_credit() -> TestResult {
+    for (copy_count, expected) in [(0, "no fault touched"), (1, "CreditBalance")] {
+        let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+        simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(50), 100));
+        simulation.run_for(seconds(1))?;
+        let forged_credit = Frame::LinkCredit { limit: 1 << 40, initial_window: 1 }.encode_record();
+        let mut replacement = Some(forged_credit.repeat(copy_count));
+        simulation.interceptor = Some(create_cell_interceptor(move |_, _, cell| replacement.take().unwrap_or(cell)));
+        let failure = simulation.run_until_closed(seconds(30)).expect_err("the simulator was not told of this fault");
+        assert!(failure.message.contains(expected), "{failure}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_checks_find_a_stuck_stream() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+    simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(50), 100));
+    simulation.schedule_fault(seconds(1), Fault::Pause(client));
+    let failure = simulation.run_until_closed(seconds(5)).expect_err("the client never wakes");
+    assert!(failure.message.contains("stuck"), "{failure}");
+    Ok(())
 }

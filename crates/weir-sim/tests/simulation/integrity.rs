@@ -1,0 +1,228 @@
+//! Promise 2: a tampered cell ends its circuit and is never delivered. The simulator verifies every delivered byte.
+
+use std::{cell::RefCell, rc::Rc};
+
+use weir_directory::Role;
+use weir_proto::{
+    Instant,
+    endpoint::{EndpointNode, ReportKind, StreamEvent},
+    wire::{CELL_SIZE, HEADER_SIZE, Lane, Message, Outcome, Reason, Violation},
+};
+use weir_sim::{AccessLink, Expectation, Failure, HostId, Simulation, Source, StreamHandle, StreamPlan};
+
+use crate::support::{scripted_path::ScriptedPath, *};
+
+/// The header's floor bit, counted from the cell's first bit. It tells the next hop which memory pays for the cell.
+const FLOOR_BIT_INDEX: usize = 2;
+/// Too large for the interactive lane, and ten cells long.
+const BULK_WRITE_SIZE: u64 = 9000;
+
+#[derive(Debug, Clone, Copy)]
+enum Tampering {
+    FlipBit(usize),
+    /// Drops the cell after this many others.
+    Drop(usize),
+    Replay,
+    Reorder,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Target {
+    link_index: usize,
+    is_forward: bool,
+    lane: Lane,
+}
+
+fn list_targets(lane: Lane) -> impl Iterator<Item = Target> {
+    (0..8).map(move |index| Target { link_index: index / 2, is_forward: index % 2 == 0, lane })
+}
+
+#[derive(Default)]
+struct Tamperer {
+    hosts: Option<(HostId, HostId)>,
+    tampering: Option<Tampering>,
+    held_cell: Vec<u8>,
+    /// When each cell crossed the target, from the tampered one on.
+    cell_times: Vec<Instant>,
+}
+
+impl Tamperer {
+    fn rewrite_cell(&mut self, now: Instant, mut cell: Vec<u8>) -> Vec<u8> {
+        if let Some(Tampering::Drop(skip_count @ 1..)) = &mut self.tampering {
+            *skip_count -= 1;
+            return cell;
+        }
+        self.cell_times.push(now);
+        match self.tampering.take() {
+            None => cell.append(&mut self.held_cell),
+            Some(Tampering::FlipBit(index)) => cell[index / 8] ^= 0x80 >> (index % 8),
+            Some(Tampering::Drop(_)) => cell.clear(),
+            Some(Tampering::Replay) => cell.extend(cell.clone()),
+            Some(Tampering::Reorder) => self.held_cell = std::mem::take(&mut cell),
+        }
+        cell
+    }
+}
+
+/// One stream on the client's only circuit, with traffic on the target's lane.
+struct Fixture {
+    simulation: Simulation,
+    handle: StreamHandle,
+    target: Target,
+    tamperer: Rc<RefCell<Tamperer>>,
+}
+
+impl Fixture {
+    fn start(target: Target, write_interval_ms: u64) -> Result<Self, Failure> {
+        let mut topology = create_topology(3);
+        topology.client_config.standby_circuits = false;
+        topology.intra_region_rtt = millis(1);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::DATA_CENTER);
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        (simulation.expectation, simulation.has_forged_cells) = (Expectation::Safety, true);
+        let size = if target.lane == Lane::Bulk { BULK_WRITE_SIZE } else { 32 };
+        let source = Source::Periodic { size, interval: millis(write_interval_ms), count: 1 << 30 };
+        let mut sources = [source, Source::Bytes(0)];
+        sources.rotate_left(usize::from(!target.is_forward));
+        let handle = simulation.add_stream(StreamPlan::new(client, 0, sources[0], sources[1]));
+        let tamperer = Rc::new(RefCell::new(Tamperer::default()));
+        let shared = tamperer.clone();
+        simulation.interceptor = Some(create_cell_interceptor(move |route, header, cell| {
+            let mut tamperer = shared.borrow_mut();
+            let is_target = tamperer.hosts == Some((route.source, route.destination)) && header.lane == target.lane;
+            if is_target { tamperer.rewrite_cell(route.now, cell) } else { cell }
+        }));
+        simulation.run_for(seconds(1))?;
+        Ok(Self { simulation, handle, target, tamperer })
+    }
+
+    fn arm_tamperer(&mut self, tampering: Tampering) {
+        let client = self.simulation.get_stream(self.handle).plan.client_host;
+        let nodes = [[client].as_slice(), &self.simulation.get_path(self.handle).unwrap()].concat();
+        let (near, far) = (nodes[self.target.link_index], nodes[self.target.link_index + 1]);
+        let hosts = Some(if self.target.is_forward { (near, far) } else { (far, near) });
+        *self.tamperer.borrow_mut() = Tamperer { hosts, tampering: Some(tampering), ..Tamperer::default() };
+    }
+
+    /// Waits until both ends have reported a break and resumed, and returns the client's reason.
+    fn tamper_and_resume(&mut self, tampering: Tampering) -> Result<Reason, Failure> {
+        let (handle, target) = (self.handle, self.target);
+        let report_counts: Vec<_> = self.simulation.get_stream(handle).ends().map(|end| end.reports.len()).collect();
+        self.arm_tamperer(tampering);
+        run_until(&mut self.simulation, seconds(30), |simulation| {
+            simulation.get_stream(handle).ends().zip(&report_counts).all(|(end, count)| end.reports.len() >= count + 2)
+        })?;
+        let stream = self.simulation.get_stream(handle);
+        for (end, &count) in stream.ends().zip(&report_counts) {
+            let kinds: Vec<_> = end.reports[count..].iter().map(|(_, report)| report.kind).collect();
+            assert_eq!(kinds, [ReportKind::Interrupted, ReportKind::Resumed], "{tampering:?} at {target:?}");
+        }
+        Ok(stream.client.as_ref().unwrap().reports[report_counts[0]].1.cause.as_ref().unwrap().reason)
+    }
+}
+
+fn flip_every_payload_byte(lane: Lane, is_forward: bool) -> TestResult {
+    for target in list_targets(lane).filter(|target| target.is_forward == is_forward) {
+        let mut fixture = Fixture::start(target, 20)?;
+        for position in HEADER_SIZE..CELL_SIZE {
+            let reason = fixture.tamper_and_resume(Tampering::FlipBit(8 * position + position % 8))?;
+            assert_eq!(reason, Reason::IntegrityFailure, "byte {position} at {target:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_flipped_bit_in_any_byte_of_a_forward_interactive_cell_ends_the_circuit() -> TestResult {
+    flip_every_payload_byte(Lane::Interactive, true)
+}
+
+#[test]
+fn a_flipped_bit_in_any_byte_of_a_backward_interactive_cell_ends_the_circuit() -> TestResult {
+    flip_every_payload_byte(Lane::Interactive, false)
+}
+
+#[test]
+fn a_flipped_bit_in_any_byte_of_a_forward_bulk_cell_ends_the_circuit() -> TestResult {
+    flip_every_payload_byte(Lane::Bulk, true)
+}
+
+#[test]
+fn a_flipped_bit_in_any_byte_of_a_backward_bulk_cell_ends_the_circuit() -> TestResult {
+    flip_every_payload_byte(Lane::Bulk, false)
+}
+
+#[test]
+fn a_flipped_header_bit_ends_the_circuit() -> TestResult {
+    for target in Lane::ALL.into_iter().flat_map(list_targets) {
+        let mut fixture = Fixture::start(target, 20)?;
+        // The first two bits can close the link, so they come last.
+        for bit_index in (0..8 * HEADER_SIZE).rev().filter(|&index| index != FLOOR_BIT_INDEX) {
+            fixture.tamper_and_resume(Tampering::FlipBit(bit_index))?;
+        }
+    }
+    Ok(())
+}
+
+/// Each sender chooses this bit for its own hop, so no layer covers it.
+#[test]
+fn a_flipped_floor_bit_changes_no_delivered_byte() -> TestResult {
+    for target in Lane::ALL.into_iter().flat_map(list_targets) {
+        let mut fixture = Fixture::start(target, 20)?;
+        let read_bytes = fixture.simulation.get_stream(fixture.handle).count_read_bytes();
+        fixture.arm_tamperer(Tampering::FlipBit(FLOOR_BIT_INDEX));
+        fixture.simulation.run_for(seconds(2))?;
+        assert!(fixture.tamperer.borrow().tampering.is_none());
+        assert!(fixture.simulation.get_stream(fixture.handle).count_read_bytes() > 2 * read_bytes, "{target:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dropped_replayed_or_reordered_cell_ends_the_circuit() -> TestResult {
+    for target in Lane::ALL.into_iter().flat_map(list_targets) {
+        for tampering in [Tampering::Drop(0), Tampering::Replay, Tampering::Reorder] {
+            let reason = Fixture::start(target, 20)?.tamper_and_resume(tampering)?;
+            assert_eq!(reason, Reason::IntegrityFailure, "{tampering:?} at {target:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dropped_last_cell_of_a_lane_ends_the_circuit() -> TestResult {
+    for target in Lane::ALL.into_iter().flat_map(list_targets) {
+        let mut fixture = Fixture::start(target, 20_000)?;
+        fixture.simulation.run_for(seconds(18))?;
+        let armed_at = fixture.simulation.now();
+        let reason = fixture.tamper_and_resume(Tampering::Drop(if target.lane == Lane::Bulk { 9 } else { 0 }))?;
+        let cell_times = &fixture.tamperer.borrow().cell_times;
+        assert!(cell_times[1] - cell_times[0] > seconds(1), "the dropped cell was not the last at {target:?}");
+        assert!(fixture.simulation.now() - armed_at < seconds(7), "{target:?}");
+        assert_eq!(reason, Reason::IntegrityFailure, "{target:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn only_the_connectors_layer_may_speak_about_streams() {
+    let messages = [
+        Message::Data { stream: 0, offset: 0, length: 10 },
+        Message::Fin { stream: 0, offset: 0 },
+        Message::Ack { stream: 0, received: 0, confirmed: 0, limit: 1 },
+        Message::End { stream: 0, outcome: Outcome::Reset(Reason::Denied), confirmed: 0 },
+        Message::Activated { epoch: 1, is_known: false },
+    ];
+    for (message, hop_index) in messages.iter().flat_map(|message| (0..4).map(move |index| (message, index))) {
+        let mut path = ScriptedPath::establish(1);
+        path.send_body(hop_index, Lane::Interactive, &weir_directory::encode(message));
+        path.run_client(millis(1));
+        let engine = path.client.engine();
+        let has_effect = !engine.peek_stream(path.stream)[0].is_empty()
+            || engine.take_stream_fin(path.stream)
+            || path.events.iter().any(|event| matches!(event, StreamEvent::Closed(..)));
+        let is_refused = path.destroy_reason == Some(Violation::UnexpectedMessage.into());
+        assert_eq!(is_refused, hop_index < 3, "{message:?} from hop {hop_index}");
+        assert_eq!(has_effect, hop_index == 3 && !matches!(message, Message::Ack { .. }), "{message:?}, {hop_index}");
+    }
+}

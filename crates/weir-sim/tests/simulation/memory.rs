@@ -1,0 +1,98 @@
+//! Promise 3: a relay stays within its limits, and refuses circuits when full. Every step checks both limits.
+
+use weir_directory::Role;
+use weir_proto::{
+    endpoint::StreamId,
+    link::credit::CELL_COST,
+    relay::{Relay, RelayConfig},
+    wire::{Frame, Reason},
+};
+use weir_sim::{AccessLink, Expectation, Fault, StreamPlan};
+
+use crate::support::{raw_client::RawClient, *};
+
+#[test]
+fn stalled_readers_leave_nothing_queued_in_any_relay() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+    for index in 0..40 {
+        let create_plan = if index % 2 == 0 { StreamPlan::download } else { StreamPlan::upload };
+        let mut plan = StreamPlan { isolation_key: index, ..create_plan(client, 0, 600_000) };
+        (plan.client.stall, plan.service.stall) = (seconds(0)..seconds(10), seconds(0)..seconds(10));
+        simulation.add_stream(plan);
+    }
+    simulation.run_for(seconds(9))?;
+    assert_eq!(sum_over_relays(&simulation, Relay::queued_cell_count), 0);
+    assert!(simulation.streams().iter().all(|stream| stream.count_read_bytes() == 0 && stream.service.is_some()));
+    simulation.run_until_idle(seconds(10))?;
+    assert!(simulation.streams().iter().all(|stream| stream.is_complete()));
+    Ok(())
+}
+
+#[test]
+fn a_paused_client_fills_no_relay_beyond_its_limits() -> TestResult {
+    let mut topology = create_topology(3);
+    (topology.relay_config.total_buffer_limit, topology.relay_config.circuit_buffer_limit) = (4 << 20, 256 << 10);
+    let other_client = topology.add_client(0, AccessLink::BROADBAND);
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    simulation.expectation = Expectation::Safety;
+    for isolation_key in 0..60 {
+        simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::download(client, 0, 600_000) });
+    }
+    simulation.run_for(seconds(1))?;
+    simulation.inject_fault(Fault::Pause(client))?;
+    simulation.run_for(seconds(5))?;
+    assert!(sum_over_relays(&simulation, Relay::queued_cell_count) * CELL_COST > 1 << 20, "nothing is stalled");
+    let handle = simulation.add_stream(StreamPlan::download(other_client, 0, 2_000_000));
+    simulation.run_for(seconds(5))?;
+    assert!(simulation.get_stream(handle).is_complete());
+    simulation.inject_fault(Fault::Recover(client))?;
+    simulation.run_until_idle(seconds(20))?;
+    assert!(simulation.streams().iter().all(|stream| stream.is_complete()));
+    Ok(())
+}
+
+#[test]
+fn a_peer_that_grants_unlimited_credit_and_never_reads_harms_no_other() -> TestResult {
+    let mut topology = create_topology(3);
+    (topology.relay_config.total_buffer_limit, topology.relay_config.circuit_buffer_limit) = (4 << 20, 256 << 10);
+    let raw_host = topology.add_client(0, AccessLink::BROADBAND);
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    let mut peer = RawClient::connect_as_host(&mut simulation, raw_host);
+    let circuits: Vec<_> = (0..60).map(|_| peer.build_full_circuit(&mut simulation).unwrap()).collect();
+    for (circuit, session_byte) in circuits.into_iter().zip(0..) {
+        let id = StreamId { session: u64::from_be_bytes([session_byte; 8]), index: 0 };
+        let plan = StreamPlan { accept_delay: seconds(2), ..StreamPlan::download(raw_host, 0, 1 << 40) };
+        simulation.add_raw_stream(id, plan);
+        peer.open_stream(&mut simulation, circuit, session_byte);
+    }
+    let plan = StreamPlan { start_delay: seconds(6), ..StreamPlan::download(client, 0, 2_000_000) };
+    let handle = simulation.add_stream(plan);
+    let mut peak_cell_count = 0;
+    for sent_at in 0..12 {
+        peer.send_frame(&mut simulation, &Frame::Ping { sent_at, heartbeat_ms: 1000 });
+        simulation.run_for(seconds(1))?;
+        peak_cell_count = peak_cell_count.max(sum_over_relays(&simulation, Relay::queued_cell_count));
+    }
+    assert!(peak_cell_count * CELL_COST > 1 << 20, "only {peak_cell_count} cells were stalled");
+    assert!(simulation.get_stream(handle).is_complete());
+    simulation.close_raw_socket(peer.socket);
+    simulation.run_until_idle(seconds(20))
+}
+
+#[test]
+fn a_full_relay_refuses_circuits_and_clients_go_elsewhere() -> TestResult {
+    let mut topology = create_topology(5);
+    let small_relay = topology.select_hosts(Role::Relay)[0];
+    topology.set_relay_config(small_relay, RelayConfig { total_buffer_limit: 256 << 10, ..RelayConfig::default() });
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    for isolation_key in 0..100 {
+        let plan = StreamPlan::keystrokes(client, 0, seconds(2), 3);
+        simulation.add_stream(StreamPlan { isolation_key, ..plan });
+    }
+    simulation.run_for(seconds(3))?;
+    let statistics = simulation.get_relay_workers(small_relay).next().unwrap().collect_statistics();
+    assert!(statistics.refused_circuit_counts.get(Reason::BufferLimit.code()) > Some(&0), "{statistics:?}");
+    simulation.run_until_idle(seconds(10))?;
+    assert!(simulation.streams().iter().all(|stream| stream.is_complete()));
+    Ok(())
+}

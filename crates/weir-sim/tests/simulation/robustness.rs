@@ -1,0 +1,172 @@
+//! A peer that breaks the protocol loses only its own circuit or link, and no input panics a node.
+
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use weir_proto::{
+    endpoint::EndpointNode,
+    wire::{CellHeader, CircuitId, CloseReason, Frame, Lane, Message, Reason, Violation},
+};
+use weir_sim::{AccessLink, Expectation, HostId, Simulation, Source, StreamPlan, get_service_name};
+
+use crate::support::{
+    arbitrary::{draw_body, draw_frame},
+    raw_client::RawClient,
+    scripted_path::ScriptedPath,
+    *,
+};
+
+/// Runs `misbehave` beside an honest stream through the same three relays, which must not notice.
+fn run_beside_honest_stream(misbehave: impl FnOnce(&mut Simulation, HostId)) -> TestResult {
+    let mut topology = create_topology(3);
+    let raw_host = topology.add_client(0, AccessLink::BROADBAND);
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(200), 1 << 30));
+    misbehave(&mut simulation, raw_host);
+    simulation.run_for(seconds(6))?;
+    let (stream, elapsed) = (simulation.get_stream(handle), simulation.get_elapsed());
+    assert!(stream.latency_micros.len() >= 5 * (elapsed.as_secs() - 2) && stream.latency_micros.max() < 25_000);
+    assert_eq!(count_interruptions(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn a_malformed_or_over_credit_link_is_closed() -> TestResult {
+    let create =
+        |id| Frame::Create { circuit: CircuitId(id), hop_index: 0, is_urgent: true, handshake: &[] }.encode_record();
+    let cases = [
+        (vec![vec![0x80; 100]], Violation::MalformedFrame),
+        (vec![vec![0, 1, 0x7f]], Violation::MalformedFrame),
+        (vec![create(2)], Violation::InvalidCircuitId),
+        (vec![create(5), create(5)], Violation::InvalidCircuitId),
+        (vec![Frame::Returned { total: 1 << 20 }.encode_record()], Violation::LinkCreditExceeded),
+        (vec![Frame::Gossip { is_last: false, fragment: &[0; 900] }.encode_record(); 2], Violation::InvalidGossip),
+    ];
+    run_beside_honest_stream(|simulation, host| {
+        for (records, violation) in cases {
+            let mut peer = RawClient::connect_as_host(simulation, host);
+            records.into_iter().for_each(|record| simulation.write_raw_record(peer.socket, record));
+            peer.await_replies(simulation);
+            assert_eq!(peer.close_reason, Some(CloseReason::Protocol(violation)));
+        }
+    })
+}
+
+#[test]
+fn an_over_credit_or_malformed_circuit_is_destroyed_alone() -> TestResult {
+    run_beside_honest_stream(|simulation, host| {
+        let mut peer = RawClient::connect_as_host(simulation, host);
+        let good_circuit = peer.build_full_circuit(simulation).unwrap();
+        for (uses_floor, cell_count) in [(true, 2), (false, 200)] {
+            let circuit = peer.build_full_circuit(simulation).unwrap();
+            let header = CellHeader { circuit, lane: Lane::Interactive, uses_floor };
+            let record = (0..cell_count).flat_map(|_| peer.seal_cell(header, 3, &[])).collect();
+            simulation.write_raw_record(peer.socket, record);
+            (0..3).for_each(|_| peer.await_replies(simulation));
+            assert_eq!(peer.get_destroy_reason(circuit), Some(Violation::CircuitCreditExceeded.into()));
+        }
+        let encode = |message: Message<'_>| weir_directory::encode(&message);
+        let cases = [
+            (3, encode(Message::Data { stream: 0, offset: 1 << 40, length: 1 }), Violation::StreamCreditExceeded),
+            (3, encode(Message::Ack { stream: 0, received: 9, confirmed: 0, limit: 0 }), Violation::InvalidOffset),
+            (3, encode(Message::Data { stream: 0, offset: 0, length: 2000 }), Violation::MalformedMessage),
+            (1, encode(Message::Probe { stream: 0 }), Violation::UnexpectedMessage),
+            (2, vec![0x7f], Violation::MalformedMessage),
+        ];
+        for ((hop_index, body, violation), session_byte) in cases.into_iter().zip(0..) {
+            let circuit = peer.build_full_circuit(simulation).unwrap();
+            peer.open_stream(simulation, circuit, session_byte);
+            peer.send_body(simulation, circuit, hop_index, Lane::Interactive, &body);
+            assert_eq!(peer.get_destroy_reason(circuit), Some(Reason::Protocol(violation)));
+        }
+        assert!((0..4).all(|hop_index| peer.ping_hop(simulation, good_circuit, hop_index)));
+    })
+}
+
+#[test]
+fn random_messages_from_a_client_harm_no_relay_or_connector() -> TestResult {
+    run_beside_honest_stream(|simulation, host| {
+        let (mut peer, mut rng) = (RawClient::connect_as_host(simulation, host), StdRng::seed_from_u64(1));
+        let mut accepted_count = 0;
+        for round in 0..600 {
+            let circuit = peer.build_full_circuit(simulation).unwrap();
+            peer.open_stream(simulation, circuit, round as u8);
+            while peer.get_destroy_reason(circuit).is_none() {
+                let hop_index = if rng.random_bool(0.95) { 3 } else { rng.random_range(0..3) };
+                peer.send_body(
+                    simulation,
+                    circuit,
+                    hop_index,
+                    *Lane::ALL.choose(&mut rng).unwrap(),
+                    &draw_body(&mut rng),
+                );
+                accepted_count += usize::from(peer.get_destroy_reason(circuit).is_none());
+            }
+        }
+        assert!(accepted_count > 600, "only {accepted_count} cells got past the first checks");
+    })
+}
+
+#[test]
+fn random_messages_from_a_path_do_not_panic_the_client() {
+    let mut accepted_count = 0;
+    for seed in 0..600 {
+        let (mut path, mut rng) = (ScriptedPath::establish(seed), StdRng::seed_from_u64(seed));
+        let mut streams = vec![path.stream];
+        while path.destroy_reason.is_none() {
+            let (now, key) = (path.now, *streams.choose(&mut rng).unwrap());
+            let engine = path.client.engine();
+            match rng.random_range(0..8) {
+                0 | 1 => {
+                    let length = engine.reserve_send_capacity(key).min(rng.random_range(0..3));
+                    engine.write_stream(now, key, &[1, 2, 3][..length]);
+                }
+                2 | 3 => {
+                    engine.consume_stream(now, key, engine.peek_stream(key)[0].len());
+                    engine.take_stream_fin(key);
+                    engine.confirm_delivery(now, key, 0);
+                }
+                4 => engine.finish_stream(now, key),
+                5 => engine.abort_stream(now, key),
+                _ => streams.extend(path.client.open_stream(now, get_service_name(0), 0)),
+            }
+            let hop_index = if rng.random_bool(0.95) { 3 } else { rng.random_range(0..3) };
+            path.send_body(hop_index, *Lane::ALL.choose(&mut rng).unwrap(), &draw_body(&mut rng));
+            path.run_client(millis(rng.random_range(0..1200)));
+            accepted_count += usize::from(path.destroy_reason.is_none());
+        }
+        (0..40).for_each(|_| path.run_client(seconds(1)));
+        assert_eq!((path.client.engine().stream_count(), path.client.engine().budget().reserved()), (0, 0));
+    }
+    assert!(accepted_count > 200, "only {accepted_count} cells got past the first checks");
+}
+
+#[test]
+fn random_and_mutated_frames_on_every_link_do_not_panic_any_node() -> TestResult {
+    let mut read_bytes = 0;
+    for seed in 0..40 {
+        let (mut simulation, client) = start_simulation(create_topology(4), seed)?;
+        (simulation.expectation, simulation.has_forged_cells) = (Expectation::Safety, true);
+        let mut rng = StdRng::seed_from_u64(seed);
+        simulation.interceptor = Some(Box::new(move |_, mut record| {
+            match rng.random_range(0..100) {
+                0..4 => return vec![draw_frame(&mut rng), record],
+                4 => {
+                    let index = rng.random_range(0..record.len().min(40));
+                    record[index] = rng.random();
+                }
+                5 if rng.random_bool(0.2) => record.truncate(rng.random_range(0..record.len())),
+                _ => {}
+            }
+            vec![record]
+        }));
+        for isolation_key in 0..10 {
+            let source = Source::Periodic { size: 9000, interval: millis(500), count: 10 };
+            let plan = StreamPlan::new(client, 0, source, Source::Echo);
+            simulation.add_stream(StreamPlan { isolation_key, start_delay: millis(500 * isolation_key), ..plan });
+        }
+        simulation.run_for(seconds(10))?;
+        simulation.get_client(client).unwrap().create_snapshot(simulation.now() + seconds(2));
+        read_bytes += simulation.streams().iter().map(|stream| stream.count_read_bytes()).sum::<u64>();
+    }
+    assert!(read_bytes > 1 << 20, "the faults stopped almost all traffic: {read_bytes} bytes");
+    Ok(())
+}

@@ -1,0 +1,164 @@
+//! A client that performs real handshakes and then sends whatever a test tells it to.
+
+use std::collections::BTreeMap;
+
+use rand::{SeedableRng, rngs::StdRng};
+use weir_directory::{Identity, Role};
+use weir_proto::{
+    handshake::{CONNECTOR_HOP_INDEX, Initiator, StaticKey},
+    onion::{self, Layer},
+    wire::{
+        CellHeader, CircuitId, CloseReason, Frame, Hello, Item, Lane, Message, PAYLOAD_SIZE, Purpose, Reason, get_body,
+        get_body_mut, read_item, read_message,
+    },
+};
+use weir_sim::{HostId, Simulation, SocketId};
+
+use super::millis;
+
+#[derive(Default)]
+struct Circuit {
+    layers: Vec<Layer>,
+    handshake_reply: Option<Vec<u8>>,
+    destroy_reason: Option<Reason>,
+}
+
+pub struct RawClient {
+    pub socket: SocketId,
+    /// What it presents to a connector.
+    pub identity: Identity,
+    pub close_reason: Option<CloseReason>,
+    /// The cells that have arrived and passed authentication.
+    pub cell_count: usize,
+    circuits: BTreeMap<CircuitId, Circuit>,
+    rng: StdRng,
+}
+
+impl RawClient {
+    /// Connects to the first relay, and grants it unlimited credit.
+    pub fn connect(simulation: &mut Simulation, host: HostId, identity: Identity) -> Self {
+        let relay = simulation.topology().select_hosts(Role::Relay)[0];
+        let socket = simulation.open_raw_socket(host, relay, identity.keys.signing.verifying_key());
+        let (signed_credential, purpose) = (identity.signed_credential.clone(), Purpose::Link { worker_index: None });
+        simulation.write_raw_record(socket, Hello { signed_credential, purpose }.encode());
+        let (circuits, rng) = (BTreeMap::new(), StdRng::seed_from_u64(0));
+        let mut client = Self { socket, identity, close_reason: None, cell_count: 0, circuits, rng };
+        client.send_frame(simulation, &Frame::LinkCredit { limit: u64::MAX, initial_window: u32::MAX });
+        client.await_replies(simulation);
+        client
+    }
+
+    pub fn connect_as_host(simulation: &mut Simulation, host: HostId) -> Self {
+        Self::connect(simulation, host, Identity::clone(simulation.enrollment().get_identity(host)))
+    }
+
+    pub fn send_frame(&self, simulation: &mut Simulation, frame: &Frame<'_>) {
+        simulation.write_raw_record(self.socket, frame.encode_record());
+    }
+
+    /// Runs for longer than a round trip, and reads what has arrived.
+    pub fn await_replies(&mut self, simulation: &mut Simulation) {
+        simulation.run_for(millis(30)).unwrap();
+        while let Some(mut record) = simulation.read_raw_record(self.socket) {
+            let mut rest = record.as_mut_slice();
+            while !rest.is_empty() {
+                self.handle_item(read_item(&mut rest).unwrap());
+            }
+        }
+    }
+
+    fn handle_item(&mut self, item: Item<'_>) {
+        match item {
+            Item::Frame(Frame::Close(reason)) => self.close_reason = Some(reason),
+            Item::Frame(Frame::Created { circuit, handshake }) => {
+                self.circuits.entry(circuit).or_default().handshake_reply = Some(handshake.to_vec());
+            }
+            Item::Frame(Frame::Destroy { teardown, circuits }) => {
+                for id in circuits {
+                    self.circuits.entry(id).or_default().destroy_reason = Some(teardown.reason);
+                }
+            }
+            Item::Frame(_) => {}
+            Item::Cell(header, payload) => {
+                let circuit = self.circuits.get_mut(&header.circuit).unwrap();
+                let is_opened = circuit.layers.iter_mut().any(|layer| {
+                    layer.open(header.lane, payload).unwrap();
+                    onion::is_innermost(payload)
+                });
+                assert!(is_opened, "a cell has more layers than its circuit");
+                self.cell_count += 1;
+                if let Some((Message::Extended { handshake }, _)) = read_message(&mut get_body(payload)).unwrap() {
+                    circuit.handshake_reply = Some(handshake.to_vec());
+                }
+            }
+        }
+    }
+
+    pub fn get_destroy_reason(&self, id: CircuitId) -> Option<Reason> {
+        self.circuits[&id].destroy_reason
+    }
+
+    /// Returns a cell for the hop at `hop_index`.
+    pub fn seal_cell(&mut self, header: CellHeader, hop_index: usize, body: &[u8]) -> Vec<u8> {
+        let mut payload = [0; PAYLOAD_SIZE];
+        get_body_mut(&mut payload)[..body.len()].copy_from_slice(body);
+        let layers = &mut self.circuits.get_mut(&header.circuit).unwrap().layers[..=hop_index];
+        layers.iter_mut().rev().for_each(|layer| layer.seal(header.lane, &mut payload));
+        [header.encode().as_slice(), &payload].concat()
+    }
+
+    /// Sends a cell on the lane's floor, and waits until the floor is free again.
+    pub fn send_body(&mut self, simulation: &mut Simulation, circuit: CircuitId, hop: usize, lane: Lane, body: &[u8]) {
+        let cell = self.seal_cell(CellHeader { circuit, lane, uses_floor: true }, hop, body);
+        simulation.write_raw_record(self.socket, cell);
+        self.await_replies(simulation);
+    }
+
+    pub fn send_message(&mut self, simulation: &mut Simulation, id: CircuitId, hop: usize, message: &Message<'_>) {
+        self.send_body(simulation, id, hop, Lane::Interactive, &weir_directory::encode(message));
+    }
+
+    /// Builds a circuit through the named nodes, of which the first must be the connected relay.
+    pub fn build_circuit(&mut self, simulation: &mut Simulation, names: &[&str]) -> Result<CircuitId, Reason> {
+        let id = CircuitId(2 * self.circuits.len() as u32 + 1);
+        self.circuits.insert(id, Circuit::default());
+        let static_key = StaticKey::new(self.identity.keys.agreement);
+        let credential = weir_directory::encode(&self.identity.signed_credential);
+        for (index, name) in names.iter().enumerate() {
+            let hop_index = (index as u8).min(CONNECTOR_HOP_INDEX);
+            let key = simulation.enrollment().directory.get_node(name).map_or([9; 32], |(_, keys)| keys.agreement);
+            let payload = if hop_index == CONNECTOR_HOP_INDEX { credential.as_slice() } else { &[] };
+            let (initiator, handshake) = Initiator::start(hop_index, &static_key, &key, payload, &mut self.rng)?;
+            let (handshake, is_urgent, next_hop) = (handshake.as_slice(), true, name.parse().unwrap());
+            if index == 0 {
+                self.send_frame(simulation, &Frame::Create { circuit: id, hop_index, is_urgent, handshake });
+                self.await_replies(simulation);
+            } else {
+                self.send_message(simulation, id, index - 1, &Message::Extend { next_hop, is_urgent, handshake });
+            }
+            let circuit = self.circuits.get_mut(&id).unwrap();
+            let reply = circuit.handshake_reply.take().ok_or(circuit.destroy_reason.unwrap_or(Reason::Timeout))?;
+            circuit.layers.push(initiator.finish(&reply)?.0);
+        }
+        Ok(id)
+    }
+
+    pub fn build_full_circuit(&mut self, simulation: &mut Simulation) -> Result<CircuitId, Reason> {
+        self.build_circuit(simulation, &["relay-0", "relay-1", "relay-2", "connector-0"])
+    }
+
+    /// Activates the session whose id is 16 times `session_byte`, and opens its stream 0 with unlimited credit.
+    pub fn open_stream(&mut self, simulation: &mut Simulation, id: CircuitId, session_byte: u8) {
+        let activate =
+            Message::Activate { session: [session_byte; 16], epoch: 1, is_new: true, rtt_us: 0, cause: None };
+        let open = Message::Open { stream: 0, service: weir_sim::get_service_name(0), limit: u64::MAX };
+        self.send_body(simulation, id, 3, Lane::Interactive, &weir_directory::encode(&(activate, open)));
+    }
+
+    /// Returns whether the hop at `hop_index` answers a ping.
+    pub fn ping_hop(&mut self, simulation: &mut Simulation, id: CircuitId, hop_index: usize) -> bool {
+        let cell_count = self.cell_count;
+        self.send_message(simulation, id, hop_index, &Message::Ping { sent_at: 1 });
+        self.cell_count > cell_count
+    }
+}

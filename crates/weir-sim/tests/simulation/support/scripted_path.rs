@@ -1,0 +1,174 @@
+//! Plays all four hops of a circuit for a real client, so that a test can speak from any layer.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use weir_directory::{Name, RelayStatus, Role, SignedStatus, Status, StatusBody};
+use weir_proto::{
+    Instant, Node,
+    client::Client,
+    endpoint::{EndpointNode, StreamEvent, StreamKey},
+    handshake::{Responder, StaticKey},
+    link::{Action, Connection, LinkId},
+    onion::{self, Layer},
+    wire::{
+        CellHeader, CircuitId, Frame, Gossip, Item, Lane, MAX_RECORD_SIZE, Message, PAYLOAD_SIZE, Reason, get_body,
+        get_body_mut, read_item, read_message,
+    },
+};
+use weir_sim::{Enrollment, Topology, get_service_name};
+
+pub struct ScriptedPath {
+    pub client: Client,
+    pub now: Instant,
+    pub stream: StreamKey,
+    pub events: Vec<StreamEvent>,
+    /// Why the client destroyed the circuit.
+    pub destroy_reason: Option<Reason>,
+    topology: Topology,
+    enrollment: Enrollment,
+    link: Option<(LinkId, Name)>,
+    layers: Vec<Layer>,
+    replies: VecDeque<Vec<u8>>,
+    rng: StdRng,
+}
+
+const CIRCUIT: CircuitId = CircuitId(1);
+
+impl ScriptedPath {
+    /// Returns once the client's stream 0 is open.
+    pub fn establish(seed: u64) -> Self {
+        let (mut topology, mut rng) = (super::create_topology(3), StdRng::seed_from_u64(seed));
+        topology.client_config.standby_circuits = false;
+        let (enrollment, now) = (Enrollment::new(&topology, 1000, &mut rng), Instant::from_micros(1_000_000_000));
+        let identity = enrollment.get_identity(topology.select_hosts(Role::Client)[0]).clone();
+        let mut client =
+            Client::new(identity, enrollment.directory.clone(), topology.client_config.clone(), rng.random());
+        let stream = client.open_stream(now, get_service_name(0), 0).unwrap();
+        let (events, layers, replies) = Default::default();
+        let (destroy_reason, link) = (None, None);
+        let mut path =
+            Self { client, now, stream, events, destroy_reason, topology, enrollment, link, layers, replies, rng };
+        path.run_client(Duration::ZERO);
+        assert!(path.events.iter().any(|event| matches!(event, StreamEvent::Opened(_))), "{:?}", path.events);
+        path.events.clear();
+        path
+    }
+
+    pub fn send_body(&mut self, hop_index: usize, lane: Lane, body: &[u8]) {
+        let mut payload = [0; PAYLOAD_SIZE];
+        get_body_mut(&mut payload)[..body.len()].copy_from_slice(body);
+        self.layers[..=hop_index].iter_mut().rev().for_each(|layer| layer.seal(lane, &mut payload));
+        let header = CellHeader { circuit: CIRCUIT, lane, uses_floor: false };
+        self.replies.push_back([header.encode().as_slice(), &payload].concat());
+    }
+
+    fn send_message(&mut self, hop_index: usize, message: &Message<'_>) {
+        self.send_body(hop_index, Lane::Interactive, &weir_directory::encode(message));
+    }
+
+    /// Moves the clock by `elapsed`, and exchanges records until neither side has any.
+    pub fn run_client(&mut self, elapsed: Duration) {
+        self.now = self.now + elapsed;
+        loop {
+            while let (Some(mut record), Some((link, _))) = (self.replies.pop_front(), &self.link) {
+                self.client.handle_record(self.now, *link, Connection::Interactive, &mut record);
+            }
+            self.client.advance(self.now);
+            while let Some(action) = self.client.links().poll_action() {
+                self.perform_action(action);
+            }
+            self.events.extend(std::iter::from_fn(|| self.client.poll_stream_event()));
+            if self.replies.is_empty() {
+                return;
+            }
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        match action {
+            Action::Dial(link, connection, dial) if self.link.is_none() => {
+                self.client.links().handle_connected(self.now, link, connection);
+                self.link = Some((link, dial.relay));
+                self.replies.push_back(Frame::Welcome { token: 0, worker_index: 0, worker_count: 1 }.encode_record());
+                self.replies.push_back(Frame::LinkCredit { limit: 1 << 20, initial_window: 1 << 20 }.encode_record());
+            }
+            Action::Transmit(link) => {
+                let mut buffer = vec![0; MAX_RECORD_SIZE];
+                while let length @ 1.. = self.client.poll_transmit(self.now, link, Connection::Interactive, &mut buffer)
+                {
+                    let mut rest = &mut buffer[..length];
+                    while !rest.is_empty() {
+                        self.handle_item(read_item(&mut rest).unwrap());
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_item(&mut self, item: Item<'_>) {
+        match item {
+            Item::Frame(Frame::Ping { sent_at, .. }) => {
+                let pong = Frame::Pong { sent_at, received_at: self.rng.random(), bulk_connection_bytes: 0 };
+                self.replies.push_back(pong.encode_record());
+            }
+            Item::Frame(Frame::Gossip { .. }) => {
+                let fragment = &weir_directory::encode(&self.create_gossip());
+                self.replies.push_back(Frame::Gossip { is_last: true, fragment }.encode_record());
+            }
+            Item::Frame(Frame::Create { circuit: CIRCUIT, handshake, .. }) => {
+                let handshake = &self.add_hop(&self.link.clone().unwrap().1, handshake);
+                self.replies.push_back(Frame::Created { circuit: CIRCUIT, handshake }.encode_record());
+            }
+            Item::Frame(Frame::Destroy { teardown, .. }) => _ = self.destroy_reason.get_or_insert(teardown.reason),
+            Item::Cell(CellHeader { circuit: CIRCUIT, lane, .. }, payload) => {
+                let hop_index = self.layers.iter_mut().position(|layer| {
+                    layer.open(lane, payload).unwrap();
+                    onion::is_innermost(payload)
+                });
+                let mut body = get_body(payload);
+                while let Some((message, _)) = read_message(&mut body).unwrap() {
+                    self.handle_message(hop_index.unwrap(), message);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_message(&mut self, hop_index: usize, message: Message<'_>) {
+        match message {
+            Message::Extend { next_hop, handshake, .. } => {
+                let handshake = &self.add_hop(&next_hop, handshake);
+                self.send_message(hop_index, &Message::Extended { handshake });
+            }
+            Message::Activate { epoch, .. } => self.send_message(3, &Message::Activated { epoch, is_known: true }),
+            Message::Open { stream: 0, .. } => {
+                self.send_message(3, &Message::Ack { stream: 0, received: 0, confirmed: 0, limit: 1 << 20 });
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the handshake's reply.
+    fn add_hop(&mut self, name: &Name, request: &[u8]) -> Vec<u8> {
+        let key = StaticKey::new(self.enrollment.get_identity(self.topology.find_host(name).unwrap()).keys.agreement);
+        let (responder, _) = Responder::start(self.layers.len() as u8, &key, request, &mut self.rng).unwrap();
+        let (layer, reply) = responder.finish(&weir_directory::encode(&7u64)).unwrap();
+        self.layers.push(layer);
+        reply
+    }
+
+    fn create_gossip(&self) -> Gossip {
+        let connector = self.topology.get_name(self.topology.select_hosts(Role::Connector)[0]);
+        let body = RelayStatus { connector_rtts: [(connector.clone(), 1000)].into(), ..RelayStatus::default() };
+        let sign_status = |relay| {
+            let (identity, body) = (self.enrollment.get_identity(relay), StatusBody::Relay(body.clone()));
+            let status =
+                Status { name: identity.name().clone(), sequence: 1, load_percent: 0, is_draining: false, body };
+            (Arc::new(SignedStatus::new(identity, status)), 0)
+        };
+        let statuses = self.topology.select_hosts(Role::Relay).into_iter().map(sign_status).collect();
+        Gossip { directory_version: 1, statuses, ..Gossip::default() }
+    }
+}
