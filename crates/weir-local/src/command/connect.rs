@@ -24,8 +24,9 @@ pub async fn copy_standard_streams(control: &ControlClient, service: &Name) -> R
     let input = StandardStream::open_input().map_err(CommandError::Input)?;
     let output = StandardStream::open_output().map_err(CommandError::Output)?;
     let OpenTunnel { socket, initial_data, report } = control.open_tunnel(service).await?;
-    let upload_socket = Arc::new(socket);
-    let download_socket = upload_socket.clone();
+    // The socket must outlive both threads: closing it is a reset, which discards the unsent end of the upload.
+    let socket = Arc::new(socket);
+    let (upload_socket, download_socket) = (socket.clone(), socket.clone());
     let upload = spawn_thread(move || upload_input(input, &upload_socket));
     let download = spawn_thread(move || download_output(&initial_data, &download_socket, output));
     let finish = async {
