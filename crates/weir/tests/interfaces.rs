@@ -1,0 +1,12 @@
+//! The client's local interfaces and commands, through real processes. Each test plays both application and service.
+
+mod support;
+
+mod interfaces {
+    mod commands;
+    mod doctor;
+    mod fixture;
+    mod guards;
+    mod http_proxy;
+    mod tunnels;
+}

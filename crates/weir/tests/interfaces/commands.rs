@@ -1,0 +1,176 @@
+//! `weir connect`, `status`, `ping` and `events`.
+
+use std::{
+    io::{BufRead, BufReader, Write},
+    net::{Shutdown, TcpStream},
+    os::{fd::OwnedFd, unix::net::UnixStream},
+    process::{ChildStdin, ChildStdout, Stdio},
+    thread,
+};
+
+use serde_json::{Value, json};
+
+use super::fixture::*;
+use crate::support::*;
+
+struct ConnectProcess {
+    process: Process,
+    input: Option<ChildStdin>,
+    output: ChildStdout,
+    service: TcpStream,
+}
+
+impl ConnectProcess {
+    fn start(fixture: &Fixture) -> Self {
+        let mut command = fixture.client.create_command(&["connect", "App.weir"]);
+        let mut process = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()));
+        let (input, output) = (process.0.stdin.take(), process.0.stdout.take().unwrap());
+        Self { process, input, output, service: fixture.app.accept_connection() }
+    }
+
+    #[track_caller]
+    fn exchange_data(&mut self) {
+        self.service.write_all(b"greeting").unwrap();
+        assert_received(&mut self.output, "greeting");
+        self.input.as_ref().unwrap().write_all(b"request").unwrap();
+        assert_received(&mut self.service, "request");
+    }
+
+    fn upload_and_close(&mut self, payload: &[u8]) {
+        let mut input = self.input.take().unwrap();
+        thread::scope(|scope| {
+            scope.spawn(move || input.write_all(payload).unwrap());
+            assert!(read_until_eof(&mut self.service) == payload);
+        });
+    }
+
+    fn download_and_close(&mut self, payload: &[u8]) {
+        let service = &mut self.service;
+        thread::scope(|scope| {
+            scope.spawn(|| service.write_all(payload).and_then(|()| service.shutdown(Shutdown::Write)).unwrap());
+            assert!(read_until_eof(&mut self.output) == payload);
+        });
+    }
+
+    /// Returns the exit status and standard error.
+    fn wait_for_exit(mut self) -> (Option<i32>, String) {
+        let code = self.process.wait_for_exit().code();
+        (code, String::from_utf8(read_until_eof(self.process.0.stderr.as_mut().unwrap())).unwrap())
+    }
+}
+
+#[test]
+fn connect_half_closes_both_ways_with_a_running_or_an_embedded_client() {
+    let (fixture, payload) = (Fixture::start(&[]), create_payload(16 << 20));
+    for is_embedded in [false, true] {
+        if is_embedded {
+            fixture.get_client_node().kill();
+        }
+        let mut connect = ConnectProcess::start(&fixture);
+        connect.exchange_data();
+        assert!(is_embedded || fixture.client.get_status()["streams"][0]["service"] == "app");
+        connect.upload_and_close(&payload);
+        connect.download_and_close(&payload);
+        assert_eq!(connect.wait_for_exit(), (Some(0), String::new()));
+
+        let mut connect = ConnectProcess::start(&fixture);
+        connect.download_and_close(&payload);
+        connect.upload_and_close(&payload);
+        assert_eq!(connect.wait_for_exit(), (Some(0), String::new()));
+
+        let error = read_error(&mut fixture.client.create_command(&["connect", "down"]));
+        assert!(error.contains("The service down is down"), "{error}");
+    }
+}
+
+#[test]
+fn connect_accepts_one_non_blocking_socket_as_input_and_output() {
+    let (fixture, payload) = (Fixture::start(&[]), create_payload(4 << 20));
+    let (mut parent, child) = UnixStream::pair().unwrap();
+    child.set_nonblocking(true).unwrap();
+    let (input, output) = (OwnedFd::from(child.try_clone().unwrap()), OwnedFd::from(child));
+    let mut process = Process::spawn(fixture.client.create_command(&["connect", "app"]).stdin(input).stdout(output));
+    let mut service = fixture.app.accept_connection();
+    thread::scope(|scope| {
+        scope.spawn(|| service.write_all(&payload).and_then(|()| service.shutdown(Shutdown::Write)).unwrap());
+        assert!(read_until_eof(&mut parent) == payload);
+    });
+    parent.write_all(b"last").and_then(|()| parent.shutdown(Shutdown::Write)).unwrap();
+    assert_eq!(read_until_eof(&mut service), b"last");
+    assert!(process.wait_for_exit().success());
+}
+
+#[test]
+fn connect_reports_a_break_and_a_killed_connect_is_a_reset() {
+    let fixture = Fixture::start(&[]);
+    let mut connect = ConnectProcess::start(&fixture);
+    connect.exchange_data();
+    connect.process.send_signal(Signal::KILL);
+    assert_eq!(read_until_reset(&mut connect.service), b"");
+
+    let mut connect = ConnectProcess::start(&fixture);
+    connect.exchange_data();
+    wait_until("the request is confirmed", || fixture.client.get_status()["streams"][0]["confirmed_offset"] == 7);
+    // The download is complete, so only the exit status can tell that the upload is not.
+    connect.download_and_close(b"");
+    fixture.network.get_node("connector-0").kill();
+    let (code, error) = connect.wait_for_exit();
+    assert!(code == Some(1) && error.contains("reason=") && error.contains(" confirmed_offset=7 "), "{error}");
+}
+
+#[test]
+fn connect_fails_when_the_running_client_is_killed() {
+    let fixture = Fixture::start(&[]);
+    let mut connect = ConnectProcess::start(&fixture);
+    connect.exchange_data();
+    fixture.get_client_node().kill();
+    let (code, error) = connect.wait_for_exit();
+    assert!(code == Some(1) && error.contains("reason=client_stopped"), "{error}");
+    assert!(read_error(&mut fixture.client.create_command(&["status"])).contains("no client is running"));
+}
+
+#[test]
+fn relay_failure_is_silent_in_connect_and_visible_in_events() {
+    let fixture = Fixture::start(&[]);
+    assert_eq!(fixture.network.open_stream(0, "down").err(), Some(5));
+    let mut events = Process::spawn(fixture.client.create_command(&["events"]).stdout(Stdio::piped()));
+    let mut lines = BufReader::new(events.0.stdout.take().unwrap()).lines();
+    let mut read_event = || serde_json::from_str::<Value>(&lines.next().unwrap().unwrap()).unwrap();
+    assert_eq!(read_event()["reason"], "service_down");
+
+    let mut connect = ConnectProcess::start(&fixture);
+    connect.exchange_data();
+    let status = fixture.client.get_status();
+    fixture.network.get_node(status["sites"][0]["active_path"]["relays"][1].as_str().unwrap()).kill();
+    for expected in ["stream_interrupted", "stream_resumed"] {
+        let event = read_event();
+        assert_eq!((&event["event"], &event["stream_id"]), (&json!(expected), &status["streams"][0]["stream_id"]));
+    }
+    connect.upload_and_close(b"after");
+    connect.download_and_close(b"after");
+    assert_eq!(connect.wait_for_exit(), (Some(0), String::new()));
+}
+
+#[test]
+fn status_and_ping_describe_the_path_and_status_needs_a_round_trip() {
+    let fixture = Fixture::start(&[]);
+    let run_command = |arguments: &[&str]| read_output(&mut fixture.client.create_command(arguments));
+    let status = fixture.client.get_status();
+    let expected_service = json!({"name": "app", "host": "app.weir", "port": fixture.network.services["app"].port});
+    assert_eq!((&status["connected"], &status["services"][0]), (&json!(true), &expected_service));
+    assert_eq!(status["sites"][0]["standby_path"]["connector"], "connector-0");
+    assert!(run_command(&["status"]).starts_with("client-0: connected (direct)\n"));
+
+    let ping: Value = serde_json::from_str(&run_command(&["ping", "app.weir", "--json"])).unwrap();
+    let hops = ping["hops"].as_array().unwrap();
+    assert!(hops.len() == 4 && hops.iter().all(|hop| hop["rtt_ms"].as_f64().unwrap() > 0.0), "{ping}");
+    assert!(run_command(&["ping", "app"]).lines().last().unwrap().contains("connector-0"));
+    assert!(read_error(&mut fixture.client.create_command(&["ping", "missing"])).contains("no service named missing"));
+
+    // The connections stay open, as after a laptop's sleep.
+    let relays = fixture.network.select_nodes("relay");
+    relays.iter().for_each(|relay| relay.pause());
+    let output = fixture.client.create_command(&["status"]).output().unwrap();
+    relays.iter().for_each(|relay| relay.resume());
+    assert!(!output.status.success() && output.stdout.starts_with(b"client-0: not connected."), "{output:?}");
+}

@@ -1,0 +1,117 @@
+//! Each diagnosis of `weir doctor` that loopback can produce.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    process::{Command, Stdio},
+    thread,
+};
+
+use serde_json::Value;
+
+use super::fixture::*;
+use crate::support::*;
+
+#[track_caller]
+fn assert_diagnosis(mut command: Command, expected_code: &str, expected_text: &str) {
+    let output = command.arg("--json").stderr(Stdio::inherit()).output().unwrap();
+    let diagnosis: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let is_expected =
+        diagnosis["code"] == expected_code && diagnosis["message"].as_str().unwrap().contains(expected_text);
+    assert!(is_expected, "{diagnosis}, expected {expected_code} and {expected_text:?}");
+    assert_eq!(output.status.success(), expected_code == "ok");
+}
+
+fn wait_for_diagnosis(fixture: &Fixture, expected_text: &str) {
+    wait_until(&format!("the doctor says {expected_text:?}"), || {
+        let output = fixture.client.create_command(&["doctor", "app"]).output().unwrap();
+        String::from_utf8(output.stdout).unwrap().contains(expected_text)
+    });
+}
+
+#[test]
+fn not_enrolled() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = directory.path().join("weir.toml");
+    fs::write(&config, "state_directory = 'state'").unwrap();
+    assert_diagnosis(create_command(&["doctor", "--config", config.to_str().unwrap()]), "not_enrolled", "weir enroll");
+}
+
+#[test]
+fn service_policy_site_and_revocation() {
+    let fixture = Fixture::start(&[]);
+    let create_doctor = |arguments: &[&str]| fixture.client.create_command(&[&["doctor"], arguments].concat());
+    assert_diagnosis(create_doctor(&["app.weir"]), "ok", "app accepts connections");
+    assert_diagnosis(create_doctor(&["missing"]), "unknown_service", "missing");
+    assert_diagnosis(create_doctor(&[]), "service_down", "The service down is down");
+    fixture.remove_client_groups();
+    assert_diagnosis(create_doctor(&[]), "denied", "client-0 no service");
+    wait_for_diagnosis(&fixture, "Access to app is denied");
+    fixture.network.get_node("connector-0").kill();
+    assert_diagnosis(create_doctor(&["app"]), "site_offline", "The site of app is offline");
+    fixture.network.run_admin(&["revoke", "client-0"]);
+    wait_for_diagnosis(&fixture, "revoked");
+    fixture.get_client_node().kill();
+    assert_diagnosis(create_doctor(&[]), "revoked", "weir enroll");
+}
+
+#[test]
+fn expired_credential() {
+    let fixture = Fixture::start(&["--set", "controller.credential_lifetime=10s"]);
+    fixture.network.get_node("controller-0").kill();
+    fixture.get_client_node().kill();
+    wait_for_diagnosis(&fixture, "credential has expired");
+}
+
+#[test]
+fn blocked_port_with_and_without_a_running_client() {
+    let fixture = Fixture::start(&[]);
+    fixture.network.select_nodes("relay").iter().for_each(|relay| relay.kill());
+    assert_diagnosis(fixture.client.create_command(&["doctor"]), "port_blocked", "refused the connection");
+    fixture.get_client_node().kill();
+    assert_diagnosis(fixture.client.create_command(&["doctor"]), "port_blocked", "refused the connection");
+}
+
+#[test]
+fn proxies_and_portals() {
+    let fixture = Fixture::start(&[]);
+    fixture.get_client_node().kill();
+    let create_doctor = |name: &str, proxy: String| {
+        let config = fixture.client.config.with_file_name(format!("{name}.toml"));
+        fs::write(&config, format!("state_directory = 'state'\ndialer = {{ mode = 'proxy', proxy = '{proxy}' }}"))
+            .unwrap();
+        create_command(&["doctor", "--config", config.to_str().unwrap()])
+    };
+    let format_challenge = |scheme: &str| format!("HTTP/1.1 407 No\r\nProxy-Authenticate: {scheme}\r\n\r\n");
+    let redirect = "HTTP/1.1 302 Found\r\nLocation: http://portal.example/\r\n\r\n";
+    // Each mock sends one reply for each read.
+    let cases = [
+        (vec![format_challenge("Basic realm=\"ship\"")], "", "proxy_authentication", "(Basic); set HTTPS_PROXY="),
+        (vec![format_challenge("Basic")], "user:wrong@", "proxy_authentication", "rejected"),
+        (vec![format_challenge("NTLM")], "", "proxy_authentication", "(NTLM); Weir supports only Basic"),
+        (vec!["HTTP/1.1 403 No\r\n\r\n".into()], "", "proxy_refused", "status 403"),
+        (vec![redirect.into()], "", "captive_portal", "log in"),
+        (vec!["HTTP/1.1 200 OK\r\n\r\n".into(), redirect.into()], "", "captive_portal", "log in"),
+    ];
+    thread::scope(|scope| {
+        for (index, (replies, credentials, code, text)) in cases.into_iter().enumerate() {
+            let proxy = MockServer::start();
+            let command = create_doctor(&index.to_string(), format!("{credentials}{}", proxy.address()));
+            let doctor = scope.spawn(move || assert_diagnosis(command, code, text));
+            scope.spawn(move || {
+                wait_until("the doctor ends", || {
+                    while let Some(mut stream) = proxy.try_accept_connection() {
+                        // The dialer drops the attempts that lose its race.
+                        let answer =
+                            |reply: &String| stream.read(&mut [0; 8192]).and(stream.write_all(reply.as_bytes()));
+                        let _ = replies.iter().try_for_each(answer);
+                    }
+                    doctor.is_finished()
+                });
+                doctor.join().unwrap();
+            });
+        }
+        let closed_port = ClosedPort::reserve();
+        assert_diagnosis(create_doctor("closed", closed_port.address.to_string()), "proxy_unreachable", "HTTPS_PROXY");
+    });
+}

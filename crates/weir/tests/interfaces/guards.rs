@@ -1,0 +1,93 @@
+//! What a web page, or another machine, can do to the client's ports.
+
+use std::{fs, io::Write, os::unix::fs::PermissionsExt};
+
+use super::fixture::*;
+use crate::support::*;
+
+fn format_browser_request(target: &str, headers: &str) -> String {
+    format!("POST {target} HTTP/1.1\r\n{headers}\r\nUser-Agent: Mozilla/5.0\r\nContent-Length: 4\r\n\r\nbody")
+}
+
+#[test]
+fn proxy_ports_serve_a_page_nothing_but_the_pac_file() {
+    let fixture = Fixture::start(&[]);
+    let http = fixture.client.http;
+    let fetch = |path: &str, host: &str| {
+        read_response(&mut send_request(http, format!("GET {path} HTTP/1.1\r\nHost: {host}\r\n\r\n")))
+    };
+    let (status, script) = fetch("/proxy.pac", "localhost");
+    assert!(status == 200 && script.contains(&format!("\"PROXY {http}\" : \"DIRECT\"")), "{script}");
+    for (path, host) in [("/proxy.pac", "rebound.example"), ("/", "app.weir"), ("//app.weir/", "localhost")] {
+        assert_eq!(fetch(path, host).0, 403, "{path} {host}");
+    }
+    assert_eq!(fetch(&format!("http://{}/", fixture.app.address()), "app.weir").0, 403);
+    let mut stream = send_request(fixture.client.socks, format_browser_request("/", "Host: localhost"));
+    assert_eq!(read_until_reset(&mut stream), b"");
+    assert!(fixture.app.try_accept_connection().is_none());
+}
+
+#[test]
+fn foreign_page_cannot_send_a_request_through_any_interface() {
+    let fixture = Fixture::start(&["--set", "client.allowed_hosts=['login.example']"]);
+    let foreign_headers = ["Host: app.weir\r\nOrigin: https://page.example", "Host: rebound.example"];
+    for interface in INTERFACES {
+        // The request comes after the service's greeting, as on a connection that a browser has opened in advance.
+        let send_late_request = |request: &str| {
+            let (mut application, mut service) = fixture.open_tunnel(interface);
+            service.write_all(b"greeting").unwrap();
+            assert_received(&mut application, "greeting");
+            application.write_all(request.as_bytes()).unwrap();
+            (application, service)
+        };
+        for headers in foreign_headers {
+            let (mut application, mut service) = send_late_request(&format_browser_request("/", headers));
+            assert_eq!((read_until_reset(&mut application), read_until_reset(&mut service)), (vec![], vec![]));
+        }
+        for headers in
+            ["Host: localhost:80\r\nOrigin: http://localhost:80", "Host: app\r\nOrigin: https://login.example"]
+        {
+            let request = format_browser_request("/", headers);
+            assert_received(&mut send_late_request(&request).1, request);
+        }
+    }
+    let request = format_browser_request("http://app.weir/", "Origin: https://<b>.example");
+    let (status, page) = read_response(&mut send_request(fixture.client.http, request));
+    assert!(status == 403 && page.contains("&lt;b&gt;.example"), "{status} {page}");
+    assert!(fixture.app.try_accept_connection().is_none());
+    fixture.get_client_node().wait_for_events("browser_request_refused", 7);
+}
+
+#[test]
+fn control_api_needs_the_token_and_refuses_pages() {
+    let fixture = Fixture::start(&[]);
+    let (address, token) = fixture.read_control_file();
+    let path = fixture.client.config.with_file_name("state").join("control.json");
+    assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o777, 0o600);
+    let get_status = |request: &str, headers: &str| {
+        read_response(&mut send_request(address, format!("{request} HTTP/1.1\r\n{headers}\r\n\r\n"))).0
+    };
+    let authorization = format!("Authorization: Bearer {token}");
+    assert_eq!(get_status("GET /v1/status", &format!("Host: {address}\r\n{authorization}")), 200);
+    for request in ["GET /v1/status", "CONNECT app.weir:1"] {
+        assert_eq!(get_status(request, "Host: localhost"), 401);
+        assert_eq!(get_status(request, &format!("Host: localhost\r\n{authorization}0")), 401);
+        assert_eq!(
+            get_status(request, &format!("Host: localhost\r\nOrigin: http://localhost\r\n{authorization}")),
+            403
+        );
+        assert_eq!(get_status(request, &format!("Host: rebound.example\r\n{authorization}")), 403);
+    }
+    assert!(fixture.app.try_accept_connection().is_none());
+}
+
+#[test]
+fn client_refuses_a_remote_address_and_a_state_directory_in_use() {
+    let fixture = Fixture::start(&[]);
+    let config = fixture.client.config.with_file_name("remote.toml");
+    fs::write(&config, "state_directory = 'state'\n[client]\nsocks = '0.0.0.0:0'").unwrap();
+    let start_client = || read_error(create_command(&["client", "--config"]).arg(&config));
+    assert!(start_client().contains("another client is running"));
+    fixture.get_client_node().kill();
+    assert!(start_client().contains("socks = \"0.0.0.0:0\" is not a loopback address"));
+}

@@ -1,0 +1,156 @@
+//! SOCKS5, HTTP CONNECT and forwards.
+
+use std::{
+    fs,
+    io::Write,
+    net::{Shutdown, TcpStream},
+    thread,
+    time::Duration,
+};
+
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+use super::fixture::*;
+use crate::support::*;
+
+#[test]
+fn either_end_may_speak_first_and_half_close_first() {
+    let (fixture, payload) = (Fixture::start(&[]), create_payload(8 << 20));
+    let send_and_close = |sender: &mut TcpStream, receiver: &mut TcpStream| {
+        thread::scope(|scope| {
+            scope.spawn(|| sender.write_all(&payload).and_then(|()| sender.shutdown(Shutdown::Write)).unwrap());
+            assert!(read_until_eof(receiver) == payload);
+        })
+    };
+    for interface in INTERFACES {
+        for is_service_first in [false, true] {
+            let (application, service) = fixture.open_tunnel(interface);
+            let (mut first, mut second) =
+                if is_service_first { (service, application) } else { (application, service) };
+            send_and_close(&mut first, &mut second);
+            send_and_close(&mut second, &mut first);
+        }
+    }
+}
+
+#[test]
+fn data_and_fin_may_precede_the_reply() {
+    let (fixture, payload) = (Fixture::start(&[]), create_payload(20_000));
+    for interface in INTERFACES {
+        let (mut application, reply) = fixture.start_handshake(interface, &payload);
+        application.shutdown(Shutdown::Write).unwrap();
+        let mut service = fixture.app.accept_connection();
+        assert!(read_until_eof(&mut service) == payload, "{interface:?}");
+        service.write_all(b"response").unwrap();
+        drop(service);
+        assert_eq!(read_until_eof(&mut application), [reply, b"response"].concat(), "{interface:?}");
+    }
+}
+
+#[test]
+fn refusals_have_distinct_replies_that_survive_pipelined_data() {
+    let fixture = Fixture::start(&[]);
+    let assert_refusal = |host: &str, socks_code: u8, http_status: u16, text: &str| {
+        let handshake = [&[5, 1, 0, 5, 1, 0, 3, host.len() as u8], host.as_bytes(), &[0, 80]].concat();
+        let mut stream = send_request(fixture.client.socks, [handshake, create_payload(1 << 20)].concat());
+        assert_eq!(read_until_eof(&mut stream), [5, 0, 5, socks_code, 0, 1, 0, 0, 0, 0, 0, 0], "{host}");
+        let connect = [format!("CONNECT {host}:80 HTTP/1.1\r\n\r\n").into(), create_payload(1 << 20)].concat();
+        for request in [connect, format!("GET http://{host}/ HTTP/1.1\r\nHost: {host}\r\n\r\n").into()] {
+            let (status, page) = read_response(&mut send_request(fixture.client.http, request));
+            assert!(status == http_status && page.contains(text), "{host}: {status} {page}");
+        }
+    };
+    assert_refusal("127.0.0.1", 8, 403, "serves only NAME.weir");
+    assert_refusal("missing.weir", 4, 404, "no service named missing");
+    assert_refusal("down", 5, 502, "down is down");
+    assert_eq!(read_until_reset(&mut connect_tcp(fixture.client.forwards["down"]).unwrap()), b"");
+    fixture.remove_client_groups();
+    wait_until("the connector denies access", || fixture.network.open_stream(0, "down").err() == Some(2));
+    assert_refusal("app.weir", 2, 403, "denied");
+    fixture.network.get_node("connector-0").kill();
+    assert_refusal("app.weir", 3, 503, "offline");
+    assert!(fixture.app.try_accept_connection().is_none());
+}
+
+#[test]
+fn usernames_select_circuits() {
+    let fixture = Fixture::start(&[]);
+    let mut streams = Vec::new();
+    for username in [b"a", b"b", b"a"] {
+        let handshake = [&b"\x05\x02\0\x02\x01\x01"[..], username, b"\x01x\x05\x01\0\x03\x03app\0\0"].concat();
+        streams.push(send_request(fixture.client.socks, handshake));
+        assert_received(streams.last_mut().unwrap(), b"\x05\x02\x01\0\x05\0");
+    }
+    // The credentials are `a:y`.
+    streams
+        .push(send_request(fixture.client.http, "CONNECT app:1 HTTP/1.1\r\nProxy-Authorization: Basic YTp5\r\n\r\n"));
+    assert_received(streams.last_mut().unwrap(), "HTTP/1.1 200 ");
+    let status = fixture.client.get_status();
+    let mut counts: Vec<_> = status["sites"].as_array().unwrap().iter().map(|it| it["stream_count"].as_u64()).collect();
+    counts.sort();
+    assert_eq!(counts, [Some(0), Some(1), Some(3)]);
+}
+
+#[test]
+fn reset_by_either_end_is_a_reset_at_the_other() {
+    let fixture = Fixture::start(&[]);
+    for interface in INTERFACES {
+        let (mut application, service) = fixture.open_tunnel(interface);
+        reset_connection(service);
+        assert_eq!(read_until_reset(&mut application), b"");
+        let (application, mut service) = fixture.open_tunnel(interface);
+        reset_connection(application);
+        assert_eq!(read_until_reset(&mut service), b"");
+    }
+}
+
+#[test]
+fn killed_client_resets_open_and_unfinished_connections() {
+    let fixture = Fixture::start(&[]);
+    let mut unfinished = [send_request(fixture.client.socks, [5]), send_request(fixture.client.http, "CONN")];
+    let mut tunnels = INTERFACES.map(|interface| fixture.open_tunnel(interface));
+    fixture.get_client_node().kill();
+    for application in tunnels.iter_mut().map(|(application, _)| application).chain(&mut unfinished) {
+        assert_eq!(read_until_reset(application), b"");
+    }
+}
+
+#[test]
+fn unfinished_handshakes_time_out_and_open_tunnels_do_not() {
+    let fixture = Fixture::start(&[]);
+    let mut tunnels = INTERFACES.map(|interface| fixture.open_tunnel(interface));
+    let control = fixture.read_control_file().0;
+    for mut stream in [fixture.client.socks, fixture.client.http, control].map(|it| connect_tcp(it).unwrap()) {
+        assert_eq!(read_until_reset(&mut stream), b"");
+    }
+    for (application, service) in &mut tunnels {
+        application.write_all(b"alive").unwrap();
+        assert_received(service, "alive");
+    }
+}
+
+#[test]
+fn descriptor_exhaustion_costs_new_connections_only() {
+    let fixture = Fixture::start(&[]);
+    let (node, (mut application, mut service)) = (fixture.get_client_node(), fixture.open_tunnel(Interface::Forward));
+    let limit = Rlimit { current: Some(64), maximum: Some(64) };
+    prlimit(Pid::from_raw(node.pid as i32), Resource::Nofile, limit).unwrap();
+    let addresses = [fixture.client.socks, fixture.client.http].into_iter().cycle();
+    let idle_streams: Vec<_> = addresses.take(120).map(|address| connect_tcp(address).unwrap()).collect();
+    node.wait_for_events("accept_failed", 1);
+
+    let read_cpu_ticks = || -> u64 {
+        let text = fs::read_to_string(format!("/proc/{}/stat", node.pid)).unwrap();
+        text.split(' ').skip(13).take(2).map(|field| field.parse::<u64>().unwrap()).sum()
+    };
+    let initial_ticks = read_cpu_ticks();
+    thread::sleep(Duration::from_secs(1));
+    assert!(read_cpu_ticks() - initial_ticks < 25, "the client spins");
+    application.write_all(b"alive").unwrap();
+    assert_received(&mut service, "alive");
+
+    drop(idle_streams);
+    for interface in INTERFACES {
+        fixture.open_tunnel(interface);
+    }
+}
