@@ -54,6 +54,7 @@ struct Entry {
     is_retiring: bool,
     /// The alternatives have been pinged because this link's reply is late.
     is_overdue: bool,
+    build_failed_at: Instant,
     answered_sites: BTreeMap<Name, Instant>,
     /// The sites of the query that awaits its answer, and when it was sent.
     sent_query: Option<(Vec<Name>, Instant)>,
@@ -103,6 +104,12 @@ impl Entries {
             entry.sent_query.as_ref().is_some_and(|(sites, _)| sites.contains(site))
                 || entry.next_query.as_ref().is_some_and(|sites| sites.contains(site))
         })
+    }
+
+    pub fn record_build_failure(&mut self, now: Instant, link: LinkId) {
+        if let Some(entry) = self.find_mut(link) {
+            entry.build_failed_at = now;
+        }
     }
 
     pub fn invalidate_statuses(&mut self, site: &Name) {
@@ -177,7 +184,9 @@ impl Client {
         let usable = self.entries.list.iter().filter(|entry| self.is_link_usable(entry.link));
         let best = usable.min_by_key(|entry| {
             let is_doubtful = !self.is_preferred(now, entry) || entry.is_overdue;
-            (is_doubtful, avoided_relays.contains(&entry.name), self.get_entry_rtt(entry.link))
+            // Doubtful entries take turns, because the nearest may be one from which no path exists.
+            let doubt = is_doubtful.then_some((entry.is_retiring, entry.is_overdue, entry.build_failed_at));
+            (doubt, avoided_relays.contains(&entry.name), self.get_entry_rtt(entry.link))
         })?;
         Some((best.link, !avoided_relays.contains(&best.name)))
     }
@@ -301,6 +310,7 @@ impl Client {
             name,
             is_retiring: false,
             is_overdue: false,
+            build_failed_at: Instant::ZERO,
             answered_sites: BTreeMap::new(),
             sent_query: None,
             next_query: Some(BTreeSet::new()),

@@ -386,6 +386,7 @@ impl Client {
                 if matches!(teardown.reason, Reason::Refused(_)) { RECONNECT_TIMEOUT } else { RESUME_TIMEOUT };
             self.interrupt_session(now, key, teardown, failed_at, timeout);
         } else if was_spare {
+            self.entries.record_build_failure(now, state.link);
             self.record_build_failure(now, key, teardown);
         }
     }

@@ -118,7 +118,7 @@ impl Connector {
         let nearest_region = candidates.first().map(|(.., region)| *region);
         let (near, far): (Vec<_>, Vec<_>) =
             candidates.into_iter().partition(|(.., region)| Some(*region) == nearest_region);
-        let near_count = count - far.len().min(count.div_ceil(3));
+        let near_count = count - far.len().min(count.div_ceil(3)).min(count.saturating_sub(1));
         near.into_iter().take(near_count).chain(far).take(count).map(|(_, name, _)| name.clone()).collect()
     }
 
@@ -175,6 +175,8 @@ impl Connector {
             CloseReason::Unavailable { retry_after_ms } => {
                 relay.backoff.postpone(now, Duration::from_millis(retry_after_ms.min(10_000).into()), &mut self.rng);
             }
+            // A backoff would change the selection that closed this link, and the two would oscillate.
+            CloseReason::Idle if !is_remote => {}
             _ => relay.backoff.record_failure(now, Duration::from_millis(100), Duration::from_secs(4), &mut self.rng),
         }
         if let CloseReason::Refused(_) = reason {
