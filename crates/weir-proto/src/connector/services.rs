@@ -91,7 +91,10 @@ impl Connector {
             Err(Reason::Draining)
         } else if self.services.states.get(service).map_or(0, |state| state.stream_count) >= limits.max_streams {
             Err(Reason::ServiceLimit)
-        } else if identity_stream_count >= self.config.max_streams_per_identity {
+        } else if identity_stream_count >= self.config.max_streams_per_identity
+            // An ended stream holds memory until the client acknowledges its `End`.
+            || self.count_held_streams(&credential.name) / 2 >= self.config.max_streams_per_identity
+        {
             Err(Reason::IdentityLimit)
         } else {
             Ok(())

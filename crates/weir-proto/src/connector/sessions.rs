@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, collections::VecDeque, sync::Arc, time::Duration};
 
-use weir_directory::{AdmissionError, Role, SignedCredential};
+use weir_directory::{AdmissionError, Name, Role, SignedCredential};
 
 use super::Connector;
 use crate::{
@@ -192,6 +192,12 @@ impl Connector {
         (session.epoch, session.rtt, session.interruption) = (epoch, Duration::from_micros(rtt_us.into()), None);
         self.engine.activate_session(now, key, circuit, Message::Activated { epoch, is_known: true });
         Ok(())
+    }
+
+    /// Includes the streams that have ended and await their `EndAck`.
+    pub(super) fn count_held_streams(&self, client: &Name) -> usize {
+        let sessions = self.clients.get(client).into_iter().flat_map(|client| client.sessions.values());
+        sessions.map(|&key| self.engine.sessions[key].streams.len()).sum()
     }
 
     pub(super) fn handle_silent_client(&mut self, now: Instant, circuit: CircuitKey) {

@@ -227,7 +227,10 @@ impl Engine {
         let Some(stream) = self.get_attached_stream(key).filter(|stream| !stream.send.is_finished()) else { return 0 };
         let max_unsent = stream.get_max_unsent();
         let room = if stream.send.unsent() > max_unsent / 2 { 0 } else { max_unsent - stream.send.unsent() };
-        let mut capacity = stream.send.credit().min(room);
+        // A peer that grants credit and acknowledges nothing must not take the whole budget.
+        let max_retained =
+            ((stream.reservation.budget().available() + stream.send.retained()) / 8).max(MIN_SEND_BUFFER);
+        let mut capacity = stream.send.credit().min(room).min(max_retained.saturating_sub(stream.send.retained()));
         if !stream.try_reserve(stream.get_receive_commitment(), capacity) {
             capacity = capacity.min(MIN_SEND_BUFFER.saturating_sub(stream.send.retained()));
         }
