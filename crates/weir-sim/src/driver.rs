@@ -20,8 +20,9 @@ use crate::{
 /// A node that never waits longer than `SPIN_INTERVAL` in this many iterations would spin in a real process.
 const MAX_ITERATION_COUNT: usize = 5000;
 const SPIN_INTERVAL: Duration = Duration::from_micros(2);
-/// From one worker to one relay.
-const MAX_DIALS_PER_SECOND: usize = 16;
+/// From one worker to one relay, within `DIAL_WINDOW`.
+const MAX_DIAL_COUNT: usize = 25;
+const DIAL_WINDOW: Duration = Duration::from_secs(10);
 const LAST_HANDSHAKE_FLIGHT: u8 = 3;
 
 impl Simulation {
@@ -132,9 +133,9 @@ impl Simulation {
         self.network.send_segment(&mut self.clock, socket, Segment::Handshake(0));
         self.clock.schedule(self.clock.now + dial.timeout, Event::Task(worker, Task::ExpireDial(socket)));
         let dials = &mut self.workers[worker].dials;
-        dials.retain(|(time, _)| self.clock.now - *time < Duration::from_secs(1));
+        dials.retain(|(time, _)| self.clock.now - *time < DIAL_WINDOW);
         dials.push_back((self.clock.now, relay));
-        if !self.has_forged_cells && dials.iter().filter(|(_, host)| *host == relay).count() > MAX_DIALS_PER_SECOND {
+        if !self.has_forged_cells && dials.iter().filter(|(_, host)| *host == relay).count() > MAX_DIAL_COUNT {
             return Err(self.create_failure(format!(
                 "{} floods {} with dials",
                 self.topology.get_name(host),

@@ -31,7 +31,7 @@ pub enum Fault {
     Drain(HostId),
     /// The host's open connections go silent for good.
     ChangeAddress(HostId),
-    /// A middlebox resets one of the host's connections, drawn at random.
+    /// A middlebox drops one of the host's connections, drawn at random, and sends a reset to neither, one or both ends.
     ResetConnection(HostId),
     /// Signs a directory without the identity and gives it to one relay.
     Revoke(HostId),
@@ -78,9 +78,12 @@ impl Simulation {
             }
             Fault::ResetConnection(host) => {
                 self.record_disturbance(host, DisturbanceKind::Partition);
-                let socket = self.network.select_sockets(host).choose(&mut self.rng).copied();
-                for socket in socket.into_iter().flat_map(|socket| [socket, socket.peer()]) {
-                    self.network.close_socket(&mut self.clock, socket);
+                if let Some(&socket) = self.network.select_sockets(host).choose(&mut self.rng) {
+                    let ends = [socket, socket.peer()];
+                    for &socket in &ends[[0..0, 0..1, 1..2, 0..2][self.rng.random_range(0..4)].clone()] {
+                        self.network.deliver_reset(&mut self.clock, socket);
+                    }
+                    self.network.sever_connection(socket);
                 }
             }
             Fault::Revoke(host) => {

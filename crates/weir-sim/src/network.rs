@@ -163,18 +163,19 @@ impl Network {
         self.pipes[socket.peer().0].is_severed = true;
     }
 
+    pub fn deliver_reset(&mut self, clock: &mut Clock, socket: SocketId) {
+        self.enter_downlink(clock, socket.peer(), (Segment::Fin, 0));
+    }
+
     /// Returns the free space in the send buffer. After 0, a `Writable` event follows when there is some.
     pub fn poll_send_capacity(&mut self, socket: SocketId) -> usize {
         let pipe = &mut self.pipes[socket.0];
-        let capacity = if pipe.is_closed { 0 } else { pipe.send_buffer_size.saturating_sub(pipe.buffered_bytes) };
+        let capacity = pipe.send_buffer_size.saturating_sub(pipe.buffered_bytes);
         pipe.is_writer_waiting = capacity == 0;
         capacity
     }
 
     pub fn send_segment(&mut self, clock: &mut Clock, socket: SocketId, segment: Segment) {
-        if self.pipes[socket.0].is_closed {
-            return;
-        }
         let mut size = if let Segment::Record(record) = &segment { record.len() } else { 0 };
         let packet_size = self.pipes[socket.0].packet_size;
         while size > packet_size {
@@ -193,8 +194,9 @@ impl Network {
     }
 
     pub fn close_socket(&mut self, clock: &mut Clock, socket: SocketId) {
-        self.send_segment(clock, socket, Segment::Fin);
-        self.pipes[socket.0].is_closed = true;
+        if !std::mem::replace(&mut self.pipes[socket.0].is_closed, true) {
+            self.send_segment(clock, socket, Segment::Fin);
+        }
     }
 
     pub fn receive_segment(&mut self, clock: &mut Clock, socket: SocketId) -> Option<Segment> {

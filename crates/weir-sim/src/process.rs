@@ -176,7 +176,8 @@ impl Simulation {
                 }
             }
         }
-        let sockets = (0..self.socket_states.len()).map(SocketId).filter(|&it| self.network.get_host(it) == host);
-        sockets.collect::<Vec<_>>().into_iter().for_each(|socket| self.close_socket(socket));
+        for socket in self.network.select_sockets(host) {
+            self.close_socket(socket);
+        }
     }
 }

@@ -12,11 +12,11 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use weir_directory::Role;
-use weir_proto::{connector::ServiceLimits, endpoint::ReportKind};
+use weir_proto::{Instant, connector::ServiceLimits, endpoint::ReportKind};
 
 use crate::{
-    AccessLink, Application, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StreamPlan, Topology,
-    create_credit_interceptor, get_service_name,
+    AccessLink, Application, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StreamHandle,
+    StreamPlan, Topology, create_credit_interceptor, get_service_name,
 };
 
 /// Covers the start of a network without a controller.
@@ -97,6 +97,7 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     }
     simulation.run_for(recovered_at - simulation.now())?;
     simulation.run_until_idle(simulation.topology.client_config.roaming_timeout + STALL_TIMEOUT)?;
+    check_recovery(&mut simulation, recovered_at)?;
     let streams = simulation.streams();
     let client_ends = streams.iter().filter_map(|stream| stream.client.as_ref());
     Ok(Summary {
@@ -107,6 +108,22 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         completed_count: streams.iter().filter(|stream| stream.is_complete()).count(),
         resumed_count: client_ends.map(|end| end.select_reports(ReportKind::Resumed).count()).sum(),
     })
+}
+
+/// Whatever happened before, each client that was not revoked must be able to use a service again.
+fn check_recovery(simulation: &mut Simulation, recovered_at: Instant) -> Result<(), Failure> {
+    simulation.run_for((recovered_at + FAULT_SPACING) - simulation.now())?;
+    let (first_index, directory) = (simulation.streams.len(), simulation.enrollment.directory.clone());
+    for host in simulation.topology.select_hosts(Role::Client) {
+        if directory.check_revocation(&simulation.enrollment.get_identity(host).signed_credential).is_ok() {
+            simulation.add_stream(StreamPlan::new(host, 0, Source::Bytes(10_000), Source::Echo));
+        }
+    }
+    simulation.run_until_closed(STALL_TIMEOUT)?;
+    match (first_index..simulation.streams.len()).find(|&index| !simulation.streams[index].is_complete()) {
+        Some(index) => Err(simulation.create_stream_failure(StreamHandle(index), "failed after all faults had ended")),
+        None => Ok(()),
+    }
 }
 
 struct Generator {
@@ -215,7 +232,7 @@ impl Generator {
 
     /// Prefers the relays that carry streams.
     fn draw_relay(&mut self, simulation: &Simulation) -> HostId {
-        let paths = (0..simulation.streams.len()).filter_map(|index| simulation.get_path(crate::StreamHandle(index)));
+        let paths = (0..simulation.streams.len()).filter_map(|index| simulation.get_path(StreamHandle(index)));
         let mut relays: Vec<_> = paths.flat_map(|path| path.into_iter().take(3)).collect();
         relays.push(self.choose(&simulation.topology.select_hosts(Role::Relay)));
         self.choose(&relays)

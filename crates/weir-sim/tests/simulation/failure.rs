@@ -91,6 +91,25 @@ fn a_crash_interrupts_only_the_circuits_on_that_relay() -> TestResult {
 }
 
 #[test]
+fn streams_resume_among_60_relays_in_12_regions() -> TestResult {
+    let mut topology = Topology::default();
+    (0..60).for_each(|index| _ = topology.add_relay(index % 12));
+    topology.add_connector(0, 0);
+    let clients: Vec<_> = (0..12).map(|region| topology.add_client(region, AccessLink::BROADBAND)).collect();
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    let handles: Vec<_> =
+        clients.iter().map(|&host| simulation.add_stream(StreamPlan::keystrokes(host, 0, millis(500), 50))).collect();
+    for position in 0..3 {
+        simulation.run_for(seconds(6))?;
+        simulation.inject_fault(Fault::Pause(simulation.get_path(handles[5]).unwrap()[position]))?;
+    }
+    simulation.run_until_closed(seconds(5))?;
+    assert!(simulation.streams().iter().all(|stream| stream.is_complete() && stream.latency_micros.max() < 4_000_000));
+    assert!(count_interruptions(&simulation) >= 6);
+    Ok(())
+}
+
+#[test]
 fn a_rolling_restart_of_every_relay_interrupts_nothing() -> TestResult {
     let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
     let source = Source::Periodic { size: 20_000, interval: millis(200), count: 150 };

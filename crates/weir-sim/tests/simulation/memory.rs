@@ -5,9 +5,9 @@ use weir_proto::{
     endpoint::StreamId,
     link::credit::CELL_COST,
     relay::{Relay, RelayConfig},
-    wire::{Frame, Reason},
+    wire::{Frame, Message, Reason},
 };
-use weir_sim::{AccessLink, Expectation, Fault, StreamPlan};
+use weir_sim::{AccessLink, Expectation, Fault, StreamPlan, get_service_name};
 
 use crate::support::{raw_client::RawClient, *};
 
@@ -94,5 +94,41 @@ fn a_full_relay_refuses_circuits_and_clients_go_elsewhere() -> TestResult {
     assert!(statistics.refused_circuit_counts.get(Reason::BufferLimit.code()) > Some(&0), "{statistics:?}");
     simulation.run_until_idle(seconds(10))?;
     assert!(simulation.streams().iter().all(|stream| stream.is_complete()));
+    Ok(())
+}
+
+#[test]
+fn a_peer_that_never_acknowledges_data_takes_an_eighth_of_a_connectors_budget() -> TestResult {
+    let mut topology = create_topology(3);
+    topology.connector_config.buffer_limit = 8 << 20;
+    let (mut simulation, host) = start_simulation(topology, 1)?;
+    let mut peer = RawClient::connect_as_host(&mut simulation, host);
+    let circuit = peer.build_full_circuit(&mut simulation).unwrap();
+    simulation.add_raw_stream(StreamId::default(), StreamPlan::download(host, 0, 1 << 40));
+    peer.open_stream(&mut simulation, circuit, 0);
+    (0..100).for_each(|_| peer.await_replies(&mut simulation));
+    let retained_bytes = simulation.streams()[0].service.as_ref().unwrap().sent_bytes;
+    assert!((512 << 10..=1 << 20).contains(&retained_bytes), "{retained_bytes} bytes are retained");
+    Ok(())
+}
+
+#[test]
+fn ended_streams_that_a_peer_never_acknowledges_count_against_its_limit() -> TestResult {
+    let mut topology = create_topology(3);
+    topology.connector_config.max_streams_per_identity = 4;
+    let (mut simulation, host) = start_simulation(topology, 1)?;
+    let mut peer = RawClient::connect_as_host(&mut simulation, host);
+    let circuit = peer.build_full_circuit(&mut simulation).unwrap();
+    for index in 0..20 {
+        let mut plan = StreamPlan::download(host, 0, 0);
+        plan.service.abort_after = Some(seconds(0));
+        simulation.add_raw_stream(StreamId { session: 0, index }, plan);
+    }
+    peer.open_stream(&mut simulation, circuit, 0);
+    for stream in 1..20 {
+        let open = Message::Open { stream, service: get_service_name(0), limit: 0 };
+        peer.send_message(&mut simulation, circuit, 3, &open);
+    }
+    assert_eq!(simulation.streams().iter().filter(|stream| stream.service.is_some()).count(), 8);
     Ok(())
 }

@@ -62,13 +62,16 @@ impl RawClient {
         while let Some(mut record) = simulation.read_raw_record(self.socket) {
             let mut rest = record.as_mut_slice();
             while !rest.is_empty() {
-                self.handle_item(read_item(&mut rest).unwrap());
+                self.handle_item(simulation, read_item(&mut rest).unwrap());
             }
         }
     }
 
-    fn handle_item(&mut self, item: Item<'_>) {
+    fn handle_item(&mut self, simulation: &mut Simulation, item: Item<'_>) {
         match item {
+            Item::Frame(Frame::Ping { sent_at, .. }) => {
+                self.send_frame(simulation, &Frame::Pong { sent_at, received_at: sent_at, bulk_connection_bytes: 0 });
+            }
             Item::Frame(Frame::Close(reason)) => self.close_reason = Some(reason),
             Item::Frame(Frame::Created { circuit, handshake }) => {
                 self.circuits.entry(circuit).or_default().handshake_reply = Some(handshake.to_vec());
