@@ -49,6 +49,11 @@ pub(crate) async fn collect_metrics(relay: &Relay) -> Registry {
     metrics.add_gauges("links", "Open links", "peer", &link_counts);
     let handshakes = [("tls", handshake_count), ("circuit", sum(|it| it.pending_handshake_count))];
     metrics.add_gauges("pending_handshakes", "Handshakes in progress or queued", "kind", &handshakes);
+    let find_maximum = |get_value: fn(&RelayStatistics) -> usize| workers.iter().map(get_value).max().unwrap_or(0);
+    let unreachable_count = find_maximum(|it| it.unreachable_relay_count);
+    metrics.add_gauge("unreachable_relays", "Relays whose last link or dial failed", unreachable_count);
+    let attachment_count = find_maximum(|it| it.known_attachment_count);
+    metrics.add_gauge("known_attachments", "Attachments of connectors to relays, as gossip reports", attachment_count);
     metrics.add_gauge("synchronized", "1 once the directory is known to be current", relay.shared.is_synchronized());
     metrics.add_gauge("draining", "1 while the relay shuts down", relay.shared.is_draining());
     let cpu_percent = relay.workers.iter().map(|worker| worker.get_cpu_percent()).max().unwrap_or(0);

@@ -11,7 +11,9 @@ use weir_transport::Dialer;
 
 const POLL_WAIT: Duration = Duration::from_secs(25);
 /// A controller that has just started waits 3 s for the relays to report their directories.
-const POLL_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_POLL_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The first retries come soon, because the controller may only just be starting too.
+const MIN_POLL_RETRY_DELAY: Duration = Duration::from_millis(125);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -98,7 +100,7 @@ pub async fn follow_controller<Adopt>(
     Adopt: Future<Output = Result<Option<Arc<Directory>>, DirectoryError>>,
 {
     let mut adopted = None;
-    let (mut wait, mut is_reachable) = (Duration::ZERO, true);
+    let (mut wait, mut retry_delay) = (Duration::ZERO, MIN_POLL_RETRY_DELAY);
     loop {
         let published = directories.borrow().clone();
         let current = [adopted.clone(), published]
@@ -111,17 +113,13 @@ pub async fn follow_controller<Adopt>(
             Err(error) => Err(error.to_string()),
         };
         match result {
-            Ok(directory) => (adopted, wait, is_reachable) = (directory, POLL_WAIT, true),
+            Ok(directory) => (adopted, wait, retry_delay) = (directory, POLL_WAIT, MIN_POLL_RETRY_DELAY),
             Err(error) => {
-                // The first failure is retried at once, because the controller may only just be starting too.
-                let delay = if std::mem::take(&mut is_reachable) {
+                if retry_delay == MIN_POLL_RETRY_DELAY {
                     tracing::info!(event = "controller_unreachable", error);
-                    POLL_RETRY_DELAY / 8
-                } else {
-                    POLL_RETRY_DELAY
-                };
-                wait = Duration::ZERO;
-                tokio::time::sleep(delay).await;
+                }
+                tokio::time::sleep(retry_delay).await;
+                (wait, retry_delay) = (Duration::ZERO, (2 * retry_delay).min(MAX_POLL_RETRY_DELAY));
             }
         }
     }

@@ -94,3 +94,33 @@ impl Write for LineWriter {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs itself again as a child, because the logger and the panic hook belong to the process.
+    #[test]
+    fn panic_on_another_thread_ends_the_process_after_writing_every_line() {
+        const FILE_VARIABLE: &str = "WEIR_TEST_LOG_FILE";
+        const LINE_COUNT: usize = 20_000;
+        if let Some(path) = std::env::var_os(FILE_VARIABLE) {
+            install_panic_hook();
+            start(&LogSettings { file: Some(path.into()), ..LogSettings::default() }).unwrap();
+            let padding = "x".repeat(2 * MAX_PENDING_BYTES / LINE_COUNT);
+            (0..LINE_COUNT).for_each(|index| tracing::info!(event = "counted", index, padding));
+            _ = thread::spawn(|| panic!("deliberate")).join();
+            return;
+        }
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("log.jsonl");
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = command.arg("panic_on_another_thread").env(FILE_VARIABLE, &path).output().unwrap();
+        assert_eq!(output.status.code(), Some(101));
+        let text = fs::read_to_string(path).unwrap();
+        let lines: Vec<serde_json::Value> = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        assert_eq!(lines.len(), LINE_COUNT + 1);
+        assert!(lines[..LINE_COUNT].iter().enumerate().all(|(index, line)| line["index"] == index));
+        assert_eq!(lines[LINE_COUNT]["event"], "panicked");
+    }
+}

@@ -34,7 +34,8 @@ fn default_network_serves_the_printed_curl_command() {
         );
     }
     let relays = network.select_nodes("relay");
-    assert!(relays.iter().map(|relay| relay.read_metric("weir_relay_circuits")).sum::<f64>() >= 6.0);
+    // The active and the standby circuit share no relay.
+    wait_until("every relay has a circuit", || relays.iter().all(|it| it.read_metric("weir_relay_circuits") > 0.0));
     assert!(relays.iter().filter(|relay| relay.read_metric("weir_relay_forwarded_bytes_total") > 0.0).count() >= 3);
 }
 

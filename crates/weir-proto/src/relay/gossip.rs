@@ -16,7 +16,7 @@ use weir_directory::{
     Directory, DirectoryError, Name, RelayStatus, Role, Scope, SignedStatus, Status, StatusBody, StatusTable,
 };
 
-use super::Relay;
+use super::{Relay, neighbors::select_unreachable_relays};
 use crate::{Instant, link::LinkId, time::to_u32, wire::Gossip};
 
 pub(crate) const STATUS_REFRESH_INTERVAL: Duration = Duration::from_secs(45);
@@ -117,10 +117,7 @@ impl Relay {
         if let (Some(sites), Some(directory), Some(signed)) =
             (state.query_sites.take(), &self.directory, &peer.signed_credential)
         {
-            let down = self.neighbors.iter().filter(|(name, neighbor)| {
-                neighbor.is_down && directory.contents().relays.get(name.as_str()).is_some()
-            });
-            gossip.unreachable_relays = down.map(|(name, _)| name.clone()).collect();
+            gossip.unreachable_relays = select_unreachable_relays(&self.neighbors, directory).cloned().collect();
             let names = select_for_client(directory, &table, &self.shared.name, &sites, &gossip, &mut self.rng);
             let selected = table.select_changes(0, get_uptime(now)).filter(|(it, _)| names.contains(&it.status.name));
             gossip.statuses = selected.map(encode_status).collect();

@@ -14,7 +14,7 @@ use std::{
 
 use rand::{SeedableRng, rngs::StdRng};
 use slotmap::{SecondaryMap, SlotMap};
-use weir_directory::{Directory, Name};
+use weir_directory::{Directory, Name, Status, StatusBody};
 
 pub use self::shared::RelayShared;
 use self::{
@@ -95,6 +95,10 @@ pub struct RelayStatistics {
     pub circuit_count: usize,
     pub client_link_count: usize,
     pub other_link_count: usize,
+    /// Relays whose last link or dial failed.
+    pub unreachable_relay_count: usize,
+    /// Pairs of a relay and an attached connector, in the statuses that all workers share.
+    pub known_attachment_count: usize,
     pub queued_cell_count: usize,
     /// The most cells that any one circuit holds now.
     pub largest_circuit_cell_count: usize,
@@ -167,7 +171,17 @@ impl Relay {
 
     /// Visits every circuit, so it is for a metrics scrape and not for the event loop.
     pub fn collect_statistics(&self) -> RelayStatistics {
+        let count_attachments = |status: &Status| match &status.body {
+            StatusBody::Relay(relay) => relay.connector_rtts.len(),
+            StatusBody::Connector(_) => 0,
+        };
+        let known_attachment_count = self.shared.statuses.lock().iter().map(count_attachments).sum();
         RelayStatistics {
+            known_attachment_count,
+            unreachable_relay_count: self
+                .directory
+                .as_ref()
+                .map_or(0, |directory| neighbors::select_unreachable_relays(&self.neighbors, directory).count()),
             circuit_count: self.circuits.len(),
             client_link_count: self.link_states.len() - self.infrastructure_links.len(),
             other_link_count: self.infrastructure_links.len(),

@@ -1,8 +1,8 @@
 //! A relay's links: accepting, dialing, choosing among and retiring them.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use weir_directory::{AdmissionError, Name, Role};
+use weir_directory::{AdmissionError, Directory, Name, Role};
 
 use super::{CircuitSide, Relay, gossip::GossipState};
 use crate::{
@@ -42,6 +42,14 @@ pub(super) struct Neighbor {
     /// The last link or dial failed. Until one succeeds, extensions fail at once instead of waiting for a timeout.
     pub is_down: bool,
     backoff: Backoff,
+}
+
+pub(super) fn select_unreachable_relays<'a>(
+    neighbors: &'a BTreeMap<Name, Neighbor>,
+    directory: &'a Directory,
+) -> impl Iterator<Item = &'a Name> {
+    let down = neighbors.iter().filter(|(_, neighbor)| neighbor.is_down).map(|(name, _)| name);
+    down.filter(|name| directory.contents().relays.get(name.as_str()).is_some())
 }
 
 impl Relay {
@@ -225,7 +233,7 @@ impl Relay {
         // A dialed relay that has enrolled again under a new key is no longer the one on this link.
         let previous = self.directory.replace(directory.clone());
         self.close_links_where(|link, peer| {
-            let get_keys = |directory: &weir_directory::Directory| directory.get_node(peer.name.as_str());
+            let get_keys = |directory: &Directory| directory.get_node(peer.name.as_str());
             let has_new_keys = link.is_dialer() && previous.as_deref().and_then(get_keys) != get_keys(&directory);
             has_new_keys.then_some(AdmissionError::Revoked)
         });

@@ -1,6 +1,6 @@
 //! Decides when nodes are ready, through their metrics and the client's control API. No service is contacted.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, ops::RangeInclusive, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
@@ -19,30 +19,41 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Two paths of three relays each.
 const DISJOINT_RELAY_COUNT: usize = 6;
 
+/// A metric and the values that mean ready.
+type Condition = (&'static str, RangeInclusive<usize>);
+
+/// Waits for the nodes of `role`, which have just been started.
 pub async fn wait_until_ready(plan: &Plan, role: NodeRole) -> Result<()> {
     let relay_count = plan.select_nodes(NodeRole::Relay).count();
     let config = Config::load(plan.select_nodes(role).next().map(|node| node.config.as_path()))?;
-    let check_node = async |node: &Node| match role {
+    match role {
         // It cannot catch up before the relays have started.
-        NodeRole::Controller => check_metrics(node, &[]).await,
-        NodeRole::Relay => check_metrics(node, &[("weir_relay_synchronized", 1)]).await,
+        NodeRole::Controller => wait_for_metrics(plan, role, &[]).await,
+        NodeRole::Relay => wait_for_metrics(plan, role, &[("weir_relay_synchronized", 1..=1)]).await,
         NodeRole::Connector => {
             let attached_count = config.connector.to_connector_config().relay_count.min(relay_count);
-            let minimums = [("weir_connector_synchronized", 1), ("weir_connector_attached_relays", attached_count)];
-            check_metrics(node, &minimums).await
+            let attached_relays = ("weir_connector_attached_relays", attached_count..=relay_count);
+            wait_for_metrics(plan, role, &[("weir_connector_synchronized", 1..=1), attached_relays]).await?;
+            // A client that is told of only part of the network builds a standby that shares a relay.
+            let total_count = attached_count * plan.select_nodes(role).count();
+            let attachments = ("weir_relay_known_attachments", total_count..=usize::MAX);
+            wait_for_metrics(plan, NodeRole::Relay, &[attachments, ("weir_relay_unreachable_relays", 0..=0)]).await
         }
         NodeRole::Client => {
             let needs_standby =
                 config.client.to_client_config().standby_circuits && relay_count >= DISJOINT_RELAY_COUNT;
-            check_client(plan, node, needs_standby).await
+            wait_for_nodes(plan, role, async |node| check_client(plan, node, needs_standby).await).await?;
+            wait_for_metrics(plan, NodeRole::Controller, &[("weir_controller_ready", 1..=1)]).await
         }
-    };
-    try_join_all(plan.select_nodes(role).map(|node| poll_node(node, &check_node))).await?;
-    if role == NodeRole::Client {
-        poll_node(plan.get_controller(), async |node| check_metrics(node, &[("weir_controller_ready", 1)]).await)
-            .await?;
     }
-    Ok(())
+}
+
+async fn wait_for_metrics(plan: &Plan, role: NodeRole, conditions: &[Condition]) -> Result<()> {
+    wait_for_nodes(plan, role, async |node| check_metrics(node, conditions).await).await
+}
+
+async fn wait_for_nodes(plan: &Plan, role: NodeRole, check_node: impl AsyncFn(&Node) -> Result<()>) -> Result<()> {
+    try_join_all(plan.select_nodes(role).map(|node| poll_node(node, &check_node))).await.map(drop)
 }
 
 async fn poll_node(node: &Node, check_node: impl AsyncFn(&Node) -> Result<()>) -> Result<()> {
@@ -60,13 +71,12 @@ async fn poll_node(node: &Node, check_node: impl AsyncFn(&Node) -> Result<()>) -
     bail!("{} is not ready after {STARTUP_TIMEOUT:?}: {last_error:#}; see {}", node.name, node.log.display())
 }
 
-/// Checks that the node serves metrics, and that each listed one has reached its minimum.
-async fn check_metrics(node: &Node, minimums: &[(&str, usize)]) -> Result<()> {
+async fn check_metrics(node: &Node, conditions: &[Condition]) -> Result<()> {
     let text = fetch_metrics(node.metrics).await.context("cannot read its metrics")?;
-    for (name, minimum) in minimums {
-        let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse::<f64>().ok());
+    for (name, expected) in conditions {
+        let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse::<usize>().ok());
         let value = value.with_context(|| format!("it has no metric {name}"))?;
-        ensure!(value >= *minimum as f64, "{name} is {value}, expected {minimum}");
+        ensure!(expected.contains(&value), "{name} is {value}, expected {}", expected.start());
     }
     Ok(())
 }
