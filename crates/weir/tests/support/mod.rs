@@ -3,6 +3,8 @@
 // Each test binary uses a part of this module.
 #![allow(dead_code)]
 
+#[cfg(target_os = "linux")]
+pub mod deployment;
 mod node;
 mod traffic;
 

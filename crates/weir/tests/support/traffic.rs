@@ -63,7 +63,11 @@ pub struct EchoService {
 
 impl EchoService {
     pub fn start() -> Self {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        Self::start_on_port(0)
+    }
+
+    pub fn start_on_port(port: u16) -> Self {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).unwrap();
         let service = Self { address: listener.local_addr().unwrap(), connection_count: Arc::default() };
         let connection_count = service.connection_count.clone();
         thread::spawn(move || {
