@@ -5,7 +5,12 @@ use std::time::Duration;
 use rand::RngExt;
 use weir_directory::{AdmissionError, Name, path::Path};
 
-use super::{Client, Route, builder::Stage, entries::is_clearly_lower};
+use super::{
+    Client, Route,
+    blame::{FAILURE_PENALTY, SHORT_PENALTY},
+    builder::Stage,
+    entries::is_clearly_lower,
+};
 use crate::{
     Instant,
     endpoint::{CircuitKey, RESUME_TIMEOUT, SessionKey},
@@ -15,8 +20,6 @@ use crate::{
     wire::{CloseReason, Message, Notice, Reason, Teardown},
 };
 
-const FAILURE_PENALTY: Duration = Duration::from_secs(20);
-const SHORT_PENALTY: Duration = Duration::from_secs(3);
 /// The time to dial and build again once the client's own network is back.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 /// After a failover, the new standby is built within one to two times this, which spreads a storm of rebuilds.
@@ -39,7 +42,8 @@ pub(super) struct SessionState {
     pub is_accepting: bool,
     /// The next circuit, ready or being built.
     pub spare: Option<CircuitKey>,
-    /// Circuits that the session has left. They are destroyed once the connector has left them too.
+    /// Circuits that the session has left, until the connector has left them too, and a standby that is being
+    /// replaced, until its successor is ready.
     pub previous_circuits: Vec<CircuitKey>,
     activation_sent_at: Option<Instant>,
     /// The connector may have reported an interruption that only an `Activate` ends.
@@ -139,8 +143,11 @@ impl Client {
             let link = self.circuits[spare].link;
             let is_stranded = (!self.is_link_usable(link) && self.is_online())
                 || (self.is_build_urgent(key) && !self.circuits[spare].is_ready() && self.is_link_failing(now, link));
-            if is_stranded || self.is_circuit_draining(spare) || self.is_overlap_retry_due(now, key, spare) {
+            if is_stranded || self.is_circuit_draining(spare) {
                 self.remove_circuit(spare, Reason::Finished);
+            } else if self.is_overlap_retry_due(now, key, spare) {
+                let state = &mut self.sessions[key];
+                state.previous_circuits.extend(state.spare.take());
             }
         }
         if let Some(circuit) = self.select_next_circuit(key) {
@@ -196,9 +203,9 @@ impl Client {
     /// Holds or gives up the streams of an interrupted session. Returns whether the session still exists.
     fn check_interruption(&mut self, now: Instant, key: SessionKey) -> bool {
         let Some(interruption) = &self.engine.sessions[key].interruption else { return true };
-        // Over a slow link, the deadline can come before the second link has been declared silent.
-        let is_roaming = !self.is_online()
-            || (now >= interruption.deadline() && self.have_links_failed(now, interruption.failed_at));
+        // Over a slow link, the deadline or the end of the outage can come before the second link is declared silent.
+        let is_suspect = interruption.cause.reason == Reason::ClientLinkSilent || now >= interruption.deadline();
+        let is_roaming = !self.is_online() || (is_suspect && self.have_links_failed(now, interruption.failed_at));
         let roaming_hold = self.get_roaming_hold();
         let Some(interruption) = &mut self.engine.sessions[key].interruption else { return true };
         if is_roaming {
@@ -244,7 +251,9 @@ impl Client {
     fn select_next_circuit(&self, key: SessionKey) -> Option<CircuitKey> {
         let (session, state) = (&self.engine.sessions[key], &self.sessions[key]);
         let spare = state.spare.filter(|&spare| self.is_circuit_usable(spare));
-        let Some(active) = session.circuit else { return spare };
+        let Some(active) = session.circuit else {
+            return spare.or(state.previous_circuits.iter().copied().find(|&it| self.is_circuit_usable(it)));
+        };
         if !self.is_circuit_usable(active) {
             // If the client's own network is down, the spare's link is silent too but may not have been declared so.
             let silent_since = self.links.get(self.circuits[active].link)?.overdue_at();
@@ -283,6 +292,10 @@ impl Client {
         state.activated_at = now;
         (session.peer, session.rtt) = (Some(path.connector.clone()), *rtt);
         session.epoch += 1;
+        // The silent link has revived with its circuit, so no relay has failed and the answer is worth waiting for.
+        if let Some(interruption) = session.interruption.as_mut().filter(|_| session.circuit == Some(circuit)) {
+            interruption.timeout = interruption.timeout.max(now - interruption.failed_at + 3 * *rtt);
+        }
         let message = Message::Activate {
             session: session.id,
             epoch: session.epoch,
@@ -310,10 +323,14 @@ impl Client {
         self.engine.confirm_session(now, key);
         let state = &mut self.sessions[key];
         (state.is_established, state.activation_sent_at) = (true, None);
-        for previous in std::mem::take(&mut state.previous_circuits) {
+        self.remove_previous_circuits(key);
+        self.changed_sessions.push(key);
+    }
+
+    fn remove_previous_circuits(&mut self, key: SessionKey) {
+        for previous in std::mem::take(&mut self.sessions[key].previous_circuits) {
             self.remove_circuit(previous, Reason::Finished);
         }
-        self.changed_sessions.push(key);
     }
 
     fn build_spare(&mut self, now: Instant, key: SessionKey) {
@@ -328,8 +345,12 @@ impl Client {
         {
             return;
         }
-        if !is_urgent && !is_disjoint && state.overlap_backoff.failure_count() > 0 {
-            self.replace_overlapping_entry(key);
+        if !is_urgent
+            && !is_disjoint
+            && state.overlap_backoff.failure_count() > 0
+            && self.replace_overlapping_entry(key)
+        {
+            return;
         }
         match self.start_build(now, key, link) {
             Ok(circuit) => self.sessions[key].spare = Some(circuit),
@@ -337,15 +358,20 @@ impl Client {
         }
     }
 
-    /// Retires an unused entry relay that is also on the session's active path, so that another is dialed.
-    fn replace_overlapping_entry(&mut self, key: SessionKey) {
-        let Some(path) = self.get_active_path(key) else { return };
-        let is_overlapping =
-            |link: &crate::link::Link<_>| link.circuit_count() == 0 && path.relays[1..].contains(&link.peer().name);
-        let overlapping = self.links.iter().find(|(_, link)| is_overlapping(link)).map(|(id, _)| id);
-        if let Some(id) = overlapping {
-            self.links.close(id, CloseReason::Idle);
-        }
+    /// Retires an entry relay that is also on the session's active path and carries only the standby that is being
+    /// replaced, so that another is dialed. Returns whether it did.
+    fn replace_overlapping_entry(&mut self, key: SessionKey) -> bool {
+        let (Some(path), previous) = (self.get_active_path(key), &self.sessions[key].previous_circuits) else {
+            return false;
+        };
+        let overlapping = self.links.iter().find(|(id, link)| {
+            path.relays[1..].contains(&link.peer().name)
+                && !self.entries.is_retiring(*id)
+                && link.circuits().all(|circuit| previous.contains(&circuit))
+        });
+        let Some(id) = overlapping.map(|(id, _)| id) else { return false };
+        self.retire_entry(id);
+        true
     }
 
     pub(super) fn handle_circuit_ready(&mut self, now: Instant, circuit: CircuitKey, incarnation: u64) {
@@ -353,6 +379,9 @@ impl Client {
         if self.sessions[key].incarnation.is_some_and(|pinned| pinned != incarnation) {
             // The connector has restarted. Bytes that its predecessor may have delivered are never sent again.
             return self.abandon_session(now, key, Reason::StreamUnknown);
+        }
+        if self.sessions[key].activation_sent_at.is_none() && !self.is_build_urgent(key) {
+            self.remove_previous_circuits(key);
         }
         self.changed_sessions.push(key);
         // A build slot is free, and other sessions may be waiting for one.
@@ -448,35 +477,6 @@ impl Client {
             self.penalize(&connector, now + FAILURE_PENALTY);
         }
         self.reroute_streams(now, key, false);
-    }
-
-    /// Decides which nodes to avoid for a while.
-    fn assign_blame(&mut self, now: Instant, path: Option<&Path>, teardown: &Teardown) {
-        let (suspects, duration): (Vec<&Name>, _) = match teardown.reason {
-            Reason::RelayLinkLost | Reason::RelayUnreachable | Reason::InvalidNextHop => {
-                (teardown.neighbor.iter().collect(), FAILURE_PENALTY)
-            }
-            Reason::ConnectorLinkLost | Reason::ConnectorNotAttached => {
-                (teardown.reporter.iter().chain(&teardown.neighbor).collect(), SHORT_PENALTY)
-            }
-            Reason::Busy | Reason::BufferLimit | Reason::Draining | Reason::IdentityLimit => {
-                (teardown.reporter.iter().collect(), SHORT_PENALTY)
-            }
-            Reason::Timeout if teardown.neighbor.is_some() => (teardown.neighbor.iter().collect(), SHORT_PENALTY),
-            // Any relay on the path may be at fault.
-            Reason::IntegrityFailure | Reason::Protocol(_) | Reason::Timeout => {
-                (path.into_iter().flat_map(|path| &path.relays).collect(), FAILURE_PENALTY)
-            }
-            _ => return,
-        };
-        for name in suspects {
-            if self.directory.get_node(name.as_str()).is_some() {
-                self.penalize(name, now + duration);
-            }
-            if self.entries.contains_relay(name) {
-                self.request_tick();
-            }
-        }
     }
 
     pub(super) fn handle_link_silent(&mut self, now: Instant, id: LinkId) {

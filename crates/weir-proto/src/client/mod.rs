@@ -1,5 +1,6 @@
 //! The client: chooses entry relays, builds circuits, and keeps each session on one that works.
 
+mod blame;
 mod builder;
 mod entries;
 mod failover;
@@ -81,6 +82,8 @@ pub struct Client {
     unresolved_streams: Vec<StreamKey>,
     /// Relays and connectors to avoid, and until when.
     penalties: BTreeMap<Name, Instant>,
+    /// The reporter and the neighbor in the last teardown for a link between relays.
+    last_failed_link: Option<(Name, Name)>,
     /// Sessions to look at in the next `advance`.
     changed_sessions: Vec<SessionKey>,
     build_count: usize,
@@ -108,6 +111,7 @@ impl Client {
             requests: SecondaryMap::new(),
             unresolved_streams: Vec::new(),
             penalties: BTreeMap::new(),
+            last_failed_link: None,
             changed_sessions: Vec::new(),
             build_count: 0,
             pings: Vec::new(),

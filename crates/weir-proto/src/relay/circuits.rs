@@ -224,9 +224,15 @@ impl Relay {
     }
 
     /// Tells both ends of each circuit that the client's link is silent. The circuits stay, in case it revives.
-    pub(super) fn report_silent_client(&mut self, id: LinkId) {
-        let circuits: Vec<_> = self.links.get(id).into_iter().flat_map(|link| link.circuits()).collect();
-        for circuit in circuits.iter().filter_map(|circuit| self.circuits.get(circuit.key)) {
+    pub(super) fn report_silent_client(&mut self, now: Instant, id: LinkId) {
+        let sides = self.links.get(id).filter(|link| link.is_silent()).into_iter().flat_map(|link| link.circuits());
+        let circuits: Vec<_> = sides.filter_map(|side| self.circuits.get(side.key)).collect();
+        // If a next hop is late too, this relay may be the one that is cut off, and the ends must not wait for roaming.
+        let mut next_links = circuits.iter().filter_map(|circuit| self.links.get(circuit.next?.link));
+        if next_links.any(|link| link.is_overdue(now)) {
+            return self.unreported_silent_links.push(id);
+        }
+        for circuit in circuits {
             for attachment in [Some(circuit.previous), circuit.next].into_iter().flatten() {
                 self.links.send_notice(attachment, Notice::ClientSilent);
             }

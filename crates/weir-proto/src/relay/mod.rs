@@ -124,6 +124,7 @@ pub struct Relay {
     client_links: BTreeMap<Name, Vec<LinkId>>,
     /// Links to relays and connectors, so that a tick need not visit every client.
     infrastructure_links: Vec<LinkId>,
+    unreported_silent_links: Vec<LinkId>,
     circuits: SlotMap<CircuitKey, Circuit>,
     forwarder: Forwarder,
     /// Circuits that wait for their handshake: first those that streams are waiting on, then standbys.
@@ -146,6 +147,7 @@ impl Relay {
             neighbors: BTreeMap::new(),
             client_links: BTreeMap::new(),
             infrastructure_links: Vec::new(),
+            unreported_silent_links: Vec::new(),
             circuits: SlotMap::with_key(),
             forwarder: Forwarder::default(),
             handshake_queues: Default::default(),
@@ -200,6 +202,9 @@ impl Relay {
             for circuit in self.circuits.values() {
                 self.links.send_notice(circuit.previous, Notice::Draining { hop_index: circuit.hop_index });
             }
+        }
+        for id in std::mem::take(&mut self.unreported_silent_links) {
+            self.report_silent_client(now, id);
         }
         self.evict_stalled_circuits(now);
         if now >= self.sweep_at {
@@ -279,7 +284,7 @@ impl Node for Relay {
     fn handle_link_event(&mut self, now: Instant, id: LinkId, event: LinkEvent<CircuitSide>) {
         match event {
             LinkEvent::Connected | LinkEvent::Revived => {}
-            LinkEvent::Silent => self.report_silent_client(id),
+            LinkEvent::Silent => self.report_silent_client(now, id),
             LinkEvent::Closed { link, reason, is_remote } => {
                 let teardown = self.handle_link_closed(now, id, &link, reason, is_remote);
                 let teardown = Teardown { reporter: Some(self.shared.name.clone()), ..teardown };

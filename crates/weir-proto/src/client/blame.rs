@@ -1,0 +1,63 @@
+//! Works out from a teardown which relays and connectors to avoid.
+
+use std::time::Duration;
+
+use weir_directory::{Name, path::Path};
+
+use super::Client;
+use crate::{
+    Instant,
+    wire::{Reason, Teardown},
+};
+
+pub(super) const FAILURE_PENALTY: Duration = Duration::from_secs(20);
+pub(super) const SHORT_PENALTY: Duration = Duration::from_secs(3);
+
+impl Client {
+    /// A relay that cannot hear reports each of its neighbors. Returns whether a third relay has just reported this
+    /// teardown's reporter, and otherwise remembers the teardown's link.
+    fn is_reporter_suspect(&mut self, now: Instant, teardown: &Teardown) -> bool {
+        let (Some(reporter), Some(neighbor)) = (&teardown.reporter, &teardown.neighbor) else { return false };
+        let is_suspect = self.is_penalized(now, reporter)
+            && self
+                .last_failed_link
+                .as_ref()
+                .is_some_and(|(witness, blamed)| blamed == reporter && witness != neighbor);
+        if !is_suspect {
+            self.last_failed_link = Some((reporter.clone(), neighbor.clone()));
+        }
+        is_suspect
+    }
+
+    /// Decides which nodes to avoid for a while.
+    pub(super) fn assign_blame(&mut self, now: Instant, path: Option<&Path>, teardown: &Teardown) {
+        let (suspects, duration): (Vec<&Name>, _) = match teardown.reason {
+            Reason::RelayLinkLost if self.is_reporter_suspect(now, teardown) => {
+                (teardown.neighbor.iter().collect(), FAILURE_PENALTY / 2)
+            }
+            Reason::RelayLinkLost | Reason::RelayUnreachable | Reason::InvalidNextHop => {
+                (teardown.neighbor.iter().collect(), FAILURE_PENALTY)
+            }
+            Reason::ConnectorLinkLost | Reason::ConnectorNotAttached => {
+                (teardown.reporter.iter().chain(&teardown.neighbor).collect(), SHORT_PENALTY)
+            }
+            Reason::Busy | Reason::BufferLimit | Reason::Draining | Reason::IdentityLimit => {
+                (teardown.reporter.iter().collect(), SHORT_PENALTY)
+            }
+            Reason::Timeout if teardown.neighbor.is_some() => (teardown.neighbor.iter().collect(), SHORT_PENALTY),
+            // Any relay on the path may be at fault.
+            Reason::IntegrityFailure | Reason::Protocol(_) | Reason::Timeout => {
+                (path.into_iter().flat_map(|path| &path.relays).collect(), FAILURE_PENALTY)
+            }
+            _ => return,
+        };
+        for name in suspects {
+            if self.directory.get_node(name.as_str()).is_some() {
+                self.penalize(name, now + duration);
+            }
+            if self.entries.contains_relay(name) {
+                self.request_tick();
+            }
+        }
+    }
+}
