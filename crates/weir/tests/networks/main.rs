@@ -4,4 +4,18 @@
 #[path = "../support/mod.rs"]
 mod support;
 
-mod firewalls;
+/// Ends a test on a machine that cannot run the lab, if that is allowed.
+macro_rules! require_lab {
+    () => {
+        if weir_lab::should_skip_test() {
+            return;
+        }
+    };
+}
+
+mod access;
+mod exhaustion;
+mod fixture;
+mod measurements;
+mod programs;
+mod proxies;

@@ -1,0 +1,139 @@
+//! Descriptor exhaustion and connection floods cost new connections only.
+
+use std::{
+    fs,
+    io::Write,
+    net::{SocketAddr, TcpStream},
+    thread,
+    time::Duration,
+};
+
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use weir_lab::Host;
+
+use crate::{
+    fixture::*,
+    support::{deployment::*, *},
+};
+
+const SPARE_DESCRIPTOR_COUNT: usize = 16;
+/// What the listener documents: 512 pending connections of 128 KiB.
+const MAX_PENDING_BYTES: u64 = 64 << 20;
+
+fn list_descriptors(node: &Node) -> impl Iterator<Item = usize> {
+    let entries = fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap();
+    entries.map(|entry| entry.unwrap().file_name().to_str().unwrap().parse().unwrap())
+}
+
+/// Returns the new limit.
+fn lower_descriptor_limit(node: &Node) -> usize {
+    let limit = list_descriptors(node).max().unwrap() + SPARE_DESCRIPTOR_COUNT;
+    let limits = Rlimit { current: Some(limit as u64), maximum: Some(limit as u64) };
+    prlimit(Pid::from_raw(node.pid.try_into().unwrap()), Resource::Nofile, limits).unwrap();
+    limit
+}
+
+fn wait_for_exhaustion(node: &Node, limit: usize) {
+    wait_until(&format!("{} has {limit} descriptors", node.name), || list_descriptors(node).count() >= limit);
+}
+
+fn read_cpu_time(node: &Node) -> Duration {
+    let text = fs::read_to_string(format!("/proc/{}/stat", node.pid)).unwrap();
+    // `utime` and `stime`, in units of 10 ms.
+    let fields = text.rsplit_once(") ").unwrap().1.split(' ').skip(11).take(2);
+    Duration::from_millis(10 * fields.map(|field| field.parse::<u64>().unwrap()).sum::<u64>())
+}
+
+/// Checks that `stream` works, and that no node spins.
+#[track_caller]
+fn assert_stable(nodes: &[HostedNode], stream: &mut TcpStream) {
+    const PERIOD: Duration = Duration::from_secs(2);
+    let initial_times: Vec<_> = nodes.iter().map(|node| read_cpu_time(node)).collect();
+    thread::sleep(PERIOD);
+    for (node, initial_time) in nodes.iter().zip(initial_times) {
+        let cpu_time = read_cpu_time(node) - initial_time;
+        assert!(node.is_running() && cpu_time < PERIOD / 4, "{} used {cpu_time:?} in {PERIOD:?}", node.name);
+    }
+    assert_echo(stream, &[7; 32 << 10]);
+}
+
+fn open_connections(host: &Host, address: SocketAddr, count: usize, data: &[u8]) -> Vec<TcpStream> {
+    weir_transport::platform::raise_descriptor_limit().unwrap();
+    let open_connection = |_| {
+        let mut stream = connect_tcp(address).unwrap();
+        // The peer may already have closed the connection.
+        _ = stream.write_all(data);
+        stream
+    };
+    host.run(|| (0..count).map(open_connection).collect())
+}
+
+fn get_listen_address(relay: &HostedNode) -> SocketAddr {
+    (relay.host.get_address(), 443).into()
+}
+
+#[test]
+fn relays_without_descriptors_keep_their_streams() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let (client, source) = (deployment.start_client("laptop"), deployment.lab.add_host("source").unwrap());
+    let mut stream = open_echo_stream(&client);
+    let mut connections = Vec::new();
+    for relay in &deployment.relays {
+        let limit = lower_descriptor_limit(relay);
+        connections.extend(open_connections(&source, get_listen_address(relay), limit + 100, b""));
+        wait_for_exhaustion(relay, limit);
+    }
+    assert_stable(&deployment.relays, &mut stream);
+    drop(connections);
+    open_echo_stream(&deployment.start_client("second-laptop"));
+}
+
+#[test]
+fn connector_without_descriptors_refuses_new_streams_only() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let client = deployment.start_client("laptop");
+    let mut stream = open_echo_stream(&client);
+    let limit = lower_descriptor_limit(&deployment.connector);
+    let streams: Vec<_> = (0..limit).map_while(|_| client.open_stream("echo", ECHO_PORT).ok()).collect();
+    assert!(streams.len() < limit, "no stream was refused");
+    assert_stable(std::slice::from_ref(&deployment.connector), &mut stream);
+    drop(streams);
+    let mut new_stream = wait_for_value("a new stream opens", || client.open_stream("echo", ECHO_PORT).ok());
+    assert_echo(&mut new_stream, b"after the exhaustion");
+}
+
+#[test]
+fn client_without_descriptors_keeps_its_streams() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let client = deployment.start_client("laptop");
+    let mut stream = open_echo_stream(&client);
+    let limit = lower_descriptor_limit(&client);
+    let connections = open_connections(&client.host, SOCKS_ADDRESS, limit, b"");
+    wait_for_exhaustion(&client, limit);
+    assert_stable(std::slice::from_ref(&client), &mut stream);
+    drop(connections);
+    open_echo_stream(&client);
+}
+
+#[test]
+fn flood_of_silent_or_garbage_connections_is_bounded() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let (client, source) = (deployment.start_client("laptop"), deployment.lab.add_host("source").unwrap());
+    let mut stream = open_echo_stream(&client);
+    let relay = deployment.get_relay(&client.get_active_path()[0]);
+    let (initial_bytes, initial_descriptor_count) = (relay.get_resident_bytes(), list_descriptors(relay).count());
+    let garbage = fs::read(create_payload(deployment.directory(), 2000)).unwrap();
+    // The header of a handshake record of 8,000 bytes, and a quarter of them.
+    let unfinished_record = [&[0x16, 3, 1, 0x1f, 0x40], &garbage[..]].concat();
+    for data in [&[][..], &garbage, &unfinished_record] {
+        let _connections = open_connections(&source, get_listen_address(relay), 2000, data);
+        assert_stable(std::slice::from_ref(relay), &mut stream);
+        assert!(relay.get_resident_bytes() < initial_bytes + MAX_PENDING_BYTES);
+        assert!(list_descriptors(relay).count() < initial_descriptor_count + 512 + SPARE_DESCRIPTOR_COUNT);
+    }
+    open_echo_stream(&deployment.start_client("second-laptop"));
+}

@@ -1,0 +1,121 @@
+//! Services, payloads and server processes that several tests use.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufRead, BufReader, Read, Write},
+    net::{Ipv4Addr, TcpListener, TcpStream},
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+    time::Duration,
+};
+
+use weir_lab::{DuplexLink, Host, LinkConfig};
+
+use crate::support::{deployment::*, *};
+
+pub const ECHO_PORT: u16 = 7;
+pub const HTTP_PORT: u16 = 80;
+/// The one-way delay of a geostationary link.
+pub const SATELLITE_DELAY: Duration = Duration::from_millis(350);
+
+/// Returns a deployment with the service `echo`, and with `web`, which serves the deployment's directory.
+pub fn start_deployment(relay_count: usize) -> Deployment {
+    let services = &[("echo", ECHO_PORT), ("web", HTTP_PORT), ("shell", 22), ("files", 445), ("camera", 554)];
+    let deployment = Deployment::start(DeploymentOptions { relay_count, services, ..Default::default() });
+    deployment.connector.host.run(|| {
+        EchoService::start_on_port(ECHO_PORT);
+        start_file_server(HTTP_PORT, deployment.directory());
+    });
+    deployment
+}
+
+#[track_caller]
+pub fn open_echo_stream(client: &HostedNode) -> TcpStream {
+    let mut stream = client.open_stream("echo", ECHO_PORT).unwrap();
+    assert_echo(&mut stream, b"first");
+    stream
+}
+
+pub fn add_access_link(deployment: &Deployment, client: &HostedNode, config: LinkConfig) -> DuplexLink {
+    deployment.lab.add_access_link(&client.name, &client.host, config, config).unwrap()
+}
+
+/// Returns the IP bytes of both directions.
+pub fn count_bytes(link: &DuplexLink) -> u64 {
+    link.forward.get_statistics().byte_count + link.reverse.get_statistics().byte_count
+}
+
+/// Writes `size` random bytes to the file `payload` in `directory`.
+pub fn create_payload(directory: &Path, size: u64) -> PathBuf {
+    let path = directory.join("payload");
+    io::copy(&mut File::open("/dev/urandom").unwrap().take(size), &mut File::create(&path).unwrap()).unwrap();
+    path
+}
+
+#[track_caller]
+pub fn hash_file(path: &Path) -> String {
+    read_output(Command::new("sha256sum").stdin(File::open(path).unwrap()))
+}
+
+/// Returns a command that saves `payload` from the service `web` as `copy` in the client's directory.
+pub fn create_curl_command(client: &HostedNode) -> Command {
+    let mut command = client.create_host_command("curl");
+    command.args(["-sSf", "--proxy", &format!("socks5h://{SOCKS_ADDRESS}"), "-o", "copy", "http://web.weir/payload"]);
+    command
+}
+
+#[track_caller]
+pub fn assert_download(deployment: &Deployment, client: &HostedNode, size: u64) {
+    let payload = create_payload(deployment.directory(), size);
+    read_output(create_curl_command(client).args(["--max-time", &TIMEOUT.as_secs().to_string()]));
+    assert_eq!(hash_file(&client.directory().join("copy")), hash_file(&payload));
+}
+
+/// Serves GET and PUT for the files in `directory` on loopback, until the test process ends. Returns the port.
+pub fn start_file_server(port: u16, directory: &Path) -> u16 {
+    let (listener, directory) = (TcpListener::bind((Ipv4Addr::LOCALHOST, port)).unwrap(), directory.to_owned());
+    let port = listener.local_addr().unwrap().port();
+    thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            let directory = directory.clone();
+            thread::spawn(move || answer_request(&stream, &directory));
+        }
+    });
+    port
+}
+
+fn answer_request(mut stream: &TcpStream, directory: &Path) -> io::Result<()> {
+    let mut reader = BufReader::new(stream);
+    let lines = (&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+    let head: Vec<_> = lines.map(|line| line.to_lowercase()).collect();
+    let Some((method, target)) = head.first().and_then(|line| line.split_once(" /")) else { return Ok(()) };
+    let path = directory.join(target.split(' ').next().unwrap());
+    if method == "put" {
+        let size = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok()).unwrap();
+        let partial_path = path.with_extension("partial");
+        io::copy(&mut reader.take(size), &mut File::create(&partial_path)?)?;
+        fs::rename(partial_path, path)?;
+        return stream.write_all(b"HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n");
+    }
+    let mut file = File::open(path)?;
+    let headers = format!("Content-Length: {}\r\nAccess-Control-Allow-Origin: *", file.metadata()?.len());
+    stream.write_all(format!("HTTP/1.1 200 OK\r\n{headers}\r\nConnection: close\r\n\r\n").as_bytes())?;
+    io::copy(&mut file, &mut stream).map(drop)
+}
+
+/// Hides `directory` from a host's programs, so that they leave no state in the machine's own.
+pub fn mount_empty_directory(host: &Host, directory: &str) {
+    read_output(host.command("mount").args(["-t", "tmpfs", "-o", "mode=1777", "tmpfs", directory]));
+}
+
+/// Starts a server and waits until it listens on `port`. It makes no connection, since a server may accept only one.
+#[track_caller]
+pub fn start_server(host: &Host, command: &mut Command, port: u16) -> Process {
+    let mut process = Process::spawn(command);
+    wait_until(&format!("{command:?} listens"), || {
+        assert_eq!(process.0.try_wait().unwrap(), None, "{command:?} has ended");
+        !read_output(host.command("ss").args(["-Hltn", &format!("sport = :{port}")])).is_empty()
+    });
+    process
+}
