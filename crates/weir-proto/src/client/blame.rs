@@ -29,9 +29,23 @@ impl Client {
         is_suspect
     }
 
+    /// Whether the teardown's reporter has just lost a different neighbor too, which points at the reporter itself.
+    fn has_reported_another(&self, now: Instant, teardown: &Teardown) -> bool {
+        self.last_failed_link.as_ref().is_some_and(|(witness, blamed)| {
+            teardown.reporter.as_ref() == Some(witness)
+                && teardown.neighbor.as_ref() != Some(blamed)
+                && self.is_penalized(now + FAILURE_PENALTY - SHORT_PENALTY, blamed)
+        })
+    }
+
     /// Decides which nodes to avoid for a while.
     pub(super) fn assign_blame(&mut self, now: Instant, path: Option<&Path>, teardown: &Teardown) {
         let (suspects, duration): (Vec<&Name>, _) = match teardown.reason {
+            Reason::RelayLinkLost | Reason::ConnectorLinkLost if self.has_reported_another(now, teardown) => {
+                (teardown.reporter.iter().collect(), FAILURE_PENALTY)
+            }
+            // Only a closed link gets here. While a silent one is open, path selection sees it directly.
+            Reason::ClientLinkSilent if self.is_online() => (teardown.neighbor.iter().collect(), SHORT_PENALTY),
             Reason::RelayLinkLost if self.is_reporter_suspect(now, teardown) => {
                 (teardown.neighbor.iter().collect(), FAILURE_PENALTY / 2)
             }

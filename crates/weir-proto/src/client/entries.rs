@@ -163,7 +163,7 @@ impl Client {
     pub(super) fn is_link_failing(&self, now: Instant, id: LinkId) -> bool {
         let overdue_at = self.links.get(id).map_or(Instant::NEVER, Link::overdue_at);
         let is_heard = |link: &Link<_>| link.last_received_at() >= overdue_at && !link.is_overdue(now);
-        let mut others = self.entries.list.iter().filter(|entry| self.is_preferred(now, entry));
+        let mut others = self.entries.list.iter().filter(|it| self.is_link_usable(it.link) && !it.is_retiring);
         others.any(|entry| self.links.get(entry.link).is_some_and(is_heard))
     }
 

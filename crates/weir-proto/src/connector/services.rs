@@ -43,7 +43,7 @@ struct ServiceState {
 impl Connector {
     pub(super) fn handle_open(&mut self, now: Instant, session: SessionKey, index: u64, service: Name, limit: u64) {
         if let Some(&key) = self.engine.sessions[session].streams.get(&index) {
-            return self.engine.handle_repeated_open(now, key, limit);
+            return self.engine.handle_repeated_open(key, limit);
         }
         // The stream has already ended. Opening it again would connect to the service a second time.
         if index < self.engine.sessions[session].next_stream_index || index == u64::MAX {

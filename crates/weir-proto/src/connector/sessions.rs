@@ -191,6 +191,10 @@ impl Connector {
         let session = &mut self.engine.sessions[key];
         (session.epoch, session.rtt, session.interruption) = (epoch, Duration::from_micros(rtt_us.into()), None);
         self.engine.activate_session(now, key, circuit, Message::Activated { epoch, is_known: true });
+        // The interruption's deadline is gone, so no stream may stay interrupted while its `Ack` waits in a slow link.
+        for stream in self.engine.get_stream_keys(key) {
+            self.engine.resume_stream(now, stream);
+        }
         Ok(())
     }
 

@@ -60,10 +60,9 @@ impl Engine {
     }
 
     /// The client has sent the `Open` of a stream that exists again, after a break.
-    pub(crate) fn handle_repeated_open(&mut self, now: Instant, key: StreamKey, limit: u64) {
+    pub(crate) fn handle_repeated_open(&mut self, key: StreamKey, limit: u64) {
         if self.streams[key].is_live() {
             self.streams[key].send.raise_limit(limit);
-            self.resume_stream(now, key);
         }
     }
 

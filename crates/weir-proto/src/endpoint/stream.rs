@@ -401,7 +401,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn resume_stream(&mut self, now: Instant, key: StreamKey) {
+    pub(crate) fn resume_stream(&mut self, now: Instant, key: StreamKey) {
         if let Some(cause) = self.streams[key].interruption.take() {
             let report = self.create_report(now, key, ReportKind::Resumed, Some(*cause));
             self.events.push_back(StreamEvent::Report(key, report));
