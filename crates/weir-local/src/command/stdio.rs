@@ -5,46 +5,70 @@ use std::{
     io::{self, Read, Write},
 };
 
-pub struct StandardStream(File);
+/// A pipe is enlarged only for bulk data, because its size counts against a limit for all pipes of the user.
+const BULK_THRESHOLD: u64 = 16 << 20;
+
+pub struct StandardStream {
+    file: File,
+    byte_count: u64,
+}
 
 impl StandardStream {
     pub fn open_input() -> io::Result<Self> {
-        system::duplicate_stream(io::stdin()).map(Self)
+        Ok(Self { file: system::duplicate_stream(io::stdin())?, byte_count: 0 })
     }
 
     pub fn open_output() -> io::Result<Self> {
-        system::duplicate_stream(io::stdout()).map(Self)
+        Ok(Self { file: system::duplicate_stream(io::stdout())?, byte_count: 0 })
     }
 
     /// Gives EOF to the reader of the process's standard output.
     pub fn close_output(self) -> io::Result<()> {
-        system::close_output(self.0)
+        system::close_output(self.file)
     }
 
-    /// The parent process may have made the descriptor non-blocking, and shares that flag with this one.
-    fn retry_when_ready<T>(
+    fn transfer_bytes(
         &mut self,
         is_write: bool,
-        mut call: impl FnMut(&mut File) -> io::Result<T>,
-    ) -> io::Result<T> {
-        loop {
-            match call(&mut self.0) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => system::wait_until_ready(&self.0, is_write),
-                result => return result,
+        mut call: impl FnMut(&File) -> io::Result<usize>,
+    ) -> io::Result<usize> {
+        let size = loop {
+            match call(&self.file) {
+                // The parent process may have made the descriptor non-blocking, and shares that flag with this one.
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    system::wait_until_ready(&self.file, is_write)
+                }
+                result => break result?,
             }
+        };
+        if (self.byte_count..self.byte_count + size as u64).contains(&BULK_THRESHOLD) {
+            enlarge_pipe(&self.file);
         }
+        self.byte_count += size as u64;
+        Ok(size)
     }
 }
 
+/// The default 64 KiB halves the throughput; see `journal/local-interfaces.md`.
+#[cfg(target_os = "linux")]
+fn enlarge_pipe(file: &File) {
+    const PIPE_SIZE: libc::c_int = 1 << 20;
+    // SAFETY: the call takes an integer. It fails harmlessly if `file` is not a pipe or the limit is reached.
+    unsafe { libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(file), libc::F_SETPIPE_SZ, PIPE_SIZE) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn enlarge_pipe(_: &File) {}
+
 impl Read for StandardStream {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.retry_when_ready(false, |file| file.read(buffer))
+        self.transfer_bytes(false, |mut file| file.read(buffer))
     }
 }
 
 impl Write for StandardStream {
     fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        self.retry_when_ready(true, |file| file.write(buffer))
+        self.transfer_bytes(true, |mut file| file.write(buffer))
     }
 
     fn flush(&mut self) -> io::Result<()> {
