@@ -350,7 +350,8 @@ impl Client {
             && state.overlap_backoff.failure_count() > 0
             && self.replace_overlapping_entry(key)
         {
-            return;
+            // The next relay to be dialed may overlap too.
+            return self.sessions[key].backoff.postpone(now, SECOND_ENTRY_WAIT, &mut self.rng);
         }
         match self.start_build(now, key, link) {
             Ok(circuit) => self.sessions[key].spare = Some(circuit),
