@@ -10,7 +10,7 @@ mod tests;
 
 use std::{
     fmt,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, Once},
     time::Duration,
 };
 
@@ -105,6 +105,7 @@ impl Dialer {
     where
         Handshake: Future<Output = Result<T, HandshakeError>>,
     {
+        start_seeding_generator();
         let history = *self.lock_history();
         let is_current =
             |&(mode, since): &(Mode, Instant)| !mode.uses_websocket() || since.elapsed() < WEBSOCKET_RECHECK_INTERVAL;
@@ -171,6 +172,13 @@ impl Dialer {
     fn lock_history(&self) -> MutexGuard<'_, History> {
         self.history.lock().expect("no code panics while it holds the history")
     }
+}
+
+/// AWS-LC collects CPU jitter for about 60 ms before a process's first random bytes. This overlaps that with the first
+/// TCP connect.
+fn start_seeding_generator() {
+    static STARTED: Once = Once::new();
+    STARTED.call_once(|| drop(std::thread::Builder::new().spawn(|| aws_lc_rs::rand::fill(&mut [0]))));
 }
 
 impl fmt::Debug for Dialer {
