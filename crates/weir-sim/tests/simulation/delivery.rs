@@ -180,3 +180,22 @@ fn a_refused_stream_moves_to_a_replica_with_its_optimistic_data() -> TestResult 
     assert_eq!(outcome, Some(Outcome::Refused(Reason::ServiceDown)));
     Ok(())
 }
+
+/// The link holds 4.4 MB, so no fixed window that a relay could grant to every circuit would fill it.
+#[test]
+fn windows_grow_to_fill_a_fast_satellite_link() -> TestResult {
+    const BITS_PER_SECOND: u64 = 50_000_000;
+    for create_plan in [StreamPlan::download, StreamPlan::upload] {
+        let mut topology = create_topology(3);
+        let client = topology.add_client(0, weir_sim::AccessLink::new(BITS_PER_SECOND, millis(700)));
+        let (mut simulation, _) = start_simulation(topology, 1)?;
+        let handle = simulation.add_stream(create_plan(client, 0, 1 << 40));
+        simulation.run_for(seconds(24))?;
+        let start_bytes = simulation.get_stream(handle).count_read_bytes();
+        simulation.run_for(seconds(16))?;
+        let bits_per_second = (simulation.get_stream(handle).count_read_bytes() - start_bytes) * 8 / 16;
+        println!("{bits_per_second} bit/s");
+        assert!(bits_per_second > BITS_PER_SECOND * 3 / 4);
+    }
+    Ok(())
+}

@@ -130,3 +130,20 @@ fn measure_cost_of_a_silent_relay() {
     thread::sleep(Duration::from_secs(5));
     print_times("one silent relay");
 }
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_download_on_a_700_ms_link() {
+    const PERIOD: Duration = Duration::from_secs(10);
+    let deployment = start_deployment(6);
+    let client = deployment.start_client("ship");
+    let config = LinkConfig::default().with_rate_mbit(50.0).with_delay(SATELLITE_DELAY);
+    let link = add_access_link(&deployment, &client, config);
+    create_payload(deployment.directory(), 400_000_000);
+    let _curl = Process::spawn(&mut create_curl_command(&client));
+    for _ in 0..6 {
+        link.reverse.reset_statistics();
+        thread::sleep(PERIOD);
+        println!("{:.1} Mbit/s", link.reverse.get_statistics().byte_count as f64 * 8e-6 / PERIOD.as_secs_f64());
+    }
+}
