@@ -7,7 +7,7 @@ use tokio::{
     net::TcpStream,
     sync::{mpsc, oneshot, watch},
 };
-use weir_directory::{AdmissionError, Credential, Directory, Identity, Name, Role, StateDirectory};
+use weir_directory::{AdmissionError, Credential, Directory, Identity, Name, Role, StateDirectory, path::Path};
 use weir_proto::{
     Instant, Node,
     client::{ClientConfig, ClientSnapshot, PingResult},
@@ -194,6 +194,11 @@ impl Client {
 
     pub async fn get_status(&self) -> ClientStatus {
         self.call(ClientWorker::get_status).await
+    }
+
+    /// Returns the path that a new stream to `service` would take, if its circuit is ready.
+    pub async fn get_ready_path(&self, service: Name, isolation_key: u64) -> Option<Path> {
+        self.call(move |worker| worker.endpoint.node.get_ready_path(&service, isolation_key).cloned()).await
     }
 
     /// Pings the entry relays and asks for the newest directory, so that the status one round trip later is current.

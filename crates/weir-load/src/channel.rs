@@ -34,6 +34,16 @@ pub(crate) enum Failure {
     Truncated,
 }
 
+impl Failure {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Mismatch => "mismatch",
+            Self::Reset => "reset",
+            Self::Truncated => "truncated",
+        }
+    }
+}
+
 /// Dropping a channel before [`Event::Finished`] resets the stream.
 pub(crate) struct Channel {
     pub encoder: Encoder,

@@ -46,6 +46,9 @@ pub struct StreamRecord {
     pub side: Side,
     /// `None` at the service if no valid header arrived.
     pub id: Option<u64>,
+    /// Weir's id, for the stream of an in-process client, which has no addresses.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream_id: Option<Box<str>>,
     pub local_address: Option<SocketAddr>,
     pub peer_address: Option<SocketAddr>,
     pub opened_at: Timestamp,
@@ -79,7 +82,8 @@ impl History {
         }
     }
 
-    fn append_record(&self, record: &StreamRecord) {
+    /// Appends a stream record, or a break event of an in-process client.
+    pub(crate) fn append_record(&self, record: &impl Serialize) {
         let Some(file) = &self.0 else { return };
         let mut line = serde_json::to_vec(record).expect("a record has only serializable fields");
         line.push(b'\n');
@@ -102,6 +106,7 @@ impl Recorder {
         let record = StreamRecord {
             side,
             id: None,
+            stream_id: None,
             local_address,
             peer_address,
             opened_at,
@@ -121,8 +126,9 @@ impl Drop for Recorder {
     }
 }
 
+/// Skips break events, which [`crate::check::NodeLog::load`] reads.
 pub fn read_history(path: &Path) -> Result<Vec<StreamRecord>, Error> {
-    read_json_lines(path, |_| true)
+    read_json_lines(path, |line| !line.contains("\"event\""))
 }
 
 /// Parses the lines of `path` for which `is_selected` returns true.

@@ -18,10 +18,14 @@
 
 pub mod bench;
 pub mod check;
+pub mod deploy;
 pub mod dial;
+pub mod fleet;
 pub mod history;
 pub mod network;
 pub mod report;
+pub mod results;
+pub mod sampler;
 
 mod channel;
 mod error;

@@ -12,7 +12,11 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use weir_load::bench::{BenchOptions, run_bench};
 use weir_load::check::{NodeLog, ViolationKind, check_history};
+use weir_load::deploy::write_deployment;
+use weir_load::fleet::{FleetOptions, run_fleet};
 use weir_load::history::read_history;
+use weir_load::results::{CollectOptions, ReportOptions, collect_results, report_results};
+use weir_load::sampler::{SampleOptions, run_sampler};
 use weir_load::{Access, History, Network, Report, Service, Target, Workload, get_default_thread_count, run_workload};
 
 /// Load generator, test service, history checker and benchmark for Weir.
@@ -34,6 +38,34 @@ enum Command {
     Check(CheckOptions),
     /// Launch several systems in turn and compare them on the same cases
     Bench(BenchOptions),
+    /// Write the state, configuration and script for a network on several hosts
+    Deploy {
+        /// TOML list of hosts
+        specification: PathBuf,
+        output_directory: PathBuf,
+    },
+    /// Run one process of a deployment's clients, and their traffic
+    Fleet(Box<FleetArguments>),
+    /// Record the metrics and resource use of one host's nodes until SIGTERM or SIGINT
+    Sample(SampleOptions),
+    /// Pack one host's reports, histories, break events and sample summary into a small file
+    Collect(CollectOptions),
+    /// Merge and check the files that `collect` wrote
+    Report(ReportOptions),
+}
+
+#[derive(Args)]
+struct FleetArguments {
+    /// A `clients-N` directory of the deployment
+    bundle_directory: PathBuf,
+    /// File for one JSON line per stream and per break event
+    #[arg(long)]
+    history: Option<PathBuf>,
+    /// File for the measurements of each second
+    #[arg(long)]
+    output: Option<PathBuf>,
+    #[command(flatten, next_help_heading = "Workload")]
+    options: FleetOptions,
 }
 
 #[derive(Args)]
@@ -44,6 +76,9 @@ struct ServeOptions {
     /// Threads for bulk streams
     #[arg(long, default_value_t = get_default_thread_count())]
     threads: usize,
+    /// SO_SNDBUF and SO_RCVBUF of each connection, in bytes [default: tuned by the kernel]
+    #[arg(long, env = "WEIR_SERVICE_BUFFER_SIZE")]
+    buffer_size: Option<u32>,
     /// File for one JSON line per stream
     #[arg(long)]
     history: Option<PathBuf>,
@@ -107,7 +142,9 @@ async fn run_command(command: Command) -> Result<bool> {
     match command {
         Command::Serve(options) => {
             let termination = register_termination_signals()?;
-            let service = Service::start(options.listen, options.threads, create_history(options.history.as_deref())?)?;
+            let history = create_history(options.history.as_deref())?;
+            let service =
+                Service::start_with_buffer_size(options.listen, options.threads, history, options.buffer_size)?;
             writeln!(std::io::stdout(), "{}", service.local_address())?;
             termination.await;
             service.stop()?;
@@ -124,6 +161,36 @@ async fn run_command(command: Command) -> Result<bool> {
         }
         Command::Check(options) => check_files(options),
         Command::Bench(options) => run_until_signal(compare_systems(options)).await,
+        Command::Deploy { specification, output_directory } => {
+            let context = || format!("cannot deploy {}", specification.display());
+            let text = std::fs::read_to_string(&specification).with_context(context)?;
+            write_deployment(&text, &output_directory).await.with_context(context).map(|()| true)
+        }
+        Command::Fleet(arguments) => {
+            let report = run_fleet(
+                &arguments.bundle_directory,
+                &arguments.options,
+                create_history(arguments.history.as_deref())?,
+            )?;
+            if let Some(path) = &arguments.output {
+                std::fs::write(path, serde_json::to_vec(&report)?)
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+            }
+            print_json(&report.summarize(report.loaded.clone()))?;
+            Ok(report.merge_seconds(0..usize::MAX).errors.is_empty())
+        }
+        Command::Sample(options) => {
+            let termination = register_termination_signals()?;
+            tokio::select! {
+                result = run_sampler(&options) => result.map(|()| true),
+                () = termination => Ok(true),
+            }
+        }
+        Command::Collect(options) => collect_results(&options).map(|()| true),
+        Command::Report(options) => {
+            let (report, is_clean) = report_results(&options)?;
+            print_json(&report).map(|()| is_clean)
+        }
     }
 }
 
@@ -149,9 +216,11 @@ async fn generate_load(options: RunOptions) -> Result<bool> {
 }
 
 fn check_files(mut options: CheckOptions) -> Result<bool> {
-    let mut records = Vec::new();
+    let (mut records, mut logs) = (Vec::new(), Vec::new());
     for path in &options.histories {
-        records.extend(read_history(path)?);
+        let file_records = read_history(path)?;
+        logs.extend(Some(NodeLog::load_from_history(path, &file_records)?).filter(|log| !log.events.is_empty()));
+        records.extend(file_records);
     }
     if let Some(path) = &options.network {
         for node in Network::load(path)?.nodes.into_iter().filter(|node| matches!(&*node.role, "client" | "connector"))
@@ -161,7 +230,13 @@ fn check_files(mut options: CheckOptions) -> Result<bool> {
                 .push(node.log.with_context(|| format!("node {} in {} has no log", node.name, path.display()))?);
         }
     }
-    let logs = options.logs.iter().map(|path| NodeLog::load(path)).collect::<Result<Vec<_>, _>>()?;
+    if options.logs.is_empty() {
+        // Without the connectors' events, every client event would look one-sided.
+        logs.clear();
+    }
+    for path in &options.logs {
+        logs.push(NodeLog::load(path)?);
+    }
     let mut report = check_history(&records, &logs, options.report_timeout);
     ensure!(report.stream_count > 0, "the histories contain no generator record");
     report.violations.retain(|violation| !options.ignore.contains(&violation.kind));

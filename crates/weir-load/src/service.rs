@@ -33,10 +33,20 @@ pub struct Service {
 impl Service {
     /// Listens on `address`, with `thread_count` threads for bulk streams and one for accepts and small exchanges.
     pub fn start(address: SocketAddr, thread_count: usize, history: History) -> Result<Self, Error> {
+        Self::start_with_buffer_size(address, thread_count, history, None)
+    }
+
+    /// A `buffer_size` fixes each socket's kernel buffers, which the kernel otherwise grows to megabytes.
+    pub fn start_with_buffer_size(
+        address: SocketAddr,
+        thread_count: usize,
+        history: History,
+        buffer_size: Option<u32>,
+    ) -> Result<Self, Error> {
         let (interactive, bulk) = (Executor::start("service-echo", 1)?, Executor::start("service-bulk", thread_count)?);
         let (listener, local_address) = {
             let _context = interactive.handle.enter();
-            bind_listener(address).map_err(Error::from_io(format!("listen on {address}")))?
+            bind_listener(address, buffer_size).map_err(Error::from_io(format!("listen on {address}")))?
         };
         interactive.handle.spawn(accept_connections(listener, bulk.handle.clone(), history.clone()));
         Ok(Self { local_address, history, _executors: [interactive, bulk] })
@@ -54,11 +64,15 @@ impl Service {
     }
 }
 
-fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
+fn bind_listener(address: SocketAddr, buffer_size: Option<u32>) -> io::Result<(TcpListener, SocketAddr)> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
-    // Accepted sockets inherit this option.
+    // Accepted sockets inherit these options.
     socket.set_nodelay(true)?;
+    if let Some(size) = buffer_size {
+        socket.set_send_buffer_size(size)?;
+        socket.set_recv_buffer_size(size)?;
+    }
     socket.bind(address)?;
     let local_address = socket.local_addr()?;
     Ok((socket.listen(u16::MAX.into())?, local_address))

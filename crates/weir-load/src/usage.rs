@@ -39,7 +39,7 @@ impl UsageMeter {
     }
 }
 
-fn read_usage(name: &str, role: &str, pid: u32) -> NodeUsage {
+pub(crate) fn read_usage(name: &str, role: &str, pid: u32) -> NodeUsage {
     let read_file = |file_name| fs::read_to_string(format!("/proc/{pid}/{file_name}")).unwrap_or_default();
     let status = read_file("status");
     let tick_rate = rustix::param::clock_ticks_per_second() as f64;

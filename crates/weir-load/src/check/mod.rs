@@ -5,15 +5,18 @@ mod node_log;
 mod tests;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use jiff::Timestamp;
 use serde::Serialize;
 
+pub(crate) use self::node_log::SocketIndex;
 pub use self::node_log::{BreakEvent, BreakKind, NodeLog};
 use crate::history::{Ending, Side, StreamRecord};
 use crate::protocol::HEADER_SIZE;
+
+/// How far two hosts' clocks may differ where the order of their records matters. It extends no deadline.
+const CLOCK_SKEW: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default, Serialize)]
 pub struct CheckReport {
@@ -31,10 +34,12 @@ pub struct Violation {
     pub kind: ViolationKind,
     /// The id in the histories, if known.
     pub id: Option<u64>,
+    /// When the event was logged or the stream closed.
+    pub timestamp: Timestamp,
     pub detail: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum ViolationKind {
     WrongBytes,
@@ -52,7 +57,7 @@ pub enum ViolationKind {
 pub fn check_history(records: &[StreamRecord], logs: &[NodeLog], report_timeout: Duration) -> CheckReport {
     let mut checker = Checker {
         by_id: HashMap::new(),
-        by_socket: HashMap::new(),
+        by_socket: SocketIndex::new(records),
         logged_ids: HashSet::new(),
         report_timeout,
         report: CheckReport::default(),
@@ -60,9 +65,6 @@ pub fn check_history(records: &[StreamRecord], logs: &[NodeLog], report_timeout:
     for record in records {
         if let Some(id) = record.id {
             checker.by_id.entry((id, record.side)).or_default().push(record);
-        }
-        if let Some(addresses) = record.local_address.zip(record.peer_address) {
-            checker.by_socket.entry(addresses).or_default().push(record);
         }
     }
     let mut events_by_stream: BTreeMap<String, Vec<NodeEvent<'_>>> = BTreeMap::new();
@@ -81,8 +83,7 @@ type NodeEvent<'a> = (&'a str, &'a BreakEvent);
 
 struct Checker<'a> {
     by_id: HashMap<(u64, Side), Vec<&'a StreamRecord>>,
-    /// Keyed by the application's local and peer address.
-    by_socket: HashMap<(SocketAddr, SocketAddr), Vec<&'a StreamRecord>>,
+    by_socket: SocketIndex<'a>,
     /// The streams for which some node logged a reset.
     logged_ids: HashSet<u64>,
     report_timeout: Duration,
@@ -94,7 +95,12 @@ impl<'a> Checker<'a> {
         let StreamRecord { side, id, received, .. } = *record;
         let far_record = self.find_far_record(record);
         let mut add_violation = |kind, problem: String| {
-            self.report.violations.push(Violation { kind, id, detail: format!("the {side:?} {problem}") });
+            self.report.violations.push(Violation {
+                kind,
+                id,
+                timestamp: record.closed_at,
+                detail: format!("the {side:?} {problem}"),
+            });
         };
 
         if received.ending == Ending::Mismatch {
@@ -164,7 +170,7 @@ impl<'a> Checker<'a> {
             self.logged_ids.extend(id.filter(|_| event.event == BreakKind::Reset));
             let mut add_violation = |kind, problem: String| {
                 let detail = format!("{log_name}: stream_id {} at {}: {problem}", event.stream_id, event.timestamp);
-                self.report.violations.push(Violation { kind, id, detail });
+                self.report.violations.push(Violation { kind, id, timestamp: event.timestamp, detail });
             };
 
             if let Some(record) = record.filter(|_| id.is_some()) {
@@ -196,7 +202,7 @@ impl<'a> Checker<'a> {
             // The far node has nothing to report if the stream had not reached it or was finishing there.
             let is_far_exempt = record.is_some()
                 && far_record.is_none_or(|far| {
-                    far.opened_at > event.timestamp
+                    get_elapsed(far.opened_at, event.timestamp) < CLOCK_SKEW
                         || far.received.ending != Ending::Reset
                             && get_elapsed(event.timestamp, far.closed_at) <= self.report_timeout
                 });
@@ -211,16 +217,11 @@ impl<'a> Checker<'a> {
         self.by_id.get(&(record.id?, far_side)).map(|records| records[0])
     }
 
-    /// Finds the record of the application socket in `event`. Ports are reused, so the closest lifetime decides.
     fn join_record(&self, event: &BreakEvent) -> Option<&'a StreamRecord> {
-        let candidates = self.by_socket.get(&event.peer_address.zip(event.local_address)?)?;
-        let get_distance = |record: &StreamRecord| {
-            get_elapsed(event.timestamp, record.opened_at).max(get_elapsed(record.closed_at, event.timestamp))
-        };
-        let distance = candidates.iter().map(|record| get_distance(record)).min()?;
-        let mut closest = candidates.iter().filter(|record| get_distance(record) == distance);
-        // Loopback addresses repeat across hosts, so a tie is possible.
-        closest.next().copied().filter(|_| closest.next().is_none())
+        match event.record_key {
+            Some(key) => self.by_id.get(&key).map(|records| records[0]),
+            None => self.by_socket.find_record(event),
+        }
     }
 }
 

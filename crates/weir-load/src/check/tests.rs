@@ -1,3 +1,5 @@
+use std::net::SocketAddr;
+
 use serde_json::json;
 
 use super::ViolationKind::*;
@@ -22,6 +24,7 @@ impl Scenario {
         let create_record = |side, port: u16, sent_bytes, received_bytes| StreamRecord {
             side,
             id: Some(1),
+            stream_id: None,
             local_address: create_address(port),
             peer_address: create_address(port + 1),
             opened_at: create_time(0),
@@ -44,6 +47,7 @@ impl Scenario {
                 confirmed_offset,
                 local_address: record.peer_address,
                 peer_address: record.local_address,
+                record_key: None,
             });
             NodeLog { name: name.into(), events: events.into() }
         };

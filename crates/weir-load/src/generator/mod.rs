@@ -1,7 +1,7 @@
 //! Runs a workload: setup, the unloaded phase, the loaded phase, and the drain.
 
 mod stream;
-mod traffic;
+pub(crate) mod traffic;
 
 use std::io;
 use std::sync::atomic::AtomicU64;

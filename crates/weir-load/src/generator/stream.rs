@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::traffic::StreamPlan;
 use super::{Phase, Run};
-use crate::channel::{Channel, Event, Failure};
+use crate::channel::{Channel, Event};
 use crate::history::{Recorder, Side};
 use crate::protocol::Header;
 use crate::report::{ByteCounts, StreamClass, StreamReport};
@@ -135,9 +135,7 @@ impl Stream {
                 event = channel.next_event() => match event {
                     Event::Data => self.record_data(&channel),
                     Event::Finished => return Ok(Outcome::Finished),
-                    Event::Failed(Failure::Mismatch) => return Err("mismatch"),
-                    Event::Failed(Failure::Reset) => return Err("reset"),
-                    Event::Failed(Failure::Truncated) => return Err("truncated"),
+                    Event::Failed(failure) => return Err(failure.as_str()),
                 },
             }
         }

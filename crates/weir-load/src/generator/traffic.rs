@@ -18,7 +18,32 @@ const MAX_REPLY_SIZE: f64 = 10e6;
 const MIN_TRANSFER_SIZE: f64 = 100e3;
 const TRANSFER_SIZE_SHAPE: f64 = 1.2;
 const MAX_TRANSFER_SIZE: f64 = 4e9;
-const FRAMES_PER_SECOND: u32 = 25;
+pub(crate) const FRAMES_PER_SECOND: u32 = 25;
+
+/// Draws an index below `count` from a Zipf distribution.
+pub(crate) fn draw_rank(random: &mut StdRng, count: usize, skew: f64) -> usize {
+    random.sample(Zipf::new(count as f64, skew).expect("validated count and skew")) as usize - 1
+}
+
+pub(crate) fn draw_reply_size(random: &mut StdRng) -> u64 {
+    let sizes = LogNormal::new(MEDIAN_REPLY_SIZE.ln(), REPLY_SIZE_SIGMA).expect("constant parameters");
+    random.sample(sizes).clamp(1.0, MAX_REPLY_SIZE) as u64
+}
+
+/// Ignores `MAX_REPLY_SIZE`, which lowers the mean by less than 0.1%.
+pub(crate) fn get_mean_reply_size() -> f64 {
+    MEDIAN_REPLY_SIZE * (REPLY_SIZE_SIGMA.powi(2) / 2.0).exp()
+}
+
+pub(crate) fn draw_transfer_size(random: &mut StdRng, max_size: f64) -> u64 {
+    let sizes = Pareto::new(MIN_TRANSFER_SIZE, TRANSFER_SIZE_SHAPE).expect("constant parameters");
+    random.sample(sizes).min(max_size) as u64
+}
+
+pub(crate) fn get_mean_transfer_size(max_size: f64) -> f64 {
+    let (min_size, exponent) = (MIN_TRANSFER_SIZE.min(max_size), TRANSFER_SIZE_SHAPE - 1.0);
+    min_size * (TRANSFER_SIZE_SHAPE - (min_size / max_size).powf(exponent)) / exponent
+}
 
 /// Everything that one stream will do.
 #[derive(Clone, Debug, PartialEq)]
@@ -64,11 +89,8 @@ impl Planner {
                 (list[index % list.len()], index / list.len() % self.service_count, index / list.len())
             }
             None => {
-                let mut draw_rank = |count: usize| {
-                    random.sample(Zipf::new(count as f64, workload.skew).expect("validated count and skew")) as usize
-                        - 1
-                };
-                (draw_rank(self.client_count), draw_rank(self.service_count), index)
+                let client_index = draw_rank(random, self.client_count, workload.skew);
+                (client_index, draw_rank(random, self.service_count, workload.skew), index)
             }
         };
 
@@ -79,14 +101,12 @@ impl Planner {
                 (header.request_size, header.reply_size) = (workload.probe_size.0, workload.probe_size.0);
             }
             StreamClass::Request => {
-                let sizes = LogNormal::new(MEDIAN_REPLY_SIZE.ln(), REPLY_SIZE_SIGMA).expect("constant parameters");
-                let drawn_size = random.sample(sizes).clamp(1.0, MAX_REPLY_SIZE) as u64;
+                let drawn_size = draw_reply_size(random);
                 header.request_size = workload.request_size.0;
                 header.reply_size = workload.reply_size.map_or(drawn_size, |size| size.0);
             }
             StreamClass::Transfer => {
-                let sizes = Pareto::new(MIN_TRANSFER_SIZE, TRANSFER_SIZE_SHAPE).expect("constant parameters");
-                let size = random.sample(sizes).min(MAX_TRANSFER_SIZE) as u64;
+                let size = draw_transfer_size(random, MAX_TRANSFER_SIZE);
                 (upload_size, header.download_size) = if random.random() { (size, 0) } else { (0, size) };
             }
             StreamClass::Video => {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use weir_directory::{AdmissionError, Name, path::Path};
 
-use super::Client;
+use super::{Client, routing::Route};
 use crate::{
     Instant,
     endpoint::{CircuitKey, SessionKey, StreamKey},
@@ -92,6 +92,16 @@ impl Client {
     pub fn get_stream_paths(&self, key: StreamKey) -> (Option<&Path>, Option<&Path>) {
         let session = self.engine.streams.get(key).and_then(|stream| stream.session);
         (session.and_then(|it| self.get_active_path(it)), session.and_then(|it| self.get_standby_path(it)))
+    }
+
+    /// Returns the path that a new stream to `service` would take, if its circuit is ready.
+    pub fn get_ready_path(&self, service: &Name, isolation_key: u64) -> Option<&Path> {
+        let site = self.directory.contents().services.get(service.as_str())?.site.clone();
+        let mut keys = self.routes.get(&Route { site, isolation_key })?.iter().copied();
+        keys.find_map(|key| {
+            let is_ready = self.sessions[key].is_accepting && self.engine.sessions[key].interruption.is_none();
+            self.get_active_path(key).filter(|_| is_ready)
+        })
     }
 
     /// Pings every link and asks for the newest directory, so that a snapshot one round trip later is current.
