@@ -123,7 +123,7 @@ impl<'a> Client<'a> {
     }
 }
 
-pub(crate) async fn select_first_success<T>(
+async fn select_first_success<T>(
     mut attempts: FuturesUnordered<impl Future<Output = Result<T, Error>>>,
 ) -> Result<T, Error> {
     let mut error = Error::NoController;
@@ -137,7 +137,7 @@ pub(crate) async fn select_first_success<T>(
 }
 
 /// Prefers a controller's answer to a failure to reach one.
-fn select_error(first: Error, second: Error) -> Error {
+pub(crate) fn select_error(first: Error, second: Error) -> Error {
     let get_rank = |error: &Error| match error {
         Error::NoController => 0,
         Error::Dial(_) => 1,
