@@ -4,8 +4,8 @@ use std::{num::NonZero, sync::Arc, thread};
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use weir_directory::{
-    AdmissionError, Authority, Credential, Identity, IdentityOverride, Name, NodeKeys, PublicKeys, SignedCredential,
-    UnixSeconds,
+    AdmissionError, Authority, Credential, Identity, IdentityOverride, Name, NodeKeys, PublicKeys, Role,
+    SignedCredential, UnixSeconds,
 };
 use weir_enrollment::{
     Token,
@@ -93,7 +93,7 @@ impl Controller {
     }
 
     /// `signed` has a valid signature, and the caller holds its key.
-    pub(crate) async fn renew(&self, signed: SignedCredential) -> Result<Grant, Error> {
+    pub(crate) async fn renew(&self, signed: SignedCredential, held_version: u64) -> Result<Grant, Error> {
         let Credential { name, role, keys, groups, generation, expires_at, .. } = signed.credential;
         let subject = Subject { name: name.clone(), kind: role.into(), groups, generation };
         let presented = Enrollment { subject, keys, key_index: signed.key_index, expires_at };
@@ -111,7 +111,11 @@ impl Controller {
         let enrollment =
             transaction.extend_enrollment(Enrollment { expires_at, ..stored.unwrap_or(&presented).clone() })?;
         tracing::debug!(event = "renewed", %name);
-        Ok(transaction.commit_grant(enrollment).await?.0)
+        let (mut grant, snapshot) = transaction.commit_grant(enrollment).await?;
+        // Other roles poll. A client can ask only the relays in its cache, which may be lost or outdated.
+        let is_behind = role == Role::Client && held_version < snapshot.directory.version();
+        grant.directory = is_behind.then(|| snapshot.directory.create_update(held_version, role.into()));
+        Ok(grant)
     }
 }
 

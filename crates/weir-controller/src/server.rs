@@ -183,9 +183,10 @@ impl Caller<'_> {
 
     async fn handle_renew(&self, request: Request) -> Result<Grant, Error> {
         let signed = self.authenticate_node(&request)?;
+        let held_version = read_body(request, MAX_ENROLL_REQUEST_SIZE).await?;
         self.controller.check_caught_up()?;
         let _queue_slot = self.shared.node_writes.acquire().await;
-        self.controller.renew(signed).await
+        self.controller.renew(signed, held_version).await
     }
 
     async fn handle_poll(&self, request: Request) -> Result<PollReply, Error> {

@@ -13,6 +13,7 @@ use weir_directory::{AdmissionError, KeyChain, Name, PublicKeys, SignedCredentia
 /// [`EnrollRequest`] to [`Grant`].
 pub const ENROLL_PATH: &str = "/v1/enroll";
 /// `()` to [`Grant`], without a directory.
+/// The request's body is the version of the cached directory, or 0.
 pub const RENEW_PATH: &str = "/v1/renew";
 /// [`PollRequest`] to [`PollReply`].
 pub const POLL_PATH: &str = "/v1/directory";
@@ -35,7 +36,7 @@ pub struct Grant {
     pub signed_credential: SignedCredential,
     pub chain: KeyChain,
     pub controllers: Vec<String>,
-    /// The whole directory, in the scope of the credential's role.
+    /// After an enrollment, the whole directory. After a client's renewal, what the client lacks of it.
     pub directory: Option<Update>,
 }
 

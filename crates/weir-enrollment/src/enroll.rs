@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_directory::{Directory, Identity, KeyChain, NodeKeys, StateDirectory};
+use weir_directory::{Identity, NodeKeys, StateDirectory};
 use weir_transport::Dialer;
 
 use crate::{
     Client, Error, Token,
-    api::{ENROLL_PATH, EnrollRequest, Grant},
+    api::{ENROLL_PATH, EnrollRequest},
     renewal::save_grant,
 };
 
@@ -61,19 +61,7 @@ async fn redeem_token(
         return Err(create_error(identity));
     }
     let request = EnrollRequest { name: token.name.clone(), secret: token.secret, keys: keys.public_keys() };
-    let mut grant: Grant = client.send_request(ENROLL_PATH, &request, ENROLL_TIMEOUT).await?;
-
-    let (update, root) = (grant.directory.take(), KeyChain::new(grant.chain.root()));
-    let identity = save_grant(state_directory, keys, grant)?;
-    if let Some(update) = update {
-        let directory = Directory::apply_update(None, &root, identity.credential().role.into(), update)?;
-        // A cached directory that fails to load belongs to the replaced identity's network or role.
-        let cached = state_directory.load_directory(&identity).ok().flatten();
-        if cached.is_none_or(|cached| cached.version() < directory.version()) {
-            state_directory.save_directory(&directory)?;
-        }
-    }
-    Ok(identity)
+    save_grant(state_directory, keys.clone(), client.send_request(ENROLL_PATH, &request, ENROLL_TIMEOUT).await?)
 }
 
 /// Returns keys that are already on disk, so that they survive a lost reply. A new token gets new keys, unless the

@@ -7,7 +7,9 @@ use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, sleep_until},
 };
-use weir_directory::{Credential, Identity, NodeKeys, StateDirectory, UnixSeconds};
+use weir_directory::{
+    Credential, Directory, DirectoryError, Identity, KeyChain, NodeKeys, StateDirectory, UnixSeconds,
+};
 use weir_transport::Dialer;
 
 use crate::{
@@ -82,8 +84,9 @@ pub async fn renew_identity(dialer: &Dialer, state_directory: &StateDirectory) -
         || state_directory.load_identity()?.ok_or_else(|| Error::NotEnrolled { path: state_directory.path().into() });
     let identity = load_identity()?;
     let directory = state_directory.load_directory(&identity).ok().flatten();
-    let grant =
-        Client::for_node(dialer, &identity, directory.as_ref()).send_request(RENEW_PATH, &(), RENEW_TIMEOUT).await?;
+    let held_version = directory.as_ref().map_or(0, Directory::version);
+    let client = Client::for_node(dialer, &identity, directory.as_ref());
+    let grant = client.send_request(RENEW_PATH, &held_version, RENEW_TIMEOUT).await?;
     // An enrollment may have replaced the identity during the request, and its keys must not be overwritten.
     let stored = load_identity()?;
     if stored.credential().keys != identity.credential().keys {
@@ -93,10 +96,21 @@ pub async fn renew_identity(dialer: &Dialer, state_directory: &StateDirectory) -
 }
 
 pub(crate) fn save_grant(state_directory: &StateDirectory, keys: NodeKeys, grant: Grant) -> Result<Identity, Error> {
-    let Grant { signed_credential, chain, controllers, .. } = grant;
+    let Grant { signed_credential, chain, controllers, directory } = grant;
     let identity = Identity { keys, signed_credential, chain, controllers };
     state_directory.save_identity(&identity)?;
     state_directory.save_file(RECEIPT_FILE, &(identity.credential().issued_at, get_unix_seconds()))?;
+    if let Some(update) = directory {
+        // A cached directory that fails to load is damaged, or belongs to a replaced identity's network or role.
+        let (cached, root) =
+            (state_directory.load_directory(&identity).ok().flatten(), KeyChain::new(identity.chain.root()));
+        match Directory::apply_update(cached.as_ref(), &root, identity.credential().role.into(), update) {
+            Ok(directory) => state_directory.save_directory(&directory)?,
+            Err(DirectoryError::NotNewer { .. }) => {}
+            Err(error) if cached.is_none() => return Err(error.into()),
+            Err(error) => tracing::warn!(event = "directory_refused", %error),
+        }
+    }
     Ok(identity)
 }
 
