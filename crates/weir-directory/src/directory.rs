@@ -288,12 +288,13 @@ impl Directory {
     /// Decides whether an identity that was admitted under an older directory may stay.
     pub fn check_revocation(&self, signed: &SignedCredential) -> Result<(), AdmissionError> {
         let credential = &signed.credential;
-        if signed.key_index < self.head.oldest_key_index {
-            return Err(AdmissionError::RetiredKey);
-        }
         let identity = self.contents.identities.get(credential.name.as_str());
         if identity.is_some_and(|identity| credential.generation < identity.minimum_generation) {
             return Err(AdmissionError::Revoked);
+        }
+        // After the revocation check, because a connector holds the streams of a client that only needs to renew.
+        if signed.key_index < self.head.oldest_key_index {
+            return Err(AdmissionError::RetiredKey);
         }
         if credential.role != Role::Client
             && self.get_node(credential.name.as_str()) != Some((credential.role, credential.keys))

@@ -59,6 +59,10 @@ impl NodeState {
             weir_enrollment::run_renewal(dialer.clone(), state_directory.clone(), identities, state.renew_now.clone());
         state.tasks.spawn(renewal);
         state.tasks.spawn(save_directories(state_directory.clone(), state.directory.subscribe()));
+        if role != Role::Client {
+            let (identity, directories) = (state.identity.clone(), state.directory.subscribe());
+            state.tasks.spawn(renew_after_rotations(identity, directories, state.renew_now.clone()));
+        }
         Ok(state)
     }
 
@@ -85,6 +89,21 @@ async fn save_directories(state_directory: StateDirectory, mut directories: watc
         let state_directory = state_directory.clone();
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || state_directory.save_directory(&directory)).await {
             tracing::warn!(event = "directory_not_saved", %error);
+        }
+    }
+}
+
+/// Clients spread their renewals over minutes. Relays and connectors are few, and a retirement that found one with its
+/// old credential would close its links.
+async fn renew_after_rotations(
+    identity: watch::Receiver<Arc<Identity>>,
+    mut directories: watch::Receiver<Option<Arc<Directory>>>,
+    renew_now: Arc<Notify>,
+) {
+    while directories.changed().await.is_ok() {
+        let newest_index = directories.borrow().as_ref().map_or(0, |directory| directory.head().chain.newest_index());
+        if newest_index > identity.borrow().signed_credential.key_index {
+            renew_now.notify_one();
         }
     }
 }
