@@ -49,8 +49,25 @@ async fn measure_network(mut network: Network, factor: usize) {
     let rows: String =
         (0..technician_count).map(|index| format!("{}@example.com,field ops\n", scramble_index(index))).collect();
     fs::write(network.get_path("staff.csv"), format!("name,groups\n{rows}")).unwrap();
-    let invite = network.run_admin("invite --csv @staff.csv --output @tokens.csv");
-    measure_step(&format!("invite {technician_count}"), invite).await.unwrap();
+    let (staff_path, tokens_path) = (network.get_path("staff.csv"), network.get_path("tokens.csv"));
+    let arguments = vec!["invite".into(), "--csv".into(), staff_path, "--output".into(), tokens_path];
+    let context = network.create_admin_context();
+    let invite = async move { support::run_command(&context, arguments).await };
+    let (label, mut longest_delay) = (format!("invite {technician_count}"), Duration::ZERO);
+    let revoke_repeatedly = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(250)).await;
+            let start = Instant::now();
+            network.run_admin("revoke --force bystander").await.unwrap();
+            longest_delay = longest_delay.max(start.elapsed());
+        }
+    };
+    // The command has its own task, so that its parsing and formatting do not count as a revocation's delay.
+    tokio::select! {
+        result = measure_step(&label, tokio::spawn(invite)) => result.unwrap().unwrap(),
+        never = revoke_repeatedly => never,
+    };
+    println!("  revocation beside the invitation: maximum {longest_delay:.0?}");
     let table = measure_step("list", network.run_admin("list technicians")).await.unwrap();
     assert_eq!(table.lines().count(), technician_count + 1);
 

@@ -19,8 +19,14 @@ const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 60000; PRAGMA journal_mode 
 /// The timeout frees the write lock of a replica that is frozen or cut off. Commits are flushed whatever the server's
 /// default is, and a stronger default, such as waiting for a standby, is kept.
 const POSTGRESQL_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '10s'; \
+    SET application_name = 'weir-controller'; \
     SET default_transaction_isolation = 'read committed'; \
     SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
+/// Only the holder of the write lock has a transaction id and waits for its client.
+const TERMINATE_STALLED_WRITER: &str = "SELECT pid FROM pg_stat_activity WHERE CASE WHEN datname = current_database() \
+    AND application_name = 'weir-controller' AND backend_xid IS NOT NULL AND wait_event_type = 'Client' \
+    AND state_change < clock_timestamp() - interval '1 second' THEN pg_terminate_backend(pid) END";
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Rows per statement.
 const BATCH_SIZE: usize = 128;
 
@@ -54,6 +60,23 @@ impl Database {
             .await?;
         sqlx::migrate!().run(&pool).await.map_err(sqlx::Error::from)?;
         Ok(Self { pool, is_sqlite })
+    }
+
+    /// Runs `task`, and meanwhile rolls back the write of any replica that holds the lock and has been silent for 1 s.
+    /// That write was not confirmed, so its caller repeats it.
+    pub async fn preempt_stalled_writers<T>(&self, task: impl Future<Output = T>) -> T {
+        let terminate_writers = async {
+            loop {
+                tokio::time::sleep(STALL_CHECK_INTERVAL).await;
+                if let Ok(Some(_)) = sqlx::query(TERMINATE_STALLED_WRITER).fetch_optional(&self.pool).await {
+                    tracing::warn!(event = "stalled_write_terminated");
+                }
+            }
+        };
+        tokio::select! {
+            result = task => result,
+            never = terminate_writers, if !self.is_sqlite => never,
+        }
     }
 
     /// Returns a consistent copy of a SQLite database. Its unused tokens are expired, because they may be used

@@ -1,20 +1,18 @@
-//! What an admin does to identities: invite, regroup, revoke and list.
+//! What an admin does to identities: regroup, revoke and list.
 
 use std::{
     collections::{BTreeMap, HashMap},
     time::Duration,
 };
 
-use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use weir_directory::{Contents, GroupId, IdentityOverride, Name, PublicKeys, UnixSeconds};
-use weir_enrollment::{Token, api::Refusal};
+use weir_enrollment::api::Refusal;
 
 use crate::{
     Error,
-    config::check_lifetime,
     error::refuse_input,
-    records::{Invitation, Kind, Record, Subject, load_record, load_records, save_enrollments, save_invitations},
+    records::{Kind, Record, Subject, load_record, load_records, save_enrollments, save_invitations},
     transaction::{Transaction, create_serial_number},
 };
 
@@ -79,84 +77,18 @@ pub struct IdentitySummary {
 }
 
 impl Transaction<'_> {
-    /// Issues tokens. A new token voids the name's previous one. A name in the topology is a relay or a connector.
-    pub async fn invite(&mut self, request: InviteRequest) -> Result<InviteReply, Error> {
-        let InviteRequest { invitees, lifetime, allow_reissue, allow_reenrollment } = request;
-        let lifetime = lifetime.unwrap_or(self.controller.config.token_lifetime);
-        check_lifetime("the token lifetime", lifetime).map_err(Refusal::InvalidRequest)?;
-        let expires_at = self.now + lifetime.as_secs();
-        let records = self.load_distinct_records(&invitees).await?;
-        let (mut reply, mut invitations) = (InviteReply::default(), Vec::new());
-        for invitee in invitees {
-            let record = records.get(&invitee.name);
-            let subject = self.create_subject(&invitee, record)?;
-            let Invitee { name, groups, .. } = invitee;
-            let is_allowed = if self.has_enrolled_or_is_revoked(&subject, record) {
-                allow_reenrollment
-            } else {
-                let invitation = record.and_then(|record| record.invitation.as_ref());
-                allow_reissue
-                    || invitation
-                        .is_none_or(|row| row.expires_at <= self.now || row.subject.is_revoked(self.contents()))
-            };
-            if !is_allowed {
-                reply.skipped.push(name);
-                continue;
-            }
-            let token = Token {
-                name: name.clone(),
-                controllers: self.authority.controllers.clone(),
-                pinned_key: self.authority.chain().newest_key(),
-                secret: rand::rng().random(),
-            };
-            self.record_audit(
-                "invite",
-                name.as_str(),
-                format!("{} {}", subject.kind.as_str(), join_names(&groups)).trim_end(),
-            );
-            reply.tokens.push(IssuedToken { name, kind: subject.kind, groups, expires_at, token: token.to_string() });
-            invitations.push(Invitation { subject, secret_hash: Token::hash_secret(&token.secret), expires_at });
-        }
-        save_invitations(self.connection(), &invitations).await?;
-        Ok(reply)
-    }
-
-    fn has_enrolled_or_is_revoked(&self, subject: &Subject, record: Option<&Record>) -> bool {
-        let name = subject.name.as_str();
-        if subject.kind != Kind::Technician {
-            return self.base.directory.get_node(name).is_some();
-        }
-        // A name with an override and no record was in the part of the history that a restoration lost.
-        record.map_or(self.contents().identities.get(name).is_some(), |record| {
-            record.enrollment.is_some() || record.get_active_kind(self.contents()).is_none()
-        })
-    }
-
     pub async fn load_distinct_records(&mut self, invitees: &[Invitee]) -> Result<BTreeMap<Name, Record>, Error> {
-        let mut first_lines = HashMap::new();
-        for Invitee { name, line, .. } in invitees {
-            if let Some(first_line) = first_lines.insert(name, line) {
-                let location = first_line.map(|line| format!(", first on line {line}")).unwrap_or_default();
-                return Err(refuse_input(*line, format!("duplicate name {name:?}{location}")).into());
-            }
-        }
-        let mut names: Vec<_> = first_lines.into_keys().cloned().collect();
+        check_distinct(invitees)?;
+        let mut names: Vec<_> = invitees.iter().map(|invitee| invitee.name.clone()).collect();
         names.sort_unstable();
         load_records(self.connection(), Some(&names)).await
     }
 
     /// Returns the next generation of a technician, relay or connector.
     pub fn create_subject(&self, invitee: &Invitee, record: Option<&Record>) -> Result<Subject, Refusal> {
-        let Invitee { name, groups, line } = invitee;
-        let kind = Kind::find_in_topology(self.contents(), name.as_str()).unwrap_or(Kind::Technician);
-        if record.is_some_and(|record| record.get_active_kind(self.contents()) == Some(Kind::Admin)) {
-            return Err(refuse_input(*line, format!("{name:?} is the name of an admin")));
-        }
-        if kind != Kind::Technician && !groups.is_empty() {
-            return Err(refuse_input(*line, format!("{name:?} is a {}, which cannot be in groups", kind.as_str())));
-        }
-        let groups = resolve_groups(self.contents(), groups, *line)?;
-        Ok(Subject { name: name.clone(), kind, groups, generation: self.create_generation(name, record) })
+        let (kind, groups) = resolve_invitee(self.contents(), invitee, record)?;
+        let generation = self.create_generation(&invitee.name, record);
+        Ok(Subject { name: invitee.name.clone(), kind, groups, generation })
     }
 
     /// Returns a generation that is above every one issued or revoked for `name`.
@@ -215,6 +147,33 @@ impl Transaction<'_> {
             self.contents_mut().connectors.insert(name.clone(), weir_directory::Connector { keys, ..connector });
         }
     }
+}
+
+pub(crate) fn check_distinct(invitees: &[Invitee]) -> Result<(), Refusal> {
+    let mut first_lines = HashMap::new();
+    for Invitee { name, line, .. } in invitees {
+        if let Some(first_line) = first_lines.insert(name, line) {
+            let location = first_line.map(|line| format!(", first on line {line}")).unwrap_or_default();
+            return Err(refuse_input(*line, format!("duplicate name {name:?}{location}")));
+        }
+    }
+    Ok(())
+}
+
+/// A name in the topology is a relay or a connector, and any other a technician.
+pub(crate) fn resolve_invitee(
+    contents: &Contents,
+    Invitee { name, groups, line }: &Invitee,
+    record: Option<&Record>,
+) -> Result<(Kind, Vec<GroupId>), Refusal> {
+    let kind = Kind::find_in_topology(contents, name.as_str()).unwrap_or(Kind::Technician);
+    if record.is_some_and(|record| record.get_active_kind(contents) == Some(Kind::Admin)) {
+        return Err(refuse_input(*line, format!("{name:?} is the name of an admin")));
+    }
+    if kind != Kind::Technician && !groups.is_empty() {
+        return Err(refuse_input(*line, format!("{name:?} is a {}, which cannot be in groups", kind.as_str())));
+    }
+    Ok((kind, resolve_groups(contents, groups, *line)?))
 }
 
 fn resolve_groups(contents: &Contents, names: &[Name], line: Option<u64>) -> Result<Vec<GroupId>, Refusal> {

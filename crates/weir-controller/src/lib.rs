@@ -11,6 +11,7 @@ mod database;
 mod enrollment;
 mod error;
 mod identities;
+mod invitation;
 mod key_file;
 mod maintenance;
 mod metrics;

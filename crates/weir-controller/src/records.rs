@@ -89,6 +89,7 @@ pub(crate) struct Invitation {
     pub subject: Subject,
     pub secret_hash: [u8; 32],
     pub expires_at: UnixSeconds,
+    pub request_id: i64,
 }
 
 /// Everything that the database holds about one name.
@@ -143,7 +144,12 @@ pub(crate) async fn load_records(
     };
     let parse_invitation = |row: &AnyRow| {
         let (subject, secret_hash) = (Subject::parse_row(row)?, get_encoded(row, "secret_hash")?);
-        Ok(Invitation { subject, secret_hash, expires_at: get_unsigned(row, "expires_at")? })
+        Ok(Invitation {
+            subject,
+            secret_hash,
+            expires_at: get_unsigned(row, "expires_at")?,
+            request_id: row.try_get("request_id")?,
+        })
     };
     let mut records = BTreeMap::<Name, Record>::new();
     for enrollment in select_rows(connection, "enrollments", names, parse_enrollment).await? {
@@ -174,9 +180,9 @@ pub(crate) async fn save_enrollments(connection: &mut AnyConnection, rows: &[Enr
 }
 
 pub(crate) async fn save_invitations(connection: &mut AnyConnection, rows: &[Invitation]) -> Result<(), Error> {
-    let columns = ["name", "kind", "group_ids", "generation", "secret_hash", "expires_at"];
+    let columns = ["name", "kind", "group_ids", "generation", "secret_hash", "expires_at", "request_id"];
     upsert_rows(connection, "invitations", &columns, rows, |query, row| {
-        row.subject.bind_columns(query).bind(encode(&row.secret_hash)).bind(row.expires_at as i64)
+        row.subject.bind_columns(query).bind(encode(&row.secret_hash)).bind(row.expires_at as i64).bind(row.request_id)
     })
     .await
 }

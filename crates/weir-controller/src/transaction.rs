@@ -38,6 +38,11 @@ impl Controller {
         Ok(transaction)
     }
 
+    /// Begins a write that may withdraw access, and so must not wait for a frozen replica.
+    pub(crate) async fn begin_urgent_transaction(&self, actor: &str) -> Result<Transaction<'_>, Error> {
+        self.database.preempt_stalled_writers(self.begin_transaction(actor)).await
+    }
+
     pub(crate) async fn begin_recovery_transaction(&self, actor: &str) -> Result<Transaction<'_>, Error> {
         self.lock_network(actor, false).await
     }

@@ -24,8 +24,15 @@ impl Controller {
         certificate: &AdminCertificate,
         tls_key: VerifyingKey,
     ) -> Result<(), Error> {
-        self.refresh_snapshot().await?;
-        certificate.verify(self.get_snapshot().authority.chain(), tls_key)?;
+        // A refresh queues behind this replica's own writes, so it is needed only for a key that may be new.
+        if certificate.verify(self.get_snapshot().authority.chain(), tls_key).is_err() {
+            self.refresh_snapshot().await?;
+            certificate.verify(self.get_snapshot().authority.chain(), tls_key)?;
+        }
+        self.check_admin_enrollment(certificate).await
+    }
+
+    async fn check_admin_enrollment(&self, certificate: &AdminCertificate) -> Result<(), Error> {
         let record = load_record(&mut *self.database.pool.acquire().await?, &certificate.name).await?;
         Ok(check_enrollment(&self.get_snapshot(), &certificate.to_enrollment(), &record).map(drop)?)
     }
@@ -35,6 +42,9 @@ impl Controller {
         certificate: &AdminCertificate,
         request: AdminRequest,
     ) -> Result<AdminResponse, Error> {
+        // The admin may have been revoked through another replica.
+        self.database.preempt_stalled_writers(self.refresh_snapshot()).await?;
+        self.check_admin_enrollment(certificate).await?;
         let reply = match request {
             AdminRequest::GetStatus => AdminReply::Done,
             AdminRequest::SkipCatchUp => {
@@ -61,7 +71,7 @@ impl Controller {
 
     /// Checks the credential again, since the catch-up may have brought its revocation, and records its first use.
     async fn record_admin(&self, admin: Enrollment) -> Result<(), Error> {
-        let mut transaction = self.begin_transaction(admin.subject.name.as_str()).await?;
+        let mut transaction = self.begin_urgent_transaction(admin.subject.name.as_str()).await?;
         let record = load_record(transaction.connection(), &admin.subject.name).await?;
         if check_enrollment(&transaction.base, &admin, &record)?.is_none() {
             transaction.enroll_admin(admin, &record).await?;
@@ -71,7 +81,7 @@ impl Controller {
     }
 
     async fn execute_request(&self, actor: &str, request: AdminRequest) -> Result<AdminReply, Error> {
-        let begin = || self.begin_transaction(actor);
+        let begin = || self.begin_urgent_transaction(actor);
         let (transaction, reply) = match request {
             AdminRequest::GetStatus | AdminRequest::SkipCatchUp => return Ok(AdminReply::Done),
             AdminRequest::GetTopology => {
@@ -98,11 +108,7 @@ impl Controller {
                 }
                 (transaction, reply)
             }
-            AdminRequest::Invite(request) => {
-                let mut transaction = begin().await?;
-                let reply = transaction.invite(request).await?;
-                (transaction, AdminReply::Invited(reply))
-            }
+            AdminRequest::Invite(request) => return Ok(AdminReply::Invited(self.invite(actor, request).await?)),
             AdminRequest::SetGroups { name, groups } => {
                 let mut transaction = begin().await?;
                 transaction.set_groups(&name, &groups).await?;
