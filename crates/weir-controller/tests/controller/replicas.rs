@@ -93,8 +93,10 @@ async fn confirmed_writes_survive_replica_and_database_failures() {
         network.stop_replica(index).await;
         wait_for_writes().await;
         network.start_replica(index).await;
-        wait_until("a delta applies", async || {
-            relay.poll_directory(Duration::ZERO).await.is_ok_and(|is_changed| is_changed)
+        wait_until("a delta applies", async || match relay.poll_directory(Duration::ZERO).await {
+            Ok(is_changed) => is_changed,
+            Err(error) if error.is_transient() => false,
+            Err(error) => panic!("{error}"),
         })
         .await;
     }
