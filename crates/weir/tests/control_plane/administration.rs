@@ -1,0 +1,128 @@
+//! Applied files, bulk invitations, the distribution of changes to clients, and the connector's audit lines.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::Shutdown,
+    process::Stdio,
+    time::{Instant, SystemTime},
+};
+
+use toml::{Table, toml};
+
+use crate::fixture::*;
+
+fn add_services(topology: &mut Table, names: impl IntoIterator<Item = String>) {
+    let services = names.into_iter().map(|name| toml! { name = name site = "site-0" port = 80 }.into());
+    topology["service"].as_array_mut().unwrap().extend(services);
+}
+
+#[test]
+fn invalid_file_changes_nothing_and_the_error_names_the_line() {
+    let network = start_network(&["--relays=3"]);
+    let (version, topology) = (network.change_directory(&["status"]), network.run_admin(&["topology"]));
+    let valid_text = fs::read_to_string(&network.topology).unwrap() + "[[site]]\nname = 'new'\nconnectors = []\n";
+    let line_number = valid_text.lines().count() + 2;
+    for (invalid_text, expected) in [
+        ("[[service]]\nname = = 'broken'\n", ""),
+        ("[[service]]\nname = 'echo'\nsite = 'new'\nport = 22\n", "duplicate"),
+        ("[[policy]]\ngroups = ['absent']\nservices = ['echo']\n", "unknown group"),
+    ] {
+        fs::write(&network.topology, valid_text.clone() + invalid_text).unwrap();
+        let error = read_error(network.get_node(CONTROLLER).create_command(&["admin", "apply"]).arg(&network.topology));
+        assert!(error.contains(&format!("line {line_number}:")) && error.contains(expected), "{error}");
+        assert_eq!((network.change_directory(&["status"]), &network.run_admin(&["topology"])), (version, &topology));
+    }
+}
+
+#[test]
+fn bulk_invitation_does_not_delay_a_revocation_and_can_be_repeated_after_a_crash() {
+    let mut network = start_network(&["--relays=3"]);
+    let mut stream = network.open_echo_stream(0);
+    let [staff_path, tokens_path] = ["staff.csv", "tokens.csv"].map(|name| network.directory().join(name));
+    let names: Vec<_> = (0..40_000u32).map(|index| format!("{:08x}", index.wrapping_mul(0x9e37_79b1))).collect();
+    let rows: String = names.iter().map(|name| format!("{name},technicians\n")).collect();
+    let mut command = network.get_node(CONTROLLER).create_command(&["admin", "invite"]);
+    command.arg("--csv").arg(&staff_path).arg("--output").arg(&tokens_path);
+    let get_last_action = |network: &DevNetwork| network.query_admin(&["audit", "--limit=1"])[0]["action"].clone();
+
+    fs::write(&staff_path, format!("name,groups\n{rows}zoe,absent\n")).unwrap();
+    let error = read_error(&mut command);
+    assert!(error.contains("line 40002: unknown group"), "{error}");
+    assert_ne!(get_last_action(&network), "invite");
+
+    fs::write(&staff_path, format!("name,groups\n{rows}")).unwrap();
+    let mut invitation = Process::spawn(command.stderr(Stdio::null()));
+    wait_until("the invitation has started", || get_last_action(&network) == "invite");
+    let started_at = Instant::now();
+    network.run_admin(&["revoke", "client-0"]);
+    assert_reset(&mut stream);
+    println!("revocation beside an invitation: {:?}", started_at.elapsed());
+    assert!(started_at.elapsed() < ENFORCEMENT_DEADLINE);
+
+    network.get_node(CONTROLLER).kill();
+    assert!(!invitation.wait_for_exit().success(), "the revocation waited for the whole invitation");
+    network.restart_node(CONTROLLER);
+    read_output(&mut command);
+    let tokens = fs::read_to_string(&tokens_path).unwrap();
+    assert!(tokens.lines().skip(1).map(|row| row.split(',').next().unwrap()).eq(&names));
+    for row in [tokens.lines().nth(1).unwrap(), tokens.lines().last().unwrap()] {
+        let (home, token) = (tempfile::tempdir().unwrap(), row.rsplit(',').next().unwrap());
+        read_output(create_command(&["enroll", token]).env_clear().env("HOME", home.path()));
+    }
+    let reply = network.query_admin(&["invite", "--csv", staff_path.to_str().unwrap()]);
+    assert_eq!(reply["skipped"].as_array().unwrap().len(), names.len());
+}
+
+#[test]
+fn new_service_reaches_a_running_client_as_a_delta_from_a_relay() {
+    let network = start_network(&["--relays=3"]);
+    let (client, connector) = (network.get_node("client-0"), network.get_node(CONNECTOR));
+    let version = network.apply_topology(|it| add_services(it, (1..1200).map(|index| format!("service-{index}"))));
+    wait_until("the client has 1,200 services", || network.clients[0].get_status()["directory_version"] == version);
+    client.wait_for_saved_directory(version);
+    let directory_size = fs::metadata(client.get_state_directory().path().join("directory")).unwrap().len();
+
+    edit_table(&connector.config, |config| {
+        let services = config["connector"]["services"].as_table_mut().unwrap();
+        services.insert("added".into(), services["echo"].clone());
+    });
+    connector.send_signal(Signal::HUP);
+    connector.wait_for_events("services_reloaded", 1);
+    let initial_bytes = client.read_role_metric("link_received_bytes_total");
+    let version = network.apply_topology(|topology| add_services(topology, ["added".into()]));
+    network.wait_for_saved_directories(version);
+    network.get_node(CONTROLLER).kill();
+
+    assert_echo(&mut connect_socks(network.clients[0].socks, "added.weir", 80).unwrap(), b"to the new service");
+    assert_eq!(client.read_role_metric("directory_version"), version);
+    let received_bytes = client.read_role_metric("link_received_bytes_total") - initial_bytes;
+    println!("directory: {directory_size} bytes; received for the change and a stream: {received_bytes} bytes");
+    assert!(received_bytes < directory_size / 2);
+    assert!(client.read_events("credential_renewed").is_empty());
+}
+
+#[test]
+fn connector_logs_who_reached_what_when_and_how_many_bytes() {
+    let service = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let network = DevNetwork::start(&["--relays=3", &format!("--service=files={}", service.local_addr().unwrap())]);
+    let (connector, started_at) = (network.get_node(CONNECTOR), SystemTime::now());
+    let mut client_end = network.open_stream(0, "files").unwrap();
+    let mut service_end = service.accept().unwrap().0;
+    for (stream, size) in [(&mut client_end, 300), (&mut service_end, 5000)] {
+        stream.write_all(&vec![7; size]).and_then(|()| stream.shutdown(Shutdown::Write)).unwrap();
+    }
+    assert_eq!([client_end, service_end].map(|mut it| it.read_to_end(&mut Vec::new()).unwrap()), [5000, 300]);
+    let [opened, closed] =
+        ["stream_opened", "stream_closed"].map(|event| connector.wait_for_events(event, 1).remove(0));
+    assert_eq!((&closed["received_offset"], &closed["confirmed_offset"]), (&300.into(), &5000.into()));
+    assert_eq!(opened["stream_id"], closed["stream_id"]);
+
+    connector.wait_for_saved_directory(network.change_directory(&["set-groups", "client-0", "--none"]));
+    assert_eq!(network.open_stream(0, "files").err(), Some(NOT_ALLOWED));
+    let refused = connector.wait_for_matching_event("stream_refused", |line| line["reason"] == "denied");
+    for line in [opened, closed, refused] {
+        assert_eq!((&line["peer"], &line["service"]), (&"client-0".into(), &"files".into()));
+        assert!((started_at..=SystemTime::now()).contains(&get_timestamp(&line)));
+    }
+}

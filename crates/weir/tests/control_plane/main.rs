@@ -1,0 +1,15 @@
+//! Enrollment, authorization, revocation and recovery, with every node a real process.
+
+#[path = "../support/mod.rs"]
+mod support;
+
+mod administration;
+mod admission;
+mod fixture;
+#[cfg(target_os = "linux")]
+mod operations;
+mod raw_client;
+mod recovery;
+mod renewal;
+mod replicas;
+mod revocation;

@@ -1,0 +1,120 @@
+//! A peer with real handshakes, which presents whatever credential and path a test gives it.
+
+use tokio::runtime::Runtime;
+use weir_directory::{Identity, PublicKeys, SigningKey};
+use weir_proto::{
+    handshake::{CONNECTOR_HOP_INDEX, Initiator, StaticKey},
+    onion::Layer,
+    wire::{
+        CellHeader, CircuitId, CloseReason, Frame, Hello, Item, Lane, Message, PAYLOAD_SIZE, Purpose, Reason, get_body,
+        get_body_mut, read_item, read_message,
+    },
+};
+use weir_transport::{Dialer, DialerConfig, LinkTls, SecureConnection};
+
+use crate::fixture::*;
+
+#[derive(Debug, PartialEq)]
+pub enum Refusal {
+    Link(CloseReason),
+    Circuit(Reason),
+}
+
+pub struct RawClient {
+    connection: SecureConnection,
+    runtime: Runtime,
+    circuit: CircuitId,
+    layers: Vec<Layer>,
+}
+
+pub fn create_runtime() -> Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
+}
+
+pub fn create_dialer() -> Dialer {
+    Dialer::new(&DialerConfig::default()).unwrap()
+}
+
+impl RawClient {
+    pub fn connect(relay: &Node, identity: &Identity) -> Result<Self, Refusal> {
+        let (signed_credential, purpose) = (identity.signed_credential.clone(), Purpose::Link { worker_index: None });
+        Self::send_hello(relay, &identity.keys.signing, &Hello { signed_credential, purpose }.encode())
+    }
+
+    /// Completes the TLS handshake with `key`, sends `hello` as the first record, and waits for the verdict.
+    pub fn send_hello(relay: &Node, key: &SigningKey, hello: &[u8]) -> Result<Self, Refusal> {
+        let (runtime, tls, addresses) = (create_runtime(), LinkTls::new(key), [relay.listen.unwrap().to_string()]);
+        let relay_key = relay.load_identity().credential().keys.signing;
+        let connection = runtime.block_on(create_dialer().dial(&addresses, |socket| tls.connect(socket, relay_key)));
+        let mut client = Self { connection: connection.unwrap(), runtime, circuit: CircuitId(1), layers: Vec::new() };
+        client.send_record(hello);
+        client.read_reply()?;
+        client.send_record(&Frame::LinkCredit { limit: u64::MAX, initial_window: u32::MAX }.encode_record());
+        Ok(client)
+    }
+
+    /// Builds a circuit through `path`, which starts with the connected relay. The connector is shown `identity`.
+    pub fn build_circuit(&mut self, network: &DevNetwork, path: &[&str], identity: &Identity) -> Result<(), Refusal> {
+        (self.circuit, self.layers) = (CircuitId(self.circuit.0 + 2), Vec::new());
+        for (hop_index, name) in (0..).zip(path) {
+            let node = network.nodes.iter().find(|node| node.name == *name);
+            let keys = node.map_or_else(|| identity.clone(), Node::load_identity).credential().keys;
+            self.add_hop(hop_index, name, keys, identity)?;
+        }
+        Ok(())
+    }
+
+    /// Sends `Create` for the first hop that this peer adds, and `Extend` for the others.
+    pub fn add_hop(&mut self, hop_index: u8, name: &str, keys: PublicKeys, identity: &Identity) -> Result<(), Refusal> {
+        let (static_key, circuit, is_urgent) = (StaticKey::new(identity.keys.agreement), self.circuit, true);
+        let credential = weir_directory::encode(&identity.signed_credential);
+        let payload = if hop_index == CONNECTOR_HOP_INDEX { credential.as_slice() } else { &[] };
+        let (initiator, request) =
+            Initiator::start(hop_index, &static_key, &keys.agreement, payload, &mut rand::rng()).unwrap();
+        let handshake = request.as_slice();
+        if self.layers.is_empty() {
+            self.send_record(&Frame::Create { circuit, hop_index, is_urgent, handshake }.encode_record());
+        } else {
+            let body =
+                weir_directory::encode(&Message::Extend { next_hop: name.parse().unwrap(), is_urgent, handshake });
+            let (mut payload, lane) = ([0; PAYLOAD_SIZE], Lane::Interactive);
+            get_body_mut(&mut payload)[..body.len()].copy_from_slice(&body);
+            self.layers.iter_mut().rev().for_each(|layer| layer.seal(lane, &mut payload));
+            self.send_record(&[CellHeader { circuit, lane, uses_floor: true }.encode().as_slice(), &payload].concat());
+        }
+        let reply = self.read_reply()?;
+        self.layers.push(initiator.finish(&reply).unwrap().0);
+        Ok(())
+    }
+
+    fn send_record(&mut self, record: &[u8]) {
+        self.runtime.block_on(self.connection.write_record(record)).unwrap();
+    }
+
+    /// Returns the handshake reply of the next hop, or an empty one for `Welcome`.
+    fn read_reply(&mut self) -> Result<Vec<u8>, Refusal> {
+        loop {
+            let read_record = async { tokio::time::timeout(TIMEOUT, self.connection.read_record()).await };
+            let mut record = self.runtime.block_on(read_record).unwrap().unwrap();
+            let mut rest = record.as_mut_slice();
+            while !rest.is_empty() {
+                match read_item(&mut rest).unwrap() {
+                    Item::Frame(Frame::Welcome { .. }) => return Ok(Vec::new()),
+                    Item::Frame(Frame::Created { handshake, .. }) => return Ok(handshake.to_vec()),
+                    Item::Frame(Frame::Close(reason)) => return Err(Refusal::Link(reason)),
+                    Item::Frame(Frame::Destroy { teardown, circuits }) if circuits.contains(&self.circuit) => {
+                        return Err(Refusal::Circuit(teardown.reason));
+                    }
+                    Item::Frame(_) => {}
+                    Item::Cell(header, payload) => {
+                        self.layers.iter_mut().for_each(|layer| layer.open(header.lane, payload).unwrap());
+                        match read_message(&mut get_body(payload)).unwrap() {
+                            Some((Message::Extended { handshake }, _)) => return Ok(handshake.to_vec()),
+                            message => panic!("expected Extended, got {message:?}"),
+                        }
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Credential renewal, key rotation and wrong clocks.
+
+use std::{
+    fs,
+    time::{Duration, SystemTime},
+};
+
+use weir_directory::AdmissionError;
+use weir_enrollment::get_unix_seconds;
+
+use crate::{fixture::*, raw_client::RawClient};
+
+const DAY: u64 = 86_400;
+
+fn select_enrolled_nodes(network: &DevNetwork) -> Vec<&Node> {
+    network.nodes.iter().filter(|node| node.role != "controller").collect()
+}
+
+#[test]
+fn stream_survives_renewal_and_the_expiry_of_every_old_credential() {
+    let network = start_network(&["--set=controller.credential_lifetime=12s"]);
+    let mut stream = network.open_echo_stream(0);
+    let (nodes, old_identity) = (select_enrolled_nodes(&network), network.get_node("client-0").load_identity());
+    // Nodes look for expired credentials every 5 s at most, so this covers the expiry and its consequences.
+    let end_time = nodes.iter().map(|node| node.load_identity().credential().expires_at).max().unwrap() + 12;
+    wait_until("a second lifetime has passed", || {
+        assert_echo(&mut stream, b"across the expiry");
+        get_unix_seconds() > end_time
+    });
+    for node in nodes {
+        assert!(node.load_identity().credential().expires_at > end_time, "{} has not renewed", node.name);
+    }
+    assert!(RawClient::connect(network.get_node("relay-0"), &old_identity).is_err());
+    network.open_echo_stream(0);
+}
+
+#[test]
+fn stream_survives_key_rotation_and_retirement() {
+    let mut network = start_network(&["--clients=2"]);
+    let (mut stream, old_identity) = (network.open_echo_stream(0), network.get_node("client-0").load_identity());
+    network.get_node("client-1").kill();
+    network.run_admin(&["rotate-key"]);
+    wait_until("every relay and connector has renewed", || {
+        assert_echo(&mut stream, b"during the rotation");
+        network.select_infrastructure().iter().all(|node| node.load_identity().signed_credential.key_index == 1)
+    });
+    let error = read_error(&mut network.get_node(CONTROLLER).create_command(&["admin", "retire-keys"]));
+    assert!(error.contains("credentials signed by an older key"), "{error}");
+
+    network.wait_for_saved_directories(network.change_directory(&["retire-keys", "--force"]));
+    assert_echo(&mut stream, b"after the retirement");
+    let relay = network.get_node("relay-0");
+    assert!(RawClient::connect(relay, &old_identity).is_err());
+    relay.wait_for_matching_event("link_refused", |line| line["reason"] == AdmissionError::RetiredKey.to_string());
+
+    network.restart_node("client-1");
+    network.wait_for_echo_stream(1);
+    assert!(select_enrolled_nodes(&network).iter().all(|node| node.load_identity().signed_credential.key_index == 1));
+}
+
+/// Starts `client-0` with its wall clock `offset_days` off, and checks the offset in its log.
+fn start_client_with_offset(network: &DevNetwork, offset_days: i64) -> Process {
+    let mut libraries =
+        fs::read_dir("/usr/lib").unwrap().map(|it| it.unwrap().path().join("faketime/libfaketimeMT.so.1"));
+    let library = libraries.find(|path| path.exists()).expect("the Debian package `libfaketime` is installed");
+    let client = network.get_node("client-0");
+    let start_count = client.read_events("starting").len();
+    let mut command = client.create_command(&["client"]);
+    command.env("LD_PRELOAD", library).env("FAKETIME", format!("{offset_days:+}d"));
+    let process = Process::spawn(command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1"));
+    let logged_at = get_timestamp(&client.wait_for_events("starting", start_count + 1)[start_count]);
+    let offset = logged_at.duration_since(SystemTime::now()).unwrap_or_else(|error| error.duration());
+    assert!(offset.abs_diff(Duration::from_secs(offset_days.unsigned_abs() * DAY)) < TIMEOUT, "{offset:?}");
+    wait_until("the client serves metrics", || fetch_document(client.metrics, "/metrics").is_ok());
+    process
+}
+
+#[test]
+fn wrong_client_clock_neither_locks_out_nor_admits_an_expired_credential() {
+    let mut network = start_network(&["--relays=3"]);
+    let client = network.get_node("client-0").clone();
+    network.get_node(CONTROLLER).kill();
+    client.kill();
+    for offset_days in [-3650, 3650] {
+        let _process = start_client_with_offset(&network, offset_days);
+        network.open_echo_stream(0);
+    }
+
+    // By the client's clock, this credential has 20 more days.
+    let expired = network.reissue_identity(&client.load_identity(), |credential| {
+        (credential.issued_at, credential.expires_at) =
+            (credential.issued_at - 40 * DAY, credential.issued_at - 10 * DAY);
+    });
+    client.get_state_directory().save_identity(&expired).unwrap();
+    let _process = start_client_with_offset(&network, -30);
+    assert_eq!(network.open_stream(0, "echo").err(), Some(NOT_ALLOWED));
+    let refusals: Vec<_> = network.select_nodes("relay").iter().flat_map(|it| it.read_events("link_refused")).collect();
+    assert!(refusals.iter().any(|line| line["reason"] == AdmissionError::Expired.to_string()));
+
+    network.restart_node(CONTROLLER);
+    network.wait_for_echo_stream(0);
+    assert!(client.load_identity().credential().expires_at > get_unix_seconds());
+}

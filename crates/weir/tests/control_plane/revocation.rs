@@ -1,0 +1,79 @@
+//! A revocation or a policy change cuts live streams and refuses new ones within 5 s.
+
+use std::time::SystemTime;
+
+use toml::toml;
+
+use crate::fixture::*;
+
+/// Changes the access of two clients and one service, and checks each change's deadline at every node.
+fn check_enforcement(network: &DevNetwork, label: &str) {
+    let mut unaffected_stream = network.open_echo_stream(0);
+    let withdraw_service = || {
+        network.apply_topology(|topology| {
+            topology.extend(toml! { policy = [{ groups = ["technicians"], services = ["echo"] }] });
+        })
+    };
+    let changes: [(_, _, _, _, &dyn Fn() -> u64); 3] = [
+        ("revoke", 1, "echo", "revoked", &|| network.change_directory(&["revoke", "client-1"])),
+        ("set-groups", 2, "echo", "denied", &|| network.change_directory(&["set-groups", "client-2", "--none"])),
+        ("apply", 0, "withdrawn", "denied", &withdraw_service),
+    ];
+    for (command, client_index, service, reason, make_change) in changes {
+        let mut stream = network.open_stream(client_index, service).unwrap();
+        assert_echo(&mut stream, b"before the change");
+        let started_at = SystemTime::now();
+        let version = make_change();
+        assert_reset(&mut stream);
+        let reset_time = started_at.elapsed().unwrap();
+        assert_eq!(network.open_stream(client_index, service).err(), Some(NOT_ALLOWED));
+        let refusal_time = started_at.elapsed().unwrap();
+
+        let audit_line = network.get_node(CONNECTOR).wait_for_matching_event("stream_reset", |line| {
+            line["peer"] == format!("client-{client_index}") && line["service"] == service
+        });
+        assert_eq!(audit_line["reason"], reason);
+        let get_update = |node: &Node| node.wait_for_matching_event("directory_updated", |it| it["version"] == version);
+        let lines = network.select_infrastructure().iter().map(get_update).chain([audit_line]).collect::<Vec<_>>();
+        let last_node_time = lines.iter().map(get_timestamp).max().unwrap().duration_since(started_at).unwrap();
+        println!("{label}, {command}: reset {reset_time:?}, refusal {refusal_time:?}, last node {last_node_time:?}");
+        assert!(refusal_time.max(last_node_time) < ENFORCEMENT_DEADLINE);
+        assert_echo(&mut unaffected_stream, b"after the change");
+    }
+}
+
+fn start_large_network() -> DevNetwork {
+    start_network(&["--relays=60", "--regions=12", "--clients=3", &EchoService::start().format_argument("withdrawn")])
+}
+
+#[test]
+fn changes_are_enforced_within_five_seconds_on_60_relays() {
+    check_enforcement(&start_large_network(), "polling");
+}
+
+#[test]
+fn changes_are_enforced_within_five_seconds_when_one_relay_of_60_reaches_the_controller() {
+    let mut network = start_large_network();
+    // The controller moves to an address that only the admin and one unused relay are given.
+    let (address, _lock) = reserve_address();
+    let addresses = vec![address.to_string()];
+    let attached = network.get_node(CONNECTOR).read_events("relay_attached");
+    let is_unused = |relay: &&Node| {
+        relay.read_role_metric("circuits") == 0 && attached.iter().all(|line| line["relay"] != relay.name)
+    };
+    let relay = network.select_nodes("relay").into_iter().find(is_unused).unwrap().clone();
+    network.get_node(CONTROLLER).kill();
+    edit_table(&network.admin_config, |config| {
+        config.extend(toml! { controller.listen = (addresses[0].clone()) admin.controllers = (addresses.clone()) });
+    });
+    network.restart_node(CONTROLLER);
+    network.run_admin(&["skip-catch-up"]);
+    relay.kill();
+    let identity = weir_directory::Identity { controllers: addresses, ..relay.load_identity() };
+    relay.get_state_directory().save_identity(&identity).unwrap();
+    network.restart_node(&relay.name);
+    relay.wait_for_events("synchronized", 2);
+
+    check_enforcement(&network, "gossip");
+    assert!(!network.get_node(CONNECTOR).read_events("controller_unreachable").is_empty());
+}
