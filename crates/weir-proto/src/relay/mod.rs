@@ -212,6 +212,8 @@ impl Relay {
             self.sweep_links(now);
             self.forwarder.release_idle_memory(&mut self.circuits);
         }
+        // A dial may reuse the slot of a link that was closed above, so that link's state must be removed first.
+        self.process_link_events(now);
         if self.worker_index == 0 {
             self.maintain_gossip_links(now);
             self.publish_status(now);
