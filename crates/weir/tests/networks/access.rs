@@ -40,7 +40,7 @@ fn silent_relay_address_is_raced_by_the_next() {
     let client = deployment.start_client("laptop");
     open_echo_stream(&client);
     listener.set_nonblocking(true).unwrap();
-    let mut peers = listener.incoming().map_while(Result::ok).map(|stream| stream.peer_addr().unwrap().ip());
+    let mut peers = std::iter::from_fn(|| Some(listener.accept().ok()?.1.ip()));
     assert!(peers.any(|peer| peer == client.host.get_address()), "the client never dialed the silent address");
 }
 
@@ -164,8 +164,8 @@ fn client_wakes_from_sleep_on_another_network() {
     deployment.enroll_node(&client);
     client.start();
     open_echo_stream(&client);
-    client.pause();
     let outage = deployment.lab.isolate(&client.host).unwrap();
+    client.pause();
     client.host.change_addresses().unwrap();
     set_clock_offset(&mut client, "+8h");
     client.resume();

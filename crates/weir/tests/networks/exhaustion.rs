@@ -33,8 +33,9 @@ fn lower_descriptor_limit(node: &Node) -> usize {
     limit
 }
 
+/// `accept` takes a descriptor before it looks at the backlog, so a listener that evicts keeps the last one free.
 fn wait_for_exhaustion(node: &Node, limit: usize) {
-    wait_until(&format!("{} has {limit} descriptors", node.name), || list_descriptors(node).count() >= limit);
+    wait_until(&format!("{} has {limit} descriptors", node.name), || list_descriptors(node).count() + 1 >= limit);
 }
 
 fn read_cpu_time(node: &Node) -> Duration {

@@ -53,13 +53,17 @@ impl Scenario {
     /// Kills a relay of the active path, waits until a stream has resumed, and restarts the relay.
     #[track_caller]
     fn kill_relay(&mut self, hop_index: usize) {
-        let name = &self.client.get_active_path()[hop_index];
         let resumed_count = self.client.read_events("stream_resumed").len();
-        let relay = self.deployment.relays.iter_mut().find(|relay| relay.name == *name).unwrap();
-        relay.kill();
-        self.client.wait_for_events("stream_resumed", resumed_count + 1);
-        relay.start();
-        relay.wait_for_metric("weir_relay_synchronized", 1.0);
+        // It is repeated only if the client moved to a faster path just before the kill.
+        wait_until("a kill has interrupted a stream that then resumed", || {
+            let name = &self.client.get_active_path()[hop_index];
+            let relay = self.deployment.relays.iter_mut().find(|relay| relay.name == *name).unwrap();
+            relay.kill();
+            wait_until("the path avoids the relay", || !self.client.get_active_path().contains(name));
+            relay.start();
+            relay.wait_for_metric("weir_relay_synchronized", 1.0);
+            self.client.read_events("stream_resumed").len() > resumed_count
+        });
     }
 
     #[track_caller]
