@@ -210,3 +210,24 @@ fn new_streams_avoid_a_failed_replica() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn idle_clients_reconnect_at_different_times_after_every_relay_restarts() -> TestResult {
+    let mut topology = create_topology(3);
+    let clients: Vec<_> = (0..200).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
+    let relays = topology.select_hosts(weir_directory::Role::Relay);
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    for relay in relays {
+        simulation.inject_fault(Fault::Crash(relay))?;
+        simulation.schedule_fault(seconds(30), Fault::Recover(relay));
+    }
+    simulation.run_for(seconds(29))?;
+    let mut online_counts = Vec::new();
+    for _ in 0..40 {
+        online_counts.push(clients.iter().filter(|&&host| simulation.get_client(host).unwrap().is_online()).count());
+        simulation.run_for(seconds(1))?;
+    }
+    assert_eq!((online_counts[0], online_counts[39]), (0, clients.len()));
+    assert!(online_counts.windows(2).all(|pair| pair[1] <= pair[0] + clients.len() / 4), "{online_counts:?}");
+    Ok(())
+}
