@@ -1,10 +1,13 @@
 //! A revocation or a policy change cuts live streams and refuses new ones within 5 s.
 
-use std::time::SystemTime;
+use std::{sync::Mutex, time::SystemTime};
 
 use toml::toml;
 
 use crate::fixture::*;
+
+/// Keeps the start of one test's 60 relays off the cores on which the other test is being timed.
+static LARGE_NETWORK_LOCK: Mutex<()> = Mutex::new(());
 
 /// Changes the access of two clients and one service, and checks each change's deadline at every node.
 fn check_enforcement(network: &DevNetwork, label: &str) {
@@ -48,11 +51,13 @@ fn start_large_network() -> DevNetwork {
 
 #[test]
 fn changes_are_enforced_within_five_seconds_on_60_relays() {
+    let _guard = LARGE_NETWORK_LOCK.lock();
     check_enforcement(&start_large_network(), "polling");
 }
 
 #[test]
 fn changes_are_enforced_within_five_seconds_when_one_relay_of_60_reaches_the_controller() {
+    let _guard = LARGE_NETWORK_LOCK.lock();
     let mut network = start_large_network();
     // The controller moves to an address that only the admin and one unused relay are given.
     let (address, _lock) = reserve_address();
