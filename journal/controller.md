@@ -4,7 +4,7 @@ The problem: enroll and revoke 40,000 technicians with no single point of failur
 
 ## Storage
 
-One set of queries runs on SQLite and PostgreSQL through sqlx's `Any` driver. Every write starts by updating one row, which is a global lock on both. A token race then has one winner with no retry loop and no dependence on isolation levels. The cost is that writes are serial, and that a frozen replica holds the lock until PostgreSQL's idle timeout of 10 s. Only four enrollments or renewals may queue for the lock, so a renewal storm cannot delay a revocation.
+One set of queries runs on SQLite and PostgreSQL through sqlx's `Any` driver. Every write starts by updating one row, which is a global lock on both. A token race then has one winner with no retry loop and no dependence on isolation levels. The cost is that writes are serial, so whatever holds the lock can delay a revocation; see [below](#what-delayed-a-revocation). Only four enrollments or renewals may queue for the lock, so a renewal storm cannot delay a revocation.
 
 The signed directory is the only record of the topology and of revocations. Mirroring it in tables would give two truths to reconcile after a restoration.
 
@@ -54,3 +54,36 @@ The current figures are in docs/admin.md.
 It first timed out through a fault of its own. After each restart it polled until the controller answered "unchanged", which never happens under four continuous writers. It now waits for a delta that verifies, and polls to "unchanged" once the writers have stopped. Its faults, load and final checks are the same.
 
 It then failed in two of three runs on two cores, and that was the system. A restarted replica waited for its peer's next heartbeat, sent every 500 ms, although the peer was confirming writes. When the peer stopped first, the replica needed relay reports and refused writes until it had them. Now each write of a serving replica is also a heartbeat, and the baseline is read before the port opens.
+
+An independent check found the new wait less strict in one way. Git has only the new version, so the comparison was with `synchronize_directory`, the helper that polls to "unchanged". That helper panics on any error that is not transient. The new wait retried every error, so a delta with a wrong hash or a dropped revocation after a restart would have passed, provided that a later one verified. It now panics on those too, and the test passes. The test stops replicas in an orderly way; `SIGKILL` and `SIGSTOP` inside a transaction are in `crates/weir/tests/control_plane/replicas.rs`.
+
+## Revocation at 60 relays
+
+Real processes on loopback, release build without LTO, 4 cores of a 32-core machine with a load average of 50. Each cell has three runs, in ms from the start of the `weir admin` process. The promise is 5,000.
+
+| Route | Change | Live stream reset | New stream refused | Last of 61 nodes has it |
+|---|---|---|---|---|
+| Every node polls | `revoke` | 97, 128, 99 | 133, 162, 110 | 99, 112, 113 |
+| | `set-groups` | 80, 95, 149 | 117, 153, 232 | 81, 107, 171 |
+| | `apply` | 133, 134, 139 | 146, 189, 220 | 95, 126, 146 |
+| One relay polls, then gossip | `revoke` | 77, 71, 178 | 91, 78, 198 | 107, 127, 202 |
+| | `set-groups` | 149, 372, 186 | 150, 378, 201 | 147, 346, 170 |
+| | `apply` | 163, 207, 142 | 170, 209, 148 | 153, 256, 150 |
+
+The worst time seen in any build was 2.65 s: a test build on two cores, shared with a second test of 60 relays.
+
+## What delayed a revocation
+
+| Cause | Before | After, three runs |
+|---|---|---|
+| A replica is frozen while it holds the write lock | 10.0 s | 1.04, 1.05, 1.07 s |
+| One replica restarts, and then the other freezes | 54.0 s | 0.63, 0.81, 0.71 s |
+| An invitation of 400,000 rows | Its whole duration, about 20 s | At most 0.43 s, one run |
+
+The first two "before" figures are from one run of a test build.
+
+**The frozen holder.** A shorter idle timeout was the obvious change, but it would also abort a healthy replica's long write on a busy machine when nobody is waiting. So the waiter decides: an admin's write that has not got the lock terminates the session of a holder that has been silent for 1 s. That write was never confirmed, and its caller repeats it. Authentication had to change too, because it refreshed the snapshot under the replica's mutex, behind any renewal that was waiting for the same lock.
+
+**The restarted replica** was not known. A node polled all replicas at once and dropped those that failed until the next round, which is up to 25 s later. If the remaining replica then froze, the node waited out that poll and its 30 s transfer timeout. A rolling restart followed by a power loss is enough. A failed replica is now polled again every second.
+
+**The invitation.** Letting a revocation abort it keeps one transaction, but revocations every 20 s would starve it. A staging table keeps atomicity, but the final copy still holds the lock in proportion to the file. It is now validated whole and committed in batches of 2,048 rows in name order. A crash then leaves tokens that nobody received, and a repeated run would skip those names as invited. So each row has its request's id, and rows of a request that never finished count as absent. What is lost is that `--reissue` may have voided some old tokens before the crash. The invitation took 27.5 s on SQLite and 21.6 s on PostgreSQL, against 22.6 and 17.6 s before, but on 4 cores and beside the revocations, so the cost of batching alone is not known.
