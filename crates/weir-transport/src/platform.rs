@@ -37,6 +37,11 @@ pub fn set_unsent_limit(socket: &Socket, bytes: usize) -> io::Result<()> {
     system::set_unsent_limit(&SockRef::from(socket.tcp_stream()), bytes)
 }
 
+/// Like [`set_unsent_limit`], for a socket that is not a link.
+pub fn set_tcp_unsent_limit(socket: SockRef<'_>, bytes: usize) -> io::Result<()> {
+    system::set_unsent_limit(&socket, bytes)
+}
+
 /// Fixes the sizes of the kernel's buffers, which ends their autotuning.
 ///
 /// Linux caps the values at `net.core.wmem_max` and `net.core.rmem_max`, then doubles them for its own overhead.
@@ -58,6 +63,15 @@ pub fn get_unacknowledged_bytes(stream: &TcpStream) -> io::Result<usize> {
 /// Returns the socket's kernel memory. Outside Linux, both buffers are reported as full.
 pub fn get_socket_memory(socket: &Socket) -> io::Result<SocketMemory> {
     system::get_socket_memory(&SockRef::from(socket.tcp_stream()))
+}
+
+/// Returns the free pages of glibc's heap to the kernel. Does nothing with another C library.
+pub fn trim_heap() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: `malloc_trim` is thread-safe and has no preconditions.
+    unsafe {
+        libc::malloc_trim(0);
+    }
 }
 
 /// Raises the soft limit on file descriptors as far as allowed and returns it. Windows has none: `u64::MAX`.

@@ -19,6 +19,8 @@ use crate::{events::Addresses, stream::Pipe};
 
 /// Where the kernel cannot say what it still holds, writes are kept to this size, and twice this is assumed held.
 const BLIND_BUFFER_SIZE: usize = 256 << 10;
+/// Without a limit, the kernel holds up to 4 MiB for each application that has stopped reading, outside any budget.
+const UNSENT_LIMIT: usize = 64 << 10;
 
 pub(crate) enum ApplicationSocket {
     Tcp(TcpStream),
@@ -33,6 +35,7 @@ impl ApplicationSocket {
         if cfg!(windows) {
             let _ = options.set_send_buffer_size(BLIND_BUFFER_SIZE);
         }
+        let _ = platform::set_tcp_unsent_limit(options, UNSENT_LIMIT);
         Self::Tcp(socket)
     }
 
