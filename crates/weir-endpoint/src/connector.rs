@@ -5,9 +5,15 @@ use std::{collections::BTreeMap, task::Context, time::Duration};
 use prometheus_client::registry::Registry;
 use tokio::task::JoinSet;
 use weir_directory::{AdmissionError, DirectoryError, Name, Role, StateDirectory, Update};
-use weir_proto::{Instant, connector::ConnectorConfig, endpoint::StreamEvent, wire::CloseReason};
+use weir_proto::{
+    Instant,
+    connector::ConnectorConfig,
+    endpoint::{EndpointNode, StreamEvent},
+    wire::CloseReason,
+};
 use weir_runtime::{
-    Clock, Handle, NodeState, StartError, Worker, create_channel, follow_controller, metrics::Snapshot, run_worker,
+    Clock, Handle, HeapTrimmer, NodeState, StartError, Worker, create_channel, follow_controller, metrics::Snapshot,
+    run_worker,
 };
 use weir_transport::Dialer;
 
@@ -48,7 +54,12 @@ impl Connector {
         tracing::info!(event = "connector_started", name = %identity.name(), service_count = targets.len());
         let node = weir_proto::connector::Connector::new(clock.now(), identity, directory, config, rand::random());
         let endpoint = Endpoint::new(node, clock, state, dialer.clone());
-        let mut worker = ConnectorWorker { endpoint, targets: Targets::default(), measured_at: Instant::ZERO };
+        let mut worker = ConnectorWorker {
+            endpoint,
+            targets: Targets::default(),
+            measured_at: Instant::ZERO,
+            heap_trimmer: HeapTrimmer::default(),
+        };
         worker.endpoint.pump.reporter.is_auditing = true;
         worker.set_targets(targets);
         worker.measure_regions_if_due();
@@ -108,6 +119,7 @@ struct ConnectorWorker {
     endpoint: Endpoint<weir_proto::connector::Connector>,
     targets: Targets,
     measured_at: Instant,
+    heap_trimmer: HeapTrimmer,
 }
 
 impl ConnectorWorker {
@@ -176,6 +188,7 @@ impl Worker for ConnectorWorker {
     fn record_load(&mut self, cpu_percent: u8) {
         let Endpoint { node, state, clock, .. } = &mut self.endpoint;
         node.set_cpu_percent(cpu_percent);
+        self.heap_trimmer.record_usage(clock.now(), node.engine().budget().reserved());
         node.set_unix_time(weir_runtime::get_unix_seconds());
         node.directory().iter().for_each(|directory| weir_runtime::publish_directory(&state.directory, directory));
         if let Some(CloseReason::Refused(AdmissionError::Expired | AdmissionError::RetiredKey)) = node.take_refusal() {

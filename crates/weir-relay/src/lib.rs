@@ -14,7 +14,7 @@ use weir_directory::{DirectoryError, Role, StateDirectory};
 pub use weir_proto::relay::RelayConfig;
 use weir_proto::relay::RelayShared;
 pub use weir_runtime::StartError;
-use weir_runtime::{Clock, NodeState, follow_controller};
+use weir_runtime::{Clock, HeapTrimmer, NodeState, follow_controller};
 use weir_transport::{Dialer, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes};
 
 use self::{admission::Admission, worker::WorkerHandle};
@@ -116,8 +116,10 @@ async fn run_housekeeping(
     workers: Arc<[WorkerHandle]>,
     directories: tokio::sync::watch::Sender<Option<Arc<weir_directory::Directory>>>,
 ) {
+    let (clock, mut heap_trimmer) = (Clock::default(), HeapTrimmer::default());
     loop {
         tokio::time::sleep(HOUSEKEEPING_INTERVAL).await;
+        heap_trimmer.record_usage(clock.now(), shared.budget().reserved());
         shared.set_unix_time(weir_runtime::get_unix_seconds());
         shared.set_cpu_percent(workers.iter().map(WorkerHandle::get_cpu_percent).max().unwrap_or(0));
         shared.get_directory().iter().for_each(|directory| weir_runtime::publish_directory(&directories, directory));
