@@ -9,6 +9,7 @@ pub mod client;
 pub mod connector;
 pub mod endpoint;
 pub mod handshake;
+mod handshake_quota;
 pub mod link;
 mod node;
 pub mod onion;

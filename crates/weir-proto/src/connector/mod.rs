@@ -24,6 +24,7 @@ use crate::{
     Instant, Node,
     endpoint::{CircuitKey, EndpointNode, Engine, SessionKey, StreamEvent},
     handshake::{CONNECTOR_HOP_INDEX, StaticKey},
+    handshake_quota::HandshakeQuota,
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
     wire::{CloseReason, Notice, Reason, Teardown},
 };
@@ -82,6 +83,7 @@ pub struct Connector {
     clients: BTreeMap<Name, ClientState>,
     /// Circuits that wait for their handshake: first those that streams are waiting on, then standbys.
     handshake_queues: [VecDeque<CircuitKey>; 2],
+    handshake_quota: HandshakeQuota,
     interrupted_sessions: Vec<SessionKey>,
     tick_at: Instant,
     sweep_at: Instant,
@@ -114,6 +116,7 @@ impl Connector {
             sessions: SecondaryMap::new(),
             clients: BTreeMap::new(),
             handshake_queues: Default::default(),
+            handshake_quota: HandshakeQuota::default(),
             interrupted_sessions: Vec::new(),
             tick_at: now,
             sweep_at: now,

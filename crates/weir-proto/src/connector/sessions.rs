@@ -15,8 +15,7 @@ use crate::{
     },
 };
 
-/// About half a millisecond of work, after which streams get their turn.
-const HANDSHAKES_PER_ROUND: usize = 2;
+const HANDSHAKE_COST: Duration = Duration::from_micros(250);
 /// About one second of work. Standby circuits may fill only a quarter of it.
 const MAX_PENDING_HANDSHAKES: usize = 4096;
 const BUSY_RETRY_MS: u32 = 500;
@@ -77,7 +76,8 @@ impl Connector {
 
     /// Returns whether more are waiting.
     pub(super) fn run_handshakes(&mut self, now: Instant) -> bool {
-        for _ in 0..HANDSHAKES_PER_ROUND {
+        let pending_count = self.handshake_queues.iter().map(VecDeque::len).sum();
+        for _ in 0..self.handshake_quota.take_count(now, pending_count, HANDSHAKE_COST) {
             let Some(key) = self.handshake_queues.iter_mut().find_map(VecDeque::pop_front) else { return false };
             if let Some(CircuitState::Queued(request)) = self.circuits.remove(key)
                 && let Err(reason) = self.run_handshake(key, &request)

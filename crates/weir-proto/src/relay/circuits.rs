@@ -16,8 +16,7 @@ use crate::{
     wire::{CircuitId, CloseReason, Lane, Message, Notice, Payload, Reason, Teardown, Violation, read_message},
 };
 
-/// About half a millisecond of work, after which forwarding gets its turn.
-const HANDSHAKES_PER_ROUND: usize = 4;
+const HANDSHAKE_COST: Duration = Duration::from_micros(125);
 /// About 0.8 s of work. Standby circuits may fill only a quarter of it.
 const MAX_PENDING_HANDSHAKES: usize = 8192;
 const BUSY_RETRY_MS: u32 = 500;
@@ -118,8 +117,9 @@ impl Relay {
     }
 
     /// Returns whether more are waiting.
-    pub(super) fn run_handshakes(&mut self) -> bool {
-        for _ in 0..HANDSHAKES_PER_ROUND {
+    pub(super) fn run_handshakes(&mut self, now: Instant) -> bool {
+        let pending_count = self.handshake_queues.iter().map(VecDeque::len).sum();
+        for _ in 0..self.handshake_quota.take_count(now, pending_count, HANDSHAKE_COST) {
             let Some(key) = self.handshake_queues.iter_mut().find_map(VecDeque::pop_front) else { return false };
             let Some(circuit) = self.circuits.get_mut(key) else { continue };
             let request = circuit.request.take().unwrap_or_default();

@@ -28,6 +28,7 @@ pub(crate) use self::{
 };
 use crate::{
     Instant, Node,
+    handshake_quota::HandshakeQuota,
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning, WaitCounts},
     wire::{CloseReason, Notice, Teardown},
 };
@@ -129,6 +130,7 @@ pub struct Relay {
     forwarder: Forwarder,
     /// Circuits that wait for their handshake: first those that streams are waiting on, then standbys.
     handshake_queues: [VecDeque<CircuitKey>; 2],
+    handshake_quota: HandshakeQuota,
     statistics: RelayStatistics,
     is_draining: bool,
     tick_at: Instant,
@@ -151,6 +153,7 @@ impl Relay {
             circuits: SlotMap::with_key(),
             forwarder: Forwarder::default(),
             handshake_queues: Default::default(),
+            handshake_quota: HandshakeQuota::default(),
             statistics: RelayStatistics::default(),
             is_draining: false,
             tick_at: Instant::ZERO,
@@ -238,7 +241,7 @@ impl Node for Relay {
             self.tick_at = now + TICK_INTERVAL;
             self.run_tick(now);
         }
-        let has_more_handshakes = self.run_handshakes();
+        let has_more_handshakes = self.run_handshakes(now);
         self.process_link_events(now);
         has_more_handshakes
     }
