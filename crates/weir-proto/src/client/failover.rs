@@ -24,6 +24,10 @@ use crate::{
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 /// After a failover, the new standby is built within one to two times this, which spreads a storm of rebuilds.
 const STANDBY_REBUILD_DELAY: Duration = Duration::from_millis(500);
+/// After a relay failure, standbys are also spread over this long. All at once, they would saturate the other relays.
+const STANDBY_REBUILD_SPREAD: Duration = Duration::from_secs(10);
+/// While a relay is down there may be no disjoint path, so looking for one early only prolongs the storm.
+const OVERLAP_RETRY_HOLD: Duration = Duration::from_secs(60);
 /// How long a standby waits for an entry relay of its own before it shares the active one.
 const SECOND_ENTRY_WAIT: Duration = Duration::from_secs(2);
 /// How long a new session tries a site that has no attached connector, which covers a connector's restart.
@@ -50,6 +54,8 @@ pub(super) struct SessionState {
     needs_activation: bool,
     backoff: Backoff,
     overlap_backoff: Backoff,
+    /// When a relay failure last took a ready circuit, and the earliest time for the next standby.
+    relay_failure: Option<(Instant, Instant)>,
     activated_at: Instant,
     /// When a build first found that the site has no connector for this session.
     offline_since: Option<Instant>,
@@ -72,6 +78,7 @@ impl Client {
             needs_activation: false,
             backoff: Backoff::default(),
             overlap_backoff: Backoff::default(),
+            relay_failure: None,
             activated_at: now,
             offline_since: None,
             last_used_at: now,
@@ -143,6 +150,9 @@ impl Client {
             let link = self.circuits[spare].link;
             let is_stranded = (!self.is_link_usable(link) && self.is_online())
                 || (self.is_build_urgent(key) && !self.circuits[spare].is_ready() && self.is_link_failing(now, link));
+            if is_stranded {
+                self.defer_standby(now, key);
+            }
             if is_stranded || self.is_circuit_draining(spare) {
                 self.remove_circuit(spare, Reason::Finished);
             } else if self.is_overlap_retry_due(now, key, spare) {
@@ -155,13 +165,15 @@ impl Client {
         }
         let needs_spare =
             self.is_build_urgent(key) || (self.config.standby_circuits && self.sessions[key].is_established);
-        if needs_spare && self.sessions[key].spare.is_none() {
+        let is_deferred =
+            !self.is_build_urgent(key) && self.sessions[key].relay_failure.is_some_and(|(_, due_at)| now < due_at);
+        if needs_spare && !is_deferred && self.sessions[key].spare.is_none() {
             self.build_spare(now, key);
         }
         let Some(state) = self.sessions.get(key) else { return true };
         let is_spare_settled = match state.spare {
             Some(spare) => self.circuits[spare].is_ready() && state.overlap_backoff.failure_count() != 1,
-            None => !needs_spare || !state.backoff.is_due(now + super::SETTLED_TICK_INTERVAL),
+            None => !needs_spare || is_deferred || !state.backoff.is_due(now + super::SETTLED_TICK_INTERVAL),
         };
         is_spare_settled && state.activation_sent_at.is_none() && !self.is_build_urgent(key)
     }
@@ -230,7 +242,8 @@ impl Client {
         let (Some(active), Some(standby)) = (self.get_active_path(key), &self.circuits[spare].path) else {
             return false;
         };
-        if !self.circuits[spare].is_ready() || self.is_build_urgent(key) {
+        let is_held = self.sessions[key].relay_failure.is_some_and(|(time, _)| now - time < OVERLAP_RETRY_HOLD);
+        if !self.circuits[spare].is_ready() || self.is_build_urgent(key) || is_held {
             return false;
         }
         let is_overlapping = standby.relays.iter().any(|relay| active.relays.contains(relay))
@@ -402,7 +415,13 @@ impl Client {
             self.circuits.get(circuit).is_some_and(|state| self.sessions[state.session].spare == Some(circuit));
         let Some((state, was_active)) = self.remove_circuit(circuit, teardown.reason) else { return };
         let key = state.session;
-        self.assign_blame(now, state.path.as_ref(), teardown);
+        // A busy relay refuses standbys first. Leaving it as an entry for that would cause more handshakes still.
+        if teardown.reason != Reason::Busy || self.is_build_urgent(key) {
+            self.assign_blame(now, state.path.as_ref(), teardown);
+        }
+        if state.is_ready() {
+            self.defer_standby(now, key);
+        }
         self.entries.invalidate_statuses(&self.sessions[key].route.site);
         self.changed_sessions.push(key);
         if let Reason::Refused(error) = teardown.reason {
@@ -421,6 +440,15 @@ impl Client {
         }
     }
 
+    fn defer_standby(&mut self, now: Instant, key: SessionKey) {
+        self.sessions[key].relay_failure = Some((now, now + STANDBY_REBUILD_SPREAD.mul_f64(self.rng.random())));
+    }
+
+    pub(super) fn get_next_standby_time(&self, now: Instant) -> Instant {
+        let times = self.sessions.values().filter_map(|state| Some(state.relay_failure?.1));
+        times.filter(|&due_at| now < due_at).min().unwrap_or(Instant::NEVER)
+    }
+
     fn interrupt_session(
         &mut self,
         now: Instant,
@@ -430,6 +458,7 @@ impl Client {
         timeout: Duration,
     ) {
         self.engine.interrupt_session(now, key, cause, failed_at, timeout);
+        self.defer_standby(now, key);
         // A build that waits for the failed relay would time out too late.
         let is_suspect = |relay: &Name| cause.neighbor.as_ref() == Some(relay) || self.is_penalized(now, relay);
         let is_doomed = |spare: &CircuitKey| {

@@ -168,6 +168,7 @@ impl Client {
         self.update_heartbeats();
         is_settled &= self.maintain_requests(now) & self.maintain_pings(now);
         self.tick_at = now + if is_settled { SETTLED_TICK_INTERVAL } else { BUSY_TICK_INTERVAL };
+        self.tick_at = self.tick_at.min(self.get_next_standby_time(now));
     }
 
     /// An error ends the circuit.
