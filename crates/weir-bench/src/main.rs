@@ -1,6 +1,7 @@
 //! Weir's benchmarks on emulated wide-area links. `docs/performance.md` has the results.
 
 mod cases;
+mod competitor;
 mod system;
 mod trial;
 
@@ -37,7 +38,7 @@ struct Arguments {
     /// Replaces the length of each case's loaded phase, in seconds.
     #[arg(long)]
     seconds: Option<u64>,
-    /// The namespace's default congestion control.
+    /// The congestion control of systems other than Weir, which chooses its own.
     #[arg(long, default_value = "cubic")]
     congestion_control: String,
     /// Prints the bottleneck's utilization and queueing delay over time.

@@ -35,6 +35,10 @@ impl FromStr for System {
 }
 
 impl System {
+    pub fn is_weir(&self) -> bool {
+        self.name.starts_with("weir")
+    }
+
     /// Returns the path of `network.json`, or `None` for plain TCP. The processes end when the host's lab does.
     pub fn launch(
         &self,
@@ -55,7 +59,7 @@ impl System {
             "--service",
             &format!("load={service}"),
         ]);
-        if self.name.starts_with("weir") {
+        if self.is_weir() {
             command.args(weir_settings.iter().flat_map(|setting| ["--set", setting]));
         }
         let spawned = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();

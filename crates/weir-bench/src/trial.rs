@@ -12,6 +12,7 @@ use weir_load::{Access, History, Network, Report, Service, Target, Workload, dia
 
 use crate::{
     cases::{Case, Position, STEP_INTERVAL, Variant},
+    competitor::Competitor,
     system::{CLIENT_COUNT, System},
 };
 
@@ -59,10 +60,12 @@ impl Trial<'_> {
         let is_fast = case.rates_mbit.iter().any(|&rate| rate > 50.0);
         let lab = Lab::with_options(LabOptions { seed: self.seed, spin: is_fast, delivery_thread_count: 2 })?;
         let host = lab.add_loopback_host("network")?;
-        host.set_congestion_control(self.congestion_control)?;
-        let start_service = || host.run(|| Service::start(([127, 0, 0, 1], 0).into(), 1, History::disabled()));
-        let (service, competitor_service) = (start_service()?, start_service()?);
-        let (address, competitor_address) = (service.local_address(), competitor_service.local_address());
+        if !self.system.is_weir() {
+            host.set_congestion_control(self.congestion_control)?;
+        }
+        let service = host.run(|| Service::start(([127, 0, 0, 1], 0).into(), 1, History::disabled()))?;
+        let competitor = host.run(Competitor::bind)?;
+        let (address, competitor_address) = (service.local_address(), competitor.get_address()?);
         let directory = tempfile::tempdir()?;
         let settings: &[_] = match case.position {
             Position::Access => &[],
@@ -76,10 +79,10 @@ impl Trial<'_> {
             None => Target::direct(address, CLIENT_COUNT),
         };
         let mut samples = Vec::new();
-        let (report, competitor) = host.run(|| {
+        let (report, competitor_mbit_s) = host.run(|| {
             tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
                 tokio::select! {
-                    reports = self.run_traffic(&target, competitor_address) => reports,
+                    reports = self.run_traffic(&target, &competitor) => reports,
                     error = self.drive_link(&link, &mut samples) => Err(error),
                 }
             })
@@ -89,7 +92,7 @@ impl Trial<'_> {
         if let Some((mut launcher, _)) = launched {
             launcher.wait()?;
         }
-        Ok(self.summarize(&report, competitor.as_ref(), &samples, lateness))
+        Ok(self.summarize(&report, competitor_mbit_s, &samples, lateness))
     }
 
     fn create_link_config(&self, rate_mbit: f64) -> LinkConfig {
@@ -126,10 +129,10 @@ impl Trial<'_> {
         Ok(link)
     }
 
-    async fn run_traffic(&self, target: &Target, competitor: SocketAddr) -> anyhow::Result<(Report, Option<Report>)> {
+    async fn run_traffic(&self, target: &Target, competitor: &Competitor) -> anyhow::Result<(Report, Option<f64>)> {
         let case = self.case;
         let _idle_streams = open_idle_circuits(target, case.idle_circuit_count).await?;
-        let unloaded = (case.probe_interval * 600 / case.probe_count as u32).min(self.duration);
+        let unloaded = (case.probe_interval * 600 / case.probe_count as u32).min(self.duration / 3);
         let common_options = format!(
             "--seed {} --unloaded {}ms --loaded {}ms --warmup {}ms --timeout 60s --threads 1 --direction {}",
             self.seed,
@@ -149,10 +152,11 @@ impl Trial<'_> {
             if !case.has_competitor {
                 return Ok(None);
             }
-            let workload = Workload::parse_arguments(&format!("{common_options} --bulk 1"))?;
-            run_workload(&Target::direct(competitor, 1), &workload, History::disabled()).await.map(Some)
+            tokio::time::sleep(unloaded + 3 * case.rtt).await;
+            anyhow::Ok(Some(competitor.run_transfer(self.variant.is_upload(), self.duration).await?))
         };
-        Ok(tokio::try_join!(run_workload(target, &workload, History::disabled()), run_competitor)?)
+        let run_workload = async { Ok(run_workload(target, &workload, History::disabled()).await?) };
+        tokio::try_join!(run_workload, run_competitor)
     }
 
     /// Steps the rate and samples the loaded direction, until it is cancelled or fails.
@@ -177,7 +181,7 @@ impl Trial<'_> {
     fn summarize(
         &self,
         report: &Report,
-        competitor: Option<&Report>,
+        competitor_mbit_s: Option<f64>,
         samples: &[Sample],
         lateness: Duration,
     ) -> TrialResult {
@@ -203,7 +207,6 @@ impl Trial<'_> {
             }
         }
         let get_figure = |name: &str| report.summary.get(name).copied();
-        let get_goodput = |report: &Report| report.summary.get("goodput_gbit_s").map_or(0.0, |gbit| gbit * 1000.0);
         TrialResult {
             case: self.case.name,
             variant: self.variant.to_string(),
@@ -214,8 +217,8 @@ impl Trial<'_> {
             loaded_p50_ms: get_figure("loaded_p50_ms"),
             loaded_p99_ms: get_figure("loaded_p99_ms"),
             busy_percent: 100.0 * busy_time.div_duration_f64(elapsed_time),
-            goodput_mbit_s: get_goodput(report),
-            competitor_mbit_s: competitor.map(get_goodput),
+            goodput_mbit_s: get_figure("goodput_gbit_s").map_or(0.0, |gbit| gbit * 1000.0),
+            competitor_mbit_s,
             error_count: report.count_errors(),
             lateness_p99_ms: lateness.as_secs_f64() * 1000.0,
         }

@@ -101,6 +101,28 @@ impl<K: Ord + Copy> TimerQueue<K> {
     }
 }
 
+/// The lowest duration of the current window and the one before it.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct WindowedMinimum {
+    minimums: Option<[Duration; 2]>,
+    window_started_at: Instant,
+}
+
+impl WindowedMinimum {
+    pub fn get(&self) -> Option<Duration> {
+        self.minimums.map(|[previous, current]| previous.min(current))
+    }
+
+    pub fn update(&mut self, now: Instant, sample: Duration, window: Duration) -> Duration {
+        let [mut previous, mut current] = self.minimums.unwrap_or([sample; 2]);
+        if now - self.window_started_at > window {
+            (previous, current, self.window_started_at) = (current, sample, now);
+        }
+        self.minimums = Some([previous, current.min(sample)]);
+        previous.min(current).min(sample)
+    }
+}
+
 /// Exponential backoff with jitter.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Backoff {

@@ -1,10 +1,11 @@
 //! One TLS connection of a link. Records are opened and sealed in place in the thread's scratch buffer, so an idle
 //! connection holds no buffer at all.
 
-use std::{io, pin::Pin, task::Poll};
+use std::{io, pin::Pin, task::Poll, time::Duration};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use weir_proto::{
+    Instant,
     link::{Connection, LinkId},
     wire::CELL_SIZE,
 };
@@ -18,6 +19,8 @@ use crate::TokenWaker;
 pub(crate) const RECORD_OVERHEAD: usize = RECORD_HEADER_SIZE + RECORD_TRAILER_SIZE;
 /// Holds any one cell or frame.
 pub(crate) const MIN_BATCH_SIZE: usize = CELL_SIZE + 256 + RECORD_OVERHEAD;
+
+const CONGESTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) type Token = (LinkId, Connection);
 
@@ -33,6 +36,8 @@ pub(crate) struct ConnectionIo {
     unsent: Vec<u8>,
     unsent_offset: usize,
     needs_flush: bool,
+    may_have_backlog: bool,
+    congestion_check_at: Instant,
     unsent_limit: usize,
     /// The kernel may hold more than a heartbeat for this socket.
     was_busy: bool,
@@ -59,6 +64,8 @@ impl ConnectionIo {
             unsent: Vec::new(),
             unsent_offset: 0,
             needs_flush: false,
+            may_have_backlog: false,
+            congestion_check_at: Instant::ZERO,
             unsent_limit: platform::UNSENT_LIMIT,
             was_busy: false,
             is_read_queued: false,
@@ -157,6 +164,7 @@ impl ConnectionIo {
         };
         if size > 0 {
             self.was_busy |= size > 2 * CELL_SIZE;
+            self.may_have_backlog |= size > 2 * CELL_SIZE;
             let written = write_available(&mut self.socket, &self.waker, &batch[..size])?;
             self.unsent = batch[written..size].to_vec();
             self.needs_flush = true;
@@ -165,6 +173,21 @@ impl ConnectionIo {
             }
         }
         Ok((size, is_full))
+    }
+
+    /// Returns how many bytes the kernel has taken and not sent. It asks only if there can be any.
+    pub fn measure_backlog(&mut self) -> usize {
+        let backlog = if self.may_have_backlog { platform::get_unsent_bytes(&self.socket) } else { 0 };
+        self.may_have_backlog = backlog > 0 || self.is_write_blocked();
+        backlog + self.unsent.len() - self.unsent_offset
+    }
+
+    /// Called while the kernel is holding bytes back, which may be because of loss.
+    pub fn check_congestion_control(&mut self, now: Instant) {
+        if now >= self.congestion_check_at {
+            let is_final = platform::upgrade_congestion_control(&self.socket);
+            self.congestion_check_at = if is_final { Instant::NEVER } else { now + CONGESTION_CHECK_INTERVAL };
+        }
     }
 
     /// Lets the kernel hold about one batch unsent: less would split writes, and more would defeat the scheduler.

@@ -324,8 +324,19 @@ impl LinkDriver {
             // Each link has reserved this much for itself.
             batch_size = MIN_BATCH_SIZE;
         }
+        // BBR's periodic probes would hold up keystrokes on the interactive connection.
+        let may_upgrade = connection == Connection::Bulk && self.options.dialer.congestion_control().is_none();
         let send_batch = |io: &mut ConnectionIo| -> io::Result<(usize, bool)> {
-            if !io.flush()? {
+            let carries_bulk = node.links().get(link).is_some_and(|link| link.carries_bulk(connection));
+            let is_writable = io.flush()?;
+            if carries_bulk {
+                let backlog = io.measure_backlog();
+                node.links().record_socket_backlog(now, link, backlog);
+                if backlog > 0 && may_upgrade {
+                    io.check_congestion_control(now);
+                }
+            }
+            if !is_writable {
                 return Ok((0, false));
             }
             if connection == Connection::Bulk {
@@ -333,6 +344,9 @@ impl LinkDriver {
             }
             let write_record = |buffer: &mut [u8]| node.poll_transmit(now, link, connection, buffer);
             let (size, is_full) = with_scratch(|scratch| io.write_records(&mut scratch[..batch_size], write_record))?;
+            if carries_bulk && size > 0 {
+                node.links().record_socket_backlog(now, link, io.measure_backlog());
+            }
             Ok((size, is_full && !io.is_write_blocked()))
         };
         match self.use_io(token, send_batch) {

@@ -21,8 +21,8 @@ pub struct SocketMemory {
 
 /// Sets `TCP_NODELAY`, [`UNSENT_LIMIT`] and the congestion control. Call it before `connect` or `listen`.
 ///
-/// Only Linux can choose the algorithm. Without `congestion_control` it is CUBIC; where the process may not select
-/// CUBIC it is the system default, except that Reno replaces BBR, whose bandwidth probes delay interactive cells.
+/// Only Linux can choose the algorithm. Without `congestion_control` it is Reno, which stays out of the way of Weir's
+/// own pacing until a packet is lost: CUBIC ends its slow start early on a paced flow, and BBR paces it a second time.
 pub fn configure_link_socket(socket: SockRef<'_>, congestion_control: Option<&str>) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     // Some sandboxed kernels lack the option. A link works without it, with more queueing delay.
@@ -30,6 +30,12 @@ pub fn configure_link_socket(socket: SockRef<'_>, congestion_control: Option<&st
         tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT");
     }
     system::set_congestion_control(&socket, congestion_control)
+}
+
+/// Once a connection has lost a packet, moves it from Reno to BBR, or else CUBIC, because Reno's window would now limit
+/// it. Returns `false` if it should be asked again later.
+pub fn upgrade_congestion_control(socket: &Socket) -> bool {
+    system::upgrade_congestion_control(&SockRef::from(socket.tcp_stream())).unwrap_or(true)
 }
 
 /// Sets `TCP_NOTSENT_LOWAT`. Does nothing on Windows, which has no such option.
@@ -58,6 +64,11 @@ pub fn set_buffer_limits(socket: &Socket, send: usize, receive: usize) -> io::Re
 /// because Winsock accepts a whole write whenever its buffer is below the limit.
 pub fn get_unacknowledged_bytes(stream: &TcpStream) -> io::Result<usize> {
     system::get_unacknowledged_bytes(&SockRef::from(stream))
+}
+
+/// Returns how many written bytes the kernel has not sent yet. Outside Linux it cannot tell, and returns 0.
+pub fn get_unsent_bytes(socket: &Socket) -> usize {
+    system::get_unsent_bytes(&SockRef::from(socket.tcp_stream())).unwrap_or(0)
 }
 
 /// Returns the socket's kernel memory. Outside Linux, both buffers are reported as full.
@@ -89,15 +100,23 @@ mod system {
     use super::*;
 
     pub fn set_congestion_control(socket: &SockRef<'_>, name: Option<&str>) -> io::Result<()> {
-        if let Some(name) = name {
-            return socket.set_tcp_congestion(name.as_bytes());
+        match name {
+            Some(name) => socket.set_tcp_congestion(name.as_bytes()),
+            // Some sandboxed kernels offer no choice.
+            None => socket.set_tcp_congestion(b"reno").or(Ok(())),
         }
-        if socket.set_tcp_congestion(b"cubic").is_err()
-            && socket.tcp_congestion().is_ok_and(|default| default.starts_with(b"bbr"))
-        {
-            socket.set_tcp_congestion(b"reno")?;
+    }
+
+    pub fn upgrade_congestion_control(socket: &SockRef<'_>) -> io::Result<bool> {
+        /// The position of `tcpi_snd_ssthresh` in `struct tcp_info`, and its value before the first loss.
+        const THRESHOLD_INDEX: usize = 19;
+        const INFINITE_THRESHOLD: u32 = 0x7fff_ffff;
+        let info: [u32; THRESHOLD_INDEX + 1] = unix::get_option(socket, libc::IPPROTO_TCP, libc::TCP_INFO)?;
+        let has_lost_packet = info[THRESHOLD_INDEX] < INFINITE_THRESHOLD;
+        if has_lost_packet {
+            socket.set_tcp_congestion(b"bbr").or_else(|_| socket.set_tcp_congestion(b"cubic"))?;
         }
-        Ok(())
+        Ok(has_lost_packet)
     }
 
     pub fn set_unsent_limit(socket: &SockRef<'_>, bytes: usize) -> io::Result<()> {
@@ -105,9 +124,18 @@ mod system {
     }
 
     pub fn get_unacknowledged_bytes(socket: &SockRef<'_>) -> io::Result<usize> {
+        // SIOCOUTQ has the value of TIOCOUTQ.
+        query_queue(socket, libc::TIOCOUTQ as _)
+    }
+
+    pub fn get_unsent_bytes(socket: &SockRef<'_>) -> io::Result<usize> {
+        query_queue(socket, libc::SIOCOUTQNSD as _)
+    }
+
+    fn query_queue(socket: &SockRef<'_>, request: libc::Ioctl) -> io::Result<usize> {
         let mut bytes: libc::c_int = 0;
-        // SAFETY: SIOCOUTQ, which has the value of TIOCOUTQ, writes one `int` through the pointer.
-        unix::check_status(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) })?;
+        // SAFETY: both requests write one `int` through the pointer.
+        unix::check_status(unsafe { libc::ioctl(socket.as_raw_fd(), request, &raw mut bytes) })?;
         Ok(bytes as usize)
     }
 
@@ -129,6 +157,14 @@ mod system {
 
     pub fn set_congestion_control(_: &SockRef<'_>, _: Option<&str>) -> io::Result<()> {
         Ok(())
+    }
+
+    pub fn upgrade_congestion_control(_: &SockRef<'_>) -> io::Result<bool> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub fn get_unsent_bytes(_: &SockRef<'_>) -> io::Result<usize> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 
     #[cfg(target_os = "macos")]

@@ -6,11 +6,12 @@
 
 use std::time::Duration;
 
-use crate::Instant;
+use crate::{Instant, time::WindowedMinimum};
 
 /// Long enough for a lost packet to be retransmitted twice, and short enough to resume a stream within 4 s.
 const MIN_TIMEOUT: Duration = Duration::from_millis(1700);
 const MAX_TIMEOUT: Duration = Duration::from_millis(3000);
+const MIN_RTT_WINDOW: Duration = Duration::from_secs(60);
 /// Assumed until the first pong.
 const INITIAL_RTT: Duration = Duration::from_millis(200);
 
@@ -22,11 +23,19 @@ pub(super) struct Liveness {
     unanswered_since: Option<Instant>,
     pub is_silent: bool,
     smoothed_rtt: Option<Duration>,
+    pub min_rtt: WindowedMinimum,
 }
 
 impl Liveness {
     pub fn new(now: Instant, heartbeat_interval: Duration) -> Self {
-        Self { heartbeat_interval, last_received_at: now, unanswered_since: None, is_silent: false, smoothed_rtt: None }
+        Self {
+            heartbeat_interval,
+            last_received_at: now,
+            unanswered_since: None,
+            is_silent: false,
+            smoothed_rtt: None,
+            min_rtt: WindowedMinimum::default(),
+        }
     }
 
     /// Returns whether the link had been silent.
@@ -41,7 +50,8 @@ impl Liveness {
         self.unanswered_since.get_or_insert(now);
     }
 
-    pub fn record_rtt(&mut self, sample: Duration) {
+    pub fn record_rtt(&mut self, now: Instant, sample: Duration) {
+        self.min_rtt.update(now, sample, MIN_RTT_WINDOW);
         // A pong that waited out an outage says nothing about the path.
         let sample = sample.min(MAX_TIMEOUT);
         self.smoothed_rtt = Some(self.smoothed_rtt.map_or(sample, |smoothed| (smoothed * 3 + sample) / 4));

@@ -288,7 +288,7 @@ impl<T: Copy> Link<T> {
     }
 
     pub fn min_rtt(&self) -> Option<Duration> {
-        self.congestion.min_rtt()
+        self.liveness.min_rtt.get()
     }
 
     pub fn rtt(&self) -> Duration {
@@ -313,6 +313,10 @@ impl<T: Copy> Link<T> {
     pub fn get_batch_size(&self, connection: Connection) -> usize {
         let bulk_size = if self.tuning.pacing { 4 * self.congestion.get_burst_size() } else { UNPACED_BATCH_SIZE };
         if connection == Connection::Interactive { bulk_size.max(MAX_RECORD_SIZE) } else { bulk_size }
+    }
+
+    pub fn carries_bulk(&self, connection: Connection) -> bool {
+        (connection == Connection::Bulk) == self.bulk_connection.has_moved()
     }
 
     /// Whether the bulk connection may have something to send.

@@ -125,7 +125,7 @@ impl<T: Copy> Link<T> {
             }
             Frame::Pong { sent_at, received_at, bulk_connection_bytes } => {
                 if let Some(rtt) = self.congestion.handle_pong(now, Instant::from_micros(sent_at), received_at) {
-                    self.liveness.record_rtt(rtt);
+                    self.liveness.record_rtt(now, rtt);
                 }
                 if self.bulk_connection.handle_pong(now, bulk_connection_bytes) {
                     return Err(Failure::Local(CloseReason::ConnectionLost));

@@ -191,6 +191,13 @@ impl<T: Copy> LinkTable<T> {
         }
     }
 
+    /// The driver reports how many bytes the kernel holds unsent on the connection that carries bulk cells.
+    pub fn record_socket_backlog(&mut self, now: Instant, id: LinkId, byte_count: usize) {
+        if let Some(link) = self.links.get_mut(id) {
+            link.congestion.record_socket_backlog(now, byte_count);
+        }
+    }
+
     pub(crate) fn poll_event(&mut self) -> Option<(LinkId, LinkEvent<T>)> {
         self.events.pop_front()
     }
@@ -393,7 +400,7 @@ impl<T: Copy> LinkTable<T> {
         // While other links wait for bandwidth, only the link whose turn it is may spend it.
         let mut empty_bucket = TokenBucket::new(0.0, 0.0);
         let is_out_of_turn = self.bandwidth_queue.front().is_some_and(|&first| first != id);
-        let carries_bulk = (connection == Connection::Bulk) == link.bulk_connection.has_moved();
+        let carries_bulk = link.carries_bulk(connection);
         let bandwidth = if is_out_of_turn && carries_bulk { Some(&mut empty_bucket) } else { self.bandwidth.as_mut() };
         link.write_record(now, connection, &mut writer, bandwidth, source);
         match link.bulk_limit {

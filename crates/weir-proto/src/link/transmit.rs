@@ -38,6 +38,9 @@ impl<T: Copy> Link<T> {
             Connection::Interactive => {
                 self.write_control(now, writer);
                 let cell_count = self.write_cells(now, Lane::Interactive, usize::MAX, writer, source);
+                if cell_count > 0 {
+                    self.congestion.record_interactive(now, cell_count * CELL_SIZE);
+                }
                 self.write_gossip(writer);
                 let mut bandwidth = bandwidth;
                 if let Some(bucket) = &mut bandwidth {
@@ -191,7 +194,7 @@ impl<T: Copy> Link<T> {
         let limited_count = bandwidth.as_mut().map_or(usize::MAX, |bucket| bucket.refill(now) / CELL_SIZE);
         let cell_count = self.write_cells(now, Lane::Bulk, paced_count.min(limited_count), writer, source);
         if cell_count > 0 {
-            self.congestion.record_sent(now, cell_count * CELL_SIZE);
+            self.congestion.record_bulk(now, cell_count * CELL_SIZE);
             self.bulk_connection.count_cells(cell_count as u32);
             if let Some(bucket) = bandwidth {
                 bucket.spend(cell_count * CELL_SIZE);
@@ -199,13 +202,13 @@ impl<T: Copy> Link<T> {
         }
         self.bulk_limit = BulkLimit::None;
         if self.select_lane(Lane::Bulk).is_none() {
-            self.congestion.record_limit(false);
+            self.congestion.record_limit(now, false);
         } else if cell_count == paced_count {
             self.bulk_limit = BulkLimit::Pacing;
-            self.congestion.record_limit(true);
+            self.congestion.record_limit(now, true);
         } else if cell_count == limited_count {
             self.bulk_limit = BulkLimit::Bandwidth;
-            self.congestion.record_limit(false);
+            self.congestion.record_limit(now, false);
         }
     }
 
