@@ -31,14 +31,14 @@ pub mod headroom {
         limit / 8
     }
 
-    /// Below this, the relay closes the stalled circuits that hold most.
-    pub fn for_eviction(limit: usize) -> usize {
-        for_credit(limit) + limit / 32
-    }
-
-    /// New circuits and links.
+    /// New circuits and links. Below this, the relay also closes the stalled circuits that hold most.
     pub fn for_admission(limit: usize) -> usize {
         for_credit(limit) + limit / 16
+    }
+
+    /// Where closing stalled circuits stops.
+    pub fn after_eviction(limit: usize) -> usize {
+        for_admission(limit) + limit / 32
     }
 
     /// Lanes with no record of draining. What is left is for lanes that have earned a window.
@@ -394,7 +394,9 @@ impl LinkReceiver {
     pub fn refill(&mut self, now: Instant, rtt: Duration) -> bool {
         self.release_surplus();
         let policy = &self.policy;
-        let is_plentiful = policy.budget.available() > policy.budget.limit() / 2;
+        // The gap between the thresholds keeps reclaimed credit from being granted again at once.
+        let threshold_eighths = if self.window >= policy.idle_link_window { 4 } else { 5 };
+        let is_plentiful = policy.budget.available() > policy.budget.limit() / 8 * threshold_eighths;
         let idle_window = if is_plentiful { policy.idle_link_window } else { policy.idle_link_window / 8 };
         self.window = self.estimator.update(now, self.received, rtt.max(MIN_RTT)).max(idle_window);
         let spare_cells = policy.get_spare_cells(headroom::for_credit);

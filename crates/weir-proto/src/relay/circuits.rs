@@ -242,10 +242,10 @@ impl Relay {
     /// The last resort when stalled circuits hold the memory that others need. Their streams resume.
     pub(super) fn evict_stalled_circuits(&mut self, now: Instant) {
         let budget = self.shared.budget();
-        if budget.available() >= headroom::for_eviction(budget.limit()) {
+        if budget.available() >= headroom::for_admission(budget.limit()) + 8 * CELL_COST {
             return;
         }
-        let shortfall = headroom::for_admission(budget.limit()).saturating_sub(budget.available());
+        let shortfall = headroom::after_eviction(budget.limit()).saturating_sub(budget.available());
         let mut cells_to_free = shortfall / CELL_COST / usize::from(self.shared.config.worker_count);
         let mut stalled: Vec<_> = self
             .circuits

@@ -167,7 +167,6 @@ fn a_saturated_narrowband_link_resets_no_stream() -> TestResult {
 }
 
 #[test]
-#[ignore = "known miss: pacing delivers 49% of the link's rate; see journal/simulator.md"]
 fn a_saturated_narrowband_link_delivers_half_its_rate() -> TestResult {
     let read_bytes = saturate_narrowband_link()?;
     assert!(read_bytes > 180 * 16_000 / 2, "only {read_bytes} bytes in 180 s");

@@ -25,6 +25,8 @@ pub(super) struct Probe {
     pub was_underused: bool,
     /// The link had no transfer in progress, so it has no queue of its own.
     pub was_idle: bool,
+    /// Every link has just paused, so no link has a queue.
+    pub follows_drain: bool,
 }
 
 #[derive(Debug, Clone, Copy)]

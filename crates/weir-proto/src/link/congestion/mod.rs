@@ -30,10 +30,14 @@ const MAX_RATE: f64 = 1e11;
 /// About TCP's initial window.
 const INITIAL_CELLS_PER_ROUND: f64 = 14.0;
 const MIN_ROUND: f64 = 0.004;
+const MAX_SLOW_ROUND: f64 = 0.15;
+/// A ping takes about 100 bytes of the link, so this keeps their share below 2%.
+const BYTES_PER_PROBE: f64 = 6.0 * CELL;
 const UNKNOWN_ROUND: f64 = 0.2;
 const MIN_TARGET: f64 = 0.0015;
 /// Each link may add this much to the queue. A slower link thereby has a higher target, and shares converge.
 const QUEUED_BYTES_PER_LINK: f64 = 1.6 * CELL;
+const CAPACITY_HALF_LIFE: f64 = 16.0;
 const MAX_JITTER: f64 = 0.01;
 /// At the start of each period, all links drain the queue at once, so that each can see the path's base delay.
 const PERIOD_MICROS: u64 = 8_000_000;
@@ -49,6 +53,8 @@ pub(super) struct CongestionController {
     history: DelayHistory,
     /// The estimate of this link's share of the bottleneck.
     rate: f64,
+    /// The highest recent capacity bound. A standing queue hides the bound until the next period.
+    capacity: f64,
     pacer: TokenBucket,
     in_flight_limit: u64,
     sent_bytes: u64,
@@ -92,6 +98,7 @@ impl CongestionController {
         Self {
             history: DelayHistory::default(),
             rate,
+            capacity: 0.0,
             pacer: TokenBucket::new(rate, 2.0 * MIN_BURST),
             in_flight_limit: (INITIAL_CELLS_PER_ROUND * CELL) as u64,
             sent_bytes: 0,
@@ -126,7 +133,12 @@ impl CongestionController {
         (now - self.last_active_at).as_secs_f64() > IDLE_THRESHOLD + 2.0 * self.get_round()
     }
 
+    /// The time that one step of control takes: a round trip, or two probes if a slow link takes longer for them.
     fn get_round(&self) -> f64 {
+        self.get_path_rtt().max((2.0 * BYTES_PER_PROBE / self.capacity.max(self.rate)).min(MAX_SLOW_ROUND))
+    }
+
+    fn get_path_rtt(&self) -> f64 {
         self.history.min_rtt().map_or(UNKNOWN_ROUND, |rtt| rtt.as_secs_f64().max(MIN_ROUND))
     }
 
@@ -137,7 +149,7 @@ impl CongestionController {
 
     fn get_probe_interval(&self) -> f64 {
         let round = self.get_round();
-        (round / 8.0).clamp(0.001, 0.06).max((MIN_BURST / self.rate).min(round / 2.0))
+        (round / 8.0).clamp(0.001, 0.06).max((BYTES_PER_PROBE / self.rate).min(round / 2.0))
     }
 
     fn get_base_target(&self) -> f64 {
@@ -146,7 +158,10 @@ impl CongestionController {
 
     fn get_target(&self) -> f64 {
         let base_target = self.get_base_target();
-        base_target + (QUEUED_BYTES_PER_LINK / self.rate).min(0.012 + 2.0 * base_target)
+        let share_target = (QUEUED_BYTES_PER_LINK / self.rate)
+            .min((32.0 * QUEUED_BYTES_PER_LINK / self.capacity.max(self.rate)).min(0.02) + 2.0 * base_target);
+        // Below the time of one burst, the bottleneck would be idle between bursts.
+        base_target + share_target.max(1.2 * MIN_BURST / self.capacity.max(self.rate).max(12.0 * CELL))
     }
 
     /// A ping overtakes whatever the kernel still holds, so those bytes must be few and must not count as sent.
@@ -270,6 +285,7 @@ impl CongestionController {
         let base_probe_time = self.get_base_probe_time(now);
         if base_probe_time.is_none_or(|probe_time| now >= probe_time) {
             self.last_base_probe_at = now;
+            self.next_probe.follows_drain = base_probe_time.is_some();
             self.next_probe.was_underused |= base_probe_time.is_some();
         }
         let Probe { burst_bytes, was_idle, .. } = self.next_probe;
@@ -298,16 +314,18 @@ impl CongestionController {
         let probe = self.probes.drain(..=index).reduce(merge_flags)?;
         let (previous_round, previous_sent_at) =
             (self.get_round(), self.history.iter().next().map(|it| it.probe.sent_at));
+        let previous_rtt = self.get_path_rtt();
         // A small rise is more likely another link's queue than a new path.
-        let has_path_changed = (now - sent_at).as_secs_f64() > 1.5 * previous_round + 0.02;
+        let has_path_changed = (now - sent_at).as_secs_f64() > 1.5 * previous_rtt + 0.02;
         if probe.was_idle && has_path_changed {
             self.history = DelayHistory::default();
         }
         let delay_change = self.history.record(now, probe, received_at, Duration::from_secs_f64(previous_round));
-        let round = self.get_round();
-        if self.sent_bytes == 0 || round > 2.0 * previous_round + 0.01 {
-            (self.rate, self.uncongested_rounds) = (INITIAL_CELLS_PER_ROUND * CELL / round, MAX_GROWTH_ROUNDS);
+        let path_rtt = self.get_path_rtt();
+        if self.sent_bytes == 0 || path_rtt > 2.0 * previous_rtt + 0.01 {
+            (self.rate, self.uncongested_rounds) = (INITIAL_CELLS_PER_ROUND * CELL / path_rtt, MAX_GROWTH_ROUNDS);
         }
+        let round = self.get_round();
         self.acknowledged_bytes = probe.wire_bytes;
         let pong_gap = (now - std::mem::replace(&mut self.last_pong_at, now)).as_secs_f64();
         let is_queue_short =
@@ -316,17 +334,26 @@ impl CongestionController {
             self.lossy_until = now + LOSS_MEMORY;
         }
         let capacity = self.history.measure_capacity_bound();
-        if let Some(change) = delay_change.filter(|_| probe.was_idle || capacity > 8.0 * self.rate) {
-            // Neither another link's burst nor a single stall is jitter.
-            let change = change - if probe.was_idle { 0.0 } else { 2.0 * MIN_BURST / capacity };
-            self.jitter += (change.clamp(0.0, (3.0 * self.jitter + 0.002).min(MAX_JITTER)) - self.jitter) / 4.0;
-        }
+        self.capacity = capacity.max(self.capacity * (-pong_gap / CAPACITY_HALF_LIFE).exp2());
+        self.update_jitter(&probe, delay_change, capacity);
         let round_fraction =
             previous_sent_at.map_or(0.0, |previous| ((sent_at - previous).as_secs_f64() / round).min(1.0));
         self.update_rate(now, &probe, round_fraction);
         self.detect_competition(now, sent_at);
         self.update_pacer(now, &probe);
         Some(now - sent_at)
+    }
+
+    /// While this link is idle, another link's queue looks like jitter too. The ping after each drain corrects that.
+    fn update_jitter(&mut self, probe: &Probe, delay_change: Option<f64>, capacity: f64) {
+        let (observed, weight) = match delay_change {
+            _ if probe.follows_drain => (self.history.iter().next().map_or(0.0, |sample| sample.queue_delay), 0.4),
+            Some(change) if probe.was_idle && probe.burst_bytes == 0 => (change, 0.25),
+            Some(change) if capacity > 8.0 * self.rate => (change - 2.0 * MIN_BURST / capacity, 0.25),
+            _ => return,
+        };
+        // A single stall or retransmission is not jitter.
+        self.jitter += (observed.clamp(0.0, (3.0 * self.jitter + 0.002).min(MAX_JITTER)) - self.jitter) * weight;
     }
 
     fn update_rate(&mut self, now: Instant, probe: &Probe, round_fraction: f64) {

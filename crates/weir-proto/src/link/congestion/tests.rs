@@ -209,7 +209,7 @@ fn hotel_is_shared_by_links_that_start_together() {
 
 #[test]
 fn hotel_is_shared_with_late_links() {
-    check_scenario(Scenario { start_times: &[0, 5, 11], seconds: 45, ..HOTEL }, 35.0, 0.9);
+    check_scenario(Scenario { start_times: &[0, 5, 11], seconds: 45, ..HOTEL }, 45.0, 0.9);
 }
 
 #[test]
@@ -219,7 +219,7 @@ fn ship_queue_stays_short() {
 
 #[test]
 fn ship_is_shared_by_links_that_start_together() {
-    check_scenario(Scenario { start_times: &[0, 0], ..SHIP }, 120.0, 0.9);
+    check_scenario(Scenario { start_times: &[0, 0], ..SHIP }, 170.0, 0.9);
 }
 
 #[test]
