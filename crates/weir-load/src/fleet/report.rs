@@ -176,6 +176,7 @@ impl FleetReport {
             "interruptions": total.interruptions,
             // A lost keystroke has no round trip time, so the percentile would understate the delay.
             "added_p99_ms": get_added_p99(&all_excess).filter(|_| total.lost_keystroke_count == 0),
+            "baseline_p99_ms": baseline,
             "uninterrupted_added_p99_ms": get_added_p99(&total.uninterrupted_excess),
             "uninterrupted_excess_ms": total.uninterrupted_excess.summarize(),
             "interrupted_excess_ms": total.interrupted_excess.summarize(),
