@@ -74,5 +74,8 @@ before the fault, with a median round trip of 2 s, and lost 5,470 streams. It wa
 `examples/jorvik.toml` on loopback, with 4,000 clients, one connector per site, 60,400 streams and 0.43 Gbit/s. Killing
 all five relays of one region interrupted 16,079 streams and lost none, both ends resumed within 0.47 s, and the history
 check found nothing. The results of all hosts took 1.0 MB for 67,531 streams and 64,687 events. The busiest connector,
-with 18,700 streams, reached 99% of a core, and keystrokes took 2 s at p99 in the 5 s after the ramp. The cause was not
-found.
+with 18,700 streams, reached 99% of a core, and keystrokes took 2 s at p99 in the 5 s after the ramp. Its CPU rose from
+22% to 99% between 14,267 and 14,765 streams, and fell when the opens stopped. That is just past half of the 28,232
+ephemeral ports, where Linux's `connect` has used every port of its preferred parity and scans them all on each call.
+This was inferred from the threshold and not profiled. The example now has more connectors; the connector still calls
+`connect` on its event loop.
