@@ -4,9 +4,10 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpListener,
+    time::Duration,
 };
 
-use weir_lab::{AddressFamilies, ForgetMode};
+use weir_lab::{AddressFamilies, ForgetMode, LinkConfig};
 
 use crate::{
     fixture::*,
@@ -121,6 +122,17 @@ fn client_needs_no_controller_after_a_crash_and_no_dns_to_redial() {
     client.host.set_hosts_entries(&[]).unwrap();
     client.host.change_addresses().unwrap();
     assert_echo(&mut stream, b"without DNS");
+}
+
+/// A route change or a handover adds delay that is not a queue, so no backing off removes it.
+#[test]
+fn download_proceeds_after_the_path_gets_longer() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let client = deployment.start_client("laptop");
+    let _stream = open_echo_stream(&client);
+    add_access_link(&deployment, &client, LinkConfig::default().with_delay(Duration::from_millis(20)));
+    assert_download(&deployment, &client, 8 << 20);
 }
 
 /// Shifts the wall clock of the node's commands, those that are running included. `offset` is like `+15m`.
