@@ -135,6 +135,16 @@ fn download_proceeds_after_the_path_gets_longer() {
     assert_download(&deployment, &client, 8 << 20);
 }
 
+/// A fixed window would need over 500 KiB to finish within [`TIMEOUT`].
+#[test]
+fn windows_grow_on_a_satellite_link() {
+    require_lab!();
+    let deployment = start_deployment(6);
+    let client = deployment.start_client("ship");
+    add_access_link(&deployment, &client, LinkConfig::default().with_rate_mbit(50.0).with_delay(SATELLITE_DELAY));
+    assert_download(&deployment, &client, 48 << 20);
+}
+
 /// Shifts the wall clock of the node's commands, those that are running included. `offset` is like `+15m`.
 fn set_clock_offset(node: &mut HostedNode, offset: &str) {
     let path = node.directory().join("clock-offset");
