@@ -41,7 +41,7 @@ mod workload;
 
 pub use error::Error;
 pub use executor::get_default_thread_count;
-pub use generator::run_workload;
+pub use generator::{run_workload, run_workload_until};
 pub use history::History;
 pub use network::{Access, Network, Target};
 pub use report::Report;

@@ -33,6 +33,16 @@ const OPEN_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// Runs `workload` against `target` on private threads. Dropping the future resets the open streams.
 pub async fn run_workload(target: &Target, workload: &Workload, history: History) -> Result<Report, Error> {
+    run_workload_until(target, workload, history, std::future::pending()).await
+}
+
+/// Like [`run_workload`], but the loaded phase ends early, and the drain starts, when `cutoff` resolves.
+pub async fn run_workload_until(
+    target: &Target,
+    workload: &Workload,
+    history: History,
+    cutoff: impl Future<Output = ()>,
+) -> Result<Report, Error> {
     if target.clients.is_empty() || target.services.is_empty() {
         return Err(Error::InvalidArgument("the target needs at least one client and one service".into()));
     }
@@ -47,15 +57,27 @@ pub async fn run_workload(target: &Target, workload: &Workload, history: History
         next_stream_id: AtomicU64::new(rand::random::<u64>() >> 12),
         bulk_runtime: bulk_executor.handle.clone(),
         tasks: TaskTracker::new(),
+        cutoff: CancellationToken::new(),
         stop: CancellationToken::new(),
         loaded_start: OnceLock::new(),
         report: Mutex::default(),
     });
-    let result = probe_executor.handle.spawn(run.clone().run_phases()).await.expect("the phase task does not panic");
-    result.map_err(Error::from_io("use a timerfd"))?;
+    let mut phases = probe_executor.handle.spawn(run.clone().run_phases());
+    let result = tokio::select! {
+        result = &mut phases => result,
+        () = cutoff => {
+            run.cutoff.cancel();
+            phases.await
+        }
+    };
+    result.expect("the phase task does not panic").map_err(Error::from_io("use a timerfd"))?;
     run.history.check_writes()?;
     let mut report = std::mem::take(&mut *run.lock_report());
-    report.bytes_per_second.resize(workload.loaded.as_secs_f64().ceil() as usize, ByteCounts::default());
+    let loaded_duration = workload.warmup + Duration::from_secs_f64(report.window_seconds);
+    report.bytes_per_second.resize(loaded_duration.as_secs_f64().ceil() as usize, ByteCounts::default());
+    for stream in &mut report.streams {
+        stream.goodput_mbit_s = stream.window_bytes.count_bits() / 1e6 / report.window_seconds.max(f64::MIN_POSITIVE);
+    }
     report.update_summary();
     Ok(report)
 }
@@ -83,6 +105,8 @@ struct Run {
     next_stream_id: AtomicU64,
     bulk_runtime: Handle,
     tasks: TaskTracker,
+    /// Cancelled to end the loaded phase early.
+    cutoff: CancellationToken,
     /// Cancelled at the end of the loaded phase.
     stop: CancellationToken,
     loaded_start: OnceLock<Instant>,
@@ -150,8 +174,9 @@ impl Run {
         let mut planner = self.create_planner(StreamClass::Probe, 1 + phase as usize);
         let rate = probes.len() as f64 / self.workload.probe_interval.as_secs_f64();
         let (mut offset, mut scheduled_count) = (Duration::ZERO, 0);
-        while planner.advance_arrival(&mut offset, rate, duration) {
-            timer.sleep_until(start + offset).await?;
+        while planner.advance_arrival(&mut offset, rate, duration)
+            && self.wait_until(&mut timer, start + offset).await?
+        {
             let request = Request {
                 keystroke: Some((phase, start + offset)),
                 _permit: outstanding.clone().try_acquire_owned().ok(),
@@ -160,7 +185,7 @@ impl Run {
             _ = probes[planner.draw_index(probes.len())].send(request);
             scheduled_count += 1;
         }
-        timer.sleep_until(start + duration).await?;
+        self.wait_until(&mut timer, start + duration).await?;
         phase.select_report(&mut self.lock_report()).scheduled = scheduled_count;
         Ok(())
     }
@@ -185,12 +210,13 @@ impl Run {
             self.start_arrivals(StreamClass::Request, workload.request_rate, start),
             self.start_arrivals(StreamClass::Transfer, workload.transfer_rate, start),
             async {
-                sleep_until((start + workload.warmup).into()).await;
+                self.cutoff.run_until_cancelled(sleep_until((start + workload.warmup).into())).await;
                 let meter = UsageMeter::start(&self.target.nodes);
-                sleep_until((start + workload.loaded).into()).await;
+                self.cutoff.run_until_cancelled(sleep_until((start + workload.loaded).into())).await;
+                let window = start.elapsed().min(workload.loaded).saturating_sub(workload.warmup);
                 let nodes = meter.finish();
                 let mut report = self.lock_report();
-                (report.nodes, report.window_seconds) = (nodes, (workload.loaded - workload.warmup).as_secs_f64());
+                (report.nodes, report.window_seconds) = (nodes, window.as_secs_f64());
                 Ok(())
             },
         )?;
@@ -200,8 +226,9 @@ impl Run {
     async fn start_arrivals(self: &Arc<Self>, class: StreamClass, rate: f64, start: Instant) -> io::Result<()> {
         let (mut timer, mut planner) = (PreciseTimer::new(Duration::ZERO)?, self.create_planner(class, 0));
         let mut offset = Duration::ZERO;
-        while planner.advance_arrival(&mut offset, rate, self.workload.loaded) {
-            timer.sleep_until(start + offset).await?;
+        while planner.advance_arrival(&mut offset, rate, self.workload.loaded)
+            && self.wait_until(&mut timer, start + offset).await?
+        {
             self.tasks.spawn(run_stream(self.clone(), planner.plan_stream(), start + offset, None));
         }
         Ok(())
@@ -214,6 +241,11 @@ impl Run {
                 tokio::time::sleep(OPEN_RETRY_DELAY).await;
             }
         }
+    }
+
+    /// Returns false, at once, after the cutoff.
+    async fn wait_until(&self, timer: &mut PreciseTimer, time: Instant) -> io::Result<bool> {
+        Ok(self.cutoff.run_until_cancelled(timer.sleep_until(time)).await.transpose()?.is_some())
     }
 
     fn create_planner(&self, class: StreamClass, index: usize) -> Planner {

@@ -202,13 +202,13 @@ impl Stream {
             report.add_second_bytes(second, bytes);
         }
         if matches!(plan.class, StreamClass::Bulk | StreamClass::Video) {
-            let window_seconds = (run.workload.loaded - run.workload.warmup).as_secs_f64().max(f64::MIN_POSITIVE);
             report.streams.push(StreamReport {
                 class: plan.class,
                 client_index: plan.client_index,
                 service: run.target.services[plan.service_index].name.clone(),
                 window_bytes: measurements.window_bytes,
-                goodput_mbit_s: measurements.window_bytes.count_bits() / 1e6 / window_seconds,
+                // Set at the end of the run, when the length of the window is known.
+                goodput_mbit_s: 0.0,
                 longest_pause_ms: measurements.longest_pause.as_secs_f64() * 1e3,
             });
         }
