@@ -39,7 +39,7 @@ impl OwnerFinder {
         let no_remote = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
         let inode = self.query_inode(local, remote).or_else(|| self.query_inode(local, no_remote))?;
         if !self.owners_by_inode.contains_key(&inode) && !self.probe_newest_descriptors(inode) {
-            self.scan_all_descriptors();
+            self.scan_descriptors(inode);
         }
         self.owners_by_inode.get(&inode).copied()
     }
@@ -84,14 +84,22 @@ impl OwnerFinder {
         false
     }
 
-    fn scan_all_descriptors(&mut self) {
+    /// This process comes last and is scanned only if no other owns `inode`, since it may run many labs and hold far
+    /// more descriptors than their nodes do.
+    fn scan_descriptors(&mut self, inode: u32) {
         let is_member =
             |id: &u32| fs::metadata(format!("/proc/{id}/ns/net")).is_ok_and(|ns| ns.ino() == self.network_inode);
         let all_ids = list_directory("/proc").filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-        // This process is last, so that it wins over a child that holds its descriptors between `fork` and `exec`.
         self.process_ids = all_ids.filter(is_member).chain([std::process::id()]).collect();
         self.owners_by_inode.clear();
+        let read_executable = |id: u32| fs::read_link(format!("/proc/{id}/exe")).ok();
+        let own_executable = read_executable(std::process::id());
         for &process_id in &self.process_ids {
+            // Between `fork` and `exec`, a child holds this process's descriptors.
+            let is_found_elsewhere = |owner: &u32| read_executable(*owner) != own_executable;
+            if process_id == std::process::id() && self.owners_by_inode.get(&inode).is_some_and(is_found_elsewhere) {
+                break;
+            }
             let entries = list_directory(format!("/proc/{process_id}/fd"));
             self.owners_by_inode
                 .extend(entries.filter_map(|entry| Some((read_socket_inode(entry.path())?, process_id))));
