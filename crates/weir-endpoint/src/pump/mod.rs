@@ -194,10 +194,15 @@ impl StreamPump {
                 let Some(application) = self.applications.get_mut(key) else { return };
                 application.attachment.is_open = true;
                 application.attachment.open_result.take().into_iter().for_each(|sender| drop(sender.send(Ok(()))));
-                engine
-                    .describe_stream(clock.now(), key)
-                    .into_iter()
-                    .for_each(|report| self.publish_report(key, report));
+                if let Some(mut report) = engine.describe_stream(clock.now(), key) {
+                    // An interruption during the open has its own report, which this one must not repeat.
+                    let interruption = (report.kind == ReportKind::Interrupted).then(|| report.clone());
+                    (report.kind, report.cause) = (ReportKind::Active, None);
+                    self.reporter.publish(&report, application.addresses);
+                    if let Some(reports) = &application.attachment.reports {
+                        reports.send_replace(Some(interruption.unwrap_or(report)));
+                    }
+                }
             }
             StreamEvent::Check(key) => {
                 let Some(application) = self.applications.get_mut(key) else { return };
