@@ -1,0 +1,15 @@
+//! The five promises, on real processes in network namespaces. `docs/fault-tests.md` describes the harness.
+#![cfg(target_os = "linux")]
+
+mod breaks;
+mod checker;
+mod endpoint_failure;
+mod integrity;
+mod limits;
+mod load;
+mod relay_failure;
+mod roaming;
+mod scenario;
+#[path = "../support/mod.rs"]
+mod support;
+mod tampering_relay;

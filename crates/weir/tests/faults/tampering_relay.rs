@@ -1,0 +1,202 @@
+//! The real relay logic and link driver, around a [`Node`] that alters a cell before TLS seals it.
+
+use std::{
+    sync::{Arc, Mutex},
+    task::Context,
+};
+
+use weir_directory::{Role, StateDirectory};
+use weir_proto::{
+    Instant, Node,
+    link::{Connection, Incoming, LinkEvent, LinkId, LinkTable},
+    relay::{Relay, RelayConfig, RelayShared},
+    wire::{CELL_SIZE, CellHeader, CircuitId, CloseReason, HEADER_SIZE, Hello, Lane, Purpose},
+};
+use weir_runtime::{Clock, LinkDriver, LinkDriverOptions, NodeState, Worker, create_channel, run_worker};
+use weir_transport::{LinkTls, Listener, ListenerConfig, SecureConnection};
+
+use crate::{scenario::create_direct_dialer, support};
+
+#[derive(Debug, Clone, Copy)]
+pub enum Tampering {
+    /// The index is that of a byte in the cell.
+    FlipBit(usize),
+    Drop,
+    Replay,
+    Reorder,
+}
+
+/// Tells the relay at `hop_index` of the newest circuit to alter the next cell that it sends in one direction.
+#[derive(Debug, Clone, Copy)]
+pub struct Instruction {
+    pub hop_index: u8,
+    pub is_forward: bool,
+    pub lane: Lane,
+    pub tampering: Tampering,
+}
+
+/// Shared by all the relays of a test. A relay takes the instruction when it follows it.
+pub type PendingInstruction = Arc<Mutex<Option<Instruction>>>;
+
+type Circuit = <Relay as Node>::Circuit;
+
+struct TamperingNode {
+    relay: Relay,
+    instruction: PendingInstruction,
+    /// The hop index and the client's side of the newest circuit.
+    position: Option<(u8, LinkId)>,
+    /// A cell that is to be replayed or sent late.
+    saved_cell: Option<Vec<u8>>,
+}
+
+impl TamperingNode {
+    /// Appends what is sent in place of `cell`. Every tampering keeps the link's byte count, which paces the sender.
+    fn rewrite_cell(&mut self, link: LinkId, cell: &mut [u8], output: &mut Vec<u8>) {
+        let header = CellHeader::decode(cell[..HEADER_SIZE].try_into().unwrap());
+        let mut pending = self.instruction.lock().unwrap();
+        let is_target = |it: &Instruction| {
+            let is_at = |(hop_index, previous)| hop_index == it.hop_index && it.is_forward == (link != previous);
+            self.position.is_some_and(is_at) && header.lane == it.lane
+        };
+        let Some(instruction) = pending.filter(is_target) else { return output.extend(&*cell) };
+        let mut late_cell = Vec::new();
+        match (instruction.tampering, self.saved_cell.take()) {
+            (Tampering::FlipBit(index), _) => cell[index] ^= 1 << (index % 8),
+            // The next hop ignores a cell for an unknown circuit.
+            (Tampering::Drop, _) => {
+                cell[..HEADER_SIZE].copy_from_slice(&CellHeader { circuit: CircuitId::MAX, ..header }.encode());
+            }
+            (Tampering::Replay, None) => return output.extend(&*self.saved_cell.insert(cell.to_vec())),
+            (Tampering::Replay, Some(saved)) => cell[HEADER_SIZE..].copy_from_slice(&saved[HEADER_SIZE..]),
+            (Tampering::Reorder, None) => return self.saved_cell = Some(cell.to_vec()),
+            (Tampering::Reorder, Some(saved)) => late_cell = saved,
+        }
+        output.extend(cell.iter().chain(&late_cell));
+        *pending = None;
+    }
+}
+
+impl Node for TamperingNode {
+    type Circuit = Circuit;
+
+    fn links(&mut self) -> &mut LinkTable<Circuit> {
+        self.relay.links()
+    }
+
+    fn advance(&mut self, now: Instant) -> bool {
+        self.relay.advance(now)
+    }
+
+    fn next_deadline(&self) -> Instant {
+        self.relay.next_deadline()
+    }
+
+    fn poll_transmit(&mut self, now: Instant, link: LinkId, connection: Connection, buffer: &mut [u8]) -> usize {
+        if buffer.len() < 2 * CELL_SIZE {
+            return self.relay.poll_transmit(now, link, connection, buffer);
+        }
+        // Leaves room for a late cell.
+        let capacity = buffer.len() - CELL_SIZE;
+        let length = self.relay.poll_transmit(now, link, connection, &mut buffer[..capacity]);
+        let (mut record, mut output) = (&mut buffer[..length], Vec::new());
+        while !record.is_empty() {
+            if record[0] & 0x80 == 0 {
+                let frame_size = 2 + usize::from(u16::from_be_bytes([record[0], record[1]]));
+                output.extend(&*record.split_off_mut(..frame_size).unwrap());
+            } else {
+                self.rewrite_cell(link, record.split_off_mut(..CELL_SIZE).unwrap(), &mut output);
+            }
+        }
+        if length > 0 && output.is_empty() {
+            return self.poll_transmit(now, link, connection, buffer);
+        }
+        buffer[..output.len()].copy_from_slice(&output);
+        output.len()
+    }
+
+    fn handle_incoming(&mut self, now: Instant, link: LinkId, item: Incoming<'_, Circuit>) -> Result<(), CloseReason> {
+        if let Incoming::Create { hop_index, .. } = item {
+            self.position = Some((hop_index, link));
+        }
+        self.relay.handle_incoming(now, link, item)
+    }
+
+    fn handle_link_event(&mut self, now: Instant, link: LinkId, event: LinkEvent<Circuit>) {
+        self.relay.handle_link_event(now, link, event);
+    }
+}
+
+struct TamperingWorker {
+    node: TamperingNode,
+    driver: LinkDriver,
+    clock: Clock,
+}
+
+impl TamperingWorker {
+    fn accept_connection(&mut self, hello: Hello, connection: SecureConnection) {
+        let kind = if let Purpose::Bulk { .. } = hello.purpose { Connection::Bulk } else { Connection::Interactive };
+        let credential = hello.signed_credential.into();
+        if let Ok(link) = self.node.relay.accept_connection(self.clock.now(), credential, hello.purpose) {
+            let SecureConnection { socket, records, received, .. } = connection;
+            self.driver.attach_connection((link, kind), socket.detach().unwrap(), records, received).unwrap();
+        }
+    }
+}
+
+impl Worker for TamperingWorker {
+    fn clock(&self) -> &Clock {
+        &self.clock
+    }
+
+    fn run_round(&mut self) -> bool {
+        let Self { node, driver, clock } = self;
+        driver.receive_interactive(node, clock);
+        driver.receive_bulk(node, clock);
+        let has_handshakes = node.advance(clock.now());
+        driver.transmit_interactive(node, clock);
+        driver.transmit_bulk(node, clock) || has_handshakes
+    }
+
+    fn next_deadline(&self) -> Instant {
+        self.node.next_deadline().min(self.driver.next_deadline())
+    }
+
+    fn poll_ready(&self, context: &Context<'_>) -> bool {
+        self.driver.poll_ready(context)
+    }
+
+    fn record_load(&mut self, _: u8) {}
+}
+
+/// Takes over the identity and the port of a relay that has ended, until the runtime stops.
+pub async fn start_tampering_relay(relay: &support::Node, instruction: PendingInstruction) {
+    let (dialer, clock) = (create_direct_dialer(), Clock::default());
+    let state_directory = StateDirectory::new(relay.config.with_file_name("state"));
+    let state = NodeState::load(&state_directory, Role::Relay, &dialer).unwrap();
+    let (identity, directory) = (state.identity.borrow().clone(), state.directory.borrow().as_deref().cloned());
+    let shared = RelayShared::new(clock.now(), identity.clone(), directory, RelayConfig::default());
+    shared.set_unix_time(weir_runtime::get_unix_seconds());
+    shared.mark_synchronized();
+    let driver = LinkDriver::new(LinkDriverOptions {
+        dialer,
+        identity: state.identity.clone(),
+        dial_runtime: tokio::runtime::Handle::current(),
+        reservation: (shared.budget().create_reservation(), 0),
+    });
+    let node = TamperingNode { relay: Relay::new(shared, 0, [0; 32]), instruction, position: None, saved_cell: None };
+    let (handle, commands) = create_channel();
+    tokio::spawn(run_worker(TamperingWorker { node, driver, clock }, commands));
+
+    let listener = Listener::bind(ListenerConfig::new(vec![relay.listen.unwrap()])).await.unwrap();
+    let tls = Arc::new(LinkTls::new(&identity.keys.signing));
+    tokio::spawn(listener.serve(move |incoming, permit| {
+        let (tls, handle, _state) = (tls.clone(), handle.clone(), &state);
+        async move {
+            let Ok(mut connection) = tls.accept(incoming).await else { return };
+            let Ok(record) = connection.read_record().await else { return };
+            let hello = Hello::decode(&record).unwrap();
+            handle.send(move |worker: &mut TamperingWorker| worker.accept_connection(hello, connection));
+            permit.release();
+        }
+    }));
+}
