@@ -109,8 +109,12 @@ fn count_descriptors(node: &Node) -> usize {
 #[test]
 fn streams_aborted_while_stalled_leak_no_credit_memory_or_descriptors() {
     const STREAM_COUNT: usize = 2000;
-    run_scenario("--relays 3 --set client.idle_circuit_timeout=1s", |mut scenario| {
-        limit_socket_buffers(scenario.host, 8 << 10);
+    // A routed host has a fast loopback device, since it does not shape it.
+    let add_host = |lab: &weir_lab::Lab| lab.add_host("network").unwrap();
+    let arguments = "--relays 3 --set client.idle_circuit_timeout=1s --set client.buffer_limit=128MiB \
+        --set connector.buffer_limit=128MiB";
+    run_scenario_on_host(add_host, arguments, |mut scenario| {
+        limit_socket_buffers(scenario.host, 16 << 10);
         let nodes: Vec<_> = scenario.nodes.iter().filter(|node| node.role != "controller").cloned().collect();
         let endpoints = &nodes[3..];
         let read_gauge = |node: &Node, name: &str| node.read_metric(&format!("weir_{}_{name}", node.role));
