@@ -5,7 +5,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use crate::{breaks::*, load::get_longest_pause_ms, scenario::*, support::*};
+use crate::{
+    breaks::*,
+    load::{Load, get_longest_pause_ms},
+    scenario::*,
+    support::*,
+};
 
 const TOTAL_BUFFER_LIMIT: f64 = (4 << 20) as f64;
 const CIRCUIT_BUFFER_LIMIT: f64 = (64 << 10) as f64;
@@ -109,6 +114,7 @@ fn count_descriptors(node: &Node) -> usize {
 #[test]
 fn streams_aborted_while_stalled_leak_no_credit_memory_or_descriptors() {
     const STREAM_COUNT: usize = 2000;
+    const BATCH_SIZE: usize = 250;
     // A routed host has a fast loopback device, since it does not shape it.
     let add_host = |lab: &weir_lab::Lab| lab.add_host("network").unwrap();
     let arguments = "--relays 3 --set client.idle_circuit_timeout=1s --set client.buffer_limit=128MiB \
@@ -129,16 +135,21 @@ fn streams_aborted_while_stalled_leak_no_credit_memory_or_descriptors() {
         let get_usage = |node: &Node| (read_gauge(node, "reserved_bytes"), count_descriptors(node));
         let idle_usage: Vec<_> = nodes.iter().map(get_usage).collect();
 
-        let load = scenario.start_load(0, &format!("--stalled {STREAM_COUNT} --direction both --circuits 8"));
-        endpoints.iter().for_each(|node| wait_until_stalled(node, STREAM_COUNT));
-        load.abort();
+        // A generator that is filling 2,000 windows at once can be too late for the SOCKS5 handshake timeout.
+        let start_batch = |batch_count| {
+            let load = scenario.start_load(0, &format!("--stalled {BATCH_SIZE} --direction both --circuits 8"));
+            endpoints.iter().for_each(|node| wait_until_stalled(node, batch_count * BATCH_SIZE));
+            load
+        };
+        let loads: Vec<_> = (1..=STREAM_COUNT / BATCH_SIZE).map(start_batch).collect();
+        loads.into_iter().for_each(Load::abort);
         wait_until_idle();
         for (node, (idle_bytes, idle_descriptor_count)) in nodes.iter().zip(idle_usage) {
             let description =
                 format!("{} is back at {idle_bytes} bytes, {idle_descriptor_count} descriptors", node.name);
-            // A relay's reservation includes idle link credit, which moves with the client's link. The allowance is
-            // an eighth of what a leak of one cell for each stream would hold.
-            let allowance = if node.role == "relay" { (128 * STREAM_COUNT) as f64 } else { 0.0 };
+            // A relay's reservation includes up to 540 kB of idle credit for each link, which comes and goes. The
+            // allowance covers two links, and is about half of what a leak of one cell for each stream would hold.
+            let allowance = if node.role == "relay" { 1.1e6 } else { 0.0 };
             wait_until(&description, || {
                 let (reserved_bytes, descriptor_count) = get_usage(node);
                 // A node has at most four neighbors, with two connections each.
