@@ -12,6 +12,8 @@ use crate::{Instant, time::WindowedMinimum};
 const MIN_TIMEOUT: Duration = Duration::from_millis(1700);
 const MAX_TIMEOUT: Duration = Duration::from_millis(3000);
 const MIN_RTT_WINDOW: Duration = Duration::from_secs(60);
+/// How much longer than the RTT a reply may take before it is late.
+const REPLY_MARGIN: Duration = Duration::from_millis(300);
 /// Assumed until the first pong.
 const INITIAL_RTT: Duration = Duration::from_millis(200);
 
@@ -21,6 +23,8 @@ pub(super) struct Liveness {
     pub last_received_at: Instant,
     /// When the first ping since the last received byte was due.
     unanswered_since: Option<Instant>,
+    /// No pong has arrived since the last heartbeat, although other bytes may have.
+    is_pong_due: bool,
     pub is_silent: bool,
     smoothed_rtt: Option<Duration>,
     pub min_rtt: WindowedMinimum,
@@ -32,6 +36,7 @@ impl Liveness {
             heartbeat_interval,
             last_received_at: now,
             unanswered_since: None,
+            is_pong_due: false,
             is_silent: false,
             smoothed_rtt: None,
             min_rtt: WindowedMinimum::default(),
@@ -48,10 +53,12 @@ impl Liveness {
     /// Starts the timeout. The caller queues a ping.
     pub fn expect_reply(&mut self, now: Instant) {
         self.unanswered_since.get_or_insert(now);
+        self.is_pong_due = true;
     }
 
     pub fn record_rtt(&mut self, now: Instant, sample: Duration) {
         self.min_rtt.update(now, sample, MIN_RTT_WINDOW);
+        self.is_pong_due = false;
         // A pong that waited out an outage says nothing about the path.
         let sample = sample.min(MAX_TIMEOUT);
         self.smoothed_rtt = Some(self.smoothed_rtt.map_or(sample, |smoothed| (smoothed * 3 + sample) / 4));
@@ -67,7 +74,7 @@ impl Liveness {
 
     /// When the reply to the outstanding ping is late enough to start checking the alternatives.
     pub fn overdue_at(&self) -> Instant {
-        self.unanswered_since.map_or(Instant::NEVER, |since| since + self.rtt() + Duration::from_millis(300))
+        self.unanswered_since.map_or(Instant::NEVER, |since| since + self.rtt() + REPLY_MARGIN)
     }
 
     /// The earliest time at which a silent link can have failed unnoticed. After a sleep it is later than the last byte.
@@ -90,6 +97,8 @@ impl Liveness {
         match self.unanswered_since {
             _ if self.is_silent => Instant::NEVER,
             Some(since) => since + self.get_timeout(),
+            // A peer that cannot hear still sends its own ping, which must not delay detection by a whole interval.
+            None if self.is_pong_due => self.last_received_at + self.heartbeat_interval.min(self.rtt() + REPLY_MARGIN),
             None => self.last_received_at + self.heartbeat_interval,
         }
     }
