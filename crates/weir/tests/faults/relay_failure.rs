@@ -1,6 +1,7 @@
 //! The failure promise: a relay fails, both ends report it, and within 5 s each stream has resumed or been reset.
 
 use std::{
+    fs,
     io::{BufRead, BufReader},
     process::Stdio,
     thread,
@@ -11,7 +12,12 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use weir_endpoint::{ClientOptions, Reason, StreamError};
 use weir_lab::{BlackHole, Selector};
 
-use crate::{breaks::*, load::get_longest_pause_ms, scenario::*, support::*};
+use crate::{
+    breaks::*,
+    load::{Load, get_longest_pause_ms},
+    scenario::*,
+    support::*,
+};
 
 /// Options of `weir-load run`, and the number of streams that they open.
 pub type Traffic = (&'static str, usize);
@@ -41,18 +47,30 @@ impl Fault {
     }
 }
 
-/// Restarts client 1 until its path avoids `relay`.
-fn route_bystander_around(scenario: &mut Scenario<'_>, relay: &str) {
-    wait_until("the bystander's path avoids the relay", || {
+/// Starts probes on client 1, and returns them with the relay at `hop_index` of client 0, which their path avoids.
+fn start_bystander(scenario: &mut Scenario<'_>, hop_index: usize) -> (Load, String) {
+    // With a standby, the client could move to a path through the relay at any time.
+    let path = &scenario.clients[1].config;
+    fs::write(path, fs::read_to_string(path).unwrap().replace("[client]\n", "[client]\nstandby_circuits = false\n"))
+        .unwrap();
+    wait_for_value("the bystander's path avoids the relay", || {
+        scenario.get_client(1).kill();
+        scenario.restart_node("client-1");
         scenario.wait_until_reachable(1);
+        let load = scenario.start_load(1, "--probes 2");
+        scenario.wait_for_streams(1, 2);
+        let relay = scenario.wait_for_path(0).swap_remove(hop_index);
         let status = scenario.clients[1].get_status();
-        let is_avoiding = !status["sites"][0]["active_path"]["relays"].as_array().unwrap().contains(&relay.into());
-        if !is_avoiding {
-            scenario.get_client(1).kill();
-            scenario.restart_node("client-1");
+        if status["sites"][0]["active_path"]["relays"].as_array().unwrap().contains(&relay.as_str().into()) {
+            load.assert_success();
+            let connector = scenario.get_node("connector-0");
+            let count_events =
+                |event| connector.read_events(event).iter().filter(|it| it["peer"] == "client-1").count();
+            wait_until("the probes have closed", || count_events("stream_closed") == count_events("stream_opened"));
+            return None;
         }
-        is_avoiding
-    });
+        Some((load, relay))
+    })
 }
 
 fn check_resumption(fault: Fault, hop_index: usize, (options, stream_count): Traffic, access_rtt_ms: u64) {
@@ -60,14 +78,7 @@ fn check_resumption(fault: Fault, hop_index: usize, (options, stream_count): Tra
         scenario.add_access_link(0, create_link_config(10.0, access_rtt_ms));
         let load = scenario.start_load(0, options);
         scenario.wait_for_streams(0, stream_count);
-        let relay_name = wait_for_value("the path is stable", || {
-            let relay_name = scenario.wait_for_path(0).swap_remove(hop_index);
-            route_bystander_around(&mut scenario, &relay_name);
-            (scenario.wait_for_path(0)[hop_index] == relay_name).then_some(relay_name)
-        });
-        let bystander_load = scenario.start_load(1, "--probes 2");
-        scenario.wait_for_streams(1, 2);
-
+        let (bystander_load, relay_name) = start_bystander(&mut scenario, hop_index);
         let relay = scenario.get_node(&relay_name);
         let black_hole = fault.inject(&scenario, relay);
         let failed_at = SystemTime::now();
