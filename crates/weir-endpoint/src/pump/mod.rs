@@ -72,10 +72,15 @@ impl Attachment {
         }
     }
 
-    fn close(self, outcome: Outcome, mut report: Box<StreamReport>) {
+    fn close(self, mut outcome: Outcome, mut report: Box<StreamReport>) {
         let Self { socket, open_result, reports, is_open, .. } = self;
         if !is_open {
             report.kind = ReportKind::Refused;
+            // Whether the `Open` left just before or just after the connector went away makes no difference to a user.
+            if let Outcome::Reset(Reason::ConnectorLinkLost | Reason::ConnectorNotAttached) = outcome {
+                outcome = Outcome::Reset(Reason::SiteOffline);
+                report.cause.iter_mut().for_each(|cause| cause.reason = Reason::SiteOffline);
+            }
         }
         // The report goes first, so that a library stream finds it when it sees the pipe close.
         reports.into_iter().for_each(|reports| drop(reports.send_replace(Some(report.clone()))));
