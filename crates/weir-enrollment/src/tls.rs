@@ -6,7 +6,6 @@
 
 use std::{io, sync::Arc};
 
-use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
     ServerConfig, SignatureScheme,
@@ -99,9 +98,7 @@ macro_rules! implement_signature_methods {
             certificate: &CertificateDer<'_>,
             signed: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            let key = UnparsedPublicKey::new(&ED25519, decode_chain(certificate)?.newest_key().0);
-            key.verify(message, signed.signature()).map_err(|_| CertificateError::BadSignature)?;
-            Ok(HandshakeSignatureValid::assertion())
+            weir_transport::verify_handshake_signature(decode_chain(certificate)?.newest_key(), message, signed)
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {

@@ -24,5 +24,5 @@ pub use record::{
     RECORD_TRAILER_SIZE, RecordError, RecordLayer,
 };
 pub use socket::{DetachedSocket, Socket};
-pub use tls::{HandshakeError, LINK_ALPN, LinkTls, SecureConnection};
+pub use tls::{HandshakeError, LINK_ALPN, LinkTls, SecureConnection, verifier::verify_handshake_signature};
 pub use websocket::Tunnel;

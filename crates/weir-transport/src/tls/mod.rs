@@ -2,7 +2,7 @@
 
 #[cfg(test)]
 pub(crate) mod tests;
-mod verifier;
+pub(crate) mod verifier;
 
 use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
 

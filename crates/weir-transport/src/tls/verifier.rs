@@ -24,6 +24,19 @@ pub fn decode_key(encoded: &[u8]) -> Result<VerifyingKey, Error> {
     key.map(VerifyingKey).ok_or(CertificateError::BadEncoding.into())
 }
 
+/// Checks the Ed25519 signature of a TLS 1.3 handshake.
+pub fn verify_handshake_signature(
+    key: VerifyingKey,
+    message: &[u8],
+    signed: &DigitallySignedStruct,
+) -> Result<HandshakeSignatureValid, Error> {
+    let key = UnparsedPublicKey::new(&ED25519, key.0);
+    if signed.scheme != SignatureScheme::ED25519 || key.verify(message, signed.signature()).is_err() {
+        return Err(CertificateError::BadSignature.into());
+    }
+    Ok(HandshakeSignatureValid::assertion())
+}
+
 /// Accepts only this server key.
 #[derive(Debug)]
 pub struct PinnedKey(pub VerifyingKey);
@@ -50,11 +63,7 @@ macro_rules! implement_signature_methods {
             key: &CertificateDer<'_>,
             signed: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            let key = UnparsedPublicKey::new(&ED25519, decode_key(key)?.0);
-            if signed.scheme != SignatureScheme::ED25519 || key.verify(message, signed.signature()).is_err() {
-                return Err(CertificateError::BadSignature.into());
-            }
-            Ok(HandshakeSignatureValid::assertion())
+            verify_handshake_signature(decode_key(key)?, message, signed)
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
