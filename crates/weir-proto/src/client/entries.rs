@@ -14,7 +14,10 @@ use weir_directory::{Directory, DirectoryError, Name, Scope, path::draw_load_cos
 use super::Client;
 use crate::{
     Instant,
-    endpoint::CircuitKey,
+    endpoint::{
+        CircuitKey,
+        timeouts::{DIAL_TIMEOUT, UNKNOWN_RTT},
+    },
     link::{Dial, Link, LinkId, LinkOptions, credit::CreditPolicy},
     relay::{MAX_GOSSIP_SIZE, insert_statuses},
     time::Backoff,
@@ -25,12 +28,9 @@ use crate::{
 const ACTIVE_HEARTBEAT: Duration = Duration::from_secs(1);
 /// Below the idle timeout of nearly every NAT and proxy.
 const IDLE_HEARTBEAT: Duration = Duration::from_secs(25);
-/// Long enough to discover a proxy over a satellite link.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_DIAL_STAGGER: Duration = Duration::from_millis(300);
 const MAX_CONCURRENT_DIALS: usize = 4;
 const MAX_ENTRY_COUNT: usize = 8;
-const UNKNOWN_RTT: Duration = Duration::from_millis(500);
 const STATUS_MAX_AGE: Duration = Duration::from_secs(30);
 const MAX_SITES_PER_QUERY: usize = 8;
 const UNREACHABLE_PENALTY: Duration = Duration::from_secs(5);

@@ -6,6 +6,8 @@ mod entries;
 mod failover;
 mod inspect;
 mod routing;
+mod sessions;
+mod spare;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -17,9 +19,9 @@ pub use self::inspect::{ClientSnapshot, LinkSnapshot, PingResult, SessionSnapsho
 use self::{
     builder::CircuitState,
     entries::Entries,
-    failover::SessionState,
     inspect::Ping,
     routing::{Request, Route},
+    sessions::SessionState,
 };
 use crate::{
     Instant, Node,

@@ -8,18 +8,18 @@ use weir_directory::{ConnectorStatus, Directory, DirectoryError, Name, SignedSta
 use super::Connector;
 use crate::{
     Instant,
-    endpoint::CircuitKey,
+    endpoint::{
+        CircuitKey,
+        timeouts::{DIAL_TIMEOUT, UNKNOWN_RTT},
+    },
     link::{Dial, Link, LinkId, LinkOptions, credit::CreditPolicy},
     relay::{ACTIVE_HEARTBEAT, MAX_GOSSIP_SIZE, STATUS_REFRESH_INTERVAL},
     time::Backoff,
     wire::{CloseReason, Gossip},
 };
 
-/// Long enough to discover a proxy.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A relay that has not answered by then is passed over, although its dial goes on.
 const SLOW_DIAL: Duration = Duration::from_secs(1);
-const UNKNOWN_RTT: Duration = Duration::from_millis(500);
 const SETTLED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const LOAD_CHANGE_INTERVAL: Duration = Duration::from_secs(3);
 /// The status must fit in one gossip, so it lists this many unhealthy services at most.

@@ -7,7 +7,10 @@ use weir_directory::{AdmissionError, Name, Role, SignedCredential};
 use super::Connector;
 use crate::{
     Instant,
-    endpoint::{Circuit, CircuitKey, RESUME_TIMEOUT, SessionKey},
+    endpoint::{
+        Circuit, CircuitKey, SessionKey,
+        timeouts::{RECONNECT_TIMEOUT, RESUME_TIMEOUT},
+    },
     handshake::{CONNECTOR_HOP_INDEX, Responder},
     link::LinkId,
     wire::{
@@ -19,8 +22,6 @@ const HANDSHAKE_COST: Duration = Duration::from_micros(250);
 /// About one second of work. Standby circuits may fill only a quarter of it.
 const MAX_PENDING_HANDSHAKES: usize = 4096;
 const BUSY_RETRY_MS: u32 = 500;
-/// A client whose link closed is either dead or already dialing again, which takes 7 round trips.
-const RECONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 /// A silent client is reported this long after its last byte, at most.
 const CLIENT_SILENCE: Duration = Duration::from_secs(2);
 /// A session without streams or a circuit is remembered for this long beyond the roaming timeout, so that a retried

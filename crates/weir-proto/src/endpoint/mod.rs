@@ -14,6 +14,7 @@ mod session;
 mod stream;
 #[cfg(test)]
 mod tests;
+pub(crate) mod timeouts;
 
 use std::collections::VecDeque;
 
@@ -23,7 +24,7 @@ use weir_directory::Name;
 pub use self::report::{ReportKind, StreamId, StreamReport};
 pub(crate) use self::{
     circuit::Circuit,
-    session::{RESUME_TIMEOUT, Session},
+    session::Session,
     stream::{Phase, Stream},
 };
 use crate::{

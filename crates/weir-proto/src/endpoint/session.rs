@@ -14,8 +14,6 @@ use crate::{
     wire::{Lane, Message, Outcome, Reason, Teardown},
 };
 
-/// Counted from the failure, not from its detection. The rest of the promised 5 s covers timers and the teardown's trip.
-pub(crate) const RESUME_TIMEOUT: Duration = Duration::from_millis(4500);
 /// Stateless replies beyond this are dropped. The far end's probes ask for them again.
 const MAX_REPLY_COUNT: usize = 4096;
 /// What a session's streams may send together on the interactive lane, keystrokes aside.

@@ -1,0 +1,293 @@
+//! The life of a session: its creation, its activation on a circuit, and its removal.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use weir_directory::{Name, path::Path};
+
+use super::{Client, Route, blame::SHORT_PENALTY, builder::Stage, entries::is_clearly_lower};
+use crate::{
+    Instant,
+    endpoint::{CircuitKey, SessionKey, timeouts::RESUME_TIMEOUT},
+    time::{Backoff, to_u32},
+    wire::{Message, Reason, Teardown},
+};
+
+/// After a failover, the new standby is built within one to two times this, which spreads a storm of rebuilds.
+const STANDBY_REBUILD_DELAY: Duration = Duration::from_millis(500);
+
+pub(super) struct SessionState {
+    pub route: Route,
+    pub excluded_connectors: Vec<Name>,
+    /// The connector process that holds the streams. It is set by the first activation.
+    pub incarnation: Option<u64>,
+    /// The connector has answered an `Activate`, so it must know the session.
+    pub is_established: bool,
+    /// New streams may join.
+    pub is_accepting: bool,
+    /// The next circuit, ready or being built.
+    pub spare: Option<CircuitKey>,
+    /// Circuits that the session has left, until the connector has left them too, and a standby that is being
+    /// replaced, until its successor is ready.
+    pub previous_circuits: Vec<CircuitKey>,
+    pub activation_sent_at: Option<Instant>,
+    /// The connector may have reported an interruption that only an `Activate` ends.
+    pub needs_activation: bool,
+    pub backoff: Backoff,
+    pub overlap_backoff: Backoff,
+    /// When a relay failure last took a ready circuit, and the earliest time for the next standby.
+    pub relay_failure: Option<(Instant, Instant)>,
+    pub activated_at: Instant,
+    /// When a build first found that the site has no connector for this session.
+    pub offline_since: Option<Instant>,
+    pub last_used_at: Instant,
+}
+
+impl Client {
+    pub(super) fn create_session(&mut self, now: Instant, route: Route, excluded_connectors: Vec<Name>) -> SessionKey {
+        let key = self.engine.create_session(self.rng.random(), None);
+        self.routes.entry(route.clone()).or_default().push(key);
+        let state = SessionState {
+            route,
+            excluded_connectors,
+            incarnation: None,
+            is_established: false,
+            is_accepting: true,
+            spare: None,
+            previous_circuits: Vec::new(),
+            activation_sent_at: None,
+            needs_activation: false,
+            backoff: Backoff::default(),
+            overlap_backoff: Backoff::default(),
+            relay_failure: None,
+            activated_at: now,
+            offline_since: None,
+            last_used_at: now,
+        };
+        self.sessions.insert(key, state);
+        self.changed_sessions.push(key);
+        if self.sessions.len() == 1 {
+            self.request_tick();
+        }
+        key
+    }
+
+    /// Resets the session's streams and destroys its circuits.
+    pub(super) fn remove_session(&mut self, now: Instant, key: SessionKey, reason: Reason) {
+        self.engine.reset_session(now, key, reason);
+        let Some(state) = self.sessions.remove(key) else { return };
+        for circuit in state.previous_circuits.into_iter().chain(state.spare).chain(self.engine.sessions[key].circuit) {
+            self.remove_circuit(circuit, Reason::Finished);
+        }
+        self.engine.sessions.remove(key);
+        if let Some(keys) = self.routes.get_mut(&state.route) {
+            keys.retain(|&other| other != key);
+            if keys.is_empty() {
+                self.routes.remove(&state.route);
+            }
+        }
+        self.fail_pings(key, reason);
+    }
+
+    /// Gives up a session whose connector cannot be reached. Streams that no service can have seen start again.
+    pub(super) fn abandon_session(&mut self, now: Instant, key: SessionKey, reason: Reason) {
+        self.reroute_streams(now, key, false);
+        self.remove_session(now, key, reason);
+    }
+
+    pub(super) fn get_active_path(&self, key: SessionKey) -> Option<&Path> {
+        self.circuits.get(self.engine.sessions.get(key)?.circuit?)?.path.as_ref()
+    }
+
+    pub(super) fn is_circuit_usable(&self, key: CircuitKey) -> bool {
+        self.circuits.get(key).is_some_and(|state| state.is_ready() && self.is_link_usable(state.link))
+    }
+
+    pub(super) fn is_circuit_draining(&self, key: CircuitKey) -> bool {
+        self.circuits.get(key).is_none_or(|state| state.is_draining || self.entries.is_retiring(state.link))
+    }
+
+    fn estimate_rtt(&self, key: CircuitKey) -> Duration {
+        let state = &self.circuits[key];
+        self.get_entry_rtt(state.link) + state.path.as_ref().map_or(Duration::ZERO, |path| path.estimated_rtt)
+    }
+
+    pub(super) fn is_build_urgent(&self, key: SessionKey) -> bool {
+        let active = self.engine.sessions[key].circuit;
+        active.is_none_or(|circuit| !self.is_circuit_usable(circuit) || self.is_circuit_draining(circuit))
+    }
+
+    /// Takes the next step for the session. Returns whether nothing is in progress.
+    pub(super) fn maintain_session(&mut self, now: Instant, key: SessionKey) -> bool {
+        if !self.sessions.contains_key(key) || !self.check_deadlines(now, key) {
+            return true;
+        }
+        if let Some(spare) = self.sessions[key].spare {
+            if let Some(teardown) = self.check_build_timeout(now, spare) {
+                self.handle_circuit_lost(now, spare, &teardown, now);
+                return false;
+            }
+            // A ready spare on a silent link is kept while the client is offline, because that link may revive first.
+            let link = self.circuits[spare].link;
+            let is_stranded = (!self.is_link_usable(link) && self.is_online())
+                || (self.is_build_urgent(key) && !self.circuits[spare].is_ready() && self.is_link_failing(now, link));
+            if is_stranded {
+                self.defer_standby(now, key);
+            }
+            if is_stranded || self.is_circuit_draining(spare) {
+                self.remove_circuit(spare, Reason::Finished);
+            } else if self.is_overlap_retry_due(now, key, spare) {
+                let state = &mut self.sessions[key];
+                state.previous_circuits.extend(state.spare.take());
+            }
+        }
+        if let Some(circuit) = self.select_next_circuit(key) {
+            self.activate_circuit(now, key, circuit);
+        }
+        let needs_spare =
+            self.is_build_urgent(key) || (self.config.standby_circuits && self.sessions[key].is_established);
+        let is_deferred =
+            !self.is_build_urgent(key) && self.sessions[key].relay_failure.is_some_and(|(_, due_at)| now < due_at);
+        if needs_spare && !is_deferred && self.sessions[key].spare.is_none() {
+            self.build_spare(now, key);
+        }
+        let Some(state) = self.sessions.get(key) else { return true };
+        let is_spare_settled = match state.spare {
+            Some(spare) => self.circuits[spare].is_ready() && state.overlap_backoff.failure_count() != 1,
+            None => !needs_spare || is_deferred || !state.backoff.is_due(now + super::SETTLED_TICK_INTERVAL),
+        };
+        is_spare_settled && state.activation_sent_at.is_none() && !self.is_build_urgent(key)
+    }
+
+    /// Returns whether the session still exists.
+    fn check_deadlines(&mut self, now: Instant, key: SessionKey) -> bool {
+        let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
+        if !session.streams.is_empty() {
+            state.last_used_at = now;
+        }
+        // A session that is not working keeps trying only while something waits for it.
+        let idle_timeout = if session.circuit.is_some() && state.is_accepting {
+            self.config.idle_circuit_timeout
+        } else {
+            RESUME_TIMEOUT
+        };
+        if now - state.last_used_at > idle_timeout {
+            self.remove_session(now, key, Reason::Timeout);
+            return false;
+        }
+        if !self.check_interruption(now, key) {
+            return false;
+        }
+        let (session, state) = (&self.engine.sessions[key], &self.sessions[key]);
+        if let (Some(sent_at), Some(circuit)) = (state.activation_sent_at, session.circuit)
+            && now - sent_at > SHORT_PENALTY + 2 * session.rtt
+            && self.is_circuit_usable(circuit)
+            && self.links.get(self.circuits[circuit].link).is_some_and(|link| !link.is_overdue(now))
+        {
+            self.handle_circuit_lost(now, circuit, &Teardown::new(Reason::Timeout), now);
+        }
+        self.sessions.contains_key(key)
+    }
+
+    /// Returns the circuit that the session should be activated on now, if any.
+    fn select_next_circuit(&self, key: SessionKey) -> Option<CircuitKey> {
+        let (session, state) = (&self.engine.sessions[key], &self.sessions[key]);
+        let spare = state.spare.filter(|&spare| self.is_circuit_usable(spare));
+        let Some(active) = session.circuit else {
+            return spare.or(state.previous_circuits.iter().copied().find(|&it| self.is_circuit_usable(it)));
+        };
+        if !self.is_circuit_usable(active) {
+            // If the client's own network is down, the spare's link is silent too but may not have been declared so.
+            let silent_since = self.links.get(self.circuits[active].link)?.overdue_at();
+            let was_heard = |circuit: &CircuitKey| {
+                self.is_circuit_usable(*circuit)
+                    && self
+                        .links
+                        .get(self.circuits[*circuit].link)
+                        .is_some_and(|link| link.last_received_at() >= silent_since)
+            };
+            return spare.into_iter().chain(state.previous_circuits.iter().copied()).find(was_heard);
+        }
+        if state.needs_activation {
+            return Some(active);
+        }
+        let is_better = |&spare: &CircuitKey| {
+            self.is_circuit_draining(active) || is_clearly_lower(self.estimate_rtt(spare), self.estimate_rtt(active))
+        };
+        spare.filter(|spare| state.activation_sent_at.is_none() && is_better(spare))
+    }
+
+    fn activate_circuit(&mut self, now: Instant, key: SessionKey, circuit: CircuitKey) {
+        let (session, state) = (&mut self.engine.sessions[key], &mut self.sessions[key]);
+        let circuit_state = &self.circuits[circuit];
+        let (Stage::Ready { incarnation, rtt }, Some(path)) = (&circuit_state.stage, &circuit_state.path) else {
+            return;
+        };
+        state.spare.take_if(|spare| *spare == circuit);
+        state.previous_circuits.retain(|&previous| previous != circuit);
+        state.previous_circuits.extend(session.circuit.filter(|&active| active != circuit));
+        state.backoff = Backoff::default();
+        if state.is_established {
+            state.backoff.postpone(now, STANDBY_REBUILD_DELAY, &mut self.rng);
+        }
+        (state.incarnation, state.activation_sent_at, state.needs_activation) = (Some(*incarnation), Some(now), false);
+        state.activated_at = now;
+        (session.peer, session.rtt) = (Some(path.connector.clone()), *rtt);
+        session.epoch += 1;
+        // The silent link has revived with its circuit, so no relay has failed and the answer is worth waiting for.
+        if let Some(interruption) = session.interruption.as_mut().filter(|_| session.circuit == Some(circuit)) {
+            interruption.timeout = interruption.timeout.max(now - interruption.failed_at + 3 * *rtt);
+        }
+        let message = Message::Activate {
+            session: session.id,
+            epoch: session.epoch,
+            is_new: !state.is_established,
+            rtt_us: to_u32(rtt.as_micros()),
+            cause: session.interruption.as_ref().map(|interruption| interruption.cause.reason),
+        };
+        tracing::debug!(event = "circuit_activated", relays = ?path.relays, connector = %path.connector);
+        let (link, has_streams) = (circuit_state.link, !session.streams.is_empty());
+        self.engine.activate_session(now, key, circuit, message);
+        if has_streams {
+            self.watch_link(now, link);
+        }
+    }
+
+    pub(super) fn handle_activated(&mut self, now: Instant, circuit: CircuitKey, epoch: u32, is_known: bool) {
+        let Some(key) = self.engine.circuits.get(circuit).and_then(|circuit| circuit.session) else { return };
+        if epoch != self.engine.sessions[key].epoch || self.sessions[key].needs_activation {
+            return;
+        }
+        if !is_known {
+            self.reroute_streams(now, key, true);
+            return self.remove_session(now, key, Reason::StreamUnknown);
+        }
+        self.engine.confirm_session(now, key);
+        let state = &mut self.sessions[key];
+        (state.is_established, state.activation_sent_at) = (true, None);
+        self.remove_previous_circuits(key);
+        self.changed_sessions.push(key);
+    }
+
+    fn remove_previous_circuits(&mut self, key: SessionKey) {
+        for previous in std::mem::take(&mut self.sessions[key].previous_circuits) {
+            self.remove_circuit(previous, Reason::Finished);
+        }
+    }
+
+    pub(super) fn handle_circuit_ready(&mut self, now: Instant, circuit: CircuitKey, incarnation: u64) {
+        let key = self.circuits[circuit].session;
+        if self.sessions[key].incarnation.is_some_and(|pinned| pinned != incarnation) {
+            // The connector has restarted. Bytes that its predecessor may have delivered are never sent again.
+            return self.abandon_session(now, key, Reason::StreamUnknown);
+        }
+        if self.sessions[key].activation_sent_at.is_none() && !self.is_build_urgent(key) {
+            self.remove_previous_circuits(key);
+        }
+        self.changed_sessions.push(key);
+        // A build slot is free, and other sessions may be waiting for one.
+        if self.build_count.is_multiple_of(16) && self.sessions.len() > 16 {
+            self.tick_at = self.tick_at.min(now + Duration::from_micros(self.sessions.len() as u64));
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Decides when and from which entry relay a session's next circuit is built.
+
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::Client;
+use crate::{
+    Instant,
+    endpoint::{CircuitKey, SessionKey},
+    time::Backoff,
+    wire::{Reason, Teardown},
+};
+
+/// After a relay failure, standbys are also spread over this long. All at once, they would saturate the other relays.
+const STANDBY_REBUILD_SPREAD: Duration = Duration::from_secs(10);
+/// While a relay is down there may be no disjoint path, so looking for one early only prolongs the storm.
+const OVERLAP_RETRY_HOLD: Duration = Duration::from_secs(60);
+/// How long a standby waits for an entry relay of its own before it shares the active one.
+const SECOND_ENTRY_WAIT: Duration = Duration::from_secs(2);
+/// How long a new session tries a site that has no attached connector, which covers a connector's restart.
+const SITE_OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Two paths of three relays each.
+const DISJOINT_RELAY_COUNT: usize = 6;
+
+impl Client {
+    pub(super) fn build_spare(&mut self, now: Instant, key: SessionKey) {
+        let (is_urgent, state) = (self.is_build_urgent(key), &self.sessions[key]);
+        if !state.backoff.is_due(now) || !self.can_start_build(is_urgent) {
+            return;
+        }
+        let avoided_relays = self.get_active_path(key).map_or(&[][..], |path| &path.relays);
+        let Some((link, is_disjoint)) = self.select_entry(now, avoided_relays) else { return };
+        if self.entries.is_retiring(link)
+            || (!is_urgent && !is_disjoint && now - state.activated_at < SECOND_ENTRY_WAIT)
+        {
+            return;
+        }
+        if !is_urgent
+            && !is_disjoint
+            && state.overlap_backoff.failure_count() > 0
+            && self.replace_overlapping_entry(key)
+        {
+            // The next relay to be dialed may overlap too.
+            return self.sessions[key].backoff.postpone(now, SECOND_ENTRY_WAIT, &mut self.rng);
+        }
+        match self.start_build(now, key, link) {
+            Ok(circuit) => self.sessions[key].spare = Some(circuit),
+            Err(reason) => self.record_build_failure(now, key, &Teardown::new(reason)),
+        }
+    }
+
+    /// A standby that had to share a relay is built again from time to time, in case that relay is no longer needed.
+    pub(super) fn is_overlap_retry_due(&mut self, now: Instant, key: SessionKey, spare: CircuitKey) -> bool {
+        let (Some(active), Some(standby)) = (self.get_active_path(key), &self.circuits[spare].path) else {
+            return false;
+        };
+        let is_held = self.sessions[key].relay_failure.is_some_and(|(time, _)| now - time < OVERLAP_RETRY_HOLD);
+        if !self.circuits[spare].is_ready() || self.is_build_urgent(key) || is_held {
+            return false;
+        }
+        let is_overlapping = standby.relays.iter().any(|relay| active.relays.contains(relay))
+            && self.directory.enrolled_relays().nth(DISJOINT_RELAY_COUNT - 1).is_some();
+        let backoff = &mut self.sessions[key].overlap_backoff;
+        if !is_overlapping {
+            *backoff = Backoff::default();
+            return false;
+        }
+        let (is_due, is_first) = (backoff.is_due(now), backoff.failure_count() == 0);
+        if is_due {
+            backoff.record_failure(now, Duration::from_secs(2), Duration::from_secs(300), &mut self.rng);
+        }
+        is_due && !is_first
+    }
+
+    /// Retires an entry relay that is also on the session's active path and carries only the standby that is being
+    /// replaced, so that another is dialed. Returns whether it did.
+    fn replace_overlapping_entry(&mut self, key: SessionKey) -> bool {
+        let (Some(path), previous) = (self.get_active_path(key), &self.sessions[key].previous_circuits) else {
+            return false;
+        };
+        let overlapping = self.links.iter().find(|(id, link)| {
+            path.relays[1..].contains(&link.peer().name)
+                && !self.entries.is_retiring(*id)
+                && link.circuits().all(|circuit| previous.contains(&circuit))
+        });
+        let Some(id) = overlapping.map(|(id, _)| id) else { return false };
+        self.retire_entry(id);
+        true
+    }
+
+    pub(super) fn defer_standby(&mut self, now: Instant, key: SessionKey) {
+        self.sessions[key].relay_failure = Some((now, now + STANDBY_REBUILD_SPREAD.mul_f64(self.rng.random())));
+    }
+
+    pub(super) fn get_next_standby_time(&self, now: Instant) -> Instant {
+        let times = self.sessions.values().filter_map(|state| Some(state.relay_failure?.1));
+        times.filter(|&due_at| now < due_at).min().unwrap_or(Instant::NEVER)
+    }
+
+    pub(super) fn record_build_failure(&mut self, now: Instant, key: SessionKey, teardown: &Teardown) {
+        tracing::debug!(event = "circuit_lost", detail = %teardown);
+        let is_urgent = self.is_build_urgent(key);
+        let state = &mut self.sessions[key];
+        let (first, longest) = if is_urgent { (20, 500) } else { (1000, 30_000) };
+        state.backoff.record_failure(now, Duration::from_millis(first), Duration::from_millis(longest), &mut self.rng);
+        // An urgent build goes on elsewhere, since the node that refused is now penalized.
+        if !is_urgent || state.backoff.failure_count() > 1 {
+            let retry_after =
+                Duration::from_millis(teardown.retry_after_ms.min(if is_urgent { 500 } else { 10_000 }).into());
+            state.backoff.postpone(now, retry_after, &mut self.rng);
+        }
+        let is_connector_missing =
+            matches!(teardown.reason, Reason::SiteOffline | Reason::ConnectorNotAttached | Reason::ConnectorLinkLost);
+        if state.incarnation.is_none() {
+            let is_hopeless =
+                is_connector_missing || matches!(teardown.reason, Reason::IdentityLimit | Reason::Refused(_));
+            let has_no_replica = teardown.reason == Reason::SiteOffline && !state.excluded_connectors.is_empty();
+            if is_hopeless && (now - *state.offline_since.get_or_insert(now) > SITE_OFFLINE_TIMEOUT || has_no_replica) {
+                let reason = if is_connector_missing { Reason::SiteOffline } else { teardown.reason };
+                self.fail_requests(now, key, reason);
+                self.remove_session(now, key, reason);
+            }
+        } else if is_connector_missing && self.engine.sessions[key].circuit.is_none() {
+            // The connector is probably gone. Its streams wait out their timeout, and new ones go to a replica.
+            self.stop_accepting(now, key);
+        }
+    }
+}
