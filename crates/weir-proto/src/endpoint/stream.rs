@@ -79,6 +79,8 @@ pub(crate) struct Stream {
     created_at: Instant,
 
     reservation: Reservation,
+    /// What the driver may be reading from the socket, possibly on another thread. It stays reserved until written.
+    read_capacity: usize,
     window: usize,
     estimator: WindowEstimator,
     interactive_allowance: TokenBucket,
@@ -110,7 +112,8 @@ impl Stream {
     }
 
     fn get_needed_bytes(&self, receive_bytes: usize, extra_send_bytes: usize) -> usize {
-        STREAM_OVERHEAD + receive_bytes + (self.send.retained() + extra_send_bytes).max(MIN_SEND_BUFFER)
+        let send_bytes = self.send.retained() + extra_send_bytes.max(self.read_capacity);
+        STREAM_OVERHEAD + receive_bytes + send_bytes.max(MIN_SEND_BUFFER)
     }
 
     pub(super) fn release_surplus(&mut self) {
@@ -197,6 +200,7 @@ impl Engine {
             is_aborting: false,
             created_at: now,
             reservation,
+            read_capacity: 0,
             window: MIN_WINDOW,
             estimator: WindowEstimator::default(),
             interactive_allowance: TokenBucket::new(INTERACTIVE_RATE, INTERACTIVE_BURST as f64),
@@ -234,13 +238,14 @@ impl Engine {
         if !stream.try_reserve(stream.get_receive_commitment(), capacity) {
             capacity = capacity.min(MIN_SEND_BUFFER.saturating_sub(stream.send.retained()));
         }
-        stream.is_read_blocked = capacity == 0;
+        (stream.read_capacity, stream.is_read_blocked) = (capacity, capacity == 0);
         capacity
     }
 
     /// Takes bytes from the application, at most the reserved capacity. Empty `data` only returns the reservation.
     pub fn write_stream(&mut self, now: Instant, key: StreamKey, data: &[u8]) {
         let Some(stream) = self.streams.get_mut(key).filter(|stream| stream.is_live()) else { return };
+        stream.read_capacity = 0;
         if data.is_empty() {
             return stream.release_surplus();
         }
@@ -282,6 +287,14 @@ impl Engine {
     /// Returns the bytes that are ready for the application, in two parts.
     pub fn peek_stream(&self, key: StreamKey) -> [&[u8]; 2] {
         self.streams.get(key).map_or([&[], &[]], |stream| stream.receive.peek())
+    }
+
+    /// Whether the far end's FIN directly follows the bytes of [`Self::peek_stream`].
+    pub fn has_stream_fin(&self, key: StreamKey) -> bool {
+        self.streams.get(key).map(|stream| &stream.receive).is_some_and(|receive| {
+            let ready_size: usize = receive.peek().iter().map(|part| part.len()).sum();
+            receive.get_ack().0 > receive.delivered() + ready_size as u64
+        })
     }
 
     /// The application's socket has taken bytes from [`Self::peek_stream`].
