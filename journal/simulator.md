@@ -90,7 +90,6 @@ five backlogged ones on a 16 Mbit/s link. Shares among the four clients of that 
 A link of 128 kbit/s and 600 ms, saturated both ways, resets no stream and delivers 49% of its rate. Both cases are
 ignored tests: `cargo test -p weir-sim -- --ignored --nocapture`.
 
-A flipped floor bit in a cell's header does not end the circuit. Each sender chooses that bit for its own hop, so no
-layer covers it. It changes which memory pays for the cell and no delivered byte.
+A flipped floor bit in a cell's header did not end the circuit, so cells no longer have a header (`cell-format.md`).
 
 A relay whose budget hovers around half used sends `Reclaim` and grants the same credit again every second.

@@ -25,7 +25,7 @@ pub trait Node {
 
     fn next_deadline(&self) -> Instant;
 
-    /// Writes the plaintext of one record to `buffer`, which holds at least one cell, and returns its length.
+    /// Writes the plaintext of one record to `buffer`, which holds at least a run of one cell, and returns its length.
     fn poll_transmit(&mut self, now: Instant, link: LinkId, connection: Connection, buffer: &mut [u8]) -> usize;
 
     /// Handles what [`Node::handle_record`] found in a record. An error closes the link.

@@ -1,5 +1,5 @@
 //! Onion layers. The layer of hop `i` covers the body and every deeper tag slot, and puts its tag in slot `i`.
-//! Shallower slots must be zero, so no bit of a payload is unauthenticated. The nonce is the lane and that lane's
+//! Shallower slots must be zero, so no bit of a cell is unauthenticated. The nonce is the lane and that lane's
 //! cell counter, so a dropped, replayed, reordered or relabelled cell fails like an altered one.
 
 use aegis::aegis128l::Aegis128L;
@@ -88,7 +88,7 @@ mod tests {
     use proptest::{collection::vec, prelude::*};
 
     use super::*;
-    use crate::wire::{BODY_SIZE, PAYLOAD_SIZE, get_body, get_body_mut};
+    use crate::wire::{BODY_SIZE, CELL_SIZE, get_body, get_body_mut};
 
     /// Returns the sealing side and the opening side of each hop.
     fn create_layers(key: [u8; 16]) -> (Vec<Layer>, Vec<Layer>) {
@@ -100,10 +100,42 @@ mod tests {
     }
 
     fn seal_body(layers: &mut [Layer], lane: Lane, body: &[u8]) -> Payload {
-        let mut payload = [0; PAYLOAD_SIZE];
+        let mut payload = [0; CELL_SIZE];
         get_body_mut(&mut payload).copy_from_slice(body);
         layers.iter_mut().rev().for_each(|layer| layer.seal(lane, &mut payload));
         payload
+    }
+
+    fn flip_bit(payload: &mut Payload, bit: usize) {
+        payload[bit / 8] ^= 1 << (bit % 8);
+    }
+
+    #[test]
+    fn the_next_hop_catches_every_flipped_bit_of_a_forward_cell() {
+        for (hop, bit) in (0..HOP_COUNT).flat_map(|hop| (0..8 * CELL_SIZE).map(move |bit| (hop, bit))) {
+            let (mut sealing, mut opening) = create_layers([1; 16]);
+            let mut payload = seal_body(&mut sealing[hop..], Lane::Bulk, &[7; BODY_SIZE]);
+            flip_bit(&mut payload, bit);
+            assert_eq!(opening[hop].open(Lane::Bulk, &mut payload), Err(IntegrityError), "bit {bit} at hop {hop}");
+        }
+    }
+
+    #[test]
+    fn a_relay_or_the_client_catches_every_flipped_bit_of_a_backward_cell() {
+        for (hop, bit) in (0..HOP_COUNT).flat_map(|hop| (0..8 * CELL_SIZE).map(move |bit| (hop, bit))) {
+            let (mut sealing, mut opening) = create_layers([1; 16]);
+            let mut payload = seal_body(&mut sealing[hop..], Lane::Bulk, &[7; BODY_SIZE]);
+            flip_bit(&mut payload, bit);
+            let is_forwarded = sealing[..hop].iter_mut().rev().all(|layer| {
+                let is_valid = are_slots_unused(&payload, layer.hop_index);
+                layer.seal(Lane::Bulk, &mut payload);
+                is_valid
+            });
+            let mut results =
+                opening.iter_mut().map(|it| it.open(Lane::Bulk, &mut payload).map(|()| is_innermost(&payload)));
+            let result = results.find(|result| *result != Ok(false));
+            assert!(!is_forwarded || result == Some(Err(IntegrityError)), "bit {bit} after hop {hop}");
+        }
     }
 
     proptest! {
@@ -123,18 +155,6 @@ mod tests {
                     prop_assert_eq!([is_innermost(&payload), get_body(&payload) == body], [hop == last_hop; 2]);
                 }
             }
-        }
-
-        #[test]
-        fn the_next_hop_catches_a_flipped_bit(
-            key: [u8; 16],
-            hop in 0..HOP_COUNT,
-            bit in prop_oneof![0..8 * HOP_COUNT * TAG_SIZE, 0..8 * PAYLOAD_SIZE],
-        ) {
-            let (mut sealing, mut opening) = create_layers(key);
-            let mut payload = seal_body(&mut sealing[hop..], Lane::Bulk, &[7; BODY_SIZE]);
-            payload[bit / 8] ^= 1 << (bit % 8);
-            prop_assert_eq!(opening[hop].open(Lane::Bulk, &mut payload), Err(IntegrityError));
         }
 
         #[test]

@@ -7,7 +7,7 @@ use weir_directory::VerifyingKey;
 use weir_proto::{
     Instant, Node,
     link::{Action, Connection, Dial, LinkId},
-    wire::{CELL_SIZE, CloseReason, Frame, Hello, Item, MAX_RECORD_SIZE, Purpose, read_item},
+    wire::{CELL_SIZE, CloseReason, Frame, Hello, Item, MAX_RECORD_SIZE, Purpose, RUN_HEADER_SIZE, read_item},
 };
 
 use crate::{
@@ -232,7 +232,8 @@ impl Simulation {
 
     fn write_records(&mut self, worker: usize, link: LinkId, connection: Connection, socket: SocketId) {
         while let capacity @ 1.. = self.network.poll_send_capacity(socket) {
-            let (now, buffer) = (self.clock.now, &mut self.record_buffer[..capacity.clamp(CELL_SIZE, MAX_RECORD_SIZE)]);
+            let capacity = capacity.clamp(RUN_HEADER_SIZE + CELL_SIZE, MAX_RECORD_SIZE);
+            let (now, buffer) = (self.clock.now, &mut self.record_buffer[..capacity]);
             let length =
                 with_node!(self.workers[worker].machine, it => it.poll_transmit(now, link, connection, buffer));
             if length == 0 {
@@ -262,7 +263,7 @@ fn describe_record(mut record: Vec<u8>) -> String {
     let (mut rest, mut descriptions) = (record.as_mut_slice(), Vec::new());
     while !rest.is_empty() {
         descriptions.push(match read_item(&mut rest) {
-            Ok(Item::Cell(header, _)) => format!("Cell({}, {:?})", header.circuit.0, header.lane),
+            Ok(Item::Run(header, cells)) => format!("Run({}, {:?}, {})", header.circuit.0, header.lane, cells.len()),
             Ok(Item::Frame(Frame::Gossip { .. })) => "Gossip".into(),
             Ok(Item::Frame(Frame::Create { circuit, .. })) => format!("Create({})", circuit.0),
             Ok(Item::Frame(Frame::Created { circuit, .. })) => format!("Created({})", circuit.0),

@@ -239,8 +239,9 @@ impl Node for Client {
     ) -> Result<(), CloseReason> {
         let mut failure = None;
         match incoming {
-            Incoming::Cell { circuit, lane, payload } => {
-                failure = self.handle_cell(now, circuit, lane, payload).err().map(|reason| (circuit, reason));
+            Incoming::Cells { circuit, lane, payloads } => {
+                let result = payloads.iter_mut().try_for_each(|it| self.handle_cell(now, circuit, lane, it));
+                failure = result.err().map(|reason| (circuit, reason));
             }
             Incoming::Created { circuit, handshake } => {
                 failure = self.handle_reply(now, circuit, 0, handshake).err().map(|reason| (circuit, reason));

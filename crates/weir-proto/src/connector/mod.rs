@@ -211,8 +211,8 @@ impl Node for Connector {
         incoming: Incoming<'_, CircuitKey>,
     ) -> Result<(), CloseReason> {
         match incoming {
-            Incoming::Cell { circuit, lane, payload } => {
-                if let Err(reason) = self.handle_cell(now, circuit, lane, payload) {
+            Incoming::Cells { circuit, lane, payloads } => {
+                if let Err(reason) = payloads.iter_mut().try_for_each(|it| self.handle_cell(now, circuit, lane, it)) {
                     self.fail_circuit(now, circuit, reason);
                 }
             }

@@ -7,7 +7,7 @@ use crate::{
     Instant,
     handshake::{MAX_REPLY_SIZE, MAX_REQUEST_SIZE},
     wire::{
-        CellHeader, CircuitId, CloseReason, Frame, Gossip, Item, Lane, Notice, Payload, Purpose, Teardown, Violation,
+        CircuitId, CloseReason, Frame, Gossip, Item, Lane, Notice, Payload, Purpose, RunHeader, Teardown, Violation,
     },
 };
 
@@ -20,11 +20,11 @@ pub enum Incoming<'a, T> {
     Welcome {
         worker_count: u8,
     },
-    /// The node must call `free_cells` once the cell has left its memory.
-    Cell {
+    /// The node must call `free_cells` for each cell that has left its memory.
+    Cells {
         circuit: T,
         lane: Lane,
-        payload: &'a mut Payload,
+        payloads: &'a mut [Payload],
     },
     /// The node must answer with `accept_circuit` or `refuse_circuit`.
     Create {
@@ -76,7 +76,7 @@ impl<T: Copy> Link<T> {
         item: Item<'a>,
     ) -> Result<Option<Incoming<'a, T>>, Failure> {
         match (item, connection) {
-            (Item::Cell(header, payload), _) => Ok(self.handle_cell(now, connection, header, payload)?),
+            (Item::Run(header, payloads), _) => Ok(self.handle_run(now, connection, header, payloads)?),
             (Item::Frame(Frame::Padding), _) => Ok(None),
             (Item::Frame(Frame::Close(reason)), _) => Err(Failure::Remote(reason)),
             (Item::Frame(frame), Connection::Interactive) => self.handle_frame(now, frame),
@@ -84,23 +84,24 @@ impl<T: Copy> Link<T> {
         }
     }
 
-    fn handle_cell<'a>(
+    fn handle_run<'a>(
         &mut self,
         now: Instant,
         connection: Connection,
-        CellHeader { circuit: id, lane, uses_floor }: CellHeader,
-        payload: &'a mut Payload,
+        RunHeader { circuit: id, lane, uses_floor }: RunHeader,
+        payloads: &'a mut [Payload],
     ) -> Result<Option<Incoming<'a, T>>, Violation> {
         if (connection == Connection::Bulk) != (lane == Lane::Bulk && self.bulk_connection.has_peer_moved) {
             return Err(Violation::UnexpectedFrame);
         }
-        self.bulk_connection.count_cells(u32::from(lane == Lane::Bulk));
+        self.bulk_connection.count_cells(if lane == Lane::Bulk { payloads.len() as u32 } else { 0 });
         if !uses_floor {
-            self.receiver.count_cell()?;
+            payloads.iter().try_for_each(|_| self.receiver.count_cell())?;
         }
         let incoming = self.find_slot(id).and_then(|slot| get_circuit(&mut self.circuits, slot)).map(|circuit| {
-            match circuit.lanes[lane as usize].receiver.accept_cell(&mut self.receiver, lane, uses_floor) {
-                Ok(()) => Incoming::Cell { circuit: circuit.owner, lane, payload },
+            let receiver = &mut circuit.lanes[lane as usize].receiver;
+            match payloads.iter().try_for_each(|_| receiver.accept_cell(&mut self.receiver, lane, uses_floor)) {
+                Ok(()) => Incoming::Cells { circuit: circuit.owner, lane, payloads },
                 Err(violation) => Incoming::Violated { circuit: circuit.owner, violation },
             }
         });

@@ -7,7 +7,7 @@ use crate::{
     Instant, TokenBucket,
     node::CellSource,
     time::to_u32,
-    wire::{CELL_SIZE, CellHeader, Frame, Lane, RecordWriter},
+    wire::{CELL_SIZE, Frame, Lane, RecordWriter, RunHeader},
 };
 
 /// A link that is sending anyway adds a ping this often, to keep its RTT estimate current.
@@ -223,16 +223,17 @@ impl<T: Copy> Link<T> {
     ) -> usize {
         let mut cell_count = 0;
         while cell_count < max_count
-            && let Some(payload) = writer.next_payload()
+            && writer.has_room_for_cell()
             && let Some((slot, uses_floor)) = self.select_lane(lane)
         {
             let circuit = &mut self.circuits[slot.index as usize];
             let state = &mut circuit.lanes[lane as usize];
-            let fill = source.write_cell(now, circuit.owner, lane, payload);
+            let header = RunHeader { circuit: slot.id, lane, uses_floor };
+            let fill = source.write_cell(now, circuit.owner, lane, writer.get_cell_space(header));
             state.has_cells = fill == Fill::More;
             if fill != Fill::Nothing {
                 state.sender.spend(&mut self.sender, uses_floor);
-                writer.commit_cell(CellHeader { circuit: slot.id, lane, uses_floor });
+                writer.commit_cell(header);
                 self.schedulers[lane as usize].charge_current();
                 cell_count += 1;
             }

@@ -122,33 +122,37 @@ impl CellSource<CircuitSide> for Source<'_> {
 
 impl Relay {
     /// An error ends the circuit.
-    pub(super) fn handle_cell(
+    pub(super) fn handle_cells(
         &mut self,
         now: Instant,
         CircuitSide { key, side }: CircuitSide,
         lane: Lane,
-        payload: &mut Payload,
+        payloads: &mut [Payload],
     ) -> Result<(), Reason> {
-        let Some(circuit) = self.circuits.get_mut(key) else { return Ok(()) };
-        if side == Side::Previous {
-            let layer = circuit.layer.as_mut().ok_or(Violation::UnexpectedMessage)?;
-            layer.open(lane, payload).map_err(|_| Reason::IntegrityFailure)?;
-            if onion::is_innermost(payload) {
-                self.links.free_cells(circuit.previous, lane, 1);
-                return self.handle_own_cell(now, key, get_body(payload));
+        for payload in payloads {
+            // A cell for this relay may have ended the circuit.
+            let Some(circuit) = self.circuits.get_mut(key) else { break };
+            if side == Side::Previous {
+                let layer = circuit.layer.as_mut().ok_or(Violation::UnexpectedMessage)?;
+                layer.open(lane, payload).map_err(|_| Reason::IntegrityFailure)?;
+                if onion::is_innermost(payload) {
+                    self.links.free_cells(circuit.previous, lane, 1);
+                    self.handle_own_cell(now, key, get_body(payload))?;
+                    continue;
+                }
+            } else if !onion::are_slots_unused(payload, circuit.hop_index) || onion::is_innermost(payload) {
+                return Err(Reason::IntegrityFailure);
             }
-        } else if !onion::are_slots_unused(payload, circuit.hop_index) || onion::is_innermost(payload) {
-            return Err(Reason::IntegrityFailure);
-        }
-        let destination = circuit.get_attachment(side.opposite()).filter(|_| circuit.is_extended);
-        let destination = destination.ok_or(Violation::UnexpectedMessage)?;
-        let queue = &mut circuit.queues[side.opposite() as usize][lane as usize];
-        queue.push_back(self.forwarder.copy_to_buffer(payload));
-        if queue.len() == 1 {
-            circuit.last_progress_at = now;
-            self.links.wake_lane(destination, lane);
-        } else if queue.len() > RETAINED_QUEUE_CAPACITY && !std::mem::replace(&mut circuit.has_grown_queue, true) {
-            self.forwarder.grown_circuits.push(key);
+            let destination = circuit.get_attachment(side.opposite()).filter(|_| circuit.is_extended);
+            let destination = destination.ok_or(Violation::UnexpectedMessage)?;
+            let queue = &mut circuit.queues[side.opposite() as usize][lane as usize];
+            queue.push_back(self.forwarder.copy_to_buffer(payload));
+            if queue.len() == 1 {
+                circuit.last_progress_at = now;
+                self.links.wake_lane(destination, lane);
+            } else if queue.len() > RETAINED_QUEUE_CAPACITY && !std::mem::replace(&mut circuit.has_grown_queue, true) {
+                self.forwarder.grown_circuits.push(key);
+            }
         }
         Ok(())
     }

@@ -261,8 +261,8 @@ impl Node for Relay {
         incoming: Incoming<'_, CircuitSide>,
     ) -> Result<(), CloseReason> {
         match incoming {
-            Incoming::Cell { circuit, lane, payload } => {
-                if let Err(reason) = self.handle_cell(now, circuit, lane, payload) {
+            Incoming::Cells { circuit, lane, payloads } => {
+                if let Err(reason) = self.handle_cells(now, circuit, lane, payloads) {
                     self.fail_circuit(circuit.key, reason);
                 }
             }

@@ -1,13 +1,15 @@
-//! What a link carries: a record holds whole cells and whole control frames.
+//! What a link carries: a record holds whole runs of cells and whole control frames.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_directory::{GroupId, Name, SignedCredential, SignedStatus, Update};
 
-use super::{CELL_SIZE, CellHeader, CircuitId, CloseReason, HEADER_SIZE, Lane, Payload, Teardown, Violation};
+use super::{
+    CELL_SIZE, CircuitId, CloseReason, Lane, Payload, RUN_HEADER_SIZE, RunHeader, Teardown, Violation, run::RUN_BIT,
+};
 
-/// The largest TLS plaintext, which is exactly 16 cells.
+/// The largest TLS plaintext.
 pub const MAX_RECORD_SIZE: usize = 16384;
 
 /// The dialer's first record on a connection, after one byte that holds the protocol version.
@@ -153,18 +155,19 @@ pub struct Gossip {
 
 #[derive(Debug)]
 pub enum Item<'a> {
-    Cell(CellHeader, &'a mut Payload),
+    Run(RunHeader, &'a mut [Payload]),
     Frame(Frame<'a>),
 }
 
 /// Removes the first item from `record`, which must not be empty.
 pub fn read_item<'a>(record: &mut &'a mut [u8]) -> Result<Item<'a>, Violation> {
     let bytes = std::mem::take(record);
-    if bytes.first().is_some_and(|first| first & 0x80 != 0) {
-        let (header, rest) = bytes.split_first_chunk_mut::<HEADER_SIZE>().ok_or(Violation::MalformedFrame)?;
-        let (payload, rest) = rest.split_first_chunk_mut().ok_or(Violation::MalformedFrame)?;
+    if bytes.first().is_some_and(|first| first & RUN_BIT != 0) {
+        let (header, rest) = bytes.split_first_chunk_mut().ok_or(Violation::MalformedFrame)?;
+        let (header, cell_count) = RunHeader::decode(*header).ok_or(Violation::MalformedFrame)?;
+        let (cells, rest) = rest.split_at_mut_checked(cell_count * CELL_SIZE).ok_or(Violation::MalformedFrame)?;
         *record = rest;
-        return Ok(Item::Cell(CellHeader::decode(*header), payload));
+        return Ok(Item::Run(header, cells.as_chunks_mut().0));
     }
     let (length, rest) = bytes.split_first_chunk_mut::<2>().ok_or(Violation::MalformedFrame)?;
     let (frame, rest) =
@@ -177,12 +180,14 @@ pub fn read_item<'a>(record: &mut &'a mut [u8]) -> Result<Item<'a>, Violation> {
 pub struct RecordWriter<'a> {
     buffer: &'a mut [u8],
     length: usize,
+    /// The header and the cell count of the run that ends at `length`, while more cells may join it.
+    open_run: Option<(RunHeader, usize)>,
 }
 
 impl<'a> RecordWriter<'a> {
     pub fn new(buffer: &'a mut [u8]) -> Self {
         let capacity = buffer.len().min(MAX_RECORD_SIZE);
-        Self { buffer: &mut buffer[..capacity], length: 0 }
+        Self { buffer: &mut buffer[..capacity], length: 0, open_run: None }
     }
 
     pub fn len(&self) -> usize {
@@ -203,16 +208,37 @@ impl<'a> RecordWriter<'a> {
         let Ok(encoded) = postcard::to_slice(frame, rest) else { return false };
         *prefix = (encoded.len() as u16).to_be_bytes();
         self.length += 2 + encoded.len();
+        self.open_run = None;
         true
     }
 
-    /// Returns the space for the next cell's payload. The cell counts only after [`Self::commit_cell`].
-    pub fn next_payload(&mut self) -> Option<&mut Payload> {
-        self.buffer.get_mut(self.length + HEADER_SIZE..)?.first_chunk_mut()
+    /// Whether a cell fits, whichever run it belongs to.
+    pub fn has_room_for_cell(&self) -> bool {
+        self.remaining() >= RUN_HEADER_SIZE + CELL_SIZE
     }
 
-    pub fn commit_cell(&mut self, header: CellHeader) {
-        self.buffer[self.length..][..HEADER_SIZE].copy_from_slice(&header.encode());
-        self.length += CELL_SIZE;
+    /// Returns the offset of the next cell with `header`, and the number of cells before it in its run.
+    fn locate_cell(&self, header: RunHeader) -> (usize, usize) {
+        match self.open_run {
+            Some((open_header, cell_count)) if open_header == header => (self.length, cell_count),
+            _ => (self.length + RUN_HEADER_SIZE, 0),
+        }
+    }
+
+    /// Returns the space for the next cell, which counts only after [`Self::commit_cell`] with the same `header`.
+    ///
+    /// # Panics
+    /// Unless [`Self::has_room_for_cell`].
+    pub fn get_cell_space(&mut self, header: RunHeader) -> &mut Payload {
+        let (offset, _) = self.locate_cell(header);
+        self.buffer[offset..].first_chunk_mut().expect("the caller checks has_room_for_cell")
+    }
+
+    pub fn commit_cell(&mut self, header: RunHeader) {
+        let (offset, earlier_count) = self.locate_cell(header);
+        let header_offset = offset - earlier_count * CELL_SIZE - RUN_HEADER_SIZE;
+        self.buffer[header_offset..][..RUN_HEADER_SIZE].copy_from_slice(&header.encode(earlier_count + 1));
+        self.length = offset + CELL_SIZE;
+        self.open_run = (!header.uses_floor).then_some((header, earlier_count + 1));
     }
 }

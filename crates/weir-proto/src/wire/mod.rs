@@ -4,16 +4,15 @@ mod cell;
 mod frame;
 mod message;
 mod reason;
+mod run;
 #[cfg(test)]
 mod tests;
 
-pub use cell::{
-    BODY_SIZE, CELL_SIZE, CellHeader, CircuitId, HEADER_SIZE, HOP_COUNT, Lane, PAYLOAD_SIZE, Payload, TAG_SIZE,
-    get_body, get_body_mut,
-};
+pub use cell::{BODY_SIZE, CELL_SIZE, CircuitId, HOP_COUNT, Lane, Payload, TAG_SIZE, get_body, get_body_mut};
 pub use frame::{Frame, Gossip, Hello, Item, MAX_RECORD_SIZE, Notice, Purpose, RecordWriter, read_item};
 pub use message::{BodyWriter, Message, read_message};
 pub use reason::{CloseReason, Outcome, Reason, Teardown, Violation};
+pub use run::{MAX_RUN_LENGTH, RUN_HEADER_SIZE, RunHeader};
 
 pub const PROTOCOL_VERSION: u8 = 1;
 

@@ -63,9 +63,34 @@ proptest! {
     }
 
     #[test]
-    fn a_cell_header_is_read_back(word: u32) {
-        let bytes = (word | 1 << 31).to_be_bytes();
-        prop_assert_eq!(CellHeader::decode(bytes).encode(), bytes);
+    fn cells_and_frames_are_read_back_in_order(items in vec(prop::option::weighted(0.9, (0..2u32, 0..8u8)), 1..30)) {
+        let mut record = vec![0; MAX_RECORD_SIZE];
+        let (mut writer, mut expected, mut actual) = (RecordWriter::new(&mut record), Vec::new(), Vec::new());
+        for (item, byte) in items.into_iter().zip(0..) {
+            match item {
+                Some((id, kind)) if writer.has_room_for_cell() => {
+                    let lane = Lane::ALL[usize::from(kind == 0)];
+                    let header = RunHeader { circuit: CircuitId(id), lane, uses_floor: kind == 1 };
+                    writer.get_cell_space(header).fill(byte);
+                    writer.commit_cell(header);
+                    expected.push(Some((header, [byte; CELL_SIZE])));
+                }
+                _ => expected.extend(writer.write_frame(&Frame::Padding).then_some(None)),
+            }
+        }
+        let length = writer.len();
+        let mut rest = &mut record[..length];
+        while !rest.is_empty() {
+            match read_item(&mut rest)? {
+                Item::Run(header, cells) => {
+                    let last_header = actual.last().copied().flatten().map(|(header, _)| header);
+                    prop_assert!(header.uses_floor || last_header != Some(header), "the writer split a run");
+                    actual.extend(cells.iter().map(|cell| Some((header, *cell))));
+                }
+                Item::Frame(_) => actual.push(None),
+            }
+        }
+        prop_assert_eq!(actual, expected);
     }
 
     #[test]

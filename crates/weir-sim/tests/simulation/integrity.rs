@@ -6,19 +6,18 @@ use weir_directory::Role;
 use weir_proto::{
     Instant,
     endpoint::{EndpointNode, ReportKind, StreamEvent},
-    wire::{CELL_SIZE, HEADER_SIZE, Lane, Message, Outcome, Reason, Violation},
+    wire::{CELL_SIZE, Lane, Message, Outcome, RUN_HEADER_SIZE, Reason, Violation},
 };
 use weir_sim::{AccessLink, Expectation, Failure, HostId, Simulation, Source, StreamHandle, StreamPlan};
 
 use crate::support::{scripted_path::ScriptedPath, *};
 
-/// The header's floor bit, counted from the cell's first bit. It tells the next hop which memory pays for the cell.
-const FLOOR_BIT_INDEX: usize = 2;
 /// Too large for the interactive lane, and ten cells long.
 const BULK_WRITE_SIZE: u64 = 9000;
 
 #[derive(Debug, Clone, Copy)]
 enum Tampering {
+    /// The index counts from the first bit of the run's header.
     FlipBit(usize),
     /// Drops the cell after this many others.
     Drop(usize),
@@ -121,11 +120,12 @@ impl Fixture {
     }
 }
 
-fn flip_every_payload_byte(lane: Lane, is_forward: bool) -> TestResult {
+fn flip_every_byte(lane: Lane, is_forward: bool) -> TestResult {
     for target in list_targets(lane).filter(|target| target.is_forward == is_forward) {
         let mut fixture = Fixture::start(target, 20)?;
-        for position in HEADER_SIZE..CELL_SIZE {
-            let reason = fixture.tamper_and_resume(Tampering::FlipBit(8 * position + position % 8))?;
+        for position in 0..CELL_SIZE {
+            let reason =
+                fixture.tamper_and_resume(Tampering::FlipBit(8 * (RUN_HEADER_SIZE + position) + position % 8))?;
             assert_eq!(reason, Reason::IntegrityFailure, "byte {position} at {target:?}");
         }
     }
@@ -134,46 +134,32 @@ fn flip_every_payload_byte(lane: Lane, is_forward: bool) -> TestResult {
 
 #[test]
 fn a_flipped_bit_in_any_byte_of_a_forward_interactive_cell_ends_the_circuit() -> TestResult {
-    flip_every_payload_byte(Lane::Interactive, true)
+    flip_every_byte(Lane::Interactive, true)
 }
 
 #[test]
 fn a_flipped_bit_in_any_byte_of_a_backward_interactive_cell_ends_the_circuit() -> TestResult {
-    flip_every_payload_byte(Lane::Interactive, false)
+    flip_every_byte(Lane::Interactive, false)
 }
 
 #[test]
 fn a_flipped_bit_in_any_byte_of_a_forward_bulk_cell_ends_the_circuit() -> TestResult {
-    flip_every_payload_byte(Lane::Bulk, true)
+    flip_every_byte(Lane::Bulk, true)
 }
 
 #[test]
 fn a_flipped_bit_in_any_byte_of_a_backward_bulk_cell_ends_the_circuit() -> TestResult {
-    flip_every_payload_byte(Lane::Bulk, false)
+    flip_every_byte(Lane::Bulk, false)
 }
 
 #[test]
-fn a_flipped_header_bit_ends_the_circuit() -> TestResult {
+fn any_flipped_bit_of_a_run_header_ends_the_circuit() -> TestResult {
     for target in Lane::ALL.into_iter().flat_map(list_targets) {
         let mut fixture = Fixture::start(target, 20)?;
-        // The first two bits can close the link, so they come last.
-        for bit_index in (0..8 * HEADER_SIZE).rev().filter(|&index| index != FLOOR_BIT_INDEX) {
+        // The bits of the first byte can close the link, so they come last.
+        for bit_index in (0..8 * RUN_HEADER_SIZE).rev() {
             fixture.tamper_and_resume(Tampering::FlipBit(bit_index))?;
         }
-    }
-    Ok(())
-}
-
-/// Each sender chooses this bit for its own hop, so no layer covers it.
-#[test]
-fn a_flipped_floor_bit_changes_no_delivered_byte() -> TestResult {
-    for target in Lane::ALL.into_iter().flat_map(list_targets) {
-        let mut fixture = Fixture::start(target, 20)?;
-        let read_bytes = fixture.simulation.get_stream(fixture.handle).count_read_bytes();
-        fixture.arm_tamperer(Tampering::FlipBit(FLOOR_BIT_INDEX));
-        fixture.simulation.run_for(seconds(2))?;
-        assert!(fixture.tamperer.borrow().tampering.is_none());
-        assert!(fixture.simulation.get_stream(fixture.handle).count_read_bytes() > 2 * read_bytes, "{target:?}");
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use weir_proto::{
     endpoint::EndpointNode,
-    wire::{CellHeader, CircuitId, CloseReason, Frame, Lane, Message, Reason, Violation},
+    wire::{CircuitId, CloseReason, Frame, Lane, Message, Reason, RunHeader, Violation},
 };
 use weir_sim::{AccessLink, Expectation, HostId, Simulation, Source, StreamPlan, get_service_name};
 
@@ -57,7 +57,7 @@ fn an_over_credit_or_malformed_circuit_is_destroyed_alone() -> TestResult {
         let good_circuit = peer.build_full_circuit(simulation).unwrap();
         for (uses_floor, cell_count) in [(true, 2), (false, 200)] {
             let circuit = peer.build_full_circuit(simulation).unwrap();
-            let header = CellHeader { circuit, lane: Lane::Interactive, uses_floor };
+            let header = RunHeader { circuit, lane: Lane::Interactive, uses_floor };
             let record = (0..cell_count).flat_map(|_| peer.seal_cell(header, 3, &[])).collect();
             simulation.write_raw_record(peer.socket, record);
             (0..3).for_each(|_| peer.await_replies(simulation));

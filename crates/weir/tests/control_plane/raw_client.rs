@@ -6,7 +6,7 @@ use weir_proto::{
     handshake::{CONNECTOR_HOP_INDEX, Initiator, StaticKey},
     onion::Layer,
     wire::{
-        CellHeader, CircuitId, CloseReason, Frame, Hello, Item, Lane, Message, PAYLOAD_SIZE, Purpose, Reason, get_body,
+        CELL_SIZE, CircuitId, CloseReason, Frame, Hello, Item, Lane, Message, Purpose, Reason, RunHeader, get_body,
         get_body_mut, read_item, read_message,
     },
 };
@@ -77,10 +77,10 @@ impl RawClient {
         } else {
             let body =
                 weir_directory::encode(&Message::Extend { next_hop: name.parse().unwrap(), is_urgent, handshake });
-            let (mut payload, lane) = ([0; PAYLOAD_SIZE], Lane::Interactive);
+            let (mut payload, lane) = ([0; CELL_SIZE], Lane::Interactive);
             get_body_mut(&mut payload)[..body.len()].copy_from_slice(&body);
             self.layers.iter_mut().rev().for_each(|layer| layer.seal(lane, &mut payload));
-            self.send_record(&[CellHeader { circuit, lane, uses_floor: true }.encode().as_slice(), &payload].concat());
+            self.send_record(&RunHeader { circuit, lane, uses_floor: true }.encode_run(&payload));
         }
         let reply = self.read_reply()?;
         self.layers.push(initiator.finish(&reply).unwrap().0);
@@ -106,7 +106,8 @@ impl RawClient {
                         return Err(Refusal::Circuit(teardown.reason));
                     }
                     Item::Frame(_) => {}
-                    Item::Cell(header, payload) => {
+                    Item::Run(header, payloads) => {
+                        let payload = &mut payloads[0];
                         self.layers.iter_mut().for_each(|layer| layer.open(header.lane, payload).unwrap());
                         match read_message(&mut get_body(payload)).unwrap() {
                             Some((Message::Extended { handshake }, _)) => return Ok(handshake.to_vec()),

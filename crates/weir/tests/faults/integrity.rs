@@ -1,7 +1,7 @@
 //! The integrity promise: a cell that a relay alters inside TLS ends its circuit and is never delivered.
 //! The simulator covers every byte position, and these tests sample them on real sockets.
 
-use weir_proto::wire::{CELL_SIZE, HEADER_SIZE, Lane};
+use weir_proto::wire::{CELL_SIZE, Lane};
 
 use crate::{
     breaks::*,
@@ -11,9 +11,9 @@ use crate::{
 
 const TAMPERINGS: [Tampering; 7] = [
     // The first and the last tag slot, and both ends of the body.
-    Tampering::FlipBit(HEADER_SIZE),
-    Tampering::FlipBit(67),
-    Tampering::FlipBit(68),
+    Tampering::FlipBit(0),
+    Tampering::FlipBit(63),
+    Tampering::FlipBit(64),
     Tampering::FlipBit(CELL_SIZE - 1),
     Tampering::Drop,
     Tampering::Replay,

@@ -10,7 +10,9 @@ use weir_proto::{
     Instant, Node,
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable},
     relay::{Relay, RelayConfig, RelayShared},
-    wire::{CELL_SIZE, CellHeader, CircuitId, CloseReason, HEADER_SIZE, Hello, Lane, Purpose},
+    wire::{
+        CELL_SIZE, CircuitId, CloseReason, Hello, Item, Lane, Payload, Purpose, RUN_HEADER_SIZE, RunHeader, read_item,
+    },
 };
 use weir_runtime::{Clock, LinkDriver, LinkDriverOptions, NodeState, Worker, create_channel, run_worker};
 use weir_transport::{LinkTls, Listener, ListenerConfig, SecureConnection};
@@ -46,32 +48,33 @@ struct TamperingNode {
     /// The hop index and the client's side of the newest circuit.
     position: Option<(u8, LinkId)>,
     /// A cell that is to be replayed or sent late.
-    saved_cell: Option<Vec<u8>>,
+    saved_cell: Option<(RunHeader, Payload)>,
 }
 
 impl TamperingNode {
-    /// Appends what is sent in place of `cell`. Every tampering keeps the link's byte count, which paces the sender.
-    fn rewrite_cell(&mut self, link: LinkId, cell: &mut [u8], output: &mut Vec<u8>) {
-        let header = CellHeader::decode(cell[..HEADER_SIZE].try_into().unwrap());
+    /// Appends what is sent in place of `cell`, in runs of one cell. No tampering lowers the link's byte count, which
+    /// paces the sender.
+    fn rewrite_cell(&mut self, link: LinkId, mut header: RunHeader, cell: &mut Payload, output: &mut Vec<u8>) {
         let mut pending = self.instruction.lock().unwrap();
         let is_target = |it: &Instruction| {
             let is_at = |(hop_index, previous)| hop_index == it.hop_index && it.is_forward == (link != previous);
             self.position.is_some_and(is_at) && header.lane == it.lane
         };
-        let Some(instruction) = pending.filter(is_target) else { return output.extend(&*cell) };
-        let mut late_cell = Vec::new();
+        let Some(instruction) = pending.filter(is_target) else { return output.extend(header.encode_run(cell)) };
+        let mut late_run = Vec::new();
         match (instruction.tampering, self.saved_cell.take()) {
             (Tampering::FlipBit(index), _) => cell[index] ^= 1 << (index % 8),
             // The next hop ignores a cell for an unknown circuit.
-            (Tampering::Drop, _) => {
-                cell[..HEADER_SIZE].copy_from_slice(&CellHeader { circuit: CircuitId::MAX, ..header }.encode());
+            (Tampering::Drop, _) => header.circuit = CircuitId::MAX,
+            (Tampering::Replay, None) => {
+                self.saved_cell = Some((header, *cell));
+                return output.extend(header.encode_run(cell));
             }
-            (Tampering::Replay, None) => return output.extend(&*self.saved_cell.insert(cell.to_vec())),
-            (Tampering::Replay, Some(saved)) => cell[HEADER_SIZE..].copy_from_slice(&saved[HEADER_SIZE..]),
-            (Tampering::Reorder, None) => return self.saved_cell = Some(cell.to_vec()),
-            (Tampering::Reorder, Some(saved)) => late_cell = saved,
+            (Tampering::Replay, Some((_, saved))) => *cell = saved,
+            (Tampering::Reorder, None) => return self.saved_cell = Some((header, *cell)),
+            (Tampering::Reorder, Some((saved_header, saved))) => late_run = saved_header.encode_run(&saved),
         }
-        output.extend(cell.iter().chain(&late_cell));
+        output.extend([header.encode_run(cell), late_run].concat());
         *pending = None;
     }
 }
@@ -92,19 +95,19 @@ impl Node for TamperingNode {
     }
 
     fn poll_transmit(&mut self, now: Instant, link: LinkId, connection: Connection, buffer: &mut [u8]) -> usize {
-        if buffer.len() < 2 * CELL_SIZE {
+        // Leaves room for a late cell, and for a header before every cell.
+        let capacity = buffer.len().saturating_sub(CELL_SIZE + (buffer.len() / CELL_SIZE + 1) * RUN_HEADER_SIZE);
+        if capacity < RUN_HEADER_SIZE + CELL_SIZE {
             return self.relay.poll_transmit(now, link, connection, buffer);
         }
-        // Leaves room for a late cell.
-        let capacity = buffer.len() - CELL_SIZE;
         let length = self.relay.poll_transmit(now, link, connection, &mut buffer[..capacity]);
         let (mut record, mut output) = (&mut buffer[..length], Vec::new());
         while !record.is_empty() {
-            if record[0] & 0x80 == 0 {
-                let frame_size = 2 + usize::from(u16::from_be_bytes([record[0], record[1]]));
-                output.extend(&*record.split_off_mut(..frame_size).unwrap());
-            } else {
-                self.rewrite_cell(link, record.split_off_mut(..CELL_SIZE).unwrap(), &mut output);
+            match read_item(&mut record).unwrap() {
+                Item::Frame(frame) => output.extend(frame.encode_record()),
+                Item::Run(header, cells) => {
+                    cells.iter_mut().for_each(|cell| self.rewrite_cell(link, header, cell, &mut output));
+                }
             }
         }
         if length > 0 && output.is_empty() {

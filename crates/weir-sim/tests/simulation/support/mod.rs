@@ -8,7 +8,7 @@ use weir_directory::Role;
 use weir_proto::{
     endpoint::ReportKind,
     relay::Relay,
-    wire::{CELL_SIZE, CellHeader, Item, read_item},
+    wire::{Item, RunHeader, read_item},
 };
 use weir_sim::{AccessLink, Failure, HostId, Interceptor, Route, Simulation, StreamEnd, Topology};
 
@@ -74,9 +74,9 @@ pub fn sum_over_relays(simulation: &Simulation, measure: impl Fn(&Relay) -> usiz
     relays.into_iter().flat_map(|relay| simulation.get_relay_workers(relay)).map(measure).sum()
 }
 
-/// Replaces each cell, header included, with the bytes that `rewrite` returns.
+/// Splits runs into runs of one cell, and replaces each, header included, with the bytes that `rewrite` returns.
 pub fn create_cell_interceptor(
-    mut rewrite: impl FnMut(&Route, CellHeader, Vec<u8>) -> Vec<u8> + 'static,
+    mut rewrite: impl FnMut(&Route, RunHeader, Vec<u8>) -> Vec<u8> + 'static,
 ) -> Interceptor {
     Box::new(move |route, record| {
         let (mut scratch, mut output) = (record.clone(), Vec::new());
@@ -84,7 +84,9 @@ pub fn create_cell_interceptor(
         while !rest.is_empty() {
             let start = record.len() - rest.len();
             match read_item(&mut rest).expect("a node sends only valid items") {
-                Item::Cell(header, _) => output.extend(rewrite(route, header, record[start..][..CELL_SIZE].to_vec())),
+                Item::Run(header, cells) => {
+                    output.extend(cells.iter().flat_map(|cell| rewrite(route, header, header.encode_run(cell))))
+                }
                 Item::Frame(_) => output.extend(&record[start..record.len() - rest.len()]),
             }
         }

@@ -8,7 +8,7 @@ use weir_proto::{
     handshake::{CONNECTOR_HOP_INDEX, Initiator, StaticKey},
     onion::{self, Layer},
     wire::{
-        CellHeader, CircuitId, CloseReason, Frame, Hello, Item, Lane, Message, PAYLOAD_SIZE, Purpose, Reason, get_body,
+        CELL_SIZE, CircuitId, CloseReason, Frame, Hello, Item, Lane, Message, Purpose, Reason, RunHeader, get_body,
         get_body_mut, read_item, read_message,
     },
 };
@@ -82,16 +82,18 @@ impl RawClient {
                 }
             }
             Item::Frame(_) => {}
-            Item::Cell(header, payload) => {
-                let circuit = self.circuits.get_mut(&header.circuit).unwrap();
-                let is_opened = circuit.layers.iter_mut().any(|layer| {
-                    layer.open(header.lane, payload).unwrap();
-                    onion::is_innermost(payload)
-                });
-                assert!(is_opened, "a cell has more layers than its circuit");
-                self.cell_count += 1;
-                if let Some((Message::Extended { handshake }, _)) = read_message(&mut get_body(payload)).unwrap() {
-                    circuit.handshake_reply = Some(handshake.to_vec());
+            Item::Run(header, payloads) => {
+                for payload in payloads {
+                    let circuit = self.circuits.get_mut(&header.circuit).unwrap();
+                    let is_opened = circuit.layers.iter_mut().any(|layer| {
+                        layer.open(header.lane, payload).unwrap();
+                        onion::is_innermost(payload)
+                    });
+                    assert!(is_opened, "a cell has more layers than its circuit");
+                    self.cell_count += 1;
+                    if let Some((Message::Extended { handshake }, _)) = read_message(&mut get_body(payload)).unwrap() {
+                        circuit.handshake_reply = Some(handshake.to_vec());
+                    }
                 }
             }
         }
@@ -102,17 +104,17 @@ impl RawClient {
     }
 
     /// Returns a cell for the hop at `hop_index`.
-    pub fn seal_cell(&mut self, header: CellHeader, hop_index: usize, body: &[u8]) -> Vec<u8> {
-        let mut payload = [0; PAYLOAD_SIZE];
+    pub fn seal_cell(&mut self, header: RunHeader, hop_index: usize, body: &[u8]) -> Vec<u8> {
+        let mut payload = [0; CELL_SIZE];
         get_body_mut(&mut payload)[..body.len()].copy_from_slice(body);
         let layers = &mut self.circuits.get_mut(&header.circuit).unwrap().layers[..=hop_index];
         layers.iter_mut().rev().for_each(|layer| layer.seal(header.lane, &mut payload));
-        [header.encode().as_slice(), &payload].concat()
+        header.encode_run(&payload)
     }
 
     /// Sends a cell on the lane's floor, and waits until the floor is free again.
     pub fn send_body(&mut self, simulation: &mut Simulation, circuit: CircuitId, hop: usize, lane: Lane, body: &[u8]) {
-        let cell = self.seal_cell(CellHeader { circuit, lane, uses_floor: true }, hop, body);
+        let cell = self.seal_cell(RunHeader { circuit, lane, uses_floor: true }, hop, body);
         simulation.write_raw_record(self.socket, cell);
         self.await_replies(simulation);
     }

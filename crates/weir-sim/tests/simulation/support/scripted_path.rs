@@ -12,7 +12,7 @@ use weir_proto::{
     link::{Action, Connection, LinkId},
     onion::{self, Layer},
     wire::{
-        CellHeader, CircuitId, Frame, Gossip, Item, Lane, MAX_RECORD_SIZE, Message, PAYLOAD_SIZE, Reason, get_body,
+        CELL_SIZE, CircuitId, Frame, Gossip, Item, Lane, MAX_RECORD_SIZE, Message, Reason, RunHeader, get_body,
         get_body_mut, read_item, read_message,
     },
 };
@@ -56,11 +56,11 @@ impl ScriptedPath {
     }
 
     pub fn send_body(&mut self, hop_index: usize, lane: Lane, body: &[u8]) {
-        let mut payload = [0; PAYLOAD_SIZE];
+        let mut payload = [0; CELL_SIZE];
         get_body_mut(&mut payload)[..body.len()].copy_from_slice(body);
         self.layers[..=hop_index].iter_mut().rev().for_each(|layer| layer.seal(lane, &mut payload));
-        let header = CellHeader { circuit: CIRCUIT, lane, uses_floor: false };
-        self.replies.push_back([header.encode().as_slice(), &payload].concat());
+        let header = RunHeader { circuit: CIRCUIT, lane, uses_floor: false };
+        self.replies.push_back(header.encode_run(&payload));
     }
 
     fn send_message(&mut self, hop_index: usize, message: &Message<'_>) {
@@ -122,14 +122,16 @@ impl ScriptedPath {
                 self.replies.push_back(Frame::Created { circuit: CIRCUIT, handshake }.encode_record());
             }
             Item::Frame(Frame::Destroy { teardown, .. }) => _ = self.destroy_reason.get_or_insert(teardown.reason),
-            Item::Cell(CellHeader { circuit: CIRCUIT, lane, .. }, payload) => {
-                let hop_index = self.layers.iter_mut().position(|layer| {
-                    layer.open(lane, payload).unwrap();
-                    onion::is_innermost(payload)
-                });
-                let mut body = get_body(payload);
-                while let Some((message, _)) = read_message(&mut body).unwrap() {
-                    self.handle_message(hop_index.unwrap(), message);
+            Item::Run(RunHeader { circuit: CIRCUIT, lane, .. }, payloads) => {
+                for payload in payloads {
+                    let hop_index = self.layers.iter_mut().position(|layer| {
+                        layer.open(lane, payload).unwrap();
+                        onion::is_innermost(payload)
+                    });
+                    let mut body = get_body(payload);
+                    while let Some((message, _)) = read_message(&mut body).unwrap() {
+                        self.handle_message(hop_index.unwrap(), message);
+                    }
                 }
             }
             _ => {}
