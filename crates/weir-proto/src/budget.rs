@@ -73,6 +73,11 @@ impl Reservation {
         has_grown
     }
 
+    /// For a budget that only counts, whose limit cannot be reached.
+    pub fn resize(&mut self, size: usize) {
+        assert!(self.try_resize(size, 0), "{size} bytes exceed {:?}", self.budget);
+    }
+
     pub fn shrink_to(&mut self, size: usize) {
         if size < self.size {
             self.budget.0.reserved.fetch_sub(self.size - size, Relaxed);

@@ -30,4 +30,11 @@ impl WindowEstimator {
         self.window = self.window.max(needed as u32);
         self.window.into()
     }
+
+    /// Starts a new epoch if the current one is over. Unlike [`Self::update`], it is cheap enough to call per cell.
+    pub fn finish_epoch(&mut self, now: Instant, drained: u64, rtt: Duration) {
+        if now >= self.epoch_started_at + rtt {
+            self.update(now, drained, rtt);
+        }
+    }
 }

@@ -185,6 +185,7 @@ impl<T: Copy> LinkTable<T> {
         if connection == Connection::Bulk {
             link.bulk_connection.received_bytes += plaintext_length as u64;
         }
+        link.receiver.start_record(now, link.liveness.rtt());
         if link.liveness.note_received(now) {
             link.bulk_connection.restart_stall_timer();
             self.events.push_back((id, LinkEvent::Revived));

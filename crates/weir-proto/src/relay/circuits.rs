@@ -8,10 +8,7 @@ use super::{CircuitKey, CircuitSide, Relay, Side};
 use crate::{
     Instant,
     handshake::{CONNECTOR_HOP_INDEX, MAX_REQUEST_SIZE, Responder},
-    link::{
-        Attachment, LinkId,
-        credit::{CELL_COST, headroom},
-    },
+    link::{Attachment, LinkId},
     onion::Layer,
     wire::{CircuitId, CloseReason, Lane, Message, Notice, Payload, Reason, Teardown, Violation, read_message},
 };
@@ -241,12 +238,10 @@ impl Relay {
 
     /// The last resort when stalled circuits hold the memory that others need. Their streams resume.
     pub(super) fn evict_stalled_circuits(&mut self, now: Instant) {
-        let budget = self.shared.budget();
-        if budget.available() >= headroom::for_admission(budget.limit()) + 8 * CELL_COST {
+        let pool = &self.shared.credit_pool;
+        if !pool.is_nearly_exhausted() {
             return;
         }
-        let shortfall = headroom::after_eviction(budget.limit()).saturating_sub(budget.available());
-        let mut cells_to_free = shortfall / CELL_COST / usize::from(self.shared.config.worker_count);
         let mut stalled: Vec<_> = self
             .circuits
             .iter()
@@ -254,7 +249,12 @@ impl Relay {
             // Cells on the floors cost nothing that closing the circuit would give to others.
             .filter(|&(cell_count, stall, _)| cell_count > 4 && stall >= STALL_THRESHOLD)
             .collect();
-        stalled.sort_unstable();
+        // One cell of a stalled circuit is on a floor.
+        let stalled_count = stalled.iter().map(|(cell_count, ..)| cell_count - 1).sum();
+        let mut cells_to_free = pool.count_excess_cells(stalled_count, self.shared.config.worker_count.into());
+        if cells_to_free > 0 {
+            stalled.sort_unstable();
+        }
         let teardown = Teardown::reported_by(Reason::BufferLimit, &self.shared.name);
         while cells_to_free > 0
             && let Some((cell_count, _, key)) = stalled.pop()

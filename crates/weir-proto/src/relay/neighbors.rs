@@ -8,10 +8,7 @@ use super::{CircuitSide, Relay, gossip::GossipState};
 use crate::{
     Instant, Node,
     budget::Reservation,
-    link::{
-        Dial, Link, LinkId, LinkOptions, Peer,
-        credit::{CreditPolicy, headroom},
-    },
+    link::{Dial, Link, LinkId, LinkOptions, Peer, credit::CreditPolicy},
     time::Backoff,
     wire::{CELL_SIZE, CloseReason, Purpose, Reason, Teardown},
 };
@@ -63,8 +60,7 @@ impl Relay {
             directory.check_revocation(signed).map_err(CloseReason::Refused)?;
         }
         let mut reservation = self.shared.budget().create_reservation();
-        let limit = self.shared.budget().limit();
-        let headroom = if peer.role == Role::Client { headroom::for_admission(limit) } else { 0 };
+        let headroom = if peer.role == Role::Client { self.shared.credit_pool.get_admission_headroom() } else { 0 };
         if !reservation.try_resize(LINK_RESERVATION, headroom) {
             return Err(CloseReason::Unavailable { retry_after_ms: 2000 });
         }
@@ -89,7 +85,7 @@ impl Relay {
     fn create_link_options(&self, role: Role) -> LinkOptions {
         let (config, is_client) = (&self.shared.config, role == Role::Client);
         LinkOptions {
-            credit: CreditPolicy::for_relay(self.shared.budget().clone(), config.circuit_buffer_limit, is_client),
+            credit: CreditPolicy::for_relay(self.shared.credit_pool.clone(), config.circuit_buffer_limit, is_client),
             heartbeat_interval: if role == Role::Connector { ACTIVE_HEARTBEAT } else { IDLE_HEARTBEAT },
             silence_grace: if is_client { config.client_link_timeout } else { Duration::ZERO },
             max_gossip_size: if is_client { MAX_CLIENT_GOSSIP_SIZE } else { MAX_GOSSIP_SIZE },

@@ -15,7 +15,7 @@ use weir_directory::{
 };
 
 use super::RelayConfig;
-use crate::{Instant, budget::Budget, handshake::StaticKey, wire::CloseReason};
+use crate::{Instant, budget::Budget, handshake::StaticKey, link::credit::CreditPool, wire::CloseReason};
 
 /// How long a starting relay prefers the controller's word to a peer's.
 const CONTROLLER_WAIT: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ pub struct RelayShared {
     pub(super) config: RelayConfig,
     pub(super) statuses: Mutex<StatusTable>,
     pub(super) publication: Mutex<super::gossip::Publication>,
-    budget: Budget,
+    pub(super) credit_pool: CreditPool,
     directory: RwLock<Option<Arc<Directory>>>,
     started_at: Instant,
     /// The lowest version of a peer that has caught up, and the highest version of any peer.
@@ -48,7 +48,7 @@ impl RelayShared {
             name: identity.name().clone(),
             static_key: StaticKey::new(identity.keys.agreement),
             identity,
-            budget: Budget::new(config.total_buffer_limit),
+            credit_pool: CreditPool::new(config.total_buffer_limit),
             config,
             statuses: Mutex::default(),
             publication: Mutex::default(),
@@ -63,7 +63,7 @@ impl RelayShared {
     }
 
     pub fn budget(&self) -> &Budget {
-        &self.budget
+        self.credit_pool.budget()
     }
 
     pub fn get_directory(&self) -> Option<Arc<Directory>> {
@@ -138,8 +138,8 @@ impl RelayShared {
     }
 
     pub(super) fn get_load_percent(&self) -> u8 {
-        // Admission stops at about four fifths of the budget.
-        let memory_percent = (u32::from(self.budget.used_percent()) * 5 / 4).min(100) as u8;
+        // Admission stops at three quarters of the budget.
+        let memory_percent = (u32::from(self.budget().used_percent()) * 4 / 3).min(100) as u8;
         memory_percent.max(self.cpu_percent.load(Relaxed))
     }
 

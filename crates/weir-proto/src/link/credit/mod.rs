@@ -4,11 +4,15 @@
 //! is reserved for as long as the circuit lives, or link credit, which all circuits of a link share. Floors guarantee
 //! progress. Link credit lets a new transfer start at full speed although idle circuits pin almost nothing.
 
+mod pool;
+
 use std::time::Duration;
 
+pub use self::pool::CreditPool;
+use self::pool::Use;
 use crate::{
     Instant,
-    budget::{Budget, Reservation},
+    budget::Reservation,
     window::WindowEstimator,
     wire::{CELL_SIZE, Lane, Violation},
 };
@@ -22,30 +26,6 @@ const INITIAL_BULK_WINDOW: u64 = 160;
 const INITIAL_INTERACTIVE_WINDOW: u64 = 64;
 /// Windows are sized for at least this RTT, which covers batching and scheduling delay on a fast link.
 const MIN_RTT: Duration = Duration::from_millis(4);
-
-/// How a relay divides its budget. Each use may take memory only while this fraction of the limit stays available,
-/// so the less urgent uses stop first.
-pub mod headroom {
-    /// Link credit. What is left is for transport buffers.
-    pub fn for_credit(limit: usize) -> usize {
-        limit / 8
-    }
-
-    /// New circuits and links. Below this, the relay also closes the stalled circuits that hold most.
-    pub fn for_admission(limit: usize) -> usize {
-        for_credit(limit) + limit / 16
-    }
-
-    /// Where closing stalled circuits stops.
-    pub fn after_eviction(limit: usize) -> usize {
-        for_admission(limit) + limit / 32
-    }
-
-    /// Lanes with no record of draining. What is left is for lanes that have earned a window.
-    pub fn for_initial_windows(limit: usize) -> usize {
-        limit / 4
-    }
-}
 
 /// One side's view of link credit, in cells.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -78,7 +58,7 @@ impl CreditBalance {
 /// How much a receiver grants on one link.
 #[derive(Debug, Clone)]
 pub struct CreditPolicy {
-    budget: Budget,
+    pool: CreditPool,
     /// The most that the two lanes of one direction hold together.
     direction_cells: u64,
     initial_window: u64,
@@ -89,10 +69,11 @@ pub struct CreditPolicy {
 }
 
 impl CreditPolicy {
-    pub fn for_relay(budget: Budget, circuit_buffer_limit: usize, is_client_link: bool) -> Self {
-        let idle_link_window = if is_client_link { 16 } else { (budget.limit() / 256 / CELL_COST).clamp(16, 512) };
+    pub fn for_relay(pool: CreditPool, circuit_buffer_limit: usize, is_client_link: bool) -> Self {
+        let idle_link_window =
+            if is_client_link { 16 } else { (pool.budget().limit() / 256 / CELL_COST).clamp(16, 512) };
         Self {
-            budget,
+            pool,
             direction_cells: (circuit_buffer_limit / 2 / CELL_COST).max(2) as u64,
             initial_window: INITIAL_BULK_WINDOW,
             idle_link_window: idle_link_window as u64,
@@ -103,7 +84,7 @@ impl CreditPolicy {
     /// An endpoint consumes each cell as it arrives, so its credit needs no memory.
     pub fn for_endpoint() -> Self {
         Self {
-            budget: Budget::new(usize::MAX / 2),
+            pool: CreditPool::new(usize::MAX / 2),
             direction_cells: 1 << 17,
             initial_window: 1 << 15,
             idle_link_window: 1 << 16,
@@ -119,15 +100,11 @@ impl CreditPolicy {
         }
     }
 
-    fn get_spare_cells(&self, headroom: fn(usize) -> usize) -> u64 {
-        (self.budget.available().saturating_sub(headroom(self.budget.limit())) / CELL_COST) as u64
-    }
-
     /// Falls to zero as memory runs low, which caps what stalled circuits can take together.
     fn get_initial_window(&self) -> u64 {
         let full_window = self.initial_window.min(self.get_max_window(Lane::Bulk));
         // Powers of two, so that small changes in available memory cost no frames.
-        let affordable = self.get_spare_cells(headroom::for_initial_windows) / 64;
+        let affordable = self.pool.count_spare_cells(Use::InitialWindow) / 64;
         if affordable >= full_window { full_window } else { affordable.checked_ilog2().map_or(0, |log| 1 << log) }
     }
 }
@@ -249,6 +226,11 @@ impl LaneReceiver {
 
     /// Checks the cell against the lane's credit. Its link credit has already been counted.
     pub fn accept_cell(&mut self, link: &mut LinkReceiver, lane: Lane, uses_floor: bool) -> Result<(), Violation> {
+        if self.held() == 0 {
+            // The time for which the lane was empty says nothing about its drain rate. Counting it would keep a small
+            // window small whenever credit takes longer to return than a ping does.
+            self.estimator.finish_epoch(link.record_received_at, self.freed, link.rtt);
+        }
         if uses_floor {
             if self.floor_end > self.freed {
                 return Err(Violation::CircuitCreditExceeded);
@@ -283,7 +265,7 @@ impl LaneReceiver {
         let window = self
             .estimator
             .update(now, self.freed, rtt.max(MIN_RTT))
-            .min(link.policy.get_spare_cells(headroom::for_credit) / 8)
+            .min(link.policy.pool.count_spare_cells(Use::EarnedWindow) / 8)
             // The floor comes on top of the window.
             .min(link.policy.get_max_window(lane) - 1);
         self.limit = self.limit.max(self.freed + window);
@@ -298,6 +280,8 @@ impl LaneReceiver {
 pub(super) struct LinkReceiver {
     policy: CreditPolicy,
     reservation: Reservation,
+    /// The part of `reservation` that is not for floors.
+    pool_usage: Reservation,
     circuit_count: usize,
     limit: u64,
     received: u64,
@@ -307,6 +291,9 @@ pub(super) struct LinkReceiver {
     estimator: WindowEstimator,
     initial_window: u64,
     full_initial_window: u64,
+    record_received_at: Instant,
+    /// At least `MIN_RTT`.
+    rtt: Duration,
 }
 
 impl LinkReceiver {
@@ -320,7 +307,8 @@ impl LinkReceiver {
         }
         policy.initial_window = full_initial_window;
         Self {
-            reservation: policy.budget.create_reservation(),
+            reservation: policy.pool.budget().create_reservation(),
+            pool_usage: policy.pool.create_usage_counter(),
             policy,
             circuit_count: 0,
             limit: 0,
@@ -331,7 +319,14 @@ impl LinkReceiver {
             estimator: WindowEstimator::default(),
             initial_window: 0,
             full_initial_window,
+            record_received_at: Instant::ZERO,
+            rtt: MIN_RTT,
         }
+    }
+
+    /// Dates the cells of the record that follows.
+    pub fn start_record(&mut self, now: Instant, rtt: Duration) {
+        (self.record_received_at, self.rtt) = (now, rtt.max(MIN_RTT));
     }
 
     fn outstanding(&self) -> u64 {
@@ -340,7 +335,11 @@ impl LinkReceiver {
 
     /// What the reservation must cover.
     pub fn committed_bytes(&self) -> usize {
-        self.circuit_count * FLOOR_COST + (self.outstanding() + self.held) as usize * CELL_COST
+        self.circuit_count * FLOOR_COST + self.count_pool_bytes()
+    }
+
+    fn count_pool_bytes(&self) -> usize {
+        (self.outstanding() + self.held) as usize * CELL_COST
     }
 
     pub fn reserved_bytes(&self) -> usize {
@@ -349,7 +348,8 @@ impl LinkReceiver {
 
     #[must_use]
     pub fn reserve_floors(&mut self) -> bool {
-        let headroom = headroom::for_admission(self.policy.budget.limit());
+        self.release_surplus();
+        let headroom = self.policy.pool.get_admission_headroom();
         let is_reserved = self.reservation.try_resize(self.committed_bytes() + FLOOR_COST, headroom);
         self.circuit_count += usize::from(is_reserved);
         is_reserved
@@ -364,6 +364,7 @@ impl LinkReceiver {
 
     pub fn release_surplus(&mut self) {
         self.reservation.shrink_to(self.committed_bytes());
+        self.pool_usage.shrink_to(self.count_pool_bytes());
     }
 
     /// Counts a cell before its circuit is looked up, so that cells for destroyed circuits leak no credit.
@@ -395,19 +396,20 @@ impl LinkReceiver {
         self.release_surplus();
         let policy = &self.policy;
         // The gap between the thresholds keeps reclaimed credit from being granted again at once.
-        let threshold_eighths = if self.window >= policy.idle_link_window { 4 } else { 5 };
-        let is_plentiful = policy.budget.available() > policy.budget.limit() / 8 * threshold_eighths;
+        let idle_use = if self.window >= policy.idle_link_window { Use::IdleCredit } else { Use::IdleCreditGrowth };
+        let is_plentiful = policy.pool.count_spare_cells(idle_use) > 0;
         let idle_window = if is_plentiful { policy.idle_link_window } else { policy.idle_link_window / 8 };
         self.window = self.estimator.update(now, self.received, rtt.max(MIN_RTT)).max(idle_window);
-        let spare_cells = policy.get_spare_cells(headroom::for_credit);
+        let spare_cells = policy.pool.count_spare_cells(Use::LinkCredit);
         let allowed = if policy.is_capped { (spare_cells / 8).saturating_sub(self.held) } else { spare_cells / 4 };
         let growth = self.window.min(allowed).saturating_sub(self.outstanding());
-        let headroom = headroom::for_credit(policy.budget.limit());
+        let headroom = policy.pool.get_transport_headroom();
         // Small grants are skipped while plenty is outstanding, or a short budget would cost a frame per cell.
         let has_grown = growth > self.outstanding() / 4
             && self.reservation.try_resize(self.committed_bytes() + growth as usize * CELL_COST, headroom);
         if has_grown {
             self.limit += growth;
+            self.pool_usage.resize(self.count_pool_bytes());
         }
         let initial_window = policy.get_initial_window();
         std::mem::replace(&mut self.initial_window, initial_window) != initial_window || has_grown

@@ -1,0 +1,131 @@
+//! Credit must not limit a transfer that the path and the relay's memory could carry.
+
+use weir_directory::Role;
+use weir_proto::{link::Tuning, wire::Reason};
+use weir_sim::{AccessLink, Expectation, Failure, Fault, Simulation, StreamHandle, StreamPlan, Topology};
+
+use crate::support::*;
+
+/// Leaves credit as the only limit besides the links.
+fn disable_pacing(topology: &mut Topology) {
+    let tuning = Tuning { pacing: false, ..Tuning::default() };
+    (topology.relay_config.tuning, topology.client_config.tuning, topology.connector_config.tuning) =
+        (tuning, tuning, tuning);
+}
+
+fn count_read_bytes(simulation: &Simulation, handles: &[StreamHandle]) -> u64 {
+    handles.iter().map(|&handle| simulation.get_stream(handle).count_read_bytes()).sum()
+}
+
+/// Returns how many circuits the relays have refused and destroyed for lack of memory.
+fn count_memory_failures(simulation: &Simulation) -> [usize; 2] {
+    [true, false].map(|is_refusal| {
+        sum_over_relays(simulation, |relay| {
+            let statistics = relay.collect_statistics();
+            let counts =
+                if is_refusal { statistics.refused_circuit_counts } else { statistics.destroyed_circuit_counts };
+            counts.get(Reason::BufferLimit.code()).map_or(0, |&count| count as usize)
+        })
+    })
+}
+
+/// Each relay runs for 2 ms in every 60 ms, as on an oversubscribed host. Returns the goodput in bytes per second.
+fn measure_descheduled_goodput(idle_circuit_count: u64) -> Result<u64, Failure> {
+    let mut topology = create_topology(3);
+    disable_pacing(&mut topology);
+    (topology.relay_config.total_buffer_limit, topology.relay_config.circuit_buffer_limit) = (2 << 20, 64 << 10);
+    topology.client_config.standby_circuits = false;
+    let other_client = topology.add_client(0, AccessLink::BROADBAND);
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    simulation.expectation = Expectation::Safety;
+    let handles = [StreamPlan::download, StreamPlan::upload].map(|it| simulation.add_stream(it(client, 0, 1 << 40)));
+    for isolation_key in 0..idle_circuit_count {
+        let plan = StreamPlan::keystrokes(other_client, 0, seconds(100), 2);
+        simulation.add_stream(StreamPlan { isolation_key, start_delay: millis(200), ..plan });
+    }
+    simulation.run_for(seconds(2))?;
+    assert_eq!(count_memory_failures(&simulation) != [0, 0], idle_circuit_count > 0);
+    let (relays, start_bytes) =
+        (simulation.topology().select_hosts(Role::Relay), count_read_bytes(&simulation, &handles));
+    for &relay in relays.iter().cycle().take(100) {
+        simulation.inject_fault(Fault::Recover(relay))?;
+        simulation.run_for(millis(2))?;
+        simulation.inject_fault(Fault::Pause(relay))?;
+        simulation.run_for(millis(18))?;
+    }
+    Ok((count_read_bytes(&simulation, &handles) - start_bytes) / 2)
+}
+
+#[test]
+fn a_full_relay_that_is_often_descheduled_keeps_its_windows() -> TestResult {
+    let (empty_rate, full_rate) = (measure_descheduled_goodput(0)?, measure_descheduled_goodput(500)?);
+    println!("{empty_rate} B/s through empty relays, {full_rate} B/s through full ones");
+    // The floors alone would carry about 30 kB/s.
+    assert!(full_rate > 300_000);
+    Ok(())
+}
+
+#[test]
+fn backlogged_circuits_cause_neither_evictions_nor_refusals() -> TestResult {
+    let mut topology = create_topology(3);
+    disable_pacing(&mut topology);
+    topology.relay_config.total_buffer_limit = 4 << 20;
+    (topology.client_config.standby_circuits, topology.connector_config.relay_count) = (false, 1);
+    let connector = topology.select_hosts(Role::Connector)[0];
+    topology.set_access_link(connector, AccessLink::new(8_000_000, millis(4)));
+    let clients: Vec<_> = (0..20).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    let add_upload = |index: usize| {
+        let plan = StreamPlan::upload(clients[index % clients.len()], 0, 1 << 40);
+        simulation.add_stream(StreamPlan {
+            isolation_key: index as u64,
+            start_delay: millis(25) * index as u32,
+            ..plan
+        })
+    };
+    let handles: Vec<_> = (0..400).map(add_upload).collect();
+    simulation.run_for(seconds(14))?;
+    let start_bytes = count_read_bytes(&simulation, &handles);
+    simulation.run_for(seconds(10))?;
+    let bits_per_second = (count_read_bytes(&simulation, &handles) - start_bytes) * 8 / 10;
+    println!("{bits_per_second} bit/s");
+    assert_eq!((count_memory_failures(&simulation), count_interruptions(&simulation)), ([0, 0], 0));
+    // Headers leave 7 Mbit/s, and streams that wait seconds for their turn spend some of that on probes.
+    assert!(bits_per_second > 5_600_000);
+    assert!(handles.iter().all(|&handle| simulation.get_stream(handle).count_read_bytes() > 16 << 10));
+    Ok(())
+}
+
+/// Returns the goodput, in bit/s, of downloads that all cross one link between two regions.
+fn measure_long_link(circuit_count: usize, rtt_ms: u64, pacing: bool) -> Result<u64, Failure> {
+    let mut topology = Topology::default();
+    if !pacing {
+        disable_pacing(&mut topology);
+    }
+    (topology.client_config.standby_circuits, topology.connector_config.relay_count) = (false, 1);
+    topology.inter_region_rtt = millis(rtt_ms);
+    [0, 0, 1].into_iter().for_each(|region| _ = topology.add_relay(region));
+    topology.add_connector(1, 0);
+    let clients: Vec<_> = (0..4).map(|_| topology.add_client(0, AccessLink::new(1_000_000_000, millis(2)))).collect();
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    simulation.run_for(seconds(2))?;
+    let add_download = |index: usize| {
+        let plan = StreamPlan::download(clients[index % clients.len()], 0, 1 << 40);
+        simulation.add_stream(StreamPlan { isolation_key: index as u64, ..plan })
+    };
+    let handles: Vec<_> = (0..circuit_count).map(add_download).collect();
+    simulation.run_for(millis(rtt_ms * 24))?;
+    let start_bytes = count_read_bytes(&simulation, &handles);
+    simulation.run_for(seconds(1))?;
+    Ok((count_read_bytes(&simulation, &handles) - start_bytes) * 8)
+}
+
+#[test]
+#[ignore = "a measurement that moves gigabytes; see docs/performance/memory.md"]
+fn one_long_link_carries_gigabits() -> TestResult {
+    for (circuit_count, rtt_ms, pacing) in [(2000, 100, false), (2000, 250, false), (2000, 250, true)] {
+        let bits_per_second = measure_long_link(circuit_count, rtt_ms, pacing)?;
+        println!("{circuit_count} circuits, {rtt_ms} ms, pacing {pacing}: {} Mbit/s", bits_per_second / 1_000_000);
+    }
+    Ok(())
+}
