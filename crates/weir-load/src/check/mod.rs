@@ -78,6 +78,28 @@ pub fn check_history(records: &[StreamRecord], logs: &[NodeLog], report_timeout:
     checker.report
 }
 
+impl CheckReport {
+    /// A connector that was killed at `killed_at` logs nothing. Its streams are excused from the far node's report if
+    /// the service read a reset within `report_timeout`.
+    pub fn excuse_killed_connector(
+        &mut self,
+        records: &[StreamRecord],
+        killed_at: Timestamp,
+        report_timeout: Duration,
+    ) {
+        let is_timely =
+            |time| get_elapsed(time, killed_at) < CLOCK_SKEW && get_elapsed(killed_at, time) <= report_timeout;
+        let is_reset = |it: &&StreamRecord| it.side == Side::Service && it.received.ending == Ending::Reset;
+        let reset_ids: HashSet<_> =
+            records.iter().filter(is_reset).filter(|it| is_timely(it.closed_at)).filter_map(|it| it.id).collect();
+        self.violations.retain(|violation| {
+            violation.kind != ViolationKind::OneSidedInterruption
+                || !violation.id.is_some_and(|id| reset_ids.contains(&id))
+                || !is_timely(violation.timestamp)
+        });
+    }
+}
+
 /// An event and the name of the log that it is from.
 type NodeEvent<'a> = (&'a str, &'a BreakEvent);
 
@@ -193,19 +215,23 @@ impl<'a> Checker<'a> {
             if event.event != BreakKind::Interrupted {
                 continue;
             }
-            if !events[index..].iter().any(|&(name, later)| name == log_name && later.event != BreakKind::Interrupted) {
+            let later_kinds = events[index..].iter().filter(|(name, _)| *name == log_name).map(|(_, it)| it.event);
+            let outcome = later_kinds.into_iter().find(|&kind| kind != BreakKind::Interrupted);
+            if outcome.is_none() {
                 add_violation(
                     ViolationKind::UnresolvedInterruption,
                     "no stream_resumed or stream_reset follows".into(),
                 );
             }
             // The far node has nothing to report if the stream had not reached it or was finishing there.
-            let is_far_exempt = record.is_some()
-                && far_record.is_none_or(|far| {
-                    get_elapsed(far.opened_at, event.timestamp) < CLOCK_SKEW
-                        || far.received.ending != Ending::Reset
-                            && get_elapsed(event.timestamp, far.closed_at) <= self.report_timeout
-                });
+            let is_unopened = record.is_none() && outcome == Some(BreakKind::Refused);
+            let is_far_exempt = is_unopened
+                || record.is_some()
+                    && far_record.is_none_or(|far| {
+                        get_elapsed(far.opened_at, event.timestamp) < CLOCK_SKEW
+                            || far.received.ending != Ending::Reset
+                                && get_elapsed(event.timestamp, far.closed_at) <= self.report_timeout
+                    });
             if !is_far_exempt && !is_reported_by_far_node(events, (log_name, event), self.report_timeout) {
                 add_violation(ViolationKind::OneSidedInterruption, "the far node did not report the break".into());
             }

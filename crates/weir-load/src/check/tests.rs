@@ -92,6 +92,31 @@ fn faults_at_either_end_are_flagged() {
 }
 
 #[test]
+fn killed_connector_is_excused_only_by_a_timely_reset_at_the_service() {
+    for (killed_second, closed_second, expected_count) in [(30, 30, 0), (30, 36, 1), (20, 20, 1)] {
+        let mut scenario = Scenario::new();
+        scenario.logs[1].events.truncate(2);
+        scenario.records[1].closed_at = create_time(closed_second);
+        let mut report = scenario.check();
+        report.excuse_killed_connector(&scenario.records, create_time(killed_second), Duration::from_secs(5));
+        assert_eq!(report.violations.len(), expected_count, "{report:?}");
+    }
+}
+
+#[test]
+fn interrupted_open_needs_no_far_report_only_if_it_is_refused() {
+    for (outcome, expected) in [(BreakKind::Refused, &[][..]), (BreakKind::Reset, &[OneSidedInterruption])] {
+        let violations = find_violations(|scenario| {
+            scenario.records.clear();
+            scenario.logs.truncate(1);
+            scenario.logs[0].events.truncate(2);
+            scenario.logs[0].events[1].event = outcome;
+        });
+        assert_eq!(violations, expected);
+    }
+}
+
+#[test]
 fn second_service_connection_is_flagged() {
     let violations = find_violations(|scenario| {
         scenario.records.push(StreamRecord { peer_address: None, ..scenario.records[1].clone() });

@@ -43,6 +43,9 @@ pub struct ReportOptions {
     /// When a fault began, in Unix seconds or in seconds from the start of the ramp. Fractions are allowed
     #[arg(long = "fault", value_name = "TIME")]
     faults: Vec<f64>,
+    /// When a connector was killed. Like --fault, but its streams need only a reset at the service, not a log line
+    #[arg(long = "connector-kill", value_name = "TIME")]
+    connector_kills: Vec<f64>,
     /// How many seconds after a fault belong to it, unless the next one comes first
     #[arg(long, default_value_t = 15.0)]
     fault_seconds: f64,
@@ -82,6 +85,11 @@ pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
     check.violations.retain(|violation| !options.ignore.contains(&violation.kind));
 
     let start_seconds = fleet.start_time.as_secs_f64();
+    let to_offset = |&time: &f64| if time >= start_seconds { time - start_seconds } else { time };
+    for offset in options.connector_kills.iter().map(to_offset) {
+        let killed_at = Timestamp::from_millisecond(((start_seconds + offset) * 1e3) as i64)?;
+        check.excuse_killed_connector(&records, killed_at, options.report_timeout);
+    }
     let get_offset = |time: Timestamp| time.as_duration().as_secs_f64() - start_seconds;
     let summarize_window = |window: Window| {
         let is_inside = |violation: &&Violation| window.contains(&(get_offset(violation.timestamp) as usize));
@@ -89,8 +97,7 @@ pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
         summary["violations"] = json!(count_violations(check.violations.iter().filter(is_inside)));
         summary
     };
-    let mut fault_times: Vec<_> =
-        options.faults.iter().map(|&time| if time >= start_seconds { time - start_seconds } else { time }).collect();
+    let mut fault_times: Vec<_> = options.faults.iter().chain(&options.connector_kills).map(to_offset).collect();
     fault_times.sort_by(f64::total_cmp);
     let (mut faults, mut late_count) = (Vec::new(), 0);
     for (index, &start) in fault_times.iter().enumerate() {
