@@ -1,4 +1,5 @@
 //! Circuit handshakes: Noise NK with each relay, and Noise IK with the connector, which also authenticates the client.
+//! The first byte of each payload negotiates the layer's cipher: the client offers its fastest, and the hop chooses.
 
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use snow::{
 };
 
 use crate::{
-    onion::Layer,
+    onion::{Cipher as LayerCipher, Layer},
     wire::{BODY_SIZE, HOP_COUNT, Violation},
 };
 
@@ -21,9 +22,9 @@ pub const CONNECTOR_HOP_INDEX: u8 = HOP_COUNT as u8 - 1;
 pub const MAX_REQUEST_SIZE: usize = BODY_SIZE - 80;
 pub const MAX_REPLY_SIZE: usize = 128;
 
-/// A node's X25519 key pair, parsed once.
+/// A node's X25519 key pair, parsed once, and the fastest cipher that the node offers or accepts.
 #[derive(Clone)]
-pub struct StaticKey(Arc<KeyPair>);
+pub struct StaticKey(Arc<KeyPair>, LayerCipher);
 
 struct KeyPair {
     secret: [u8; 32],
@@ -35,7 +36,12 @@ impl StaticKey {
     pub fn new(secret: [u8; 32]) -> Self {
         let private = PrivateKey::from_private_key(&X25519, &secret).expect("any 32 bytes are an X25519 private key");
         let public = private.compute_public_key().expect("an X25519 private key has a public key");
-        Self(Arc::new(KeyPair { secret, private, public }))
+        Self(Arc::new(KeyPair { secret, private, public }), LayerCipher::detect_fastest())
+    }
+
+    #[cfg(test)]
+    pub(crate) fn with_cipher(self, cipher: LayerCipher) -> Self {
+        Self(self.0, cipher)
     }
 }
 
@@ -43,6 +49,7 @@ impl StaticKey {
 pub struct Initiator {
     state: Box<HandshakeState>,
     hop_index: u8,
+    offered_cipher: LayerCipher,
 }
 
 impl Initiator {
@@ -54,16 +61,19 @@ impl Initiator {
         payload: &[u8],
         rng: &mut impl CryptoRng,
     ) -> Result<(Self, Vec<u8>), Violation> {
-        let mut state = create_state(hop_index, local_key, Some(remote_key), rng)?;
-        let request = write_message(&mut state, payload, MAX_REQUEST_SIZE)?;
-        Ok((Self { state: Box::new(state), hop_index }, request))
+        let (mut state, offered_cipher) = (create_state(hop_index, local_key, Some(remote_key), rng)?, local_key.1);
+        let request = write_message(&mut state, offered_cipher, payload, MAX_REQUEST_SIZE)?;
+        Ok((Self { state: Box::new(state), hop_index, offered_cipher }, request))
     }
 
     /// Returns the layer and the reply's payload.
     pub fn finish(mut self, reply: &[u8]) -> Result<(Layer, Vec<u8>), Violation> {
-        let payload = read_message(&mut self.state, reply)?;
-        let (forward_key, backward_key) = split_keys(&mut self.state);
-        Ok((Layer::new(self.hop_index, forward_key, backward_key), payload))
+        let (cipher, payload) = read_message(&mut self.state, reply)?;
+        if cipher > self.offered_cipher {
+            return Err(Violation::HandshakeFailed);
+        }
+        let (forward_key, backward_key) = self.state.dangerously_get_raw_split();
+        Ok((Layer::new(self.hop_index, cipher, &forward_key, &backward_key), payload))
     }
 }
 
@@ -71,6 +81,7 @@ impl Initiator {
 pub struct Responder {
     state: HandshakeState,
     hop_index: u8,
+    cipher: LayerCipher,
 }
 
 impl Responder {
@@ -82,8 +93,8 @@ impl Responder {
         rng: &mut impl CryptoRng,
     ) -> Result<(Self, Vec<u8>), Violation> {
         let mut state = create_state(hop_index, local_key, None, rng)?;
-        let payload = read_message(&mut state, request)?;
-        Ok((Self { state, hop_index }, payload))
+        let (offered_cipher, payload) = read_message(&mut state, request)?;
+        Ok((Self { state, hop_index, cipher: offered_cipher.min(local_key.1) }, payload))
     }
 
     /// The client's static key, which only a connector learns.
@@ -93,9 +104,9 @@ impl Responder {
 
     /// Returns the layer and the reply.
     pub fn finish(mut self, payload: &[u8]) -> Result<(Layer, Vec<u8>), Violation> {
-        let reply = write_message(&mut self.state, payload, MAX_REPLY_SIZE)?;
-        let (forward_key, backward_key) = split_keys(&mut self.state);
-        Ok((Layer::new(self.hop_index, backward_key, forward_key), reply))
+        let reply = write_message(&mut self.state, self.cipher, payload, MAX_REPLY_SIZE)?;
+        let (forward_key, backward_key) = self.state.dangerously_get_raw_split();
+        Ok((Layer::new(self.hop_index, self.cipher, &backward_key, &forward_key), reply))
     }
 }
 
@@ -125,22 +136,24 @@ fn create_state(
     build_state().map_err(|_| Violation::HandshakeFailed)
 }
 
-fn write_message(state: &mut HandshakeState, payload: &[u8], max_size: usize) -> Result<Vec<u8>, Violation> {
+fn write_message(
+    state: &mut HandshakeState,
+    cipher: LayerCipher,
+    payload: &[u8],
+    max_size: usize,
+) -> Result<Vec<u8>, Violation> {
     let mut buffer = [0; MAX_REQUEST_SIZE];
-    let length = state.write_message(payload, &mut buffer[..max_size]).map_err(|_| Violation::HandshakeFailed)?;
+    let payload = [&[cipher as u8], payload].concat();
+    let length = state.write_message(&payload, &mut buffer[..max_size]).map_err(|_| Violation::HandshakeFailed)?;
     Ok(buffer[..length].to_vec())
 }
 
-fn read_message(state: &mut HandshakeState, message: &[u8]) -> Result<Vec<u8>, Violation> {
+fn read_message(state: &mut HandshakeState, message: &[u8]) -> Result<(LayerCipher, Vec<u8>), Violation> {
     let mut buffer = [0; MAX_REQUEST_SIZE];
     let length = state.read_message(message, &mut buffer).map_err(|_| Violation::HandshakeFailed)?;
-    Ok(buffer[..length].to_vec())
-}
-
-fn split_keys(state: &mut HandshakeState) -> ([u8; 16], [u8; 16]) {
-    let (forward, backward) = state.dangerously_get_raw_split();
-    let truncate = |key: [u8; 32]| *key.first_chunk().expect("16 is less than 32");
-    (truncate(forward), truncate(backward))
+    let (&index, payload) = buffer[..length].split_first().ok_or(Violation::HandshakeFailed)?;
+    let cipher = LayerCipher::ALL.get(usize::from(index)).ok_or(Violation::HandshakeFailed)?;
+    Ok((*cipher, payload.to_vec()))
 }
 
 /// Gives snow the caller's randomness and aws-lc's X25519, which is faster than its default.

@@ -7,6 +7,7 @@ use super::*;
 use crate::{
     create_property_config,
     handshake::{Initiator, Responder, StaticKey},
+    onion::Cipher,
 };
 
 /// Small bytes are variant indexes and short lengths, so they lead deep into a decoder.
@@ -127,4 +128,29 @@ proptest! {
             prop_assert!(initiator.finish(&corrupt(&reply)[index]).is_err());
         }
     }
+}
+
+#[test]
+fn both_ends_of_a_hop_use_the_lower_of_their_ciphers() -> Result<(), Violation> {
+    let exchange_cell = |client_cipher, hop_cipher| {
+        let rng = &mut <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(1);
+        let keys = weir_directory::NodeKeys::generate(rng);
+        let client_key = StaticKey::new([1; 32]).with_cipher(client_cipher);
+        let hop_key = StaticKey::new(keys.agreement).with_cipher(hop_cipher);
+        let (initiator, request) = Initiator::start(0, &client_key, &keys.public_keys().agreement, b"", rng)?;
+        let (mut hop_layer, reply) = Responder::start(0, &hop_key, &request, rng)?.0.finish(b"")?;
+        let mut payload = [0; CELL_SIZE];
+        initiator.finish(&reply)?.0.seal(Lane::Bulk, &mut payload);
+        assert_eq!(hop_layer.open(Lane::Bulk, &mut payload.clone()), Ok(()), "{client_cipher:?}, {hop_cipher:?}");
+        Ok(payload)
+    };
+    let mut cells_by_cipher = std::collections::BTreeSet::new();
+    for (client_cipher, hop_cipher) in Cipher::ALL.into_iter().flat_map(|it| Cipher::ALL.map(|other| (it, other))) {
+        // The keys depend only on the seed, so equal ciphertexts mean equal ciphers.
+        let (lower, cell) = (client_cipher.min(hop_cipher), exchange_cell(client_cipher, hop_cipher)?);
+        assert_eq!(cell, exchange_cell(lower, lower)?, "{client_cipher:?}, {hop_cipher:?}");
+        cells_by_cipher.insert(cell);
+    }
+    assert_eq!(cells_by_cipher.len(), Cipher::ALL.len());
+    Ok(())
 }

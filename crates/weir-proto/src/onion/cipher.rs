@@ -1,0 +1,90 @@
+//! The AEAD of a layer. The two ends of a hop use the fastest one that both CPUs accelerate.
+//! `journal/layer-cipher.md` has the measurements.
+
+use aegis::{aegis128l::Aegis128L, aegis128x4::Aegis128X4};
+use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
+
+use crate::wire::TAG_SIZE;
+
+/// In order of the instructions that each needs. The discriminant is the encoding in a handshake.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cipher {
+    /// 14 times faster than AEGIS without AES instructions, and 5 to 8 times slower with them.
+    ChaCha20Poly1305,
+    Aegis128L,
+    Aegis128X4,
+}
+
+impl Cipher {
+    pub const ALL: [Self; 3] = [Self::ChaCha20Poly1305, Self::Aegis128L, Self::Aegis128X4];
+
+    /// Returns the fastest cipher on this CPU. The conditions are those of the `aegis` crate's own dispatch.
+    pub fn detect_fastest() -> Self {
+        let (has_aes, has_wide_aes) = cfg_select! {
+            any(target_arch = "x86", target_arch = "x86_64") => {(
+                is_x86_feature_detected!("aes") && is_x86_feature_detected!("avx"),
+                is_x86_feature_detected!("vaes") && is_x86_feature_detected!("avx512f"),
+            )}
+            target_arch = "aarch64" => { (std::arch::is_aarch64_feature_detected!("aes"), false) }
+            _ => { (false, false) }
+        };
+        match (has_aes, has_wide_aes) {
+            (false, _) => Self::ChaCha20Poly1305,
+            (true, false) => Self::Aegis128L,
+            (true, true) => Self::Aegis128X4,
+        }
+    }
+}
+
+pub(super) enum Key {
+    /// Boxed so that it does not enlarge the circuits that use AEGIS.
+    ChaCha20Poly1305(Box<LessSafeKey>),
+    Aegis128L([u8; 16]),
+    Aegis128X4([u8; 16]),
+}
+
+impl Key {
+    pub fn new(cipher: Cipher, secret: &[u8; 32]) -> Self {
+        let half = *secret.first_chunk().expect("16 is less than 32");
+        match cipher {
+            Cipher::ChaCha20Poly1305 => {
+                let key = UnboundKey::new(&CHACHA20_POLY1305, secret).expect("a ChaCha20 key has 32 bytes");
+                Self::ChaCha20Poly1305(Box::new(LessSafeKey::new(key)))
+            }
+            Cipher::Aegis128L => Self::Aegis128L(half),
+            Cipher::Aegis128X4 => Self::Aegis128X4(half),
+        }
+    }
+
+    /// Encrypts `message` in place and returns its tag. `nonce` must be below 2^96.
+    pub fn seal(&self, nonce: u128, message: &mut [u8]) -> [u8; TAG_SIZE] {
+        match self {
+            Self::ChaCha20Poly1305(key) => {
+                let tag = key.seal_in_place_separate_tag(shorten_nonce(nonce), Aad::empty(), message);
+                tag.expect("a cell is within the size limit").as_ref().try_into().expect("a Poly1305 tag has 16 bytes")
+            }
+            Self::Aegis128L(key) => Aegis128L::new(key, &nonce.to_le_bytes()).encrypt_in_place(message, &[]),
+            Self::Aegis128X4(key) => Aegis128X4::new(key, &nonce.to_le_bytes()).encrypt_in_place(message, &[]),
+        }
+    }
+
+    /// Decrypts `message` in place, and returns whether it is authentic.
+    #[must_use]
+    pub fn open(&self, nonce: u128, message: &mut [u8], tag: &[u8; TAG_SIZE]) -> bool {
+        match self {
+            Self::ChaCha20Poly1305(key) => {
+                key.open_in_place_separate_tag(shorten_nonce(nonce), Aad::empty(), tag, message).is_ok()
+            }
+            Self::Aegis128L(key) => {
+                Aegis128L::new(key, &nonce.to_le_bytes()).decrypt_in_place(message, tag, &[]).is_ok()
+            }
+            Self::Aegis128X4(key) => {
+                Aegis128X4::new(key, &nonce.to_le_bytes()).decrypt_in_place(message, tag, &[]).is_ok()
+            }
+        }
+    }
+}
+
+fn shorten_nonce(nonce: u128) -> Nonce {
+    Nonce::assume_unique_for_key(*nonce.to_le_bytes().first_chunk().expect("12 is less than 16"))
+}
