@@ -6,6 +6,7 @@ use std::{
     path::Path,
     sync::{Mutex, MutexGuard, PoisonError},
     thread::{self, Thread},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -16,6 +17,8 @@ use crate::config::LogSettings;
 
 /// Above this, the thread that logs waits for the output, which bounds memory without dropping a line.
 const MAX_PENDING_BYTES: usize = 8 << 20;
+/// The writer pauses this long after each write, so that a busy node's lines share a write and never wake a thread.
+const WRITE_INTERVAL: Duration = Duration::from_millis(1);
 
 static PENDING_LINES: Mutex<Vec<u8>> = Mutex::new(Vec::new());
 /// Locked before `PENDING_LINES` and for the whole write, so that lines stay in order.
@@ -31,6 +34,7 @@ pub fn start(settings: &LogSettings) -> Result<()> {
         loop {
             thread::park();
             flush();
+            thread::sleep(WRITE_INTERVAL);
         }
     })?;
     let layer = tracing_subscriber::fmt::layer()
