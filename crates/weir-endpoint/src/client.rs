@@ -20,7 +20,7 @@ use weir_transport::{DialError, Dialer, DialerConfig, Mode};
 use crate::{
     Event, InputFilter, Stream, StreamError,
     endpoint::{Endpoint, flush_resets},
-    pump::{ApplicationSocket, Attachment},
+    pump::{ApplicationSocket, Attachment, Owner},
     regions::measure_regions,
     stream::Reports,
 };
@@ -131,7 +131,7 @@ impl Client {
         let node = weir_proto::client::Client::new(state.identity.borrow().clone(), directory, config, rand::random());
         let mut worker = ClientWorker {
             saved_mode: dialer.get_mode(),
-            endpoint: Endpoint::new(node, Clock::default(), state, dialer),
+            endpoint: Endpoint::new(node, Clock::default(), state, dialer, 0),
             state_directory,
             pings: HashMap::new(),
             next_ping_id: 0,
@@ -162,7 +162,8 @@ impl Client {
     pub fn open(&self, service: Name, isolation_key: u64) -> Stream {
         let (sender, receiver) = watch::channel(None);
         let (stream, pipe) = Stream::new(Reports(receiver));
-        let attachment = Attachment { reports: Some(sender), ..Attachment::new(ApplicationSocket::Pipe(pipe)) };
+        let attachment =
+            Attachment::new(ApplicationSocket::Pipe(pipe), Owner { reports: Some(sender), ..Owner::default() });
         self.handle.send(move |worker| worker.open_stream(service, isolation_key, attachment));
         stream
     }
@@ -172,18 +173,13 @@ impl Client {
     pub async fn attach(&self, request: AttachRequest) -> Result<Attached, AttachError> {
         let AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter } = request;
         let ((reports, receiver), (open_result, opened)) = (watch::channel(None), oneshot::channel());
-        let attachment = Attachment {
-            initial_data,
-            success_reply,
-            input_filter,
-            open_result: Some(open_result),
-            reports: Some(reports),
-            ..Attachment::new(ApplicationSocket::from_tcp(socket))
-        };
+        let owner = Owner { open_result: Some(open_result), reports: Some(reports), is_open: false };
+        let socket = ApplicationSocket::from_tcp(socket);
+        let attachment = Attachment { initial_data, success_reply, input_filter, ..Attachment::new(socket, owner) };
         self.handle.send(move |worker| worker.open_stream(service, isolation_key, attachment));
         match opened.await.unwrap_or(Err((Reason::Draining, None))) {
             Ok(()) => Ok(Attached(Reports(receiver))),
-            Err((reason, Some(ApplicationSocket::Tcp(socket)))) => Err(AttachError { reason, socket: Some(socket) }),
+            Err((reason, Some(ApplicationSocket::Tcp(socket, _)))) => Err(AttachError { reason, socket: Some(socket) }),
             Err((reason, _)) => Err(AttachError { reason, socket: None }),
         }
     }
@@ -332,7 +328,10 @@ impl Worker for ClientWorker {
         if let Some(rtts) = self.endpoint.take_region_rtts() {
             self.endpoint.node.set_region_rtts(rtts);
         }
-        let has_more = self.endpoint.run_round(|_, _, event| Some(event));
+        let has_more = self.endpoint.run_round(|node, pump, clock| {
+            let event = node.poll_stream_event();
+            event.map(|event| pump.handle_event(node.engine(), clock, event)).is_some()
+        });
         while let Some((id, result)) = self.endpoint.node.poll_ping() {
             self.pings.remove(&id).into_iter().for_each(|sender| drop(sender.send(result.clone())));
         }

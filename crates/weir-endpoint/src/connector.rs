@@ -35,6 +35,8 @@ pub struct ConnectorOptions {
     pub targets: BTreeMap<Name, Target>,
     /// How long [`Connector::shutdown`] lets open streams finish.
     pub drain_timeout: Duration,
+    /// How many threads may make system calls on service sockets while the event loop has many waiting.
+    pub socket_thread_count: usize,
 }
 
 /// A running connector. Dropping it resets its streams.
@@ -47,13 +49,13 @@ pub struct Connector {
 impl Connector {
     /// Starts a connector on the current tokio runtime.
     pub async fn start(options: ConnectorOptions) -> Result<Self, StartError> {
-        let ConnectorOptions { state_directory, dialer, config, targets, drain_timeout } = options;
+        let ConnectorOptions { state_directory, dialer, config, targets, drain_timeout, socket_thread_count } = options;
         let (state, clock) = (NodeState::load(&state_directory, Role::Connector, &dialer)?, Clock::default());
         let (identities, directories) = (state.identity.clone(), state.directory.subscribe());
         let (identity, directory) = (identities.borrow().clone(), directories.borrow().clone());
         tracing::info!(event = "connector_started", name = %identity.name(), service_count = targets.len());
         let node = weir_proto::connector::Connector::new(clock.now(), identity, directory, config, rand::random());
-        let endpoint = Endpoint::new(node, clock, state, dialer.clone());
+        let endpoint = Endpoint::new(node, clock, state, dialer.clone(), socket_thread_count);
         let mut worker = ConnectorWorker {
             endpoint,
             targets: Targets::default(),
@@ -161,18 +163,18 @@ impl Worker for ConnectorWorker {
         if let Some(rtts) = endpoint.take_region_rtts() {
             endpoint.node.set_region_rtts(rtts);
         }
-        let now = endpoint.clock.now();
-        targets.poll_connects(&mut endpoint.node, &mut endpoint.pump, now);
-        endpoint.run_round(|node, pump, event| match event {
-            StreamEvent::Connect(key, service) => {
-                targets.start_connect(node, pump, now, key, service);
-                None
+        endpoint.run_round(|node, pump, clock| {
+            match node.poll_stream_event() {
+                Some(StreamEvent::Connect(key, service)) => {
+                    targets.start_connect(node, pump, clock.now(), key, service)
+                }
+                Some(event) => pump.handle_event(node.engine(), clock, event),
+                None => match pump.take_connect_result() {
+                    Some(result) => targets.finish_connect(node, pump, clock.now(), result),
+                    None => return false,
+                },
             }
-            StreamEvent::Closed(key, ..) => {
-                targets.cancel_connect(key);
-                Some(event)
-            }
-            event => Some(event),
+            true
         })
     }
 
@@ -181,7 +183,7 @@ impl Worker for ConnectorWorker {
     }
 
     fn poll_ready(&self, context: &Context<'_>) -> bool {
-        self.endpoint.poll_ready(context) || self.targets.poll_ready(context)
+        self.endpoint.poll_ready(context)
     }
 
     /// This is also the connector's once-a-second housekeeping.

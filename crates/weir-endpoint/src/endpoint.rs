@@ -4,12 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, task::Context, time::Duration};
 
 use parking_lot::Mutex;
 use weir_directory::{Directory, Name};
-use weir_proto::{
-    Instant,
-    budget::Budget,
-    endpoint::{EndpointNode, StreamEvent},
-    wire::Reason,
-};
+use weir_proto::{Instant, budget::Budget, endpoint::EndpointNode, wire::Reason};
 use weir_runtime::{Clock, Handle, LinkDriver, LinkDriverOptions, NodeState, ReadyQueue, metrics::Snapshot};
 use weir_transport::Dialer;
 
@@ -34,7 +29,7 @@ pub(crate) struct Endpoint<N> {
 }
 
 impl<N: EndpointNode> Endpoint<N> {
-    pub fn new(node: N, clock: Clock, state: NodeState, dialer: Dialer) -> Self {
+    pub fn new(node: N, clock: Clock, state: NodeState, dialer: Dialer, socket_thread_count: usize) -> Self {
         let driver = LinkDriver::new(LinkDriverOptions {
             dialer: dialer.clone(),
             identity: state.identity.clone(),
@@ -42,7 +37,7 @@ impl<N: EndpointNode> Endpoint<N> {
             // An endpoint has few links, so their record buffers need no limit of their own.
             reservation: (Budget::new(usize::MAX / 2).create_reservation(), 0),
         });
-        let (pump, measured_rtts, measurement_wakeups) = Default::default();
+        let (pump, (measured_rtts, measurement_wakeups)) = (StreamPump::new(socket_thread_count), Default::default());
         Self { node, driver, pump, clock, state, dialer, has_region_rtts: false, measured_rtts, measurement_wakeups }
     }
 
@@ -60,30 +55,22 @@ impl<N: EndpointNode> Endpoint<N> {
         self.measured_rtts.lock().take().filter(|rtts| !rtts.is_empty()).inspect(|_| self.has_region_rtts = true)
     }
 
-    /// `intercept` sees each stream event first, and returns it if the pump should handle it.
-    pub fn run_round(
-        &mut self,
-        mut intercept: impl FnMut(&mut N, &mut StreamPump, StreamEvent) -> Option<StreamEvent>,
-    ) -> bool {
+    /// `handle_event` handles the next event of the node or the pump, and returns whether there was one.
+    pub fn run_round(&mut self, mut handle_event: impl FnMut(&mut N, &mut StreamPump, &Clock) -> bool) -> bool {
         let Self { node, driver, pump, clock, .. } = self;
         let mut handle_events = |node: &mut N, pump: &mut StreamPump| {
-            let mut has_events = false;
-            while let Some(event) = node.poll_stream_event() {
-                has_events = true;
-                if let Some(event) = intercept(node, pump, event) {
-                    pump.handle_event(node.engine(), clock, event);
-                }
-            }
-            has_events
+            std::iter::from_fn(|| handle_event(node, pump, clock).then_some(())).count() > 0
         };
         driver.receive_interactive(node, clock);
+        pump.finish_jobs(node.engine(), clock);
         handle_events(node, pump);
-        pump.serve_ready(node.engine(), clock);
+        pump.serve_interactive(node.engine(), clock);
         driver.transmit_interactive(node, clock);
 
         driver.receive_bulk(node, clock);
         let has_deferred_work = node.advance(clock.now());
         handle_events(node, pump);
+        pump.serve_interactive(node.engine(), clock);
         let has_stream_work = pump.serve_bulk(node.engine(), clock);
         driver.transmit_interactive(node, clock);
         let has_link_work = driver.transmit_bulk(node, clock);

@@ -28,7 +28,7 @@ mod targets;
 pub use client::{AttachError, AttachRequest, Attached, Client, ClientOptions, ClientStatus};
 pub use connector::{Connector, ConnectorOptions};
 pub use events::Event;
-pub use pump::{InputFilter, Verdict};
+pub use pump::{InputFilter, Verdict, get_default_socket_thread_count};
 pub use stream::{Stream, StreamError};
 pub use targets::Target;
 pub use weir_proto::{

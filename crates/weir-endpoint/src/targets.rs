@@ -1,29 +1,27 @@
 //! The connector's connections to its services, and their health.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    pin::Pin,
-    sync::Arc,
-    task::{Context, Poll},
-    time::Duration,
-};
+use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use slotmap::SecondaryMap;
-use tokio::{net::TcpStream, task::JoinSet};
+use socket2::SockRef;
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    task::JoinSet,
+};
 use weir_directory::Name;
 use weir_proto::{
     Instant,
     connector::{Connector, ServiceLimits},
-    endpoint::{EndpointNode, StreamKey},
+    endpoint::{EndpointNode, ReportKind, StreamKey},
     wire::Reason,
 };
-use weir_runtime::{ReadyQueue, TokenWaker};
+use weir_transport::platform;
 
-use crate::pump::{ApplicationSocket, Attachment, StreamPump};
+use crate::pump::{ApplicationSocket, Attachment, ConnectResult, Owner, StreamPump};
 
 /// How often a service that failed is tried again, if it has no health check of its own.
 const RECOVERY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// With no local port left, each `connect` searches them all, which takes milliseconds. It is tried this often.
+const PORT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Where a service is. A connector dials nothing else.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -45,22 +43,34 @@ impl Target {
     }
 
     async fn connect(self: Arc<Self>) -> io::Result<TcpStream> {
-        tokio::time::timeout(self.connect_timeout, TcpStream::connect(&self.address)).await?
+        let try_addresses = async {
+            let mut result = Err(io::Error::new(io::ErrorKind::InvalidInput, "the host name has no address"));
+            for address in tokio::net::lookup_host(&self.address).await? {
+                result = connect_to_address(address).await;
+                if result.is_ok() {
+                    break;
+                }
+            }
+            result
+        };
+        tokio::time::timeout(self.connect_timeout, try_addresses).await?
     }
 }
 
-struct PendingConnect {
-    service: Name,
-    future: Pin<Box<dyn Future<Output = io::Result<TcpStream>> + Send>>,
-    waker: TokenWaker<StreamKey>,
+async fn connect_to_address(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // The stream may end before the connect has been seen to finish, and that must not look like EOF to the service.
+    socket.set_zero_linger()?;
+    // An older kernel lacks the option, and connects all the same.
+    let _ = platform::use_all_local_ports(SockRef::from(&socket));
+    socket.connect(address).await
 }
 
 #[derive(Default)]
 pub(crate) struct Targets {
     targets: BTreeMap<Name, Arc<Target>>,
-    connects: SecondaryMap<StreamKey, PendingConnect>,
-    ready: ReadyQueue<StreamKey>,
-    tokens: Vec<StreamKey>,
+    /// When each service that had no local port left may be dialed again.
+    port_retry_times: BTreeMap<Name, Instant>,
     /// When each service that needs a health check is due for one. `NEVER` while one is running.
     check_times: BTreeMap<Name, Instant>,
     checks: JoinSet<(Name, bool)>,
@@ -70,14 +80,11 @@ impl Targets {
     pub fn replace(&mut self, node: &mut Connector, pump: &mut StreamPump, targets: BTreeMap<Name, Target>) {
         node.set_services(targets.iter().map(|(name, target)| (name.clone(), target.limits)).collect());
         pump.set_rate_limits(targets.iter().filter_map(|(name, target)| Some((name.clone(), target.rate_limit?))));
+        self.port_retry_times.clear();
         self.check_times.retain(|name, _| targets.contains_key(name));
         let checked = targets.iter().filter(|(_, target)| target.health_check_interval.is_some());
         self.check_times.extend(checked.map(|(name, _)| (name.clone(), Instant::ZERO)));
         self.targets = targets.into_iter().map(|(name, target)| (name, Arc::new(target))).collect();
-    }
-
-    pub fn poll_ready(&self, context: &Context<'_>) -> bool {
-        self.ready.poll_ready(context)
     }
 
     pub fn start_connect(
@@ -89,48 +96,30 @@ impl Targets {
         service: Name,
     ) {
         let Some(target) = self.targets.get(&service) else { return node.refuse_stream(now, key, Reason::ServiceDown) };
-        let future = Box::pin(target.clone().connect());
-        self.connects.insert(key, PendingConnect { service, future, waker: self.ready.create_waker(key) });
-        self.poll_connect(node, pump, now, key);
+        if self.port_retry_times.get(&service).is_some_and(|&retry_at| now < retry_at) {
+            return node.refuse_stream(now, key, Reason::ServiceLimit);
+        }
+        let target = target.clone();
+        pump.start_connect(key, service, Box::pin(async { target.connect().await.map(ApplicationSocket::from_tcp) }));
     }
 
-    pub fn cancel_connect(&mut self, key: StreamKey) {
-        self.connects.remove(key);
-    }
-
-    pub fn poll_connects(&mut self, node: &mut Connector, pump: &mut StreamPump, now: Instant) {
-        let mut tokens = std::mem::take(&mut self.tokens);
-        self.ready.take_tokens(&mut tokens);
-        tokens.drain(..).for_each(|key| self.poll_connect(node, pump, now, key));
-        self.tokens = tokens;
-    }
-
-    fn poll_connect(&mut self, node: &mut Connector, pump: &mut StreamPump, now: Instant, key: StreamKey) {
-        let Some(connect) = self.connects.get_mut(key) else { return };
-        connect.waker.rearm();
-        let Poll::Ready(result) = connect.future.as_mut().poll(&mut connect.waker.context()) else { return };
-        let Some(PendingConnect { service, .. }) = self.connects.remove(key) else { return };
-        match result {
+    pub fn finish_connect(&mut self, node: &mut Connector, pump: &mut StreamPump, now: Instant, result: ConnectResult) {
+        let ConnectResult { key, service, socket } = result;
+        match socket {
             Ok(socket) => {
                 node.set_service_health(&service, true);
                 node.accept_stream(now, key);
-                let socket = ApplicationSocket::from_tcp(socket);
-                let Some(report) = node.engine().describe_stream(now, key) else { return };
-                pump.attach(
-                    key,
-                    Attachment { is_open: true, rate_limited_service: Some(service), ..Attachment::new(socket) },
-                );
-                pump.publish_report(
-                    key,
-                    Box::new(weir_proto::endpoint::StreamReport {
-                        kind: crate::ReportKind::Active,
-                        cause: None,
-                        ..*report
-                    }),
-                );
+                let Some(mut report) = node.engine().describe_stream(now, key) else { return };
+                let attachment = Attachment::new(socket, Owner { is_open: true, ..Owner::default() });
+                pump.attach(key, Attachment { rate_limited_service: Some(service), ..attachment });
+                (report.kind, report.cause) = (ReportKind::Active, None);
+                pump.publish_report(key, &report);
             }
             Err(error) => {
                 tracing::warn!(event = "service_connect_failed", %service, %error);
+                if error.kind() == io::ErrorKind::AddrNotAvailable {
+                    self.port_retry_times.insert(service.clone(), now + PORT_RETRY_INTERVAL);
+                }
                 let is_service_at_fault = !is_local_shortage(&error);
                 if is_service_at_fault {
                     node.set_service_health(&service, false);
@@ -163,12 +152,19 @@ impl Targets {
                 *check_at = Instant::NEVER;
                 let (service, connect) = (service.clone(), target.clone().connect());
                 self.checks.spawn(async move {
-                    (service, connect.await.map_or_else(|error| is_local_shortage(&error), |_| true))
+                    (
+                        service,
+                        connect.await.map(close_cleanly).map_or_else(|error| is_local_shortage(&error), |()| true),
+                    )
                 });
             }
             is_needed
         });
     }
+}
+
+fn close_cleanly(socket: TcpStream) {
+    let _ = SockRef::from(&socket).set_linger(None);
 }
 
 /// Whether this machine ran out of descriptors, ports or memory, which says nothing about the service.

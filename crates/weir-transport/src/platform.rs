@@ -48,6 +48,12 @@ pub fn set_tcp_unsent_limit(socket: SockRef<'_>, bytes: usize) -> io::Result<()>
     system::set_unsent_limit(&socket, bytes)
 }
 
+/// Makes `connect` draw from all ephemeral ports. By default Linux tries every port of one parity before any of the
+/// other, so each call scans 14,000 ports once that many connections lead to one address. It needs Linux 6.8.
+pub fn use_all_local_ports(socket: SockRef<'_>) -> io::Result<()> {
+    system::use_all_local_ports(&socket)
+}
+
 /// Fixes the sizes of the kernel's buffers, which ends their autotuning.
 ///
 /// Linux caps the values at `net.core.wmem_max` and `net.core.rmem_max`, then doubles them for its own overhead.
@@ -128,6 +134,12 @@ mod system {
         query_queue(socket, libc::TIOCOUTQ as _)
     }
 
+    pub fn use_all_local_ports(socket: &SockRef<'_>) -> io::Result<()> {
+        const IP_LOCAL_PORT_RANGE: libc::c_int = 51;
+        // Any range turns the parity rule off. The kernel narrows this one, 1 to 65,535, to `ip_local_port_range`.
+        unix::set_option(socket, libc::IPPROTO_IP, IP_LOCAL_PORT_RANGE, 0xffff_0001)
+    }
+
     pub fn get_unsent_bytes(socket: &SockRef<'_>) -> io::Result<usize> {
         query_queue(socket, libc::SIOCOUTQNSD as _)
     }
@@ -163,20 +175,18 @@ mod system {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    pub fn use_all_local_ports(_: &SockRef<'_>) -> io::Result<()> {
+        Ok(())
+    }
+
     pub fn get_unsent_bytes(_: &SockRef<'_>) -> io::Result<usize> {
         Err(io::ErrorKind::Unsupported.into())
     }
 
     #[cfg(target_os = "macos")]
     pub fn set_unsent_limit(socket: &SockRef<'_>, bytes: usize) -> io::Result<()> {
-        use std::os::fd::AsRawFd;
         const TCP_NOTSENT_LOWAT: libc::c_int = 0x201;
-        let value = bytes.min(i32::MAX as usize) as libc::c_int;
-        let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
-        // SAFETY: `pointer` is valid for reads of `length` bytes.
-        unix::check_status(unsafe {
-            libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_NOTSENT_LOWAT, pointer, length)
-        })
+        unix::set_option(socket, libc::IPPROTO_TCP, TCP_NOTSENT_LOWAT, bytes.min(i32::MAX as usize) as u32)
     }
 
     #[cfg(not(target_os = "macos"))]
@@ -216,6 +226,14 @@ mod unix {
         // SAFETY: `pointer` is valid for writes of `length` bytes, and every bit pattern is a valid `u32`.
         check_status(unsafe { libc::getsockopt(socket.as_raw_fd(), level, name, pointer, &raw mut length) })?;
         Ok(values)
+    }
+
+    #[cfg(any(target_os = "linux", target_os = "macos"))]
+    pub fn set_option(socket: &SockRef<'_>, level: i32, name: i32, value: u32) -> io::Result<()> {
+        use std::os::fd::AsRawFd;
+        let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+        // SAFETY: `pointer` is valid for reads of `length` bytes.
+        check_status(unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, length) })
     }
 
     pub fn raise_descriptor_limit() -> io::Result<u64> {

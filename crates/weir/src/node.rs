@@ -41,6 +41,7 @@ pub async fn run_connector(config: Config) -> Result<()> {
         config: config.connector.to_connector_config(),
         targets: config.connector.to_targets(),
         drain_timeout: config.connector.drain_timeout,
+        socket_thread_count: config.connector.socket_threads,
     })
     .await?;
     let reload_services = async {

@@ -3,6 +3,7 @@
 mod support;
 
 mod interfaces {
+    mod bursts;
     mod commands;
     mod doctor;
     mod fixture;

@@ -3,134 +3,118 @@
 //! A socket is read only against stream credit and written only with data that has arrived, so all buffering is in
 //! the engine, where the budget counts it. Like links, streams with little to move are served before those with much.
 
+mod application;
+mod attachment;
+mod jobs;
 mod rate_limit;
 mod socket;
+mod transfer;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io,
-    task::{Context, Poll},
+    task::Context,
 };
 
 use slotmap::SecondaryMap;
-use tokio::sync::{oneshot, watch};
 use weir_directory::Name;
 use weir_proto::{
     Instant,
     endpoint::{Engine, ReportKind, StreamEvent, StreamKey, StreamReport},
     wire::{Outcome, Reason},
 };
-use weir_runtime::{Clock, ReadyQueue, TokenWaker, with_scratch};
+use weir_runtime::{Clock, ReadyQueue, TokenWaker};
 
-use self::rate_limit::{Direction, RateLimiter};
-pub(crate) use self::socket::ApplicationSocket;
-use crate::events::{Addresses, Reporter};
+use self::{
+    application::Application,
+    jobs::{Completion, Job, Placement, SocketThreads},
+    rate_limit::{Direction, RateLimiter},
+};
+pub(crate) use self::{
+    attachment::{Attachment, Owner},
+    jobs::ConnectFuture,
+    socket::ApplicationSocket,
+};
+pub use self::{
+    attachment::{InputFilter, Verdict},
+    jobs::get_default_socket_thread_count,
+};
+use crate::events::Reporter;
 
 /// A stream that has this much to read or write is served with the bulk ones.
 const INTERACTIVE_SIZE: usize = 16 << 10;
 const BULK_BYTES_PER_ROUND: usize = 256 << 10;
 
-/// The result of opening a stream for a socket. A refusal gives the socket back, for an error reply.
-pub(crate) type OpenResult = Result<(), (Reason, Option<ApplicationSocket>)>;
-
-/// Sees each chunk of an application's data before it is sent, until it returns a verdict.
-pub type InputFilter = Box<dyn FnMut(&[u8]) -> Option<Verdict> + Send>;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Verdict {
-    Allow,
-    /// Discards the chunk and resets the stream.
-    Reset,
+/// Work that is small enough to go before any bulk transfer.
+enum Task {
+    Serve(StreamKey),
+    Connect(StreamKey),
+    Close { socket: ApplicationSocket, is_clean: bool },
 }
 
-/// What the owner of a new stream hands over.
-pub(crate) struct Attachment {
-    pub socket: ApplicationSocket,
-    /// Sent before anything that is read from the socket.
-    pub initial_data: Vec<u8>,
-    /// Written to the socket when the service has accepted, before any of its data.
-    pub success_reply: Vec<u8>,
-    pub input_filter: Option<InputFilter>,
-    pub open_result: Option<oneshot::Sender<OpenResult>>,
-    pub reports: Option<watch::Sender<Option<Box<StreamReport>>>>,
-    pub is_open: bool,
-    pub rate_limited_service: Option<Name>,
-}
-
-impl Attachment {
-    pub fn new(socket: ApplicationSocket) -> Self {
-        let (initial_data, success_reply) = Default::default();
-        Self {
-            socket,
-            initial_data,
-            success_reply,
-            input_filter: None,
-            open_result: None,
-            reports: None,
-            is_open: false,
-            rate_limited_service: None,
-        }
-    }
-
-    fn close(self, mut outcome: Outcome, mut report: Box<StreamReport>) {
-        let Self { socket, open_result, reports, is_open, .. } = self;
-        if !is_open {
-            report.kind = ReportKind::Refused;
-            // Whether the `Open` left just before or just after the connector went away makes no difference to a user.
-            if let Outcome::Reset(Reason::ConnectorLinkLost | Reason::ConnectorNotAttached) = outcome {
-                outcome = Outcome::Reset(Reason::SiteOffline);
-                report.cause.iter_mut().for_each(|cause| cause.reason = Reason::SiteOffline);
-            }
-        }
-        // The report goes first, so that a library stream finds it when it sees the pipe close.
-        reports.into_iter().for_each(|reports| drop(reports.send_replace(Some(report.clone()))));
-        match (outcome, open_result) {
-            (Outcome::Complete, _) => socket.allow_clean_close(),
-            (Outcome::Refused(reason) | Outcome::Reset(reason), Some(sender)) => {
-                drop(sender.send(Err((reason, Some(socket)))))
-            }
-            _ => {}
-        }
-    }
-}
-
-struct Application {
-    attachment: Attachment,
-    addresses: Option<Addresses>,
+struct PendingConnect {
+    service: Name,
+    /// `None` while a job has it.
+    future: Option<ConnectFuture>,
     waker: TokenWaker<StreamKey>,
-    has_read_fin: bool,
-    has_sent_fin: bool,
-    /// The socket has failed, and what it received before that is still being read. `true` if the application had
-    /// closed cleanly first, which is the only case in which the EOF at the end is real.
-    failure: Option<bool>,
-    is_aborted: bool,
-    is_bulk_queued: bool,
-    is_rate_waiting: [bool; 2],
+    /// The connect is in the interactive queue, or goes there when its job has finished.
+    needs_service: bool,
 }
 
-#[derive(Default)]
+struct Closing {
+    owner: Owner,
+    outcome: Outcome,
+    report: Box<StreamReport>,
+}
+
+pub(crate) struct ConnectResult {
+    pub key: StreamKey,
+    pub service: Name,
+    pub socket: io::Result<ApplicationSocket>,
+}
+
 pub(crate) struct StreamPump {
     pub reporter: Reporter,
     /// Boxed so that the table stays small after a peak.
     applications: SecondaryMap<StreamKey, Box<Application>>,
+    /// Streams that closed while a job had their socket. The engine may already have reused their slots.
+    deferred_closes: BTreeMap<StreamKey, Closing>,
+    connects: SecondaryMap<StreamKey, Box<PendingConnect>>,
+    connect_results: VecDeque<ConnectResult>,
     ready: ReadyQueue<StreamKey>,
     tokens: Vec<StreamKey>,
+    interactive_queue: VecDeque<Task>,
     bulk_queue: VecDeque<StreamKey>,
+    threads: SocketThreads,
     rate_limiters: BTreeMap<Name, RateLimiter>,
     /// Services that have a stream waiting for their rate limit.
     throttled_services: BTreeSet<Name>,
 }
 
-/// How one step of copying ended.
-#[derive(Default)]
-struct Progress {
-    byte_count: usize,
-    has_more: bool,
-}
-
 impl StreamPump {
+    pub fn new(socket_thread_count: usize) -> Self {
+        Self {
+            reporter: Reporter::default(),
+            applications: SecondaryMap::new(),
+            deferred_closes: BTreeMap::new(),
+            connects: SecondaryMap::new(),
+            connect_results: VecDeque::new(),
+            ready: ReadyQueue::default(),
+            tokens: Vec::new(),
+            interactive_queue: VecDeque::new(),
+            bulk_queue: VecDeque::new(),
+            threads: SocketThreads::new(socket_thread_count),
+            rate_limiters: BTreeMap::new(),
+            throttled_services: BTreeSet::new(),
+        }
+    }
+
     pub fn poll_ready(&self, context: &Context<'_>) -> bool {
-        self.ready.poll_ready(context)
+        let task_count = self.interactive_queue.len();
+        (task_count > 0 && self.threads.place_jobs(task_count) != Placement::Wait)
+            || !self.connect_results.is_empty()
+            || self.ready.poll_ready(context)
+            || self.threads.poll_ready(context)
     }
 
     pub fn next_deadline(&self) -> Instant {
@@ -138,8 +122,9 @@ impl StreamPump {
         limiters.map(RateLimiter::next_deadline).min().unwrap_or(Instant::NEVER)
     }
 
+    /// Whether every socket has been closed.
     pub fn is_empty(&self) -> bool {
-        self.applications.is_empty()
+        self.applications.is_empty() && self.interactive_queue.is_empty() && self.threads.is_idle()
     }
 
     pub fn keys(&self) -> impl Iterator<Item = StreamKey> {
@@ -156,36 +141,36 @@ impl StreamPump {
         }
     }
 
-    pub fn attach(&mut self, key: StreamKey, attachment: Attachment) {
+    /// The result comes from [`Self::take_connect_result`], unless the stream closes first.
+    pub fn start_connect(&mut self, key: StreamKey, service: Name, future: ConnectFuture) {
         let waker = self.ready.create_waker(key);
-        waker.wake();
-        let application = Application {
-            addresses: attachment.socket.get_addresses(),
-            attachment,
-            waker,
-            has_read_fin: false,
-            has_sent_fin: false,
-            failure: None,
-            is_aborted: false,
-            is_bulk_queued: false,
-            is_rate_waiting: [false; 2],
-        };
-        self.applications.insert(key, Box::new(application));
+        let connect = PendingConnect { service, future: Some(future), waker, needs_service: false };
+        self.connects.insert(key, Box::new(connect));
+        self.queue_interactive(key);
+    }
+
+    pub fn take_connect_result(&mut self) -> Option<ConnectResult> {
+        self.connect_results.pop_front()
+    }
+
+    pub fn attach(&mut self, key: StreamKey, attachment: Attachment) {
+        self.applications.insert(key, Box::new(Application::new(attachment, self.ready.create_waker(key))));
+        self.queue_interactive(key);
     }
 
     /// Turns away a stream that the engine could not create.
-    pub fn refuse(&mut self, service: Name, reason: Reason, attachment: Attachment) {
+    pub fn refuse(&mut self, service: Name, reason: Reason, Attachment { socket, owner, .. }: Attachment) {
         let report = Box::new(StreamReport::for_refusal(service, reason));
-        self.reporter.publish(&report, attachment.socket.get_addresses());
-        attachment.close(Outcome::Refused(reason), report);
+        self.reporter.publish(&report, socket.get_addresses());
+        drop(owner.notify_closed(Outcome::Refused(reason), report, socket));
     }
 
-    pub fn publish_report(&mut self, key: StreamKey, report: Box<StreamReport>) {
+    pub fn publish_report(&mut self, key: StreamKey, report: &StreamReport) {
         let application = self.applications.get(key);
-        self.reporter.publish(&report, application.and_then(|application| application.addresses));
+        self.reporter.publish(report, application.and_then(|application| application.addresses));
         // A library stream that is still opening learns only the outcome.
-        if let Some(attachment) = application.map(|application| &application.attachment).filter(|it| it.is_open) {
-            attachment.reports.iter().for_each(|reports| drop(reports.send_replace(Some(report.clone()))));
+        if let Some(owner) = application.map(|application| &application.owner).filter(|owner| owner.is_open) {
+            owner.send_report(report);
         }
     }
 
@@ -193,58 +178,129 @@ impl StreamPump {
     pub fn handle_event(&mut self, engine: &mut Engine, clock: &Clock, event: StreamEvent) {
         match event {
             StreamEvent::Connect(..) => {}
-            StreamEvent::Ready(key) => self.serve_interactive(engine, clock, key),
-            StreamEvent::Report(key, report) => self.publish_report(key, report),
+            StreamEvent::Ready(key) => self.queue_interactive(key),
+            StreamEvent::Report(key, report) => self.publish_report(key, &report),
             StreamEvent::Opened(key) => {
                 let Some(application) = self.applications.get_mut(key) else { return };
-                application.attachment.is_open = true;
-                application.attachment.open_result.take().into_iter().for_each(|sender| drop(sender.send(Ok(()))));
-                if let Some(mut report) = engine.describe_stream(clock.now(), key) {
+                let report = engine.describe_stream(clock.now(), key).map(|mut report| {
                     // An interruption during the open has its own report, which this one must not repeat.
                     let interruption = (report.kind == ReportKind::Interrupted).then(|| report.clone());
                     (report.kind, report.cause) = (ReportKind::Active, None);
                     self.reporter.publish(&report, application.addresses);
-                    if let Some(reports) = &application.attachment.reports {
-                        reports.send_replace(Some(interruption.unwrap_or(report)));
-                    }
-                }
+                    interruption.unwrap_or(report)
+                });
+                application.owner.notify_opened(report);
             }
             StreamEvent::Check(key) => {
-                let Some(application) = self.applications.get_mut(key) else { return };
-                if let Some(error) = application.attachment.socket.take_error() {
-                    application.record_failure(&error);
-                }
-                // A failed socket cannot be drained without credit, and waiting for it could take forever.
-                if application.failure.is_some() {
-                    application.abort(engine, clock.now(), key);
-                } else {
-                    application.confirm(engine, clock.now(), key);
+                self.applications.get_mut(key).into_iter().for_each(|application| application.is_check_due = true);
+                self.queue_interactive(key);
+            }
+            StreamEvent::Closed(key, outcome, report) => {
+                self.connects.remove(key);
+                let application = self.applications.remove(key);
+                self.reporter.publish(&report, application.as_ref().and_then(|application| application.addresses));
+                let Some(Application { connection, owner, .. }) = application.map(|boxed| *boxed) else { return };
+                match connection {
+                    Some(connection) => self.close_socket(connection.socket, Closing { owner, outcome, report }),
+                    None => drop(self.deferred_closes.insert(key, Closing { owner, outcome, report })),
                 }
             }
-            StreamEvent::Closed(key, outcome, report) => self.close_stream(key, outcome, report),
         }
     }
 
-    fn close_stream(&mut self, key: StreamKey, outcome: Outcome, report: Box<StreamReport>) {
-        let application = self.applications.remove(key);
-        self.reporter.publish(&report, application.as_ref().and_then(|application| application.addresses));
-        application.into_iter().for_each(|application| application.attachment.close(outcome, report.clone()));
+    fn close_socket(&mut self, socket: ApplicationSocket, Closing { owner, outcome, report }: Closing) {
+        // The report goes first, so that a library stream finds it when it sees the pipe close.
+        if let Some(socket) = owner.notify_closed(outcome, report, socket) {
+            self.interactive_queue.push_back(Task::Close { socket, is_clean: outcome == Outcome::Complete });
+        }
     }
 
-    /// Serves the sockets that have become ready and the streams whose rate limit has refilled.
-    pub fn serve_ready(&mut self, engine: &mut Engine, clock: &Clock) {
+    fn queue_interactive(&mut self, key: StreamKey) {
+        let (needs_service, is_in_job, task) = if let Some(application) = self.applications.get_mut(key) {
+            (&mut application.needs_service, application.connection.is_none(), Task::Serve(key))
+        } else if let Some(connect) = self.connects.get_mut(key) {
+            (&mut connect.needs_service, connect.future.is_none(), Task::Connect(key))
+        } else {
+            return;
+        };
+        if !std::mem::replace(needs_service, true) && !is_in_job {
+            self.interactive_queue.push_back(task);
+        }
+    }
+
+    fn queue_bulk(&mut self, key: StreamKey) {
+        if self.applications.get_mut(key).is_some_and(|it| !std::mem::replace(&mut it.is_bulk_queued, true)) {
+            self.bulk_queue.push_back(key);
+        }
+    }
+
+    /// Tells the engine what the socket threads have done.
+    pub fn finish_jobs(&mut self, engine: &mut Engine, clock: &Clock) {
+        let completions = self.threads.take_completions();
+        if !completions.is_empty() {
+            let now = clock.now();
+            completions.into_iter().for_each(|completion| self.finish_job(engine, now, completion));
+        }
+    }
+
+    fn finish_job(&mut self, engine: &mut Engine, now: Instant, completion: Completion) {
+        match completion {
+            Completion::ConnectPending { key, future } => {
+                let Some(connect) = self.connects.get_mut(key) else { return };
+                connect.future = Some(future);
+                self.interactive_queue.extend(connect.needs_service.then_some(Task::Connect(key)));
+            }
+            Completion::Connected { key, result: socket } => {
+                let service = self.connects.remove(key).map(|connect| connect.service);
+                self.connect_results.extend(service.map(|service| ConnectResult { key, service, socket }));
+            }
+            Completion::Transferred { key, connection, plan, transfer, input } => {
+                if let Some(closing) = self.deferred_closes.remove(&key) {
+                    return self.close_socket(connection.socket, closing);
+                }
+                let Some(application) = self.applications.get_mut(key) else { return };
+                let progress = application.finish_transfer(connection, engine, now, key, (plan, transfer), &input);
+                if application.needs_service {
+                    self.interactive_queue.push_back(Task::Serve(key));
+                } else if progress.iter().any(|progress| progress.has_more) {
+                    self.queue_bulk(key);
+                }
+            }
+            Completion::Closed => {}
+        }
+    }
+
+    /// Serves the streams that have little to move, and those whose rate limit has refilled.
+    pub fn serve_interactive(&mut self, engine: &mut Engine, clock: &Clock) {
         let mut tokens = std::mem::take(&mut self.tokens);
         self.ready.take_tokens(&mut tokens);
-        for key in tokens.drain(..) {
-            self.applications.get(key).into_iter().for_each(|application| application.waker.rearm());
-            self.serve_interactive(engine, clock, key);
-        }
+        tokens.drain(..).for_each(|key| self.queue_interactive(key));
         self.tokens = tokens;
+        while !self.interactive_queue.is_empty() {
+            let mut batch = Vec::new();
+            let (task_count, is_batch) = match self.threads.place_jobs(self.interactive_queue.len()) {
+                Placement::EventLoop => (1, false),
+                Placement::Batch(task_count) => (task_count, true),
+                Placement::Wait => break,
+            };
+            let now = clock.now();
+            for _ in 0..task_count {
+                let Some(task) = self.interactive_queue.pop_front() else { break };
+                match self.start_task(engine, now, task, is_batch) {
+                    Some(job) if is_batch => batch.push(job),
+                    Some(job) => self.finish_job(engine, now, job.run()),
+                    None => {}
+                }
+            }
+            if !batch.is_empty() {
+                self.threads.start_batch(batch);
+            }
+        }
         for service in self.throttled_services.clone() {
             while let Some((key, direction)) =
                 self.rate_limiters.get_mut(&service).and_then(|it| it.take_turn(clock.now()))
             {
-                self.serve_stream(engine, clock.now(), key, usize::MAX, Some(direction));
+                self.serve_stream(engine, clock.now(), key, BULK_BYTES_PER_ROUND, Some(direction));
             }
             if self.rate_limiters.get(&service).is_none_or(|limiter| limiter.next_deadline() == Instant::NEVER) {
                 self.throttled_services.remove(&service);
@@ -252,18 +308,37 @@ impl StreamPump {
         }
     }
 
-    fn serve_interactive(&mut self, engine: &mut Engine, clock: &Clock, key: StreamKey) {
-        let Some(application) = self.applications.get(key).filter(|application| !application.is_bulk_queued) else {
-            return;
+    /// Returns the job that remains to be run. A transfer becomes one only if `is_batch`, because a job copies its data.
+    fn start_task(&mut self, engine: &mut Engine, now: Instant, task: Task, is_batch: bool) -> Option<Job> {
+        let key = match task {
+            Task::Serve(key) => key,
+            Task::Connect(key) => {
+                let connect = self.connects.get_mut(key)?;
+                connect.needs_service = false;
+                connect.waker.rearm();
+                let waker = connect.waker.context().waker().clone();
+                return Some(Job::Connect { key, future: connect.future.take()?, waker });
+            }
+            Task::Close { socket, is_clean } => return Some(Job::Close { socket, is_clean }),
         };
-        let has_bulk_input = application.attachment.is_open
-            && (engine.peek_stream(key).iter().map(|part| part.len()).sum::<usize>() > INTERACTIVE_SIZE
-                || engine.is_sending_bulk(key));
-        if has_bulk_input {
-            self.queue_bulk(key);
-        } else {
-            self.serve_stream(engine, clock.now(), key, INTERACTIVE_SIZE, None);
+        let application = self.applications.get_mut(key)?;
+        application.needs_service = false;
+        application.waker.rearm();
+        if application.is_bulk_queued || application.is_aborted {
+            return None;
         }
+        let output_size: usize = engine.peek_stream(key).iter().map(|part| part.len()).sum();
+        // A rate limit is spent as it is checked, which a job could not do.
+        let is_rate_limited =
+            application.rate_limited_service.as_ref().is_some_and(|service| self.rate_limiters.contains_key(service));
+        if application.owner.is_open && (output_size > INTERACTIVE_SIZE || engine.is_sending_bulk(key)) {
+            self.queue_bulk(key);
+        } else if is_batch && !is_rate_limited && application.owner.is_open {
+            return application.create_job(engine, key, [INTERACTIVE_SIZE; 2]);
+        } else {
+            self.serve_stream(engine, now, key, INTERACTIVE_SIZE, None);
+        }
+        None
     }
 
     /// Copies a bounded amount for the bulk streams, in turn. Returns whether any has more.
@@ -278,13 +353,7 @@ impl StreamPump {
         !self.bulk_queue.is_empty()
     }
 
-    fn queue_bulk(&mut self, key: StreamKey) {
-        if self.applications.get_mut(key).is_some_and(|it| !std::mem::replace(&mut it.is_bulk_queued, true)) {
-            self.bulk_queue.push_back(key);
-        }
-    }
-
-    /// Copies up to `max_size` bytes in each direction, and returns the total.
+    /// Copies up to `max_size` bytes in each direction on this thread, and returns the total.
     fn serve_stream(
         &mut self,
         engine: &mut Engine,
@@ -294,166 +363,31 @@ impl StreamPump {
         turn: Option<Direction>,
     ) -> usize {
         let Some(application) = self.applications.get_mut(key).filter(|it| !it.is_aborted) else { return 0 };
-        let service = application.attachment.rate_limited_service.clone();
-        let mut limiter = service.as_ref().and_then(|service| self.rate_limiters.get_mut(service));
-        let mut total = Progress::default();
-        for direction in [Direction::ToApplication, Direction::FromApplication] {
-            let has_turn = turn.is_some_and(|turn| turn as usize == direction as usize);
-            application.is_rate_waiting[direction as usize] &= !has_turn;
-            let allowance =
-                limiter.as_mut().map_or(max_size, |it| it.get_allowance(now, direction, has_turn).min(max_size));
-            let progress = match direction {
-                Direction::ToApplication => application.deliver(engine, now, key, allowance),
-                Direction::FromApplication => application.collect(engine, now, key, allowance),
-            };
-            total.byte_count += progress.byte_count;
-            match (&mut limiter, &service) {
-                (Some(limiter), Some(service)) => {
-                    limiter.spend(direction, progress.byte_count);
-                    if progress.has_more
-                        && !std::mem::replace(&mut application.is_rate_waiting[direction as usize], true)
-                    {
-                        limiter.wait(direction, key);
-                        self.throttled_services.insert(service.clone());
-                    }
-                }
-                _ => total.has_more |= progress.has_more,
+        if let Some(turn) = turn {
+            application.is_rate_waiting[turn as usize] = false;
+        }
+        if application.connection.is_none() {
+            // A job that started before the service had a rate limit still has the socket.
+            application.needs_service = true;
+            return 0;
+        }
+        let service = application.rate_limited_service.as_ref();
+        let Some(limiter) = service.and_then(|service| self.rate_limiters.get_mut(service)) else {
+            let progress = application.transfer(engine, now, key, [max_size; 2]);
+            if progress.iter().any(|progress| progress.has_more) {
+                self.queue_bulk(key);
             }
-        }
-        if total.has_more {
-            self.queue_bulk(key);
-        }
-        total.byte_count
-    }
-}
-
-impl Application {
-    /// Writes received data to the socket, and the FIN after it.
-    fn deliver(&mut self, engine: &mut Engine, now: Instant, key: StreamKey, max_size: usize) -> Progress {
-        if !self.attachment.is_open || self.failure.is_some() {
-            return Progress::default();
-        }
-        let mut progress = Progress::default();
-        let had_sent_fin = self.has_sent_fin;
-        if let Err(error) = self.write_received(engine, now, key, max_size, &mut progress) {
-            self.record_failure(&error);
-        } else if progress.byte_count > 0 || self.has_sent_fin != had_sent_fin {
-            self.confirm(engine, now, key);
-        }
-        progress
-    }
-
-    fn write_received(
-        &mut self,
-        engine: &mut Engine,
-        now: Instant,
-        key: StreamKey,
-        max_size: usize,
-        progress: &mut Progress,
-    ) -> io::Result<()> {
-        let (Attachment { socket, success_reply, .. }, mut context) = (&mut self.attachment, self.waker.context());
-        while !success_reply.is_empty() {
-            let Poll::Ready(count) = socket.poll_write(&mut context, [success_reply, &[]])? else { return Ok(()) };
-            *success_reply = success_reply.split_off(count);
-        }
-        loop {
-            let [first, second] = engine.peek_stream(key);
-            let room = max_size - progress.byte_count;
-            if first.is_empty() {
-                break;
-            } else if room == 0 {
-                progress.has_more = true;
-                return Ok(());
-            }
-            let parts =
-                [&first[..first.len().min(room)], &second[..second.len().min(room.saturating_sub(first.len()))]];
-            let Poll::Ready(count) = socket.poll_write(&mut context, parts)? else {
-                // A blocked socket is where acknowledgements would otherwise stop.
-                engine.consume_stream(now, key, 0);
-                return Ok(());
-            };
-            engine.consume_stream(now, key, count);
-            progress.byte_count += count;
-        }
-        if engine.take_stream_fin(key) {
-            socket.send_fin(&mut context)?;
-            self.has_sent_fin = true;
-        }
-        Ok(())
-    }
-
-    /// Reads from the socket as far as credit allows.
-    fn collect(&mut self, engine: &mut Engine, now: Instant, key: StreamKey, max_size: usize) -> Progress {
-        let mut progress = Progress::default();
-        while !self.has_read_fin {
-            let capacity = engine.reserve_send_capacity(key).min(max_size - progress.byte_count);
-            if capacity == 0 {
-                engine.write_stream(now, key, &[]);
-                progress.has_more = progress.byte_count == max_size;
-                return progress;
-            }
-            match with_scratch(|scratch| {
-                self.read_once(engine, now, key, &mut scratch[..capacity.min(weir_runtime::SCRATCH_SIZE)])
-            }) {
-                Poll::Ready(Ok(0)) if self.failure != Some(false) => {
-                    self.has_read_fin = true;
-                    engine.finish_stream(now, key);
-                }
-                Poll::Ready(Ok(count @ 1..)) => progress.byte_count += count,
-                Poll::Pending if self.failure.is_none() => return progress,
-                _ => {
-                    self.failure = Some(false);
-                    break;
-                }
-            }
-        }
-        if self.failure.is_some() {
-            self.abort(engine, now, key);
-        }
-        progress
-    }
-
-    fn read_once(
-        &mut self,
-        engine: &mut Engine,
-        now: Instant,
-        key: StreamKey,
-        buffer: &mut [u8],
-    ) -> Poll<io::Result<usize>> {
-        let Attachment { socket, initial_data, input_filter, .. } = &mut self.attachment;
-        let mut result = if initial_data.is_empty() {
-            socket.poll_read(&mut self.waker.context(), buffer)
-        } else {
-            let count = initial_data.len().min(buffer.len());
-            buffer[..count].copy_from_slice(&initial_data[..count]);
-            *initial_data = initial_data.split_off(count);
-            Poll::Ready(Ok(count))
+            return progress.iter().map(|progress| progress.byte_count).sum();
         };
-        if let (Poll::Ready(Ok(count)), Some(filter)) = (&result, input_filter.as_mut()) {
-            match filter(&buffer[..*count]) {
-                Some(Verdict::Allow) => *input_filter = None,
-                Some(Verdict::Reset) => result = Poll::Ready(Err(io::ErrorKind::PermissionDenied.into())),
-                None => {}
+        let get_limit = |direction| limiter.get_allowance(now, direction, turn == Some(direction)).min(max_size);
+        let progress = application.transfer(engine, now, key, Direction::ALL.map(get_limit));
+        for (direction, progress) in Direction::ALL.into_iter().zip(progress) {
+            limiter.spend(direction, progress.byte_count);
+            if progress.has_more && !std::mem::replace(&mut application.is_rate_waiting[direction as usize], true) {
+                limiter.wait(direction, key);
+                self.throttled_services.extend(application.rate_limited_service.clone());
             }
         }
-        engine.write_stream(now, key, &buffer[..if let Poll::Ready(Ok(count)) = result { count } else { 0 }]);
-        result
-    }
-
-    /// The kernel reports a reset once. After that a read returns EOF, which must not be taken for the application's.
-    fn record_failure(&mut self, error: &io::Error) {
-        // Linux reports a broken pipe only if the peer's FIN came before its reset. A pipe keeps its own flag.
-        let is_eof_real = error.kind() == io::ErrorKind::BrokenPipe
-            && (cfg!(target_os = "linux") || matches!(self.attachment.socket, ApplicationSocket::Pipe(_)));
-        self.failure.get_or_insert(is_eof_real);
-    }
-
-    fn confirm(&self, engine: &mut Engine, now: Instant, key: StreamKey) {
-        engine.confirm_delivery(now, key, self.attachment.socket.count_unconfirmed(self.has_sent_fin));
-    }
-
-    fn abort(&mut self, engine: &mut Engine, now: Instant, key: StreamKey) {
-        self.is_aborted = true;
-        engine.abort_stream(now, key);
+        progress.iter().map(|progress| progress.byte_count).sum()
     }
 }

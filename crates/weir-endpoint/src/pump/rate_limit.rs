@@ -7,10 +7,14 @@ use weir_proto::{Instant, TokenBucket, endpoint::StreamKey};
 const BURST_DURATION: Duration = Duration::from_millis(50);
 const MIN_TURN_SIZE: usize = 1024;
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Direction {
     FromApplication,
     ToApplication,
+}
+
+impl Direction {
+    pub const ALL: [Self; 2] = [Self::FromApplication, Self::ToApplication];
 }
 
 /// Each direction has the whole rate.
@@ -48,7 +52,7 @@ impl RateLimiter {
 
     /// Returns a waiting stream whose turn has come.
     pub fn take_turn(&mut self, now: Instant) -> Option<(StreamKey, Direction)> {
-        [Direction::FromApplication, Direction::ToApplication].into_iter().find_map(|direction| {
+        Direction::ALL.into_iter().find_map(|direction| {
             let is_available = self.buckets[direction as usize].refill(now) >= self.turn_size;
             self.waiting[direction as usize].pop_front_if(|_| is_available).map(|key| (key, direction))
         })

@@ -23,7 +23,7 @@ const BLIND_BUFFER_SIZE: usize = 256 << 10;
 const UNSENT_LIMIT: usize = 64 << 10;
 
 pub(crate) enum ApplicationSocket {
-    Tcp(TcpStream),
+    Tcp(TcpStream, Option<Addresses>),
     Pipe(Pipe),
 }
 
@@ -36,18 +36,18 @@ impl ApplicationSocket {
             let _ = options.set_send_buffer_size(BLIND_BUFFER_SIZE);
         }
         let _ = platform::set_tcp_unsent_limit(options, UNSENT_LIMIT);
-        Self::Tcp(socket)
+        let addresses = socket.local_addr().ok().zip(socket.peer_addr().ok());
+        Self::Tcp(socket, addresses.map(|(local, peer)| Addresses { local, peer }))
     }
 
     pub fn get_addresses(&self) -> Option<Addresses> {
-        let Self::Tcp(socket) = self else { return None };
-        Some(Addresses { local: socket.local_addr().ok()?, peer: socket.peer_addr().ok()? })
+        if let Self::Tcp(_, addresses) = self { *addresses } else { None }
     }
 
     pub fn poll_read(&mut self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
         let mut buffer = ReadBuf::new(buffer);
         match self {
-            Self::Tcp(socket) => ready!(Pin::new(socket).poll_read(context, &mut buffer))?,
+            Self::Tcp(socket, _) => ready!(Pin::new(socket).poll_read(context, &mut buffer))?,
             Self::Pipe(pipe) => ready!(Pin::new(&mut pipe.duplex).poll_read(context, &mut buffer))?,
         }
         let is_aborted =
@@ -57,18 +57,18 @@ impl ApplicationSocket {
 
     pub fn poll_write(&mut self, context: &mut Context<'_>, parts: [&[u8]; 2]) -> Poll<io::Result<usize>> {
         match self {
-            Self::Tcp(socket) if cfg!(windows) || parts[1].is_empty() => {
+            Self::Tcp(socket, _) if cfg!(windows) || parts[1].is_empty() => {
                 let length = if cfg!(windows) { parts[0].len().min(BLIND_BUFFER_SIZE) } else { parts[0].len() };
                 Pin::new(socket).poll_write(context, &parts[0][..length])
             }
-            Self::Tcp(socket) => Pin::new(socket).poll_write_vectored(context, &parts.map(IoSlice::new)),
+            Self::Tcp(socket, _) => Pin::new(socket).poll_write_vectored(context, &parts.map(IoSlice::new)),
             Self::Pipe(pipe) => Pin::new(&mut pipe.duplex).poll_write_vectored(context, &parts.map(IoSlice::new)),
         }
     }
 
     pub fn send_fin(&mut self, context: &mut Context<'_>) -> io::Result<()> {
         match self {
-            Self::Tcp(socket) => SockRef::from(&*socket).shutdown(std::net::Shutdown::Write),
+            Self::Tcp(socket, _) => SockRef::from(&*socket).shutdown(std::net::Shutdown::Write),
             Self::Pipe(pipe) => {
                 // The pipe's lock orders this store before the reader's EOF.
                 pipe.flags.is_fin_delivered.store(true, Relaxed);
@@ -84,7 +84,7 @@ impl ApplicationSocket {
 
     /// Returns how many written bytes, counting a FIN as one, a reset would discard.
     pub fn count_unconfirmed(&self, has_sent_fin: bool) -> u64 {
-        let Self::Tcp(socket) = self else { return 0 };
+        let Self::Tcp(socket, _) = self else { return 0 };
         match platform::get_unacknowledged_bytes(socket) {
             Ok(byte_count) => byte_count as u64,
             // After a FIN the socket is closed gracefully, and the kernel then delivers whatever it holds.
@@ -96,7 +96,7 @@ impl ApplicationSocket {
     /// Takes a pending error, which an idle socket reports in no other way.
     pub fn take_error(&self) -> Option<io::Error> {
         match self {
-            Self::Tcp(socket) => socket.take_error().ok().flatten(),
+            Self::Tcp(socket, _) => socket.take_error().ok().flatten(),
             Self::Pipe(pipe) => {
                 let is_dropped = std::sync::Arc::strong_count(&pipe.flags) == 1;
                 (is_dropped && pipe.flags.is_aborted.load(Relaxed)).then(|| io::ErrorKind::ConnectionReset.into())
@@ -104,9 +104,9 @@ impl ApplicationSocket {
         }
     }
 
-    /// Makes the coming drop a clean close.
-    pub fn allow_clean_close(&self) {
-        if let Self::Tcp(socket) = self {
+    /// Resets the connection unless `is_clean`.
+    pub fn close(self, is_clean: bool) {
+        if let (Self::Tcp(socket, _), true) = (&self, is_clean) {
             let _ = SockRef::from(socket).set_linger(None);
         }
     }

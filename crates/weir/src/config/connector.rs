@@ -35,6 +35,8 @@ pub struct ConnectorSettings {
     max_circuits_per_identity: usize,
     #[serde(deserialize_with = "parse_duration::<0, _>")]
     pub drain_timeout: Duration,
+    #[serde(deserialize_with = "parse_count::<0, 64, _>")]
+    pub socket_threads: usize,
     pacing: bool,
     bulk_connection: bool,
     services: BTreeMap<Name, ServiceEntry>,
@@ -50,6 +52,7 @@ impl Default for ConnectorSettings {
             max_streams_per_identity: config.max_streams_per_identity,
             max_circuits_per_identity: config.max_circuits_per_identity,
             drain_timeout: DEFAULT_DRAIN_TIMEOUT,
+            socket_threads: weir_endpoint::get_default_socket_thread_count(),
             pacing: config.tuning.pacing,
             bulk_connection: config.tuning.bulk_connection,
             services: BTreeMap::new(),

@@ -1,0 +1,151 @@
+//! The engine's side of a transfer: what it allows beforehand, and what it is told afterwards.
+
+use weir_directory::Name;
+use weir_proto::{
+    Instant,
+    endpoint::{Engine, StreamKey},
+};
+use weir_runtime::{TokenWaker, with_scratch};
+
+use super::{
+    Attachment, Owner,
+    jobs::Job,
+    transfer::{Connection, Plan, Transfer},
+};
+use crate::events::Addresses;
+
+/// A value for each direction, indexed by [`super::rate_limit::Direction`].
+pub(super) type PerDirection<T> = [T; 2];
+
+/// How one transfer ended in one direction.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Progress {
+    pub byte_count: usize,
+    /// Only the size limit stopped it, so no wakeup will come.
+    pub has_more: bool,
+}
+
+pub(super) struct Application {
+    /// `None` while a job has it.
+    pub connection: Option<Box<Connection>>,
+    pub owner: Owner,
+    pub addresses: Option<Addresses>,
+    pub rate_limited_service: Option<Name>,
+    pub waker: TokenWaker<StreamKey>,
+    pub is_aborted: bool,
+    pub is_check_due: bool,
+    /// The stream is in the interactive queue, or goes there when its job has finished.
+    pub needs_service: bool,
+    pub is_bulk_queued: bool,
+    pub is_rate_waiting: PerDirection<bool>,
+}
+
+impl Application {
+    pub fn new(attachment: Attachment, waker: TokenWaker<StreamKey>) -> Self {
+        let Attachment { socket, initial_data, success_reply, input_filter, owner, rate_limited_service } = attachment;
+        let (addresses, socket_waker) = (socket.get_addresses(), waker.context().waker().clone());
+        Self {
+            connection: Some(Box::new(Connection::new(
+                socket,
+                initial_data,
+                success_reply,
+                input_filter,
+                socket_waker,
+            ))),
+            owner,
+            addresses,
+            rate_limited_service,
+            waker,
+            is_aborted: false,
+            is_check_due: false,
+            needs_service: false,
+            is_bulk_queued: false,
+            is_rate_waiting: [false; 2],
+        }
+    }
+
+    /// Copies up to `limits` bytes on this thread, straight from the engine's buffer.
+    pub fn transfer(
+        &mut self,
+        engine: &mut Engine,
+        now: Instant,
+        key: StreamKey,
+        limits: PerDirection<usize>,
+    ) -> PerDirection<Progress> {
+        let Some(mut connection) = self.connection.take() else { return Default::default() };
+        with_scratch(|scratch| {
+            let (plan, output) = self.plan_transfer(&connection, engine, key, limits);
+            let transfer = connection.transfer(plan, output, scratch);
+            self.finish_transfer(connection, engine, now, key, (plan, transfer), &scratch[..transfer.read_size])
+        })
+    }
+
+    /// Like [`Self::transfer`], for another thread. Its result goes to [`Self::finish_transfer`].
+    pub fn create_job(&mut self, engine: &mut Engine, key: StreamKey, limits: PerDirection<usize>) -> Option<Job> {
+        let connection = self.connection.take()?;
+        let (plan, output) = self.plan_transfer(&connection, engine, key, limits);
+        Some(Job::Transfer { key, connection, plan, output: output.concat() })
+    }
+
+    fn plan_transfer<'a>(
+        &mut self,
+        connection: &Connection,
+        engine: &'a mut Engine,
+        key: StreamKey,
+        [read_limit, write_limit]: PerDirection<usize>,
+    ) -> (Plan, [&'a [u8]; 2]) {
+        let send_capacity = if connection.has_read_fin() { 0 } else { engine.reserve_send_capacity(key) };
+        let is_open = self.owner.is_open;
+        let [first, second] = if is_open && connection.can_write() { engine.peek_stream(key) } else { [&[][..]; 2] };
+        let plan = Plan {
+            is_open,
+            has_fin: first.len() + second.len() <= write_limit && engine.has_stream_fin(key),
+            is_check_due: std::mem::take(&mut self.is_check_due),
+            read_capacity: send_capacity.min(read_limit),
+        };
+        let first = &first[..first.len().min(write_limit)];
+        (plan, [first, &second[..second.len().min(write_limit - first.len())]])
+    }
+
+    pub fn finish_transfer(
+        &mut self,
+        connection: Box<Connection>,
+        engine: &mut Engine,
+        now: Instant,
+        key: StreamKey,
+        (plan, transfer): (Plan, Transfer),
+        input: &[u8],
+    ) -> PerDirection<Progress> {
+        // A blocked socket is where acknowledgements would otherwise stop.
+        if transfer.written_size > 0 || transfer.is_write_blocked {
+            engine.consume_stream(now, key, transfer.written_size);
+        }
+        if transfer.has_sent_fin {
+            engine.take_stream_fin(key);
+        }
+        transfer.unconfirmed_size.into_iter().for_each(|size| engine.confirm_delivery(now, key, size));
+        engine.write_stream(now, key, input);
+        if transfer.has_read_fin {
+            engine.finish_stream(now, key);
+        }
+        if transfer.is_aborted {
+            self.is_aborted = true;
+            engine.abort_stream(now, key);
+        }
+        let mut can_read = !connection.has_read_fin() && input.len() == plan.read_capacity;
+        if can_read {
+            // With no capacity left, this also asks the engine for a `Ready` event.
+            can_read = engine.reserve_send_capacity(key) > 0;
+            engine.write_stream(now, key, &[]);
+        }
+        let can_write = plan.is_open
+            && connection.can_write()
+            && !transfer.is_write_blocked
+            && !engine.peek_stream(key)[0].is_empty();
+        self.connection = Some(connection);
+        [
+            Progress { byte_count: input.len(), has_more: can_read },
+            Progress { byte_count: transfer.written_size, has_more: can_write },
+        ]
+    }
+}

@@ -1,0 +1,86 @@
+//! What the owner of a stream hands to the pump, and what it is told in return.
+
+use tokio::sync::{oneshot, watch};
+use weir_directory::Name;
+use weir_proto::{
+    endpoint::{ReportKind, StreamReport},
+    wire::{Outcome, Reason},
+};
+
+use super::ApplicationSocket;
+
+/// The result of opening a stream for a socket. A refusal gives the socket back, for an error reply.
+pub(crate) type OpenResult = Result<(), (Reason, Option<ApplicationSocket>)>;
+
+/// Sees each chunk of an application's data before it is sent, until it returns a verdict.
+pub type InputFilter = Box<dyn FnMut(&[u8]) -> Option<Verdict> + Send>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    Allow,
+    /// Discards the chunk and resets the stream.
+    Reset,
+}
+
+pub(crate) struct Attachment {
+    pub socket: ApplicationSocket,
+    /// Sent before anything that is read from the socket.
+    pub initial_data: Vec<u8>,
+    /// Written to the socket when the service has accepted, before any of its data.
+    pub success_reply: Vec<u8>,
+    pub input_filter: Option<InputFilter>,
+    pub owner: Owner,
+    pub rate_limited_service: Option<Name>,
+}
+
+impl Attachment {
+    pub fn new(socket: ApplicationSocket, owner: Owner) -> Self {
+        let (initial_data, success_reply, input_filter, rate_limited_service) = Default::default();
+        Self { socket, initial_data, success_reply, input_filter, owner, rate_limited_service }
+    }
+}
+
+/// Who is told how a stream opens and ends.
+#[derive(Default)]
+pub(crate) struct Owner {
+    pub open_result: Option<oneshot::Sender<OpenResult>>,
+    pub reports: Option<watch::Sender<Option<Box<StreamReport>>>>,
+    pub is_open: bool,
+}
+
+impl Owner {
+    pub(super) fn notify_opened(&mut self, report: Option<Box<StreamReport>>) {
+        self.is_open = true;
+        self.open_result.take().into_iter().for_each(|sender| drop(sender.send(Ok(()))));
+        report.iter().for_each(|report| self.send_report(report));
+    }
+
+    pub(super) fn send_report(&self, report: &StreamReport) {
+        self.reports.iter().for_each(|reports| drop(reports.send_replace(Some(Box::new(report.clone())))));
+    }
+
+    /// Returns the socket, unless it has gone back to the owner with a refusal.
+    pub(super) fn notify_closed(
+        self,
+        mut outcome: Outcome,
+        mut report: Box<StreamReport>,
+        socket: ApplicationSocket,
+    ) -> Option<ApplicationSocket> {
+        if !self.is_open {
+            report.kind = ReportKind::Refused;
+            // Whether the `Open` left just before or just after the connector went away makes no difference to a user.
+            if let Outcome::Reset(Reason::ConnectorLinkLost | Reason::ConnectorNotAttached) = outcome {
+                outcome = Outcome::Reset(Reason::SiteOffline);
+                report.cause.iter_mut().for_each(|cause| cause.reason = Reason::SiteOffline);
+            }
+        }
+        self.send_report(&report);
+        match (outcome, self.open_result) {
+            (Outcome::Refused(reason) | Outcome::Reset(reason), Some(sender)) => {
+                drop(sender.send(Err((reason, Some(socket)))));
+                None
+            }
+            _ => Some(socket),
+        }
+    }
+}

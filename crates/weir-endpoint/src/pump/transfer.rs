@@ -1,0 +1,164 @@
+//! The system calls of one stream. Nothing here uses the engine, so any thread can make them.
+
+use std::{
+    io,
+    task::{Context, Poll, Waker},
+};
+
+use super::{ApplicationSocket, InputFilter, Verdict};
+
+/// What the engine allows a transfer to do, apart from its data.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Plan {
+    /// The service has accepted, so the application may be written to.
+    pub is_open: bool,
+    /// The far end's FIN follows the output.
+    pub has_fin: bool,
+    /// Asks the socket for its error and its unconfirmed bytes, even if there is nothing to write.
+    pub is_check_due: bool,
+    /// The engine has reserved this much for input.
+    pub read_capacity: usize,
+}
+
+/// What a transfer did.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Transfer {
+    pub written_size: usize,
+    /// The socket wakes the stream when it has room.
+    pub is_write_blocked: bool,
+    pub has_sent_fin: bool,
+    /// Written bytes, counting a FIN as one, that a reset would discard. `None` if the socket was not asked.
+    pub unconfirmed_size: Option<u64>,
+    pub read_size: usize,
+    pub has_read_fin: bool,
+    /// The socket has failed, and nothing more can be read from it.
+    pub is_aborted: bool,
+}
+
+/// An application's socket, and how far each of its directions has come.
+pub(super) struct Connection {
+    pub socket: ApplicationSocket,
+    initial_data: Vec<u8>,
+    success_reply: Vec<u8>,
+    input_filter: Option<InputFilter>,
+    waker: Waker,
+    has_read_fin: bool,
+    has_sent_fin: bool,
+    /// The socket has failed, and what it received before that is still being read. `true` if the application had
+    /// closed cleanly first, which is the only case in which the EOF at the end is real.
+    failure: Option<bool>,
+}
+
+impl Connection {
+    pub fn new(
+        socket: ApplicationSocket,
+        initial_data: Vec<u8>,
+        success_reply: Vec<u8>,
+        input_filter: Option<InputFilter>,
+        waker: Waker,
+    ) -> Self {
+        let (has_read_fin, has_sent_fin, failure) = Default::default();
+        Self { socket, initial_data, success_reply, input_filter, waker, has_read_fin, has_sent_fin, failure }
+    }
+
+    pub fn has_read_fin(&self) -> bool {
+        self.has_read_fin
+    }
+
+    pub fn can_write(&self) -> bool {
+        self.failure.is_none()
+    }
+
+    /// Writes `output` and then reads into `buffer`, each as far as the socket allows without blocking.
+    pub fn transfer(&mut self, plan: Plan, output: [&[u8]; 2], buffer: &mut [u8]) -> Transfer {
+        let mut transfer = Transfer::default();
+        if plan.is_check_due
+            && let Some(error) = self.socket.take_error()
+        {
+            self.record_failure(&error);
+        }
+        // A failed socket cannot be drained without credit, and waiting for it could take forever.
+        let is_drain_limited = plan.is_check_due && self.failure.is_some();
+        if plan.is_open && self.failure.is_none() {
+            match self.write_output(output, plan.has_fin, &mut transfer) {
+                Poll::Ready(Ok(())) => {}
+                Poll::Ready(Err(error)) => self.record_failure(&error),
+                Poll::Pending => transfer.is_write_blocked = true,
+            }
+        }
+        if self.failure.is_none() && (transfer.written_size > 0 || transfer.has_sent_fin || plan.is_check_due) {
+            transfer.unconfirmed_size = Some(self.socket.count_unconfirmed(self.has_sent_fin));
+        }
+        let is_drained = self.read_input(&mut buffer[..plan.read_capacity], &mut transfer);
+        transfer.is_aborted = self.failure.is_some() && (is_drained || is_drain_limited);
+        transfer
+    }
+
+    fn write_output(&mut self, mut output: [&[u8]; 2], has_fin: bool, transfer: &mut Transfer) -> Poll<io::Result<()>> {
+        let mut context = Context::from_waker(&self.waker);
+        while !self.success_reply.is_empty() {
+            let size = std::task::ready!(self.socket.poll_write(&mut context, [&self.success_reply, &[]]))?;
+            self.success_reply = self.success_reply.split_off(size);
+        }
+        while !output[0].is_empty() {
+            let size = std::task::ready!(self.socket.poll_write(&mut context, output))?;
+            transfer.written_size += size;
+            output = match size.checked_sub(output[0].len()) {
+                Some(second_size) => [&output[1][second_size..], &[]],
+                None => [&output[0][size..], output[1]],
+            };
+        }
+        if has_fin && !self.has_sent_fin {
+            self.socket.send_fin(&mut context)?;
+            (self.has_sent_fin, transfer.has_sent_fin) = (true, true);
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Returns `false` if it stopped because `buffer` was full.
+    fn read_input(&mut self, buffer: &mut [u8], transfer: &mut Transfer) -> bool {
+        while !self.has_read_fin {
+            let free_space = &mut buffer[transfer.read_size..];
+            if free_space.is_empty() {
+                return false;
+            }
+            match self.read_once(free_space) {
+                Poll::Ready(Ok(0)) if self.failure != Some(false) => {
+                    (self.has_read_fin, transfer.has_read_fin) = (true, true);
+                }
+                Poll::Ready(Ok(size @ 1..)) => transfer.read_size += size,
+                Poll::Pending if self.failure.is_none() => break,
+                _ => {
+                    self.failure = Some(false);
+                    break;
+                }
+            }
+        }
+        true
+    }
+
+    fn read_once(&mut self, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+        let size = if self.initial_data.is_empty() {
+            std::task::ready!(self.socket.poll_read(&mut Context::from_waker(&self.waker), buffer))?
+        } else {
+            let size = self.initial_data.len().min(buffer.len());
+            buffer[..size].copy_from_slice(&self.initial_data[..size]);
+            self.initial_data = self.initial_data.split_off(size);
+            size
+        };
+        match self.input_filter.as_mut().and_then(|filter| filter(&buffer[..size])) {
+            Some(Verdict::Allow) => self.input_filter = None,
+            Some(Verdict::Reset) => return Poll::Ready(Err(io::ErrorKind::PermissionDenied.into())),
+            None => {}
+        }
+        Poll::Ready(Ok(size))
+    }
+
+    /// The kernel reports a reset once. After that a read returns EOF, which must not be taken for the application's.
+    fn record_failure(&mut self, error: &io::Error) {
+        // Linux reports a broken pipe only if the peer's FIN came before its reset. A pipe keeps its own flag.
+        let is_eof_real = error.kind() == io::ErrorKind::BrokenPipe
+            && (cfg!(target_os = "linux") || matches!(self.socket, ApplicationSocket::Pipe(_)));
+        self.failure.get_or_insert(is_eof_real);
+    }
+}
