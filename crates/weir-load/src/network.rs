@@ -8,6 +8,8 @@ use std::sync::Arc;
 use serde::Deserialize;
 
 use crate::Error;
+use crate::dial::library::LibraryDialer;
+use crate::dial::stdio::StdioDialer;
 use crate::dial::{Dialer, ServiceAddress, TcpDialer};
 
 /// The fields of `network.json` that this crate uses.
@@ -41,6 +43,8 @@ pub struct Node {
     /// `None` for a node on another host.
     pub pid: Option<u32>,
     pub log: Option<PathBuf>,
+    #[serde(default)]
+    pub command: Vec<PathBuf>,
 }
 
 /// Which interface of each client carries the streams.
@@ -51,7 +55,14 @@ pub enum Access {
     Auto,
     Socks,
     Forward,
+    /// HTTP CONNECT.
     Http,
+    /// The chunked bodies of one plain request through the HTTP proxy.
+    HttpRequest,
+    /// One `weir connect` process for each stream.
+    Stdio,
+    /// A Weir client inside the generator, with the identity of each of the network's clients.
+    Library,
 }
 
 /// The system under test. Fill `clients` with other [`Dialer`] types to drive in-process clients.
@@ -70,23 +81,35 @@ impl Network {
     }
 
     pub fn create_target(&self, access: Access) -> Result<Target, Error> {
-        let mut clients: Vec<Arc<dyn Dialer>> = Vec::new();
-        for (index, client) in self.clients.iter().enumerate() {
-            let socks = client.socks.map(TcpDialer::Socks);
-            let forward = (!client.forwards.is_empty()).then(|| TcpDialer::Forward(client.forwards.clone()));
-            let (dialer, key) = match access {
-                Access::Auto => (socks.or(forward), "socks or forwards"),
-                Access::Socks => (socks, "socks"),
-                Access::Forward => (forward, "forwards"),
-                Access::Http => (client.http.map(TcpDialer::HttpConnect), "http"),
-            };
-            let missing = || Error::InvalidArgument(format!("client {index} of network.json has no {key} entry"));
-            clients.push(Arc::new(dialer.ok_or_else(missing)?));
-        }
+        let clients =
+            (0..self.clients.len()).map(|index| self.create_dialer(index, access)).collect::<Result<_, _>>()?;
         let services = (self.services.clone().into_iter())
             .map(|(name, HostPort { host, port })| ServiceAddress { name, host, port })
             .collect();
         Ok(Target { clients, services, nodes: self.nodes.clone() })
+    }
+
+    fn create_dialer(&self, client_index: usize, access: Access) -> Result<Arc<dyn Dialer>, Error> {
+        let client = &self.clients[client_index];
+        let missing = |key| Error::InvalidArgument(format!("client {client_index} of network.json has no {key} entry"));
+        let get_config_path = || client.config.clone().ok_or_else(|| missing("config"));
+        let socks = client.socks.map(TcpDialer::Socks);
+        let forward = (!client.forwards.is_empty()).then(|| TcpDialer::Forward(client.forwards.clone()));
+        let (dialer, key) = match access {
+            Access::Auto => (socks.or(forward), "socks or forwards"),
+            Access::Socks => (socks, "socks"),
+            Access::Forward => (forward, "forwards"),
+            Access::Http => (client.http.map(TcpDialer::HttpConnect), "http"),
+            Access::HttpRequest => (client.http.map(TcpDialer::HttpRequest), "http"),
+            Access::Library => return Ok(Arc::new(LibraryDialer::start(&get_config_path()?)?)),
+            Access::Stdio => {
+                let node = self.nodes.iter().filter(|node| node.role == "client").nth(client_index);
+                let executable =
+                    node.and_then(|node| node.command.first().cloned()).ok_or_else(|| missing("command"))?;
+                return Ok(Arc::new(StdioDialer { executable, config_path: get_config_path()? }));
+            }
+        };
+        Ok(Arc::new(dialer.ok_or_else(|| missing(key))?))
     }
 }
 

@@ -162,11 +162,18 @@ impl Report {
         insert_figure("lost_keystrokes", Some(lost_count as f64));
 
         if let Some(requests) = self.classes.get(&StreamClass::Request) {
+            insert_figure("request_p50_ms", requests.completion_time.get_percentile_ms(50.0));
             insert_figure("request_p99_ms", requests.completion_time.get_percentile_ms(99.0));
             insert_figure("request_first_byte_p99_ms", requests.time_to_first_byte.get_percentile_ms(99.0));
         }
         if let Some(opens) = self.classes.get(&StreamClass::OpenLoop) {
             insert_figure("opens_per_s", Some(opens.finished_in_window as f64 / self.window_seconds));
+            for (role, count_per_path) in [("relay", PATH_LENGTH), ("connector", 1)] {
+                let nodes = self.nodes.iter().filter(|node| node.role == role);
+                let cpu_seconds = nodes.map(|node| node.cpu_seconds).sum::<Option<f64>>().filter(|&sum| sum > 0.0);
+                let node_open_count = opens.finished_in_window as f64 * count_per_path as f64;
+                insert_figure(&format!("cpu_us_per_open.{role}"), cpu_seconds.map(|sum| 1e6 * sum / node_open_count));
+            }
         }
 
         let gbit: f64 = self.classes.values().map(|class| class.window_bytes.count_bits() / 1e9).sum();

@@ -12,6 +12,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::channel::{Channel, Event};
 use crate::dial::Transport;
+use crate::dial::chunked::{ChunkedStream, REQUEST_START, RESPONSE_HEAD};
 use crate::executor::Executor;
 use crate::history::{Ending, Recorder, Side};
 use crate::protocol::{HEADER_SIZE, Header};
@@ -27,11 +28,11 @@ const MAX_INTERACTIVE_SIZE: u64 = 1024;
 pub struct Service {
     local_address: SocketAddr,
     history: History,
-    _executors: [Executor; 2],
+    _executors: Vec<Executor>,
 }
 
 impl Service {
-    /// Listens on `address`, with `thread_count` threads for bulk streams and one for accepts and small exchanges.
+    /// Listens on `address`, with `thread_count` threads for bulk streams and as many for accepts and small exchanges.
     pub fn start(address: SocketAddr, thread_count: usize, history: History) -> Result<Self, Error> {
         Self::start_with_buffer_size(address, thread_count, history, None)
     }
@@ -43,13 +44,22 @@ impl Service {
         history: History,
         buffer_size: Option<u32>,
     ) -> Result<Self, Error> {
-        let (interactive, bulk) = (Executor::start("service-echo", 1)?, Executor::start("service-bulk", thread_count)?);
-        let (listener, local_address) = {
-            let _context = interactive.handle.enter();
-            bind_listener(address, buffer_size).map_err(Error::from_io(format!("listen on {address}")))?
-        };
-        interactive.handle.spawn(accept_connections(listener, bulk.handle.clone(), history.clone()));
-        Ok(Self { local_address, history, _executors: [interactive, bulk] })
+        let bulk = Executor::start("service-bulk", thread_count)?;
+        let (mut local_address, mut executors) = (address, Vec::new());
+        // Each thread has its own runtime and listener, so that an echo never waits for a hand-over between threads.
+        for index in 0..thread_count {
+            let executor = Executor::start("service-echo", 1)?;
+            let listener;
+            (listener, local_address) = {
+                let _context = executor.handle.enter();
+                let result = bind_listener(local_address, buffer_size, index == 0);
+                result.map_err(Error::from_io(format!("listen on {address}")))?
+            };
+            executor.handle.spawn(accept_connections(listener, bulk.handle.clone(), history.clone()));
+            executors.push(executor);
+        }
+        executors.push(bulk);
+        Ok(Self { local_address, history, _executors: executors })
     }
 
     pub fn local_address(&self) -> SocketAddr {
@@ -64,7 +74,11 @@ impl Service {
     }
 }
 
-fn bind_listener(address: SocketAddr, buffer_size: Option<u32>) -> io::Result<(TcpListener, SocketAddr)> {
+fn bind_listener(
+    address: SocketAddr,
+    buffer_size: Option<u32>,
+    is_first: bool,
+) -> io::Result<(TcpListener, SocketAddr)> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     // Accepted sockets inherit these options.
@@ -73,7 +87,10 @@ fn bind_listener(address: SocketAddr, buffer_size: Option<u32>) -> io::Result<(T
         socket.set_send_buffer_size(size)?;
         socket.set_recv_buffer_size(size)?;
     }
+    // The first socket binds without SO_REUSEPORT, so that it cannot join the listeners of another service.
+    socket.set_reuseport(!is_first)?;
     socket.bind(address)?;
+    socket.set_reuseport(true)?;
     let local_address = socket.local_addr()?;
     Ok((socket.listen(u16::MAX.into())?, local_address))
 }
@@ -93,40 +110,65 @@ async fn accept_connections(listener: TcpListener, bulk_runtime: Handle, history
 }
 
 async fn dispatch_connection(mut stream: TcpStream, mut recorder: Recorder, bulk_runtime: Handle) -> io::Result<()> {
-    let header = match read_header(&mut stream, &mut recorder.record.received.bytes).await {
-        Ok(header) => header,
-        Err(ending) => {
-            recorder.record.received.ending = ending;
-            stream.reset_on_drop();
-            return Ok(());
-        }
-    };
+    let mut bytes = read_header(&mut stream, &mut recorder).await;
+    if let Some(bytes) = bytes.take_if(|bytes| bytes.starts_with(REQUEST_START)) {
+        let mut stream = ChunkedStream::new(move_stream(stream, &bulk_runtime)?, RESPONSE_HEAD, bytes.into());
+        bulk_runtime.spawn(async move {
+            recorder.record.received.bytes = 0;
+            let bytes = read_header(&mut stream, &mut recorder).await;
+            if let Some(header) = decode_header(bytes, &mut stream, &mut recorder) {
+                serve_stream(stream, header, recorder).await;
+            }
+        });
+        return Ok(());
+    }
+    let Some(header) = decode_header(bytes, &mut stream, &mut recorder) else { return Ok(()) };
     if header.request_size > 0 && header.request_size.max(header.reply_size) <= MAX_INTERACTIVE_SIZE {
         serve_stream(stream, header, recorder).await;
     } else {
-        let stream = stream.into_std()?;
-        let _context = bulk_runtime.enter();
-        tokio::spawn(serve_stream(TcpStream::from_std(stream)?, header, recorder));
+        bulk_runtime.spawn(serve_stream(move_stream(stream, &bulk_runtime)?, header, recorder));
     }
     Ok(())
 }
 
-async fn read_header(stream: &mut TcpStream, received_bytes: &mut u64) -> Result<Header, Ending> {
-    let mut bytes = [0; HEADER_SIZE];
-    while *received_bytes < HEADER_SIZE as u64 {
-        match stream.read(&mut bytes[*received_bytes as usize..]).await {
-            Ok(0) => return Err(Ending::Eof),
-            Ok(count) => *received_bytes += count as u64,
-            Err(_) => return Err(Ending::Reset),
-        }
-    }
-    Header::decode(&bytes).ok_or_else(|| {
-        *received_bytes = 0;
-        Ending::Mismatch
-    })
+fn move_stream(stream: TcpStream, runtime: &Handle) -> io::Result<TcpStream> {
+    let stream = stream.into_std()?;
+    let _context = runtime.enter();
+    TcpStream::from_std(stream)
 }
 
-async fn serve_stream(stream: TcpStream, header: Header, recorder: Recorder) {
+/// Returns `None` if the stream ends first, and records how.
+async fn read_header(stream: &mut impl Transport, recorder: &mut Recorder) -> Option<[u8; HEADER_SIZE]> {
+    let (mut bytes, received) = ([0; HEADER_SIZE], &mut recorder.record.received);
+    while received.bytes < HEADER_SIZE as u64 {
+        match stream.read(&mut bytes[received.bytes as usize..]).await {
+            Ok(count @ 1..) => received.bytes += count as u64,
+            result => {
+                received.ending = if result.is_ok() { Ending::Eof } else { Ending::Reset };
+                return None;
+            }
+        }
+    }
+    Some(bytes)
+}
+
+/// Without a valid header, the stream is to be reset.
+fn decode_header(
+    bytes: Option<[u8; HEADER_SIZE]>,
+    stream: &mut impl Transport,
+    recorder: &mut Recorder,
+) -> Option<Header> {
+    let header = bytes.as_ref().and_then(Header::decode);
+    if header.is_none() {
+        stream.reset_on_drop();
+        if bytes.is_some() {
+            (recorder.record.received.bytes, recorder.record.received.ending) = (0, Ending::Mismatch);
+        }
+    }
+    header
+}
+
+async fn serve_stream(stream: impl Transport + 'static, header: Header, recorder: Recorder) {
     let mut channel = Channel::new(Box::new(stream), &header, recorder, true);
     channel.encoder.queue_payload(header.download_size);
     channel.set_stalled(!header.service_stall.is_zero());

@@ -9,5 +9,7 @@ mod interfaces {
     mod fixture;
     mod guards;
     mod http_proxy;
+    #[cfg(target_os = "linux")]
+    mod load_generator;
     mod tunnels;
 }

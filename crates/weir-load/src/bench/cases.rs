@@ -40,7 +40,7 @@ pub(super) fn select_cases(options: &BenchOptions) -> Result<Vec<Case>, Error> {
 }
 
 /// Client 0 carries the probes, and the other clients the bulk streams unless a case shares client 0.
-fn list_standard_cases(duration: Duration, client_count: u16) -> [(&'static str, String, &'static [&'static str]); 9] {
+fn list_standard_cases(duration: Duration, client_count: u16) -> [(&'static str, String, &'static [&'static str]); 11] {
     let (window_ms, warmup_ms, others) = (duration.as_millis(), duration.as_millis() * 2 / 5, client_count - 1);
     let steady = format!("--warmup {warmup_ms}ms --loaded {}ms", warmup_ms + window_ms);
     let single = format!("{steady} --bulk 1 --bulk-clients 1");
@@ -48,6 +48,8 @@ fn list_standard_cases(duration: Duration, client_count: u16) -> [(&'static str,
     let probes = format!("--probes 4 --probe-clients 0 --unloaded {window_ms}ms");
     let loaded_probes = format!("{probes} --loaded {window_ms}ms");
     let mixed = "--request-rate 50 --transfer-rate 10 --videos 20 --idle 200 --circuits 4";
+    let (opens, open_figures) =
+        (format!("{steady} --open-loops 256 --skew 0"), &["opens_per_s", "cpu_us_per_open"][..]);
     let (bulk_figures, echo_figures) =
         (&["goodput", "gbit_per_cpu_s"][..], &["added_p99", "loaded_p99", "goodput"][..]);
     [
@@ -58,7 +60,10 @@ fn list_standard_cases(duration: Duration, client_count: u16) -> [(&'static str,
         ("echo-idle", format!("{probes} --loaded 0s"), &["unloaded"]),
         ("echo-other-clients", format!("{loaded_probes} --bulk 8 --bulk-clients 1-{others}"), echo_figures),
         ("echo-same-client", format!("{loaded_probes} --bulk 8 --bulk-clients 0"), echo_figures),
-        ("opens", format!("{steady} --open-loops 64 --skew 0"), &["opens_per_s"]),
+        ("requests", format!("--loaded {window_ms}ms --request-rate 50 --reply-size 100kB"), &["request"]),
+        ("opens", opens.clone(), open_figures),
         ("mixed", format!("{loaded_probes} {mixed}"), &["added_p99", "loaded_p99", "goodput", "request"]),
+        // Last, because its circuits stay open.
+        ("circuits", format!("{opens} --circuits 1000000"), open_figures),
     ]
 }

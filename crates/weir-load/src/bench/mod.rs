@@ -23,7 +23,7 @@ pub struct BenchOptions {
     /// A prefix of standard case names, or a custom case made of `run` options [default: all standard cases]
     #[arg(long = "case", value_name = "PREFIX|NAME=OPTIONS")]
     pub cases: Vec<Definition>,
-    /// The client interface for one system: auto, socks, forward or http
+    /// The client interface for one system: auto, socks, forward, http, http-request, stdio or library
     #[arg(long, value_name = "NAME=ACCESS")]
     pub access: Vec<Definition>,
     /// Launches of each system

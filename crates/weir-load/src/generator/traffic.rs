@@ -64,6 +64,7 @@ pub(super) struct Planner {
     class: StreamClass,
     client_count: usize,
     service_count: usize,
+    planner_index: usize,
     planned_count: usize,
     random: StdRng,
 }
@@ -72,7 +73,15 @@ impl Planner {
     /// `planner_index` distinguishes the planners of one class.
     pub fn new(workload: Arc<Workload>, class: StreamClass, planner_index: usize, counts: (usize, usize)) -> Self {
         let random = StdRng::seed_from_u64(hash_pair(hash_pair(workload.seed, class as u64), planner_index as u64));
-        Self { workload, class, client_count: counts.0, service_count: counts.1, planned_count: 0, random }
+        Self {
+            workload,
+            class,
+            client_count: counts.0,
+            service_count: counts.1,
+            planner_index,
+            planned_count: 0,
+            random,
+        }
     }
 
     pub fn plan_stream(&mut self) -> StreamPlan {
@@ -126,6 +135,9 @@ impl Planner {
                 }
             }
         }
+        // The loops rotate through the circuits together, so with enough circuits every open builds one.
+        let is_open_loop = self.class == StreamClass::OpenLoop;
+        let sequence = if is_open_loop { sequence * workload.open_loops + self.planner_index } else { sequence };
         let circuit_index = sequence.checked_rem(workload.circuits);
         StreamPlan { class: self.class, client_index, service_index, circuit_index, header, upload_size, is_stalled }
     }

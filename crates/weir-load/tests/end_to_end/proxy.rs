@@ -52,7 +52,7 @@ impl Proxy {
                     let request = match access {
                         Access::Socks => accept_socks(&mut client).await?,
                         Access::Http => accept_http(&mut client).await?,
-                        Access::Auto | Access::Forward => String::new(),
+                        _ => String::new(),
                     };
                     requests.lock().unwrap().push(request);
                     relay_stream(client, TcpStream::connect(service).await?, faults).await

@@ -1,5 +1,9 @@
 //! Ways to open a stream to a service.
 
+pub(crate) mod chunked;
+pub(crate) mod library;
+pub(crate) mod stdio;
+
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
@@ -8,6 +12,8 @@ use std::pin::Pin;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+
+use self::chunked::ChunkedStream;
 
 const MAX_HTTP_RESPONSE_SIZE: usize = 8192;
 /// Both proxy protocols require a password beside the username that selects a circuit.
@@ -60,6 +66,8 @@ pub enum TcpDialer {
     Forward(BTreeMap<String, SocketAddr>),
     Socks(SocketAddr),
     HttpConnect(SocketAddr),
+    /// Sends one plain request through an HTTP proxy, and uses its body and the response's as the stream.
+    HttpRequest(SocketAddr),
 }
 
 impl Dialer for TcpDialer {
@@ -71,7 +79,9 @@ impl Dialer for TcpDialer {
                     Some(address) => TcpStream::connect(address).await?,
                     None => return Err(io::Error::other(format!("no forward for service {}", service.name))),
                 },
-                Self::Socks(proxy) | Self::HttpConnect(proxy) => TcpStream::connect(proxy).await?,
+                Self::Socks(proxy) | Self::HttpConnect(proxy) | Self::HttpRequest(proxy) => {
+                    TcpStream::connect(proxy).await?
+                }
             };
             stream.set_nodelay(true)?;
             let username = circuit_index.map(|index| format!("circuit-{index}"));
@@ -79,6 +89,12 @@ impl Dialer for TcpDialer {
                 Self::Direct | Self::Forward(_) => {}
                 Self::Socks(_) => negotiate_socks(&mut stream, service, username.as_deref()).await?,
                 Self::HttpConnect(_) => negotiate_http(&mut stream, service, username.as_deref()).await?,
+                Self::HttpRequest(_) => {
+                    let (authority, headers) = format_http_target(service, username.as_deref());
+                    let head =
+                        format!("POST http://{authority}/ HTTP/1.1\r\n{headers}Transfer-Encoding: chunked\r\n\r\n");
+                    return Ok(Box::new(ChunkedStream::new(stream, &head, Vec::new())) as Box<dyn Transport>);
+                }
             }
             Ok(Box::new(stream) as Box<dyn Transport>)
         })
@@ -120,14 +136,21 @@ fn prefix_length(text: &str) -> io::Result<Vec<u8>> {
     Ok([&[length], text.as_bytes()].concat())
 }
 
-async fn negotiate_http(stream: &mut TcpStream, service: &ServiceAddress, username: Option<&str>) -> io::Result<()> {
+/// Returns the authority of `service`, and the header lines of a request for it.
+fn format_http_target(service: &ServiceAddress, username: Option<&str>) -> (String, String) {
     let authority = match service.host.parse::<IpAddr>() {
         Ok(address) => SocketAddr::new(address, service.port).to_string(),
         Err(_) => format!("{}:{}", service.host, service.port),
     };
     let credentials = username.map(|username| BASE64_STANDARD.encode(format!("{username}:{PROXY_PASSWORD}")));
     let authorization = credentials.map(|text| format!("Proxy-Authorization: Basic {text}\r\n")).unwrap_or_default();
-    let request = format!("CONNECT {authority} HTTP/1.1\r\nHost: {authority}\r\n{authorization}\r\n");
+    let headers = format!("Host: {authority}\r\n{authorization}");
+    (authority, headers)
+}
+
+async fn negotiate_http(stream: &mut TcpStream, service: &ServiceAddress, username: Option<&str>) -> io::Result<()> {
+    let (authority, headers) = format_http_target(service, username);
+    let request = format!("CONNECT {authority} HTTP/1.1\r\n{headers}\r\n");
     stream.write_all(request.as_bytes()).await?;
 
     // The service is silent until it has a header, so these reads cannot consume stream bytes.
