@@ -13,7 +13,7 @@ use weir_directory::{
 use super::Client;
 use crate::{
     Instant,
-    endpoint::{Circuit, CircuitKey, SessionKey},
+    endpoint::{Circuit, CircuitKey, SessionKey, timeouts::RECONNECT_TIMEOUT},
     handshake::{CONNECTOR_HOP_INDEX, Initiator},
     link::LinkId,
     wire::{HOP_COUNT, Message, Reason, Teardown, Violation},
@@ -189,6 +189,7 @@ impl Client {
             // The entry relay is the only one that reaches the connector, so the path must start at another.
             self.penalize(&entry, now + HOP_TIMEOUT);
             self.request_tick();
+            self.sessions[session].offline_at.get_or_insert(now + RECONNECT_TIMEOUT);
         }
         path.ok_or(Reason::SiteOffline)
     }
@@ -222,13 +223,19 @@ impl Client {
         })
     }
 
+    /// Returns the relay that a build is waiting for, or that should be reaching the connector for it.
+    pub(super) fn get_awaited_relay(&self, key: CircuitKey) -> Option<&Name> {
+        let hop_index = self.engine.circuits[key].layers.len();
+        Some(&self.circuits[key].path.as_ref()?.relays[hop_index.min(2)])
+    }
+
     /// Returns why a build should be abandoned, naming the hop that has not answered.
     pub(super) fn check_build_timeout(&self, now: Instant, key: CircuitKey) -> Option<Teardown> {
         let state = self.circuits.get(key).filter(|state| !state.is_ready())?;
         let timeout = HOP_TIMEOUT + self.links.get(state.link).map_or(Duration::ZERO, |link| link.rtt() * 3);
-        let hop_index = self.engine.circuits[key].layers.len();
-        let neighbor = state.path.as_ref().and_then(|path| path.relays.get(hop_index.min(2))).cloned();
-        (now - state.stage_started_at > timeout).then(|| Teardown { neighbor, ..Teardown::new(Reason::Timeout) })
+        let is_expired = now - state.stage_started_at > timeout;
+        is_expired
+            .then(|| Teardown { neighbor: self.get_awaited_relay(key).cloned(), ..Teardown::new(Reason::Timeout) })
     }
 
     /// Destroys a circuit, and returns its state and whether it was carrying its session.

@@ -29,6 +29,7 @@ const ACTIVE_HEARTBEAT: Duration = Duration::from_secs(1);
 /// Below the idle timeout of nearly every NAT and proxy.
 const IDLE_HEARTBEAT: Duration = Duration::from_secs(25);
 const MIN_DIAL_STAGGER: Duration = Duration::from_millis(300);
+const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_DIALS: usize = 4;
 const MAX_ENTRY_COUNT: usize = 8;
 const STATUS_MAX_AGE: Duration = Duration::from_secs(30);
@@ -45,6 +46,8 @@ pub(super) struct Entries {
     improvement_backoff: Backoff,
     /// The RTT of the last link that worked.
     last_rtt: Duration,
+    /// The last two relays whose links went silent, and when.
+    silent_relays: [Option<(Name, Instant)>; 2],
 }
 
 struct Entry {
@@ -112,6 +115,13 @@ impl Entries {
         }
     }
 
+    pub fn record_silence(&mut self, now: Instant, relay: &Name) {
+        if self.silent_relays[0].as_ref().is_some_and(|(last, _)| last != relay) {
+            self.silent_relays.swap(0, 1);
+        }
+        self.silent_relays[0] = Some((relay.clone(), now));
+    }
+
     pub fn invalidate_statuses(&mut self, site: &Name) {
         for entry in &mut self.list {
             entry.answered_sites.remove(site);
@@ -152,11 +162,16 @@ impl Client {
         names.filter(|name| timely.iter().all(|link| link.peer().name != *name)).collect()
     }
 
-    /// Whether two or more links existed at `time` and none of them answers, which means the own network failed.
+    /// Whether this client's own network failed at `time`: links to two relays have gone silent since, or two or more
+    /// links existed then and none of them answers.
     pub(super) fn have_links_failed(&self, now: Instant, time: Instant) -> bool {
         let links = self.links.iter().map(|(_, link)| link).filter(|it| it.is_welcomed() && it.created_at() < time);
-        let lateness: Vec<_> = links.map(|link| link.is_overdue(now)).collect();
-        lateness.len() >= 2 && !lateness.contains(&false)
+        let links: Vec<_> = links.collect();
+        // All links share the access link's queue, which only the busy ones have measured.
+        let longest_rtt = links.iter().map(|link| link.rtt()).max().unwrap_or_default();
+        let is_late = |link: &&Link<_>| link.is_silent() || link.is_overdue(now - (longest_rtt - link.rtt()));
+        self.entries.silent_relays.iter().all(|it| it.as_ref().is_some_and(|&(_, silent_at)| silent_at > time))
+            || (links.len() >= 2 && links.iter().all(is_late))
     }
 
     /// Whether the link's reply is late, and another link has been heard since.
@@ -241,7 +256,10 @@ impl Client {
         let mut preferred: Vec<_> = self.entries.list.iter().filter(|entry| self.is_preferred(now, entry)).collect();
         // A link that carries circuits gets a margin, so that noise moves nothing.
         preferred.sort_by_key(|entry| {
-            let rtt = self.get_entry_rtt(entry.link);
+            // A single sample can be inflated by any amount, and relays of one region are equally near.
+            let region = self.get_region(&entry.name);
+            let neighbors = self.entries.list.iter().filter(|other| self.get_region(&other.name) == region);
+            let rtt = neighbors.fold(Duration::MAX, |rtt, other| rtt.min(self.get_entry_rtt(other.link)));
             let is_used = self.links.get(entry.link).is_some_and(|link| link.circuit_count() > 0);
             if is_used { rtt } else { rtt * 6 / 5 + Duration::from_millis(4) }
         });
@@ -258,7 +276,7 @@ impl Client {
             // An idle client pays for one connection only, so a link that has gained a second one is replaced.
             entry.is_retiring |=
                 surplus.contains(&entry.link) || (self.sessions.is_empty() && link.has_bulk_connection());
-            let is_unneeded = entry.is_retiring || is_crowded || (has_enough && !kept.contains(&entry.link));
+            let is_unneeded = entry.is_retiring || ((has_enough || is_crowded) && !kept.contains(&entry.link));
             if !is_listed || (is_unneeded && link.circuit_count() == 0) {
                 self.links.close(entry.link, CloseReason::Idle);
             }
@@ -377,6 +395,11 @@ impl Client {
         let name = &link.peer().name;
         self.entries.list.retain(|entry| entry.link != id);
         if reason == CloseReason::Idle && !is_remote {
+            // Whatever made a new link unnecessary would do so again, once per handshake.
+            if link.is_connected() && now - link.created_at() < MIN_REDIAL_INTERVAL {
+                let backoff = self.entries.backoffs.entry(name.clone()).or_default();
+                backoff.postpone(link.created_at(), MIN_REDIAL_INTERVAL, &mut self.rng);
+            }
             return;
         }
         if link.is_connected() {

@@ -20,6 +20,10 @@ use crate::{
     wire::{CloseReason, Notice, Reason, Teardown},
 };
 
+/// The part of the margin in [`RESUME_TIMEOUT`] that is spent on an `Activate` in flight, which the connector has
+/// probably accepted.
+const ACTIVATION_GRACE: Duration = Duration::from_millis(300);
+
 impl Client {
     pub(super) fn handle_circuit_lost(
         &mut self,
@@ -60,8 +64,9 @@ impl Client {
     pub(super) fn handle_link_silent(&mut self, now: Instant, id: LinkId) {
         let Some(link) = self.links.get(id) else { return };
         tracing::warn!(event = "link_silent", peer = %link.peer().name);
+        self.entries.record_silence(now, &link.peer().name);
         let teardown = link.create_teardown(now, Reason::ClientLinkSilent, CloseReason::Silent);
-        let failed_at = now - teardown.silence() - link.rtt() / 2;
+        let failed_at = now - teardown.silence();
         let circuits: Vec<_> = link.circuits().collect();
         for key in circuits.into_iter().filter_map(|circuit| self.engine.circuits[circuit].session).collect::<Vec<_>>()
         {
@@ -132,13 +137,14 @@ impl Client {
         if is_roaming {
             interruption.timeout = roaming_hold;
         }
-        if now < interruption.deadline() {
+        let is_answer_due = self.sessions[key].activation_sent_at.is_some();
+        if now < interruption.deadline() + if is_answer_due { ACTIVATION_GRACE } else { Duration::ZERO } {
             return true;
         }
         let reason = interruption.cause.reason;
         let mut streams = self.engine.sessions[key].streams.values();
         // The connector may already have resumed streams and accepted new ones, so it must hear which have ended.
-        if self.sessions[key].activation_sent_at.is_some() && streams.any(|&it| self.engine.streams[it].is_live()) {
+        if is_answer_due && streams.any(|&it| self.engine.streams[it].is_live()) {
             self.engine.expire_interruption(now, key);
             return true;
         }

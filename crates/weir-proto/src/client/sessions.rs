@@ -27,8 +27,8 @@ pub(super) struct SessionState {
     pub is_accepting: bool,
     /// The next circuit, ready or being built.
     pub spare: Option<CircuitKey>,
-    /// Circuits that the session has left, until the connector has left them too, and a standby that is being
-    /// replaced, until its successor is ready.
+    /// Circuits that the session has left, until the connector has left them too, a standby that is being replaced,
+    /// until its successor is ready, and a stalled build that `spare` races.
     pub previous_circuits: Vec<CircuitKey>,
     pub activation_sent_at: Option<Instant>,
     /// The connector may have reported an interruption that only an `Activate` ends.
@@ -38,8 +38,8 @@ pub(super) struct SessionState {
     /// When a relay failure last took a ready circuit, and the earliest time for the next standby.
     pub relay_failure: Option<(Instant, Instant)>,
     pub activated_at: Instant,
-    /// When a build first found that the site has no connector for this session.
-    pub offline_since: Option<Instant>,
+    /// When builds that find no connector stop being repeated. The first such build sets it.
+    pub offline_at: Option<Instant>,
     pub last_used_at: Instant,
 }
 
@@ -61,7 +61,7 @@ impl Client {
             overlap_backoff: Backoff::default(),
             relay_failure: None,
             activated_at: now,
-            offline_since: None,
+            offline_at: None,
             last_used_at: now,
         };
         self.sessions.insert(key, state);
@@ -136,6 +136,8 @@ impl Client {
             }
             if is_stranded || self.is_circuit_draining(spare) {
                 self.remove_circuit(spare, Reason::Finished);
+            } else if self.is_build_stalled(now, key, spare) {
+                self.race_stalled_build(now, key, spare);
             } else if self.is_overlap_retry_due(now, key, spare) {
                 let state = &mut self.sessions[key];
                 state.previous_circuits.extend(state.spare.take());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::Client;
+use super::{Client, blame::FAILURE_PENALTY};
 use crate::{
     Instant,
     endpoint::{CircuitKey, SessionKey},
@@ -20,6 +20,10 @@ const OVERLAP_RETRY_HOLD: Duration = Duration::from_secs(60);
 const SECOND_ENTRY_WAIT: Duration = Duration::from_secs(2);
 /// How long a new session tries a site that has no attached connector, which covers a connector's restart.
 const SITE_OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How much longer than expected a hop may take before a second build races it.
+const STALL_MARGIN: Duration = Duration::from_millis(500);
+/// The default number of relays that a connector attaches to.
+const LAST_RELAY_ATTEMPT_COUNT: u32 = 4;
 /// Two paths of three relays each.
 const DISJOINT_RELAY_COUNT: usize = 6;
 
@@ -48,6 +52,28 @@ impl Client {
             Ok(circuit) => self.sessions[key].spare = Some(circuit),
             Err(reason) => self.record_build_failure(now, key, &Teardown::new(reason)),
         }
+    }
+
+    /// Whether a build that interrupted streams wait for has stalled. It may lead through the failed relay, and its
+    /// own timeout would come after theirs.
+    pub(super) fn is_build_stalled(&self, now: Instant, key: SessionKey, spare: CircuitKey) -> bool {
+        let state = &self.circuits[spare];
+        let (Some(path), Some(link)) = (&state.path, self.links.get(state.link)) else { return false };
+        // A relay that has no link to the next hop needs two more round trips to dial.
+        let expected_time = link.rtt() + 3 * path.estimated_rtt;
+        !state.is_ready()
+            && self.engine.sessions[key].interruption.is_some()
+            && self.sessions[key].previous_circuits.iter().all(|&other| self.circuits[other].is_ready())
+            && now - state.stage_started_at > expected_time + STALL_MARGIN.max(link.rtt())
+    }
+
+    /// Lets a second build race the stalled one, which goes on because its relay may only be busy.
+    pub(super) fn race_stalled_build(&mut self, now: Instant, key: SessionKey, spare: CircuitKey) {
+        if let Some(relay) = self.get_awaited_relay(spare).cloned() {
+            self.penalize(&relay, now + FAILURE_PENALTY);
+        }
+        let state = &mut self.sessions[key];
+        state.previous_circuits.extend(state.spare.take());
     }
 
     /// A standby that had to share a relay is built again from time to time, in case that relay is no longer needed.
@@ -113,10 +139,12 @@ impl Client {
         let is_connector_missing =
             matches!(teardown.reason, Reason::SiteOffline | Reason::ConnectorNotAttached | Reason::ConnectorLinkLost);
         if state.incarnation.is_none() {
+            // One last relay knows only its own links, and over a slow link two attempts take longer than the timeout.
             let is_hopeless =
-                is_connector_missing || matches!(teardown.reason, Reason::IdentityLimit | Reason::Refused(_));
+                matches!(teardown.reason, Reason::SiteOffline | Reason::IdentityLimit | Reason::Refused(_))
+                    || (is_connector_missing && state.backoff.failure_count() > LAST_RELAY_ATTEMPT_COUNT);
             let has_no_replica = teardown.reason == Reason::SiteOffline && !state.excluded_connectors.is_empty();
-            if is_hopeless && (now - *state.offline_since.get_or_insert(now) > SITE_OFFLINE_TIMEOUT || has_no_replica) {
+            if is_hopeless && (now > *state.offline_at.get_or_insert(now + SITE_OFFLINE_TIMEOUT) || has_no_replica) {
                 let reason = if is_connector_missing { Reason::SiteOffline } else { teardown.reason };
                 self.fail_requests(now, key, reason);
                 self.remove_session(now, key, reason);

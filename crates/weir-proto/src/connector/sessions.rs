@@ -22,6 +22,9 @@ const HANDSHAKE_COST: Duration = Duration::from_micros(250);
 /// About one second of work. Standby circuits may fill only a quarter of it.
 const MAX_PENDING_HANDSHAKES: usize = 4096;
 const BUSY_RETRY_MS: u32 = 500;
+/// Dialing and building take 7 round trips, and a proxy adds up to 3.
+const REDIAL_ROUND_TRIPS: u32 = 10;
+const REDIAL_MARGIN: Duration = Duration::from_secs(2);
 /// A silent client is reported this long after its last byte, at most.
 const CLIENT_SILENCE: Duration = Duration::from_secs(2);
 /// A session without streams or a circuit is remembered for this long beyond the roaming timeout, so that a retried
@@ -216,7 +219,10 @@ impl Connector {
         let timeout = match cause.reason {
             // The margin is the time that the client needs to come back once its network has.
             Reason::ClientLinkSilent => self.config.roaming_timeout + RECONNECT_TIMEOUT,
-            Reason::ClientLinkLost | Reason::Refused(_) => RECONNECT_TIMEOUT,
+            // A client whose link closed is either dead or already dialing again.
+            Reason::ClientLinkLost => (REDIAL_MARGIN + REDIAL_ROUND_TRIPS * self.engine.sessions[key].rtt)
+                .clamp(RESUME_TIMEOUT, RECONNECT_TIMEOUT),
+            Reason::Refused(_) => RECONNECT_TIMEOUT,
             _ => RESUME_TIMEOUT,
         };
         if self.engine.sessions[key].interruption.is_none() {

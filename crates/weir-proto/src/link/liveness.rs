@@ -1,8 +1,10 @@
 //! Heartbeats and failure detection.
 //!
-//! A side that has heard nothing for a heartbeat interval sends a ping. The link is silent if no byte of any kind
-//! follows within the timeout. Timing from the ping, and not from the last byte, makes the rule hold at any heartbeat
-//! interval and after this process has itself been suspended.
+//! Each side pings once per heartbeat interval. The link is silent if a ping is unanswered and no byte of any kind has
+//! arrived for the timeout. Timing from the ping makes the rule hold at any heartbeat interval and after this process
+//! has itself been suspended.
+//!
+//! Only a pong dates a failure. Other bytes can come from a slow link's queue, or from a peer that no longer hears.
 
 use std::time::Duration;
 
@@ -14,6 +16,10 @@ const MAX_TIMEOUT: Duration = Duration::from_millis(3000);
 const MIN_RTT_WINDOW: Duration = Duration::from_secs(60);
 /// How much longer than the RTT a reply may take before it is late.
 const REPLY_MARGIN: Duration = Duration::from_millis(300);
+/// A longer heartbeat interval means that no stream depends on the link.
+const MAX_ACTIVE_INTERVAL: Duration = Duration::from_millis(1500);
+/// A heartbeat that is later than this means that this process was suspended.
+const MAX_HEARTBEAT_DELAY: Duration = Duration::from_secs(1);
 /// Assumed until the first pong.
 const INITIAL_RTT: Duration = Duration::from_millis(200);
 
@@ -21,22 +27,33 @@ const INITIAL_RTT: Duration = Duration::from_millis(200);
 pub(super) struct Liveness {
     pub heartbeat_interval: Duration,
     pub last_received_at: Instant,
-    /// When the first ping since the last received byte was due.
-    unanswered_since: Option<Instant>,
-    /// No pong has arrived since the last heartbeat, although other bytes may have.
-    is_pong_due: bool,
+    /// Pings only after an interval without a byte, which halves the heartbeats on a relay's many client links.
+    is_passive: bool,
+    /// When the last ping that the peer has answered was sent.
+    answered_ping_at: Instant,
+    /// The heartbeat interval when its pong arrived.
+    answered_interval: Duration,
+    unanswered_ping: Option<UnansweredPing>,
     pub is_silent: bool,
     smoothed_rtt: Option<Duration>,
     pub min_rtt: WindowedMinimum,
 }
 
+#[derive(Debug, Clone, Copy)]
+struct UnansweredPing {
+    queued_at: Instant,
+    earliest_failure_at: Instant,
+}
+
 impl Liveness {
-    pub fn new(now: Instant, heartbeat_interval: Duration) -> Self {
+    pub fn new(now: Instant, heartbeat_interval: Duration, is_passive: bool) -> Self {
         Self {
             heartbeat_interval,
             last_received_at: now,
-            unanswered_since: None,
-            is_pong_due: false,
+            is_passive,
+            answered_ping_at: now,
+            answered_interval: heartbeat_interval,
+            unanswered_ping: None,
             is_silent: false,
             smoothed_rtt: None,
             min_rtt: WindowedMinimum::default(),
@@ -46,19 +63,27 @@ impl Liveness {
     /// Returns whether the link had been silent.
     pub fn note_received(&mut self, now: Instant) -> bool {
         self.last_received_at = now;
-        self.unanswered_since = None;
         std::mem::take(&mut self.is_silent)
     }
 
     /// Starts the timeout. The caller queues a ping.
     pub fn expect_reply(&mut self, now: Instant) {
-        self.unanswered_since.get_or_insert(now);
-        self.is_pong_due = true;
+        let interval = if self.is_passive { self.heartbeat_interval } else { self.answered_interval };
+        let was_watched =
+            interval <= MAX_ACTIVE_INTERVAL && now - self.last_received_at <= interval + MAX_HEARTBEAT_DELAY;
+        let travel_time = self.min_rtt.get().unwrap_or_default() / 2;
+        let earliest_failure_at = match (was_watched, self.is_passive) {
+            (false, _) => now,
+            (true, false) => self.answered_ping_at + travel_time,
+            (true, true) => self.last_received_at - travel_time,
+        };
+        self.unanswered_ping.get_or_insert(UnansweredPing { queued_at: now, earliest_failure_at });
     }
 
     pub fn record_rtt(&mut self, now: Instant, sample: Duration) {
         self.min_rtt.update(now, sample, MIN_RTT_WINDOW);
-        self.is_pong_due = false;
+        (self.answered_ping_at, self.answered_interval, self.unanswered_ping) =
+            (now - sample, self.heartbeat_interval, None);
         // A pong that waited out an outage says nothing about the path.
         let sample = sample.min(MAX_TIMEOUT);
         self.smoothed_rtt = Some(self.smoothed_rtt.map_or(sample, |smoothed| (smoothed * 3 + sample) / 4));
@@ -68,38 +93,43 @@ impl Liveness {
         self.smoothed_rtt.unwrap_or(INITIAL_RTT)
     }
 
+    /// One round trip through the queues, and one retransmission.
     fn get_timeout(&self) -> Duration {
-        (self.rtt() * 2 + Duration::from_millis(500)).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
+        (self.rtt() + self.min_rtt.get().unwrap_or(INITIAL_RTT) + Duration::from_millis(500))
+            .clamp(MIN_TIMEOUT, MAX_TIMEOUT)
+    }
+
+    /// Since when a ping has been unanswered with no other byte arriving.
+    fn get_quiet_start(&self) -> Option<Instant> {
+        Some(self.unanswered_ping?.queued_at.max(self.last_received_at))
     }
 
     /// When the reply to the outstanding ping is late enough to start checking the alternatives.
     pub fn overdue_at(&self) -> Instant {
-        self.unanswered_since.map_or(Instant::NEVER, |since| since + self.rtt() + REPLY_MARGIN)
+        self.get_quiet_start().map_or(Instant::NEVER, |since| since + self.rtt() + REPLY_MARGIN)
     }
 
-    /// The earliest time at which a silent link can have failed unnoticed. After a sleep it is later than the last byte.
+    /// The earliest time at which a silent link can have failed while something depended on it.
     pub fn estimate_failure_time(&self) -> Instant {
-        let ping_time = self.unanswered_since.unwrap_or(self.last_received_at);
-        self.last_received_at.max(ping_time - self.heartbeat_interval.min(Duration::from_secs(1)))
+        self.unanswered_ping.map_or(self.last_received_at, |ping| ping.earliest_failure_at)
     }
 
     /// How long after a failure either side declares the link silent, at most.
     pub fn estimate_detection_delay(&self) -> Duration {
-        self.heartbeat_interval.min(Duration::from_secs(1)) + self.get_timeout()
+        self.heartbeat_interval.min(MAX_ACTIVE_INTERVAL) + self.get_timeout()
     }
 
     pub fn is_awaiting_reply(&self) -> bool {
-        self.unanswered_since.is_some()
+        self.unanswered_ping.is_some()
     }
 
     /// When a ping is due or, if one is unanswered, when the link becomes silent.
     pub fn next_deadline(&self) -> Instant {
-        match self.unanswered_since {
+        match self.get_quiet_start() {
             _ if self.is_silent => Instant::NEVER,
             Some(since) => since + self.get_timeout(),
-            // A peer that cannot hear still sends its own ping, which must not delay detection by a whole interval.
-            None if self.is_pong_due => self.last_received_at + self.heartbeat_interval.min(self.rtt() + REPLY_MARGIN),
-            None => self.last_received_at + self.heartbeat_interval,
+            None if self.is_passive => self.last_received_at + self.heartbeat_interval,
+            None => self.answered_ping_at + self.heartbeat_interval,
         }
     }
 }

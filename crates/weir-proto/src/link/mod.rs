@@ -212,7 +212,7 @@ pub struct Link<T> {
 
 impl<T: Copy> Link<T> {
     fn new(now: Instant, peer: Peer, dial: Option<Dial>, options: LinkOptions) -> Self {
-        let is_dialer = dial.is_some();
+        let (is_dialer, is_client_link) = (dial.is_some(), peer.role == Role::Client);
         Self {
             peer,
             dial: dial.map(Box::new),
@@ -233,7 +233,7 @@ impl<T: Copy> Link<T> {
             congestion: CongestionController::new(),
             bulk_limit: BulkLimit::None,
             bulk_connection: BulkConnection::default(),
-            liveness: Liveness::new(now, options.heartbeat_interval),
+            liveness: Liveness::new(now, options.heartbeat_interval, is_client_link),
             peer_heartbeat_interval: Duration::ZERO,
             last_ping_at: Instant::ZERO,
             control: PendingControl::default(),
