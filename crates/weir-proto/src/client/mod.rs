@@ -27,7 +27,7 @@ use crate::{
     Instant, Node,
     endpoint::{CircuitKey, EndpointNode, Engine, SessionKey, StreamEvent, StreamKey},
     handshake::StaticKey,
-    link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
+    link::{Connection, Incoming, Link, LinkEvent, LinkId, LinkTable, Tuning},
     wire::{CloseReason, Lane, Message, Payload, Reason, Teardown, Violation, get_body, read_message},
 };
 
@@ -186,7 +186,9 @@ impl Client {
                 }
                 // Only the connector's layer may speak about streams.
                 _ if !is_from_connector => return Err(Violation::UnexpectedMessage.into()),
-                Message::Activated { epoch, is_known } => self.handle_activated(now, key, epoch, is_known),
+                Message::Activated { epoch, is_known, dropped_below } => {
+                    self.handle_activated(now, key, epoch, is_known.then_some(dropped_below))
+                }
                 Message::End { stream, outcome, .. } if self.retry_refused_stream(now, key, stream, outcome) => {}
                 message => self.engine.handle_message(now, key, message, data, true)?,
             }
@@ -249,8 +251,10 @@ impl Node for Client {
             Incoming::Violated { circuit, violation } => failure = Some((circuit, violation.into())),
             Incoming::Notice { circuit, notice } => self.handle_notice(now, circuit, notice),
             Incoming::Destroyed { circuits, teardown } => {
-                // A whole RTT, because any queue may be in this direction.
-                let travel_time = self.links.get(link).map_or(Duration::ZERO, |link| link.rtt());
+                // Any queue may be in this direction.
+                let get_travel_time =
+                    |link: &Link<_>| link.rtt().saturating_sub(link.min_rtt().unwrap_or_default() / 2);
+                let travel_time = self.links.get(link).map_or(Duration::ZERO, get_travel_time);
                 let failed_at = now - teardown.silence() - travel_time;
                 circuits.into_iter().for_each(|circuit| self.handle_circuit_lost(now, circuit, &teardown, failed_at));
             }
@@ -279,7 +283,7 @@ impl Node for Client {
                     _ => Reason::ClientLinkLost,
                 };
                 let teardown = link.create_teardown(now, circuit_reason, reason);
-                let failed_at = now - teardown.silence() - link.rtt() / 2;
+                let failed_at = now - teardown.silence().max(link.rtt() / 2);
                 link.circuits().for_each(|circuit| self.handle_circuit_lost(now, circuit, &teardown, failed_at));
             }
         }

@@ -255,16 +255,23 @@ impl Client {
         }
     }
 
-    pub(super) fn handle_activated(&mut self, now: Instant, circuit: CircuitKey, epoch: u32, is_known: bool) {
+    /// `dropped_below` is `None` if the connector does not know the session.
+    pub(super) fn handle_activated(
+        &mut self,
+        now: Instant,
+        circuit: CircuitKey,
+        epoch: u32,
+        dropped_below: Option<u64>,
+    ) {
         let Some(key) = self.engine.circuits.get(circuit).and_then(|circuit| circuit.session) else { return };
         if epoch != self.engine.sessions[key].epoch || self.sessions[key].needs_activation {
             return;
         }
-        if !is_known {
+        let Some(dropped_below) = dropped_below else {
             self.reroute_streams(now, key, true);
             return self.remove_session(now, key, Reason::StreamUnknown);
-        }
-        self.engine.confirm_session(now, key);
+        };
+        self.engine.confirm_session(now, key, dropped_below);
         let state = &mut self.sessions[key];
         (state.is_established, state.activation_sent_at) = (true, None);
         self.remove_previous_circuits(key);

@@ -135,7 +135,11 @@ impl Connector {
                 Message::Activate { session, epoch, is_new, rtt_us, cause } => {
                     match self.find_session(now, key, session, is_new)? {
                         Some(session) => self.activate_session(now, key, session, epoch, rtt_us, cause)?,
-                        None => self.engine.send_to_hop(key, 0, &Message::Activated { epoch, is_known: false }),
+                        None => self.engine.send_to_hop(
+                            key,
+                            0,
+                            &Message::Activated { epoch, is_known: false, dropped_below: 0 },
+                        ),
                     }
                 }
                 Message::Open { stream, service, limit } => {
@@ -194,8 +198,8 @@ impl Connector {
         }
         let session = &mut self.engine.sessions[key];
         (session.epoch, session.rtt, session.interruption) = (epoch, Duration::from_micros(rtt_us.into()), None);
-        self.engine.activate_session(now, key, circuit, Message::Activated { epoch, is_known: true });
-        // The interruption's deadline is gone, so no stream may stay interrupted while its `Ack` waits in a slow link.
+        let answer = Message::Activated { epoch, is_known: true, dropped_below: session.dropped_below };
+        self.engine.activate_session(now, key, circuit, answer);
         for stream in self.engine.get_stream_keys(key) {
             self.engine.resume_stream(now, stream);
         }

@@ -31,7 +31,8 @@ impl Engine {
             Message::Pong { sent_at } => {
                 let session = circuit.session.map(|session| &mut self.sessions[session]);
                 if let Some(session) = session.filter(|session| session.ping_sent_at.as_micros() == sent_at) {
-                    session.rtt = now - session.ping_sent_at;
+                    let rtt = now - session.ping_sent_at;
+                    (session.is_rtt_stable, session.rtt) = (rtt.abs_diff(session.rtt) < rtt / 4, rtt);
                 }
                 return Ok(());
             }
@@ -100,10 +101,6 @@ impl Engine {
                 stream.release_surplus();
                 if stream.take_read_wakeup() {
                     self.signal_ready(key);
-                }
-                // An `Ack` that was on its way before the break does not show that the stream works again.
-                if self.streams[key].session.is_some_and(|session| self.sessions[session].interruption.is_none()) {
-                    self.resume_stream(now, key);
                 }
                 self.advance_stream(now, key);
             }

@@ -12,6 +12,8 @@ use crate::{
 
 /// While a transfer needs credit, the RTT that sizes its window is measured this often.
 const RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// Each answer takes a cell, so once a second would cost 0.8% of 1 Mbit/s.
+const STABLE_RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(4);
 
 impl Stream {
     fn has_output(&self, lane: Lane) -> bool {
@@ -103,8 +105,8 @@ impl Engine {
                 session.interactive_queue.pop_front();
                 continue;
             };
-            let is_rtt_due =
-                now - session.ping_sent_at > RTT_REFRESH_INTERVAL && stream.is_live() && stream.is_ack_urgent();
+            let rtt_interval = if session.is_rtt_stable { STABLE_RTT_REFRESH_INTERVAL } else { RTT_REFRESH_INTERVAL };
+            let is_rtt_due = now - session.ping_sent_at > rtt_interval && stream.is_live() && stream.is_ack_urgent();
             if !stream.write_control(now, session.rtt, writer) {
                 return true;
             }

@@ -30,9 +30,13 @@ pub(crate) struct Session {
     pub streams: BTreeMap<u64, StreamKey>,
     /// Stream indexes only rise, so a lower one without state belongs to a stream that has ended.
     pub next_stream_index: u64,
+    /// The streams with a lower index were dropped without an `End`.
+    pub dropped_below: u64,
     pub interruption: Option<Interruption>,
     pub rtt: Duration,
     pub(super) ping_sent_at: Instant,
+    /// The last two measurements of `rtt` on this circuit agree.
+    pub(super) is_rtt_stable: bool,
     pub(super) interactive_allowance: TokenBucket,
     /// Sent before any stream's messages.
     pub(super) replies: VecDeque<Message<'static>>,
@@ -64,9 +68,11 @@ impl Engine {
             is_bulk_allowed: false,
             streams: BTreeMap::new(),
             next_stream_index: 0,
+            dropped_below: 0,
             interruption: None,
             rtt: Duration::ZERO,
             ping_sent_at: Instant::ZERO,
+            is_rtt_stable: false,
             interactive_allowance: TokenBucket::new(INTERACTIVE_RATE, 2.0 * INTERACTIVE_BURST as f64),
             replies: VecDeque::new(),
             interactive_queue: VecDeque::new(),
@@ -136,6 +142,7 @@ impl Engine {
             previous.session = None;
         }
         self.circuits[circuit].session = Some(key);
+        session.is_rtt_stable = false;
         session.is_bulk_allowed = matches!(first_message, Message::Activated { .. });
         (session.replies, session.interactive_queue, session.bulk_scheduler) = Default::default();
         self.send_reply(key, first_message);
@@ -156,13 +163,15 @@ impl Engine {
     }
 
     /// Client only: the connector has answered the `Activate`.
-    pub(crate) fn confirm_session(&mut self, now: Instant, key: SessionKey) {
+    pub(crate) fn confirm_session(&mut self, now: Instant, key: SessionKey, dropped_below: u64) {
         let session = &mut self.sessions[key];
-        (session.is_bulk_allowed, session.interruption) = (true, None);
+        session.is_bulk_allowed = true;
+        let reason = session.interruption.take().map_or(Reason::StreamUnknown, |it| it.cause.reason);
         self.wake_session(key, Lane::Bulk);
-        // Other streams resume on their `Ack`, which a connector does not send until the service has accepted.
         for stream_key in self.get_stream_keys(key) {
-            if self.streams[stream_key].phase == Phase::Opening {
+            if self.streams[stream_key].id.index < dropped_below {
+                self.remove_stream(now, stream_key, Outcome::Reset(reason));
+            } else {
                 self.resume_stream(now, stream_key);
             }
         }
@@ -217,7 +226,7 @@ impl Engine {
             self.remove_stream(now, stream_key, Outcome::Reset(reason));
         }
         let session = &mut self.sessions[key];
-        session.interruption = None;
+        (session.interruption, session.dropped_below) = (None, session.next_stream_index);
         (session.replies, session.interactive_queue, session.bulk_scheduler) = Default::default();
     }
 

@@ -379,6 +379,9 @@ impl<T: Copy> LinkTable<T> {
             }
         }
         let link = self.links.get_mut(id)?;
+        // A pong can bring the next heartbeat forward.
+        let heartbeat_at = link.liveness.next_deadline().round_up(COARSE_TIMER_STEP);
+        self.timers.schedule(id, &mut link.queued_deadline, heartbeat_at);
         // A frame may have brought credit or opened the congestion window.
         let has_cells = link.schedulers.iter().any(|it| !it.is_empty()) || link.parked.iter().any(|it| !it.is_empty());
         if link.has_pending_output() || (has_cells && connection == Connection::Interactive) {
@@ -495,7 +498,7 @@ impl<T: Copy> LinkTable<T> {
         } else if link.has_pending_output() {
             queue_transmit(&mut self.actions, id, link);
         }
-        // A reply would bring the next heartbeat forward, and receiving does not touch the timer queue.
+        // Expecting the usual pong saves a second entry in the timer queue.
         let next_heartbeat = (now + link.liveness.heartbeat_interval).round_up(COARSE_TIMER_STEP);
         let deadline = link.next_deadline().min(next_heartbeat).max(earliest_deadline);
         self.timers.schedule(id, &mut link.queued_deadline, deadline);

@@ -51,9 +51,11 @@ pub enum Message<'a> {
         rtt_us: u32,
         cause: Option<Reason>,
     },
+    /// The connector gave up the streams with an index below `dropped_below`. All others have resumed.
     Activated {
         epoch: u32,
         is_known: bool,
+        dropped_below: u64,
     },
     Ping {
         sent_at: u64,
