@@ -502,7 +502,8 @@ impl Stream {
             self.send.trim_buffer();
             self.receive.trim_buffer();
         }
-        if !is_stalled || !self.is_awaiting_peer() {
+        // Unsent data waits for a busy link and not for the far end, and a probe would only add to the load.
+        if !is_stalled || !self.is_awaiting_peer() || (self.is_live() && self.send.unsent() > 0) {
             self.stalled_check_count = 0;
             return;
         }
