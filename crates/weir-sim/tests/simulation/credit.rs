@@ -1,19 +1,21 @@
 //! Credit must not limit a transfer that the path and the relay's memory could carry.
 
+use std::time::Duration;
+
 use weir_directory::Role;
 use weir_proto::{link::Tuning, wire::Reason};
-use weir_sim::{AccessLink, Expectation, Failure, Fault, Simulation, StreamHandle, StreamPlan, Topology};
+use weir_sim::{AccessLink, Expectation, Failure, Fault, HostId, Simulation, StreamHandle, StreamPlan, Topology};
 
 use crate::support::*;
 
 /// Leaves credit as the only limit besides the links.
-fn disable_pacing(topology: &mut Topology) {
+pub fn disable_pacing(topology: &mut Topology) {
     let tuning = Tuning { pacing: false, ..Tuning::default() };
     (topology.relay_config.tuning, topology.client_config.tuning, topology.connector_config.tuning) =
         (tuning, tuning, tuning);
 }
 
-fn count_read_bytes(simulation: &Simulation, handles: &[StreamHandle]) -> u64 {
+pub fn count_read_bytes(simulation: &Simulation, handles: &[StreamHandle]) -> u64 {
     handles.iter().map(|&handle| simulation.get_stream(handle).count_read_bytes()).sum()
 }
 
@@ -96,36 +98,30 @@ fn backlogged_circuits_cause_neither_evictions_nor_refusals() -> TestResult {
     Ok(())
 }
 
-/// Returns the goodput, in bit/s, of downloads that all cross one link between two regions.
-fn measure_long_link(circuit_count: usize, rtt_ms: u64, pacing: bool) -> Result<u64, Failure> {
-    let mut topology = Topology::default();
-    if !pacing {
-        disable_pacing(&mut topology);
-    }
-    (topology.client_config.standby_circuits, topology.connector_config.relay_count) = (false, 1);
-    topology.inter_region_rtt = millis(rtt_ms);
-    [0, 0, 1].into_iter().for_each(|region| _ = topology.add_relay(region));
-    topology.add_connector(1, 0);
-    let clients: Vec<_> = (0..4).map(|_| topology.add_client(0, AccessLink::new(1_000_000_000, millis(2)))).collect();
-    let (mut simulation, _) = start_simulation(topology, 1)?;
-    simulation.run_for(seconds(2))?;
-    let add_download = |index: usize| {
-        let plan = StreamPlan::download(clients[index % clients.len()], 0, 1 << 40);
-        simulation.add_stream(StreamPlan { isolation_key: index as u64, ..plan })
+/// Returns the times to the first and the last byte of a 100 KB reply on a ready circuit, from the stream's start.
+pub fn time_reply(simulation: &mut Simulation, client: HostId) -> Result<[Duration; 2], Failure> {
+    let started_at = simulation.now();
+    let handle = simulation.add_stream(StreamPlan::download(client, 0, 100_000));
+    let mut wait_for_bytes = |byte_count| {
+        run_until(simulation, seconds(30), |it| it.get_stream(handle).count_read_bytes() >= byte_count)?;
+        Ok(simulation.now() - started_at)
     };
-    let handles: Vec<_> = (0..circuit_count).map(add_download).collect();
-    simulation.run_for(millis(rtt_ms * 24))?;
-    let start_bytes = count_read_bytes(&simulation, &handles);
-    simulation.run_for(seconds(1))?;
-    Ok((count_read_bytes(&simulation, &handles) - start_bytes) * 8)
+    Ok([wait_for_bytes(1)?, wait_for_bytes(100_000)?])
 }
 
 #[test]
-#[ignore = "a measurement that moves gigabytes; see docs/performance/memory.md"]
-fn one_long_link_carries_gigabits() -> TestResult {
-    for (circuit_count, rtt_ms, pacing) in [(2000, 100, false), (2000, 250, false), (2000, 250, true)] {
-        let bits_per_second = measure_long_link(circuit_count, rtt_ms, pacing)?;
-        println!("{circuit_count} circuits, {rtt_ms} ms, pacing {pacing}: {} Mbit/s", bits_per_second / 1_000_000);
-    }
+fn a_100_kb_reply_spends_no_round_trip_on_credit() -> TestResult {
+    let mut topology = Topology::default();
+    disable_pacing(&mut topology);
+    topology.inter_region_rtt = millis(50);
+    (0..3).for_each(|region| _ = topology.add_relay(region));
+    topology.add_connector(3, 0);
+    topology.add_client(4, AccessLink::DATA_CENTER);
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1), 1));
+    simulation.run_for(seconds(5))?;
+    // Each of the four hops has an RTT of 50 ms, so a wait for credit on any one would show.
+    let times = time_reply(&mut simulation, client)?;
+    assert!(times.iter().all(|time| (millis(200)..millis(225)).contains(time)), "{times:?}");
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod credit;
+mod credit_measurements;
 mod delivery;
 mod failure;
 mod fairness;

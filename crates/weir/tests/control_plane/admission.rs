@@ -5,7 +5,7 @@ use weir_proto::wire::{CloseReason, PROTOCOL_VERSION, Reason, Violation};
 
 use crate::{
     fixture::*,
-    raw_client::{RawClient, Refusal},
+    support::raw_client::{RawClient, Refusal},
 };
 
 pub const FULL_PATH: [&str; 4] = ["relay-0", "relay-1", "relay-2", CONNECTOR];

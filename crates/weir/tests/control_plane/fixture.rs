@@ -52,14 +52,6 @@ pub fn assert_reset(stream: &mut TcpStream) {
 }
 
 impl Node {
-    pub fn get_state_directory(&self) -> StateDirectory {
-        StateDirectory::new(self.config.with_file_name("state"))
-    }
-
-    pub fn load_identity(&self) -> Identity {
-        self.get_state_directory().load_identity().unwrap().unwrap()
-    }
-
     /// Returns a value of the metric `weir_ROLE_SUFFIX`.
     #[track_caller]
     pub fn read_role_metric(&self, suffix: &str) -> u64 {

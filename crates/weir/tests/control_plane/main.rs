@@ -8,7 +8,6 @@ mod admission;
 mod fixture;
 #[cfg(target_os = "linux")]
 mod operations;
-mod raw_client;
 mod recovery;
 mod renewal;
 mod replicas;

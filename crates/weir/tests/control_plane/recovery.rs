@@ -12,7 +12,7 @@ use weir_proto::wire::{CloseReason, Reason};
 use crate::{
     admission::FULL_PATH,
     fixture::*,
-    raw_client::{RawClient, Refusal, create_dialer, create_runtime},
+    support::raw_client::{RawClient, Refusal, create_dialer, create_runtime},
 };
 
 /// Copies the node's state directory while the node is paused, as a disk snapshot does.

@@ -8,7 +8,7 @@ use std::{
 use weir_directory::AdmissionError;
 use weir_enrollment::get_unix_seconds;
 
-use crate::{fixture::*, raw_client::RawClient};
+use crate::{fixture::*, support::raw_client::RawClient};
 
 const DAY: u64 = 86_400;
 

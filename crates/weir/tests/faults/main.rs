@@ -3,6 +3,7 @@
 
 mod breaks;
 mod checker;
+mod credit_measurements;
 mod endpoint_failure;
 mod integrity;
 mod limits;

@@ -30,7 +30,7 @@ const HISTORY_EXTENSION: &str = "history";
 pub struct Scenario<'a> {
     pub lab: &'a Lab,
     pub host: &'a Host,
-    clients_behind_links: Vec<Process>,
+    nodes_behind_links: Vec<Process>,
     network: DevNetwork,
     service: Option<Service>,
     load_count: usize,
@@ -59,7 +59,7 @@ pub fn run_scenario_on_host(
         let history = History::create(&network.directory().join("service").with_extension(HISTORY_EXTENSION));
         let service = Some(Service::start(SERVICE_ADDRESS, 1, history.unwrap()).unwrap());
         exempt_local_connections(&host, &network);
-        test(Scenario { lab: &lab, host: &host, clients_behind_links: Vec::new(), network, service, load_count: 0 });
+        test(Scenario { lab: &lab, host: &host, nodes_behind_links: Vec::new(), network, service, load_count: 0 });
     });
 }
 
@@ -117,18 +117,24 @@ impl Scenario<'_> {
 
     /// Restarts a client behind an access link, so that neither it nor TCP has measured the path without the link.
     pub fn add_access_link(&mut self, client_index: usize, config: LinkConfig) -> DuplexLink {
-        let (lab, relay_ports, name) = (self.lab, self.select_relay_ports(), format!("client-{client_index}"));
-        let client = self.network.description.nodes.iter_mut().find(|node| node.name == name).unwrap();
-        client.kill();
+        let link = self.restart_behind_link(&format!("client-{client_index}"), config);
+        self.wait_until_reachable(client_index);
+        link
+    }
+
+    /// The link's forward direction leads from the client or connector to the relays.
+    pub fn restart_behind_link(&mut self, name: &str, config: LinkConfig) -> DuplexLink {
+        let (lab, relay_ports) = (self.lab, self.select_relay_ports());
+        let node = self.network.description.nodes.iter_mut().find(|node| node.name == name).unwrap();
+        node.kill();
         // The shell holds the process id until the link exists.
         let mut command = Command::new("sh");
-        command.args(["-c", r#"read -r _; exec "$@""#, "sh"]).args(&client.command).stdin(Stdio::piped());
+        command.args(["-c", r#"read -r _; exec "$@""#, "sh"]).args(&node.command).stdin(Stdio::piped());
         let mut process = Process::spawn(&mut command);
-        client.pid = process.0.id();
-        let link = lab.connect(&name, select_process(client), relay_ports, config).unwrap();
+        node.pid = process.0.id();
+        let link = lab.connect(name, select_process(node), relay_ports, config).unwrap();
         drop(process.0.stdin.take());
-        self.clients_behind_links.push(process);
-        self.wait_until_reachable(client_index);
+        self.nodes_behind_links.push(process);
         link
     }
 

@@ -6,6 +6,7 @@
 #[cfg(target_os = "linux")]
 pub mod deployment;
 mod node;
+pub mod raw_client;
 mod traffic;
 
 use std::{

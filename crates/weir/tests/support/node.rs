@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, fs, net::SocketAddr, path::PathBuf};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::Value;
+use weir_directory::{Identity, StateDirectory};
 
 use super::{fetch_document, wait_for_value, wait_until};
 
@@ -27,6 +28,14 @@ pub fn send_signal(pid: u32, signal: Signal) {
 }
 
 impl Node {
+    pub fn get_state_directory(&self) -> StateDirectory {
+        StateDirectory::new(self.config.with_file_name("state"))
+    }
+
+    pub fn load_identity(&self) -> Identity {
+        self.get_state_directory().load_identity().unwrap().unwrap()
+    }
+
     /// Returns a field of `/proc/PID/status`, or `None` once the process has been reaped.
     pub fn read_process_field(&self, name: &str) -> Option<String> {
         let text = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok()?;

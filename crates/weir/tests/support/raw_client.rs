@@ -12,7 +12,7 @@ use weir_proto::{
 };
 use weir_transport::{Dialer, DialerConfig, LinkTls, SecureConnection};
 
-use crate::fixture::*;
+use super::{DevNetwork, Node, TIMEOUT};
 
 #[derive(Debug, PartialEq)]
 pub enum Refusal {
@@ -35,6 +35,14 @@ pub fn create_dialer() -> Dialer {
     Dialer::new(&DialerConfig::default()).unwrap()
 }
 
+/// Returns a record with one interactive cell for the innermost of `layers`.
+pub fn encode_floor_cell(circuit: CircuitId, layers: &mut [Layer], body: &[u8]) -> Vec<u8> {
+    let (mut payload, lane) = ([0; CELL_SIZE], Lane::Interactive);
+    get_body_mut(&mut payload)[..body.len()].copy_from_slice(body);
+    layers.iter_mut().rev().for_each(|layer| layer.seal(lane, &mut payload));
+    RunHeader { circuit, lane, uses_floor: true }.encode_run(&payload)
+}
+
 impl RawClient {
     pub fn connect(relay: &Node, identity: &Identity) -> Result<Self, Refusal> {
         let (signed_credential, purpose) = (identity.signed_credential.clone(), Purpose::Link { worker_index: None });
@@ -55,13 +63,19 @@ impl RawClient {
 
     /// Builds a circuit through `path`, which starts with the connected relay. The connector is shown `identity`.
     pub fn build_circuit(&mut self, network: &DevNetwork, path: &[&str], identity: &Identity) -> Result<(), Refusal> {
-        (self.circuit, self.layers) = (CircuitId(self.circuit.0 + 2), Vec::new());
+        self.take_circuit();
         for (hop_index, name) in (0..).zip(path) {
             let node = network.nodes.iter().find(|node| node.name == *name);
             let keys = node.map_or_else(|| identity.clone(), Node::load_identity).credential().keys;
             self.add_hop(hop_index, name, keys, identity)?;
         }
         Ok(())
+    }
+
+    /// Returns the current circuit, so that the next hop starts a new one.
+    pub fn take_circuit(&mut self) -> (CircuitId, Vec<Layer>) {
+        let next_circuit = CircuitId(self.circuit.0 + 2);
+        (std::mem::replace(&mut self.circuit, next_circuit), std::mem::take(&mut self.layers))
     }
 
     /// Sends `Create` for the first hop that this peer adds, and `Extend` for the others.
@@ -77,17 +91,15 @@ impl RawClient {
         } else {
             let body =
                 weir_directory::encode(&Message::Extend { next_hop: name.parse().unwrap(), is_urgent, handshake });
-            let (mut payload, lane) = ([0; CELL_SIZE], Lane::Interactive);
-            get_body_mut(&mut payload)[..body.len()].copy_from_slice(&body);
-            self.layers.iter_mut().rev().for_each(|layer| layer.seal(lane, &mut payload));
-            self.send_record(&RunHeader { circuit, lane, uses_floor: true }.encode_run(&payload));
+            let record = encode_floor_cell(circuit, &mut self.layers, &body);
+            self.send_record(&record);
         }
         let reply = self.read_reply()?;
         self.layers.push(initiator.finish(&reply).unwrap().0);
         Ok(())
     }
 
-    fn send_record(&mut self, record: &[u8]) {
+    pub fn send_record(&mut self, record: &[u8]) {
         self.runtime.block_on(self.connection.write_record(record)).unwrap();
     }
 
