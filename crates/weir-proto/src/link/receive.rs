@@ -100,6 +100,7 @@ impl<T: Copy> Link<T> {
         }
         let incoming = self.find_slot(id).and_then(|slot| get_circuit(&mut self.circuits, slot)).map(|circuit| {
             let receiver = &mut circuit.lanes[lane as usize].receiver;
+            receiver.skip_idle_time(now, self.liveness.rtt());
             match payloads.iter().try_for_each(|_| receiver.accept_cell(&mut self.receiver, lane, uses_floor)) {
                 Ok(()) => Incoming::Cells { circuit: circuit.owner, lane, payloads },
                 Err(violation) => Incoming::Violated { circuit: circuit.owner, violation },

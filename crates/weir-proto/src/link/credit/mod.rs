@@ -4,12 +4,14 @@
 //! is reserved for as long as the circuit lives, or link credit, which all circuits of a link share. Floors guarantee
 //! progress. Link credit lets a new transfer start at full speed although idle circuits pin almost nothing.
 
+mod batch_queue;
 mod pool;
 
 use std::time::Duration;
 
+pub(super) use self::batch_queue::BatchQueue;
 pub use self::pool::CreditPool;
-use self::pool::Use;
+use self::{batch_queue::BATCH_SIZE, pool::Use};
 use crate::{
     Instant,
     budget::Reservation,
@@ -224,13 +226,16 @@ impl LaneReceiver {
         self.held() - u64::from(self.floor_end > self.freed)
     }
 
+    /// Called before cells are accepted. The time for which the lane was empty says nothing about its drain rate.
+    /// Counting it would keep a small window small whenever credit takes longer to return than a ping does.
+    pub fn skip_idle_time(&mut self, now: Instant, rtt: Duration) {
+        if self.held() == 0 {
+            self.estimator.finish_epoch(now, self.freed, rtt.max(MIN_RTT));
+        }
+    }
+
     /// Checks the cell against the lane's credit. Its link credit has already been counted.
     pub fn accept_cell(&mut self, link: &mut LinkReceiver, lane: Lane, uses_floor: bool) -> Result<(), Violation> {
-        if self.held() == 0 {
-            // The time for which the lane was empty says nothing about its drain rate. Counting it would keep a small
-            // window small whenever credit takes longer to return than a ping does.
-            self.estimator.finish_epoch(link.record_received_at, self.freed, link.rtt);
-        }
         if uses_floor {
             if self.floor_end > self.freed {
                 return Err(Violation::CircuitCreditExceeded);
@@ -260,14 +265,30 @@ impl LaneReceiver {
         self.freed >= self.report_at || (was_floor_occupied && self.floor_end <= self.freed)
     }
 
-    /// Returns `freed` and `limit` for a `Credit` frame.
-    pub fn create_report(&mut self, link: &LinkReceiver, lane: Lane, now: Instant, rtt: Duration) -> (u64, u64) {
-        let window = self
-            .estimator
+    fn update_window(&mut self, link: &LinkReceiver, lane: Lane, now: Instant, rtt: Duration) -> u64 {
+        self.estimator
             .update(now, self.freed, rtt.max(MIN_RTT))
             .min(link.policy.pool.count_spare_cells(Use::EarnedWindow) / 8)
             // The floor comes on top of the window.
-            .min(link.policy.get_max_window(lane) - 1);
+            .min(link.policy.get_max_window(lane) - 1)
+    }
+
+    /// Whether a report would give this bulk lane only a few cells, so that it should wait for a batch instead.
+    pub fn needs_batch(&mut self, link: &LinkReceiver, now: Instant, rtt: Duration) -> bool {
+        link.initial_window < BATCH_SIZE
+            && link.full_initial_window >= BATCH_SIZE
+            && self.update_window(link, Lane::Bulk, now, rtt) < BATCH_SIZE
+    }
+
+    pub fn grant_batch(&mut self, link: &mut LinkReceiver, now: Instant, rtt: Duration) {
+        self.limit = self.limit.max(self.freed + BATCH_SIZE);
+        link.estimator.finish_epoch(now, link.received, rtt.max(MIN_RTT));
+        link.estimator.raise_window(BATCH_SIZE as u32);
+    }
+
+    /// Returns `freed` and `limit` for a `Credit` frame.
+    pub fn create_report(&mut self, link: &LinkReceiver, lane: Lane, now: Instant, rtt: Duration) -> (u64, u64) {
+        let window = self.update_window(link, lane, now, rtt);
         self.limit = self.limit.max(self.freed + window);
         self.report_at = self.freed + (window.max(get_lane_initial_window(link.initial_window, lane)) / 4).max(1);
         (self.freed, self.limit)
@@ -291,9 +312,6 @@ pub(super) struct LinkReceiver {
     estimator: WindowEstimator,
     initial_window: u64,
     full_initial_window: u64,
-    record_received_at: Instant,
-    /// At least `MIN_RTT`.
-    rtt: Duration,
 }
 
 impl LinkReceiver {
@@ -319,14 +337,11 @@ impl LinkReceiver {
             estimator: WindowEstimator::default(),
             initial_window: 0,
             full_initial_window,
-            record_received_at: Instant::ZERO,
-            rtt: MIN_RTT,
         }
     }
 
-    /// Dates the cells of the record that follows.
-    pub fn start_record(&mut self, now: Instant, rtt: Duration) {
-        (self.record_received_at, self.rtt) = (now, rtt.max(MIN_RTT));
+    pub fn pool(&self) -> &CreditPool {
+        &self.policy.pool
     }
 
     fn outstanding(&self) -> u64 {
