@@ -31,11 +31,6 @@ impl WindowEstimator {
         self.window.into()
     }
 
-    /// The window then decays as usual.
-    pub fn raise_window(&mut self, window: u32) {
-        self.window = self.window.max(window);
-    }
-
     /// Starts a new epoch if the current one is over. Unlike [`Self::update`], it is cheap enough to call per cell.
     pub fn finish_epoch(&mut self, now: Instant, drained: u64, rtt: Duration) {
         if now >= self.epoch_started_at + rtt {

@@ -7,7 +7,7 @@ use weir_directory::{Directory, Name, Role, VerifyingKey};
 
 use super::{
     Attachment, BulkLimit, CircuitControl, Connection, Incoming, Link, LinkId, LinkOptions, Peer, WaitCounts,
-    credit::BatchQueue, get_circuit, get_notice_bit, receive::Failure,
+    get_circuit, get_notice_bit, receive::Failure,
 };
 use crate::{
     Instant, TokenBucket,
@@ -106,9 +106,6 @@ pub struct LinkTable<T> {
     /// Links that wait for `bandwidth`, served in turn.
     bandwidth_queue: VecDeque<LinkId>,
     bandwidth_retry_at: Instant,
-    batch_queue: BatchQueue,
-    /// A relay frees cells right after it has transmitted them.
-    transmitted_at: Instant,
 }
 
 impl<T: Copy> LinkTable<T> {
@@ -124,8 +121,6 @@ impl<T: Copy> LinkTable<T> {
             bandwidth: bandwidth_limit.map(create_bucket),
             bandwidth_queue: VecDeque::new(),
             bandwidth_retry_at: Instant::NEVER,
-            batch_queue: BatchQueue::new(),
-            transmitted_at: Instant::ZERO,
         }
     }
 
@@ -355,27 +350,8 @@ impl<T: Copy> LinkTable<T> {
     pub(crate) fn free_cells(&mut self, Attachment { link: id, slot }: Attachment, lane: Lane, cell_count: u64) {
         let Some(link) = self.links.get_mut(id) else { return };
         let Some(circuit) = get_circuit(&mut link.circuits, slot) else { return };
-        let (state, now) = (&mut circuit.lanes[lane as usize], self.transmitted_at);
-        if !state.receiver.free_cells(&mut link.receiver, lane, cell_count) {
-            return;
-        }
-        if lane == Lane::Interactive || !state.receiver.needs_batch(&link.receiver, now, link.liveness.rtt()) {
+        if circuit.lanes[lane as usize].receiver.free_cells(&mut link.receiver, lane, cell_count) {
             link.queue_report(slot, lane);
-            queue_transmit(&mut self.actions, id, link);
-        } else if state.receiver.held() == 0 && !std::mem::replace(&mut state.is_report_queued, true) {
-            self.batch_queue.push_lane(now, Attachment { link: id, slot }, link.receiver.pool());
-        }
-    }
-
-    fn grant_batches(&mut self, now: Instant) {
-        while let Some((Attachment { link: id, slot }, has_batch)) = self.batch_queue.pop_due_lane(now) {
-            let Some(link) = self.links.get_mut(id) else { continue };
-            let Some(circuit) = get_circuit(&mut link.circuits, slot) else { continue };
-            if has_batch {
-                circuit.lanes[Lane::Bulk as usize].receiver.grant_batch(&mut link.receiver, now, link.liveness.rtt());
-                link.control.link_credit |= link.receiver.refill(now, link.liveness.rtt());
-            }
-            link.circuit_control.push_back((slot, CircuitControl::Credit(Lane::Bulk)));
             queue_transmit(&mut self.actions, id, link);
         }
     }
@@ -423,7 +399,6 @@ impl<T: Copy> LinkTable<T> {
         source: &mut impl CellSource<T>,
     ) -> usize {
         let Some(link) = self.links.get_mut(id).filter(|link| link.is_connected) else { return 0 };
-        self.transmitted_at = now;
         let mut writer = RecordWriter::new(buffer);
         // While other links wait for bandwidth, only the link whose turn it is may spend it.
         let mut empty_bucket = TokenBucket::new(0.0, 0.0);
@@ -449,7 +424,7 @@ impl<T: Copy> LinkTable<T> {
     }
 
     pub(crate) fn next_deadline(&self) -> Instant {
-        self.timers.next_deadline().min(self.bandwidth_retry_at).min(self.batch_queue.next_deadline())
+        self.timers.next_deadline().min(self.bandwidth_retry_at)
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Instant) {
@@ -464,7 +439,6 @@ impl<T: Copy> LinkTable<T> {
         if now >= self.bandwidth_retry_at {
             self.pass_bandwidth_turn(now);
         }
-        self.grant_batches(now);
     }
 
     fn pass_bandwidth_turn(&mut self, now: Instant) {

@@ -4,14 +4,12 @@
 //! is reserved for as long as the circuit lives, or link credit, which all circuits of a link share. Floors guarantee
 //! progress. Link credit lets a new transfer start at full speed although idle circuits pin almost nothing.
 
-mod batch_queue;
 mod pool;
 
 use std::time::Duration;
 
-pub(super) use self::batch_queue::BatchQueue;
 pub use self::pool::CreditPool;
-use self::{batch_queue::BATCH_SIZE, pool::Use};
+use self::pool::Use;
 use crate::{
     Instant,
     budget::Reservation,
@@ -265,30 +263,14 @@ impl LaneReceiver {
         self.freed >= self.report_at || (was_floor_occupied && self.floor_end <= self.freed)
     }
 
-    fn update_window(&mut self, link: &LinkReceiver, lane: Lane, now: Instant, rtt: Duration) -> u64 {
-        self.estimator
+    /// Returns `freed` and `limit` for a `Credit` frame.
+    pub fn create_report(&mut self, link: &LinkReceiver, lane: Lane, now: Instant, rtt: Duration) -> (u64, u64) {
+        let window = self
+            .estimator
             .update(now, self.freed, rtt.max(MIN_RTT))
             .min(link.policy.pool.count_spare_cells(Use::EarnedWindow) / 8)
             // The floor comes on top of the window.
-            .min(link.policy.get_max_window(lane) - 1)
-    }
-
-    /// Whether a report would give this bulk lane only a few cells, so that it should wait for a batch instead.
-    pub fn needs_batch(&mut self, link: &LinkReceiver, now: Instant, rtt: Duration) -> bool {
-        link.initial_window < BATCH_SIZE
-            && link.full_initial_window >= BATCH_SIZE
-            && self.update_window(link, Lane::Bulk, now, rtt) < BATCH_SIZE
-    }
-
-    pub fn grant_batch(&mut self, link: &mut LinkReceiver, now: Instant, rtt: Duration) {
-        self.limit = self.limit.max(self.freed + BATCH_SIZE);
-        link.estimator.finish_epoch(now, link.received, rtt.max(MIN_RTT));
-        link.estimator.raise_window(BATCH_SIZE as u32);
-    }
-
-    /// Returns `freed` and `limit` for a `Credit` frame.
-    pub fn create_report(&mut self, link: &LinkReceiver, lane: Lane, now: Instant, rtt: Duration) -> (u64, u64) {
-        let window = self.update_window(link, lane, now, rtt);
+            .min(link.policy.get_max_window(lane) - 1);
         self.limit = self.limit.max(self.freed + window);
         self.report_at = self.freed + (window.max(get_lane_initial_window(link.initial_window, lane)) / 4).max(1);
         (self.freed, self.limit)
@@ -338,10 +320,6 @@ impl LinkReceiver {
             initial_window: 0,
             full_initial_window,
         }
-    }
-
-    pub fn pool(&self) -> &CreditPool {
-        &self.policy.pool
     }
 
     fn outstanding(&self) -> u64 {

@@ -22,8 +22,6 @@ pub(super) enum Use {
     IdleCredit,
     /// Windows of lanes that have no record of draining.
     InitialWindow,
-    /// Windows that slow lanes get in turn.
-    Batch,
     /// Windows that follow a lane's drain rate.
     EarnedWindow,
     LinkCredit,
@@ -63,7 +61,6 @@ impl CreditPool {
             Use::IdleCreditGrowth => 6,
             Use::IdleCredit => 5,
             Use::InitialWindow => 4,
-            Use::Batch => 3,
             Use::EarnedWindow => 1,
             Use::LinkCredit => 0,
         };
@@ -77,8 +74,8 @@ impl CreditPool {
         free_count < total_count / 4
     }
 
-    /// Returns how many of `stalled_count` cells one of `worker_count` workers must drop. Slow lanes get at most five
-    /// eighths of the pool, so this is 0 unless many circuits with large windows have stalled together.
+    /// Returns how many of `stalled_count` cells one of `worker_count` workers must drop. Initial windows stop at half
+    /// of the pool, so this is 0 unless many circuits with large windows have stalled together.
     pub fn count_excess_cells(&self, stalled_count: usize, worker_count: usize) -> usize {
         let (free_count, total_count) = self.count_cells();
         let shortfall = (total_count / 4).saturating_sub(free_count);
