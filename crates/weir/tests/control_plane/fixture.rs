@@ -11,7 +11,7 @@ use std::{
 
 use serde_json::Value;
 use toml::Table;
-use weir_directory::{Authority, Credential, Identity, StateDirectory};
+use weir_directory::{Authority, Credential, Identity};
 
 pub use crate::support::*;
 
