@@ -266,11 +266,13 @@ pub struct Stream {
 
 impl Stream {
     pub(crate) fn new(plan: StreamPlan, rng: &mut impl rand::Rng) -> Self {
+        // Three digits take 16 KiB even when nothing is recorded.
+        let significant_digits = if matches!(plan.client.source, Source::Periodic { .. }) { 3 } else { 0 };
         Self {
             plan,
             client: None,
             service: None,
-            latency_micros: Histogram::new(3).expect("3 significant digits are supported"),
+            latency_micros: Histogram::new(significant_digits).expect("0 to 5 digits are supported"),
             has_started: false,
             refused_count: 0,
             exposures: Vec::new(),

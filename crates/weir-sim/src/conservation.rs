@@ -23,6 +23,9 @@ macro_rules! ensure {
 
 impl Simulation {
     pub(crate) fn check_conservation(&mut self, worker: usize) -> Result<(), Failure> {
+        if !self.step_count().is_multiple_of(self.steps_per_conservation_check) {
+            return Ok(());
+        }
         let verdict = self.check_memory(worker).and_then(|()| self.check_link_credit(worker, false));
         verdict.map_err(|message| self.create_worker_failure(worker, &message))
     }

@@ -10,6 +10,7 @@ mod credit_faults;
 mod driver;
 mod enrollment;
 mod fault;
+mod growth;
 mod network;
 mod payload;
 mod process;
@@ -23,6 +24,7 @@ pub use application::{Application, Side, Source, Stream, StreamEnd, StreamHandle
 pub use credit_faults::create_credit_interceptor;
 pub use enrollment::{Enrollment, get_service_name};
 pub use fault::{Direction, Fault};
+pub use growth::{GrowthOptions, measure_growth};
 pub use network::SocketId;
 pub use promises::Expectation;
 pub use random_scenario::{Summary, explore_seeds, run_seed};

@@ -1,4 +1,4 @@
-//! Replays one seed with a trace, or explores many.
+//! Replays one seed with a trace, explores many, or measures a large network.
 
 use std::{num::NonZeroUsize, process::ExitCode};
 
@@ -26,6 +26,8 @@ enum Command {
         #[arg(long)]
         threads: Option<NonZeroUsize>,
     },
+    /// Runs a network of the given size, and prints each relay's costs as one line of JSON per phase
+    Growth(weir_sim::GrowthOptions),
 }
 
 fn main() -> ExitCode {
@@ -43,6 +45,10 @@ fn main() -> ExitCode {
             let (summary, failures) = weir_sim::explore_seeds(seeds, thread_count);
             println!("{} of {seed_count} seeds failed", failures.len());
             (Some(summary), failures)
+        }
+        Command::Growth(options) => {
+            let failure = weir_sim::measure_growth(&options, |phase| println!("{phase}")).err();
+            (None, failure.iter().map(|failure| (options.seed, failure.to_string())).collect())
         }
     };
     failures.iter().for_each(|(seed, message)| println!("seed {seed} {message}"));

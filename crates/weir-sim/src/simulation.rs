@@ -58,6 +58,8 @@ pub struct Simulation {
     pub interceptor: Option<Interceptor>,
     /// The interceptor adds, drops or relabels cells, so the two ends of a link need not agree on its credit.
     pub has_forged_cells: bool,
+    /// Credit and memory are checked after every step by default. The check visits all links of the node that ran.
+    pub steps_per_conservation_check: u64,
     pub(crate) topology: Topology,
     pub(crate) enrollment: Enrollment,
     pub(crate) rng: StdRng,
@@ -88,6 +90,7 @@ impl Simulation {
             expectation: Expectation::Availability,
             interceptor: None,
             has_forged_cells: false,
+            steps_per_conservation_check: 1,
             network: Network::new(&topology),
             processes: topology.hosts.iter().map(create_process).collect(),
             topology,

@@ -55,6 +55,11 @@ pub struct Topology {
     pub has_controller: bool,
     region_rtts: BTreeMap<(usize, usize), Duration>,
     pub(crate) hosts: Vec<Host>,
+    hosts_by_name: BTreeMap<Name, HostId>,
+    /// Indexed by role.
+    hosts_by_role: [Vec<HostId>; 3],
+    /// The relay that endpoints measure each region by.
+    relays_by_region: BTreeMap<Name, HostId>,
 }
 
 impl Default for Topology {
@@ -69,13 +74,18 @@ impl Default for Topology {
             has_controller: true,
             region_rtts: BTreeMap::new(),
             hosts: Vec::new(),
+            hosts_by_name: BTreeMap::new(),
+            hosts_by_role: Default::default(),
+            relays_by_region: BTreeMap::new(),
         }
     }
 }
 
 impl Topology {
     pub fn add_relay(&mut self, region: usize) -> HostId {
-        self.add_host(Role::Relay, region, None, AccessLink::DATA_CENTER)
+        let relay = self.add_host(Role::Relay, region, None, AccessLink::DATA_CENTER);
+        self.relays_by_region.insert(create_name("region", region), relay);
+        relay
     }
 
     /// Connectors of the same site are replicas.
@@ -88,9 +98,12 @@ impl Topology {
     }
 
     fn add_host(&mut self, role: Role, region: usize, site: Option<usize>, access: AccessLink) -> HostId {
-        let name = create_name(&role.to_string(), self.select_hosts(role).len());
+        let (id, peers) = (HostId(self.hosts.len()), &mut self.hosts_by_role[role as usize]);
+        let name = create_name(&role.to_string(), peers.len());
+        peers.push(id);
+        self.hosts_by_name.insert(name.clone(), id);
         self.hosts.push(Host { name, role, region, site, access, relay_config: None });
-        HostId(self.hosts.len() - 1)
+        id
     }
 
     pub fn set_access_link(&mut self, host: HostId, access: AccessLink) {
@@ -110,7 +123,7 @@ impl Topology {
     }
 
     pub fn select_hosts(&self, role: Role) -> Vec<HostId> {
-        (0..self.hosts.len()).filter(|&index| self.hosts[index].role == role).map(HostId).collect()
+        self.hosts_by_role[role as usize].clone()
     }
 
     pub fn get_name(&self, host: HostId) -> &Name {
@@ -122,7 +135,7 @@ impl Topology {
     }
 
     pub fn find_host(&self, name: &Name) -> Option<HostId> {
-        self.hosts.iter().position(|host| host.name == *name).map(HostId)
+        self.hosts_by_name.get(name).copied()
     }
 
     /// The RTT without queues.
@@ -135,8 +148,7 @@ impl Topology {
 
     /// What the driver of a client or connector would measure.
     pub(crate) fn measure_region_rtts(&self, host: HostId) -> BTreeMap<Name, Duration> {
-        let measure = |relay: HostId| (create_name("region", self.hosts[relay.0].region), self.get_rtt(host, relay));
-        self.select_hosts(Role::Relay).into_iter().map(measure).collect()
+        self.relays_by_region.iter().map(|(region, &relay)| (region.clone(), self.get_rtt(host, relay))).collect()
     }
 }
 
