@@ -29,6 +29,8 @@ const FAILED_RELAY_COST: Duration = Duration::from_secs(60);
 const UNRESPONSIVE_RELAY_COST: Duration = Duration::from_secs(120);
 /// Keeps the other entry relay out of a path, so that a disjoint standby can start there.
 const OTHER_ENTRY_COST: Duration = Duration::from_secs(5);
+/// A failed relay's whole region may be down, and interrupted streams have time for one build only.
+const SUSPECT_REGION_COST: Duration = Duration::from_secs(1);
 /// Keeps one of the connector's last two free relays from the middle, so that a disjoint standby can end there.
 const SCARCE_RELAY_COST: Duration = Duration::from_millis(10);
 
@@ -163,28 +165,8 @@ impl Client {
             None => self.select_connector(now, session).ok_or(Reason::SiteOffline)?,
         };
         let active = self.get_active_path(session).cloned();
-        let unresponsive = self.select_unresponsive_entries(now);
-        let attached = self.statuses.iter().filter(|status| has_connector(status, &connector));
-        let last_relays: Vec<_> = attached.map(|it| &it.name).filter(|it| !self.entries.contains_relay(it)).collect();
-        let get_penalty = |name: &Name| {
-            Some(match self.penalties.get(name).filter(|&&until| now < until) {
-                _ if unresponsive.contains(name) => UNRESPONSIVE_RELAY_COST,
-                // Among relays that have all failed, the one that failed first is the most likely to be back.
-                Some(&until) => FAILED_RELAY_COST + (until - now),
-                None if self.entries.contains_relay(name) => OTHER_ENTRY_COST,
-                None if last_relays.len() == 2 && last_relays.contains(&name) => SCARCE_RELAY_COST,
-                None => Duration::ZERO,
-            })
-        };
-        let request = PathRequest {
-            directory: &self.directory,
-            statuses: &self.statuses,
-            connector: &connector,
-            entry: &entry,
-            active: active.as_ref(),
-            get_penalty: &get_penalty,
-        };
-        let path = select_path(&request, &mut self.rng);
+        let is_interrupted = self.engine.sessions[session].interruption.is_some();
+        let path = self.find_path(now, link, &connector, active.as_ref(), is_interrupted);
         if path.is_none() && self.statuses.get(entry.as_str()).is_some_and(|it| has_connector(it, &connector)) {
             // The entry relay is the only one that reaches the connector, so the path must start at another.
             self.penalize(&entry, now + HOP_TIMEOUT);
@@ -192,6 +174,38 @@ impl Client {
             self.sessions[session].offline_at.get_or_insert(now + RECONNECT_TIMEOUT);
         }
         path.ok_or(Reason::SiteOffline)
+    }
+
+    /// Finds the best path from the entry relay of `link`, apart from `active` if that is given.
+    pub(super) fn find_path(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        connector: &Name,
+        active: Option<&Path>,
+        is_interrupted: bool,
+    ) -> Option<Path> {
+        let unresponsive = self.select_unresponsive_entries(now);
+        let attached = self.statuses.iter().filter(|status| has_connector(status, connector));
+        let last_relays: Vec<_> = attached.map(|it| &it.name).filter(|it| !self.entries.contains_relay(it)).collect();
+        let get_region = |name: &Name| self.directory.contents().relays.get(name.as_str()).map(|relay| &relay.region);
+        let failed_relays = self.penalties.iter().filter(|(_, until)| now < **until).map(|(name, _)| name);
+        let suspect_regions: Vec<_> =
+            failed_relays.chain(&unresponsive).filter(|_| is_interrupted).map(get_region).collect();
+        let get_penalty = |name: &Name| {
+            let relay_cost = match self.penalties.get(name).filter(|&&until| now < until) {
+                _ if unresponsive.contains(name) => UNRESPONSIVE_RELAY_COST,
+                // Among relays that have all failed, the one that failed first is the most likely to be back.
+                Some(&until) => FAILED_RELAY_COST + (until - now),
+                None if self.entries.contains_relay(name) => OTHER_ENTRY_COST,
+                None if last_relays.len() == 2 && last_relays.contains(&name) => SCARCE_RELAY_COST,
+                None => Duration::ZERO,
+            };
+            Some(relay_cost + SUSPECT_REGION_COST * suspect_regions.contains(&get_region(name)).into())
+        };
+        let (directory, statuses, entry) = (&self.directory, &self.statuses, &self.links.get(link)?.peer().name);
+        let request = PathRequest { directory, statuses, connector, entry, active, get_penalty: &get_penalty };
+        select_path(&request, &mut self.rng)
     }
 
     /// Spreads sessions over a site's replicas by spare capacity.

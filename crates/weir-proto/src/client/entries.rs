@@ -182,7 +182,7 @@ impl Client {
         others.any(|entry| self.links.get(entry.link).is_some_and(is_heard))
     }
 
-    fn get_region(&self, relay: &Name) -> Option<&Name> {
+    pub(super) fn get_region(&self, relay: &Name) -> Option<&Name> {
         self.directory.contents().relays.get(relay.as_str()).map(|relay| &relay.region)
     }
 

@@ -4,6 +4,7 @@ mod blame;
 mod builder;
 mod entries;
 mod failover;
+mod improvement;
 mod inspect;
 mod routing;
 mod sessions;

@@ -31,10 +31,14 @@ pub(super) struct SessionState {
     /// until its successor is ready, and a stalled build that `spare` races.
     pub previous_circuits: Vec<CircuitKey>,
     pub activation_sent_at: Option<Instant>,
+    /// The `Activate` has probably gone into a failed region, so a new circuit races it.
+    pub is_activation_stalled: bool,
     /// The connector may have reported an interruption that only an `Activate` ends.
     pub needs_activation: bool,
     pub backoff: Backoff,
     pub overlap_backoff: Backoff,
+    /// Spaces the searches for a shorter path.
+    pub review_backoff: Backoff,
     /// When a relay failure last took a ready circuit, and the earliest time for the next standby.
     pub relay_failure: Option<(Instant, Instant)>,
     pub activated_at: Instant,
@@ -56,9 +60,11 @@ impl Client {
             spare: None,
             previous_circuits: Vec::new(),
             activation_sent_at: None,
+            is_activation_stalled: false,
             needs_activation: false,
             backoff: Backoff::default(),
             overlap_backoff: Backoff::default(),
+            review_backoff: Backoff::default(),
             relay_failure: None,
             activated_at: now,
             offline_at: None,
@@ -107,7 +113,7 @@ impl Client {
         self.circuits.get(key).is_none_or(|state| state.is_draining || self.entries.is_retiring(state.link))
     }
 
-    fn estimate_rtt(&self, key: CircuitKey) -> Duration {
+    pub(super) fn estimate_rtt(&self, key: CircuitKey) -> Duration {
         let state = &self.circuits[key];
         self.get_entry_rtt(state.link) + state.path.as_ref().map_or(Duration::ZERO, |path| path.estimated_rtt)
     }
@@ -115,6 +121,7 @@ impl Client {
     pub(super) fn is_build_urgent(&self, key: SessionKey) -> bool {
         let active = self.engine.sessions[key].circuit;
         active.is_none_or(|circuit| !self.is_circuit_usable(circuit) || self.is_circuit_draining(circuit))
+            || self.sessions[key].is_activation_stalled
     }
 
     /// Takes the next step for the session. Returns whether nothing is in progress.
@@ -122,6 +129,7 @@ impl Client {
         if !self.sessions.contains_key(key) || !self.check_deadlines(now, key) {
             return true;
         }
+        self.check_activation(now, key);
         if let Some(spare) = self.sessions[key].spare {
             if let Some(teardown) = self.check_build_timeout(now, spare) {
                 self.handle_circuit_lost(now, spare, &teardown, now);
@@ -150,7 +158,9 @@ impl Client {
             self.is_build_urgent(key) || (self.config.standby_circuits && self.sessions[key].is_established);
         let is_deferred =
             !self.is_build_urgent(key) && self.sessions[key].relay_failure.is_some_and(|(_, due_at)| now < due_at);
-        if needs_spare && !is_deferred && self.sessions[key].spare.is_none() {
+        // A shorter path goes before a standby, because the circuit that it replaces can then be the standby.
+        let is_reviewing = !is_deferred && !self.review_path(now, key);
+        if needs_spare && !is_deferred && !is_reviewing && self.sessions[key].spare.is_none() {
             self.build_spare(now, key);
         }
         let Some(state) = self.sessions.get(key) else { return true };
@@ -158,7 +168,7 @@ impl Client {
             Some(spare) => self.circuits[spare].is_ready() && state.overlap_backoff.failure_count() != 1,
             None => !needs_spare || is_deferred || !state.backoff.is_due(now + super::SETTLED_TICK_INTERVAL),
         };
-        is_spare_settled && state.activation_sent_at.is_none() && !self.is_build_urgent(key)
+        is_spare_settled && !is_reviewing && state.activation_sent_at.is_none() && !self.is_build_urgent(key)
     }
 
     /// Returns whether the session still exists.
@@ -216,7 +226,7 @@ impl Client {
         let is_better = |&spare: &CircuitKey| {
             self.is_circuit_draining(active) || is_clearly_lower(self.estimate_rtt(spare), self.estimate_rtt(active))
         };
-        spare.filter(|spare| state.activation_sent_at.is_none() && is_better(spare))
+        spare.filter(|spare| state.is_activation_stalled || (state.activation_sent_at.is_none() && is_better(spare)))
     }
 
     fn activate_circuit(&mut self, now: Instant, key: SessionKey, circuit: CircuitKey) {
@@ -228,12 +238,12 @@ impl Client {
         state.spare.take_if(|spare| *spare == circuit);
         state.previous_circuits.retain(|&previous| previous != circuit);
         state.previous_circuits.extend(session.circuit.filter(|&active| active != circuit));
-        state.backoff = Backoff::default();
+        (state.backoff, state.review_backoff) = Default::default();
         if state.is_established {
             state.backoff.postpone(now, STANDBY_REBUILD_DELAY, &mut self.rng);
         }
         (state.incarnation, state.activation_sent_at, state.needs_activation) = (Some(*incarnation), Some(now), false);
-        state.activated_at = now;
+        (state.activated_at, state.is_activation_stalled) = (now, false);
         (session.peer, session.rtt) = (Some(path.connector.clone()), *rtt);
         session.epoch += 1;
         // The silent link has revived with its circuit, so no relay has failed and the answer is worth waiting for.
@@ -273,7 +283,14 @@ impl Client {
         };
         self.engine.confirm_session(now, key, dropped_below);
         let state = &mut self.sessions[key];
-        (state.is_established, state.activation_sent_at) = (true, None);
+        (state.is_established, state.activation_sent_at, state.is_activation_stalled) = (true, None, false);
+        let state = &self.sessions[key];
+        if state.spare.is_none()
+            && let Some(index) = state.previous_circuits.iter().position(|&it| self.is_standby_candidate(key, it))
+        {
+            let state = &mut self.sessions[key];
+            state.spare = Some(state.previous_circuits.swap_remove(index));
+        }
         self.remove_previous_circuits(key);
         self.changed_sessions.push(key);
     }

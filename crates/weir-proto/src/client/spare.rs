@@ -22,6 +22,8 @@ const SECOND_ENTRY_WAIT: Duration = Duration::from_secs(2);
 const SITE_OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How much longer than expected a hop may take before a second build races it.
 const STALL_MARGIN: Duration = Duration::from_millis(500);
+/// The same for an `Activate` that crosses the region of a silent relay.
+const ACTIVATION_MARGIN: Duration = Duration::from_millis(200);
 /// The default number of relays that a connector attaches to.
 const LAST_RELAY_ATTEMPT_COUNT: u32 = 4;
 /// Two paths of three relays each.
@@ -65,6 +67,27 @@ impl Client {
             && self.engine.sessions[key].interruption.is_some()
             && self.sessions[key].previous_circuits.iter().all(|&other| self.circuits[other].is_ready())
             && now - state.stage_started_at > expected_time + STALL_MARGIN.max(link.rtt())
+    }
+
+    /// A standby cannot always avoid the regions of the active path. If it has failed with one of them, its idle links
+    /// would show that too late, so an unanswered `Activate` starts a build.
+    pub(super) fn check_activation(&mut self, now: Instant, key: SessionKey) {
+        let (session, state) = (&self.engine.sessions[key], &self.sessions[key]);
+        let (Some(interruption), Some(sent_at), Some(path)) =
+            (&session.interruption, state.activation_sent_at, self.get_active_path(key))
+        else {
+            return;
+        };
+        let failed_region = interruption.cause.neighbor.as_ref().and_then(|relay| self.get_region(relay));
+        if !state.is_activation_stalled
+            && now - sent_at > session.rtt + ACTIVATION_MARGIN
+            && !interruption.cause.silence().is_zero()
+            && path.relays.iter().any(|relay| self.get_region(relay) == failed_region)
+            && self.directory.contents().regions.iter().nth(1).is_some()
+        {
+            let state = &mut self.sessions[key];
+            (state.is_activation_stalled, state.backoff) = (true, Backoff::default());
+        }
     }
 
     /// Lets a second build race the stalled one, which goes on because its relay may only be busy.

@@ -8,6 +8,7 @@ mod failure;
 mod fairness;
 mod integrity;
 mod memory;
+mod paths;
 mod robustness;
 mod seeds;
 mod support;

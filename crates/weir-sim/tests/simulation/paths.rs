@@ -1,0 +1,66 @@
+//! Sessions survive the loss of a region, and end up on a short path.
+
+use std::time::Duration;
+
+use weir_sim::{AccessLink, Direction, Fault, HostId, Simulation, StreamHandle, StreamPlan, Topology};
+
+use crate::support::*;
+
+const RELAYS_PER_REGION: usize = 5;
+
+/// Four regions, where region 1 is the nearest to all the others. The site is in region 0 and the client in `region`.
+fn create_regions(region: usize) -> (Topology, Vec<HostId>) {
+    let mut topology = Topology::default();
+    topology.inter_region_rtt = millis(40);
+    [0, 2, 3].into_iter().for_each(|other| topology.set_region_rtt(1, other, millis(25)));
+    let relays = (0..4 * RELAYS_PER_REGION).map(|index| topology.add_relay(index / RELAYS_PER_REGION)).collect();
+    topology.add_connector(0, 0);
+    topology.add_client(region, AccessLink::BROADBAND);
+    (topology, relays)
+}
+
+fn measure_path(simulation: &Simulation, client: HostId, stream: StreamHandle) -> Duration {
+    let path = simulation.get_path(stream).expect("the stream has a circuit");
+    let sources = [client].into_iter().chain(path);
+    sources.zip(path).map(|(source, destination)| simulation.topology().get_rtt(source, destination)).sum()
+}
+
+#[test]
+fn session_returns_to_the_short_path_after_a_relay_crash() -> TestResult {
+    for (seed, position) in (0..12).map(|seed| (seed, seed as usize % 3)) {
+        let (mut simulation, client) = start_simulation(create_regions(0).0, seed)?;
+        let stream = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(500), 200));
+        simulation.run_for(seconds(20))?;
+        assert_eq!(measure_path(&simulation, client, stream), millis(18), "seed {seed}");
+        simulation.inject_fault(Fault::Crash(simulation.get_path(stream).unwrap()[position]))?;
+        simulation.run_for(seconds(40))?;
+        assert_eq!(measure_path(&simulation, client, stream), millis(18), "seed {seed}");
+        assert_eq!(count_interruptions(&simulation), 2);
+        simulation.run_until_closed(seconds(30))?;
+    }
+    Ok(())
+}
+
+/// The simulator itself checks that no stream is lost. A client in region 2 has its standby in region 1.
+#[test]
+fn session_survives_a_region_outage_and_returns_afterwards() -> TestResult {
+    for (client_region, failed_region) in [(0, 0), (1, 0), (1, 1), (2, 0), (2, 1), (2, 2)] {
+        for seed in 0..5 {
+            let (topology, relays) = create_regions(client_region);
+            let (mut simulation, client) = start_simulation(topology, seed)?;
+            let stream = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(500), 600));
+            simulation.run_for(seconds(20))?;
+            let initial_rtt = measure_path(&simulation, client, stream);
+            for &relay in relays.chunks(RELAYS_PER_REGION).nth(failed_region).unwrap() {
+                simulation.inject_fault(Fault::Cut(relay, Direction::Both))?;
+                simulation.schedule_fault(seconds(20), Fault::Recover(relay));
+            }
+            simulation.run_for(seconds(200))?;
+            let final_rtt = measure_path(&simulation, client, stream);
+            let case = format!("client in region {client_region}, outage of region {failed_region}, seed {seed}");
+            assert!(final_rtt <= initial_rtt * 6 / 5 + millis(5), "{case}: {initial_rtt:?}, then {final_rtt:?}");
+            simulation.run_until_closed(seconds(30))?;
+        }
+    }
+    Ok(())
+}

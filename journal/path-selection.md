@@ -1,0 +1,55 @@
+# Paths that stay short, and standbys that share a region
+
+**Result:** a session reviews its path at growing intervals and moves when a clearly shorter one exists. After a
+failover into the region of a silent relay, a new circuit races the standby.
+
+## The problem
+
+The first run on separate machines had 15 relays in 3 regions, 6,000 clients and 36,600 streams. The median path was the
+best one, but the 99th percentile was 24 times as long, 192 ms against 8, and it stayed so for the whole run. Cutting off
+one region lost 1,500 streams although other paths existed. Neither had shown in 100,000 simulator seeds, which draw at
+most 7 relays and fail one at a time.
+
+**Long paths.** A path was chosen once. The only later choice was between the active circuit and its standby, and the
+standby avoids the active path's regions on purpose. That pair happens to repair a relay crash: the session moves to the
+far standby, the next standby avoids the far region, and so it is the near one and wins. It does not repair a first
+circuit that left through a random entry relay before the regions were measured. That path ends in the site's region,
+so its standby avoids exactly the region that both should use.
+
+**Lost streams.** My first guess was the load generator, which was seconds late at that moment. The simulator showed a
+real cause. A client's second entry is in its second-nearest region, and that can be the site's region. Then one outage
+takes both circuits. The active one is reported after 2.2 s, and the session activates the standby. The standby's link
+is idle, with a heartbeat every 25 s, so it is declared silent only 1.7 s after that, and 0.6 s remain to dial and build.
+
+## Options
+
+The simulator test `paths::session_survives_a_region_outage_and_returns_afterwards` was run with 20 seeds for each of its
+6 pairs of client region and failed region, with one change disabled at a time. "Far" counts sessions that were more
+than 20% above their first path 3 minutes after the region had returned.
+
+| Build | Lost of 120 | Far of 120 |
+|---|---|---|
+| All three changes | 0 | 0 |
+| Without the review | 0 | 21 |
+| Without the race | 7 | 0 |
+| Without the cost for a suspect region | 0 | 0 |
+
+1. **The review** asks the nearest entry for statuses and runs ordinary path selection. The interval doubles from 2 s to
+   15 minutes, and statuses are reused for 30 s, so a long session pays for one query every 8 to 15 minutes. A path over the
+   same regions never counts as shorter, since its estimate differs only by noise. The circuit that the session leaves
+   becomes the standby if it shares no region, so a return after a failover costs one build and not two.
+2. **The race** starts when an `Activate` is 200 ms overdue, the break was caused by silence, and the standby crosses
+   the silent relay's region. Without the last two conditions, every session on a killed relay would build at once
+   whenever the storm delays the answers, which is the collapse in `scale.md`.
+3. **The cost for a suspect region** steers an interrupted session's build away from the other relays of a failed
+   relay's region. It gained nothing here, because with 20 relays each entry already knows that they are unreachable.
+   It is kept for larger networks, where an entry has a link to only one relay of a far region.
+
+Not built:
+
+- **Fast heartbeats on the standby's link** would find the dead standby in time, but double the idle traffic of a client
+  with an open stream, which is 25 MB a day.
+- **Choosing the second entry per site**, outside the site's region, needs up to one link for each site in use.
+- **Moving sessions off busy relays.** Statuses are refreshed by all clients at once after a failure, which is also when
+  relays are busiest, so the moves would feed the storm. Only new circuits follow load. After a rolling restart the relay
+  that restarted first had 11,000 circuits and the last ones a few hundred.
