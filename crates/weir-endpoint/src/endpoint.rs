@@ -29,7 +29,7 @@ pub(crate) struct Endpoint<N> {
 }
 
 impl<N: EndpointNode> Endpoint<N> {
-    pub fn new(node: N, clock: Clock, state: NodeState, dialer: Dialer, socket_thread_count: usize) -> Self {
+    pub fn new(mut node: N, clock: Clock, state: NodeState, dialer: Dialer, socket_thread_count: usize) -> Self {
         let driver = LinkDriver::new(LinkDriverOptions {
             dialer: dialer.clone(),
             identity: state.identity.clone(),
@@ -37,7 +37,8 @@ impl<N: EndpointNode> Endpoint<N> {
             // An endpoint has few links, so their record buffers need no limit of their own.
             reservation: (Budget::new(usize::MAX / 2).create_reservation(), 0),
         });
-        let (pump, (measured_rtts, measurement_wakeups)) = (StreamPump::new(socket_thread_count), Default::default());
+        let pump = StreamPump::new(socket_thread_count, node.engine().budget().limit());
+        let (measured_rtts, measurement_wakeups) = Default::default();
         Self { node, driver, pump, clock, state, dialer, has_region_rtts: false, measured_rtts, measurement_wakeups }
     }
 
@@ -103,6 +104,11 @@ impl<N: EndpointNode> Endpoint<N> {
             engine.budget().reserved(),
         );
         metrics.add_gauge("buffer_limit_bytes", "The value of buffer_limit", engine.budget().limit());
+        metrics.add_gauge(
+            "receive_buffer_growth_bytes",
+            "How far the kernel has grown the receive buffers of application sockets",
+            self.pump.receive_buffer_budget.reserved(),
+        );
         metrics.add_counters("stream_events", "Stream events", "event", self.pump.reporter.counts.clone().into_iter());
         metrics.add_links(&[(self.driver.collect_statistics(), self.node.links().count_waiting())]);
         metrics.add_expiry_times(&self.state.identity.borrow(), directory);

@@ -10,6 +10,7 @@ use weir_runtime::{TokenWaker, with_scratch};
 use super::{
     Attachment, Owner,
     jobs::Job,
+    receive_buffer::ReceiveBuffer,
     transfer::{Connection, Plan, Transfer},
 };
 use crate::events::Addresses;
@@ -41,7 +42,7 @@ pub(super) struct Application {
 }
 
 impl Application {
-    pub fn new(attachment: Attachment, waker: TokenWaker<StreamKey>) -> Self {
+    pub fn new(attachment: Attachment, waker: TokenWaker<StreamKey>, receive_buffer: ReceiveBuffer) -> Self {
         let Attachment { socket, initial_data, success_reply, input_filter, owner, rate_limited_service } = attachment;
         let (addresses, socket_waker) = (socket.get_addresses(), waker.context().waker().clone());
         Self {
@@ -51,6 +52,7 @@ impl Application {
                 success_reply,
                 input_filter,
                 socket_waker,
+                receive_buffer,
             ))),
             owner,
             addresses,

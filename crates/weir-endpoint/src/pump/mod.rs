@@ -7,6 +7,7 @@ mod application;
 mod attachment;
 mod jobs;
 mod rate_limit;
+mod receive_buffer;
 mod socket;
 mod transfer;
 
@@ -20,6 +21,7 @@ use slotmap::SecondaryMap;
 use weir_directory::Name;
 use weir_proto::{
     Instant,
+    budget::Budget,
     endpoint::{Engine, ReportKind, StreamEvent, StreamKey, StreamReport},
     wire::{Outcome, Reason},
 };
@@ -29,6 +31,7 @@ use self::{
     application::Application,
     jobs::{Completion, Job, Placement, SocketThreads},
     rate_limit::{Direction, RateLimiter},
+    receive_buffer::ReceiveBuffer,
 };
 pub(crate) use self::{
     attachment::{Attachment, Owner},
@@ -75,6 +78,8 @@ pub(crate) struct ConnectResult {
 
 pub(crate) struct StreamPump {
     pub reporter: Reporter,
+    /// For the growth of the kernel's receive buffers.
+    pub receive_buffer_budget: Budget,
     /// Boxed so that the table stays small after a peak.
     applications: SecondaryMap<StreamKey, Box<Application>>,
     /// Streams that closed while a job had their socket. The engine may already have reused their slots.
@@ -92,9 +97,10 @@ pub(crate) struct StreamPump {
 }
 
 impl StreamPump {
-    pub fn new(socket_thread_count: usize) -> Self {
+    pub fn new(socket_thread_count: usize, buffer_limit: usize) -> Self {
         Self {
             reporter: Reporter::default(),
+            receive_buffer_budget: Budget::new(buffer_limit / 4),
             applications: SecondaryMap::new(),
             deferred_closes: BTreeMap::new(),
             connects: SecondaryMap::new(),
@@ -154,7 +160,8 @@ impl StreamPump {
     }
 
     pub fn attach(&mut self, key: StreamKey, attachment: Attachment) {
-        self.applications.insert(key, Box::new(Application::new(attachment, self.ready.create_waker(key))));
+        let (waker, receive_buffer) = (self.ready.create_waker(key), ReceiveBuffer::new(&self.receive_buffer_budget));
+        self.applications.insert(key, Box::new(Application::new(attachment, waker, receive_buffer)));
         self.queue_interactive(key);
     }
 

@@ -5,7 +5,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use super::{ApplicationSocket, InputFilter, Verdict};
+use super::{ApplicationSocket, InputFilter, Verdict, receive_buffer::ReceiveBuffer};
 
 /// What the engine allows a transfer to do, apart from its data.
 #[derive(Debug, Clone, Copy, Default)]
@@ -42,6 +42,7 @@ pub(super) struct Connection {
     success_reply: Vec<u8>,
     input_filter: Option<InputFilter>,
     waker: Waker,
+    receive_buffer: ReceiveBuffer,
     has_read_fin: bool,
     has_sent_fin: bool,
     /// The socket has failed, and what it received before that is still being read. `true` if the application had
@@ -56,9 +57,20 @@ impl Connection {
         success_reply: Vec<u8>,
         input_filter: Option<InputFilter>,
         waker: Waker,
+        receive_buffer: ReceiveBuffer,
     ) -> Self {
         let (has_read_fin, has_sent_fin, failure) = Default::default();
-        Self { socket, initial_data, success_reply, input_filter, waker, has_read_fin, has_sent_fin, failure }
+        Self {
+            socket,
+            initial_data,
+            success_reply,
+            input_filter,
+            waker,
+            receive_buffer,
+            has_read_fin,
+            has_sent_fin,
+            failure,
+        }
     }
 
     pub fn has_read_fin(&self) -> bool {
@@ -89,7 +101,13 @@ impl Connection {
         if self.failure.is_none() && (transfer.written_size > 0 || transfer.has_sent_fin || plan.is_check_due) {
             transfer.unconfirmed_size = Some(self.socket.count_unconfirmed(self.has_sent_fin));
         }
+        if let (ApplicationSocket::Tcp(socket, _), 1..) = (&self.socket, plan.read_capacity) {
+            self.receive_buffer.prepare_read(socket.into());
+        }
         let is_drained = self.read_input(&mut buffer[..plan.read_capacity], &mut transfer);
+        if let ApplicationSocket::Tcp(socket, _) = &self.socket {
+            self.receive_buffer.record_read(socket.into(), transfer.read_size);
+        }
         transfer.is_aborted = self.failure.is_some() && (is_drained || is_drain_limited);
         transfer
     }
