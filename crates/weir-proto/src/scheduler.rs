@@ -1,9 +1,14 @@
 //! Deficit round robin with fq_codel's rule for sparse flows, used among circuits and among streams.
+//!
+//! A flow whose owner says that it is in a short burst stays sparse beyond one quantum. `journal/scheduler.md` compares
+//! this with plain round robin and with Tor's EWMA.
 
 use std::collections::VecDeque;
 
 /// Cells per turn.
 const QUANTUM: u8 = 8;
+/// With more bursts at once, none would finish soon, and a flow that was idle would wait behind all of them.
+const MAX_BURST_COUNT: usize = 8;
 
 /// Every operation is O(1). The owner of a key remembers whether it is queued, so that it is never queued twice.
 #[derive(Debug)]
@@ -13,11 +18,14 @@ pub(crate) struct Scheduler<K> {
     backlogged: VecDeque<K>,
     sparse_spent: u8,
     backlogged_spent: u8,
+    /// Cells of bursts since the last backlogged turn. Bursts take at most every other quantum.
+    burst_spent: u8,
 }
 
 impl<K> Default for Scheduler<K> {
     fn default() -> Self {
-        Self { sparse: VecDeque::new(), backlogged: VecDeque::new(), sparse_spent: 0, backlogged_spent: 0 }
+        let (sparse, backlogged) = Default::default();
+        Self { sparse, backlogged, sparse_spent: 0, backlogged_spent: 0, burst_spent: 0 }
     }
 }
 
@@ -31,24 +39,33 @@ impl<K: Copy> Scheduler<K> {
         self.backlogged.push_back(key);
     }
 
+    fn is_sparse_turn(&self) -> bool {
+        !self.sparse.is_empty() && (self.burst_spent < QUANTUM || self.backlogged.is_empty())
+    }
+
     pub fn current(&self) -> Option<K> {
-        self.sparse.front().or(self.backlogged.front()).copied()
+        if self.is_sparse_turn() { self.sparse.front() } else { self.backlogged.front() }.copied()
     }
 
     /// Charges one cell to the current flow.
-    pub fn charge_current(&mut self) {
-        let spent = if self.sparse.is_empty() { &mut self.backlogged_spent } else { &mut self.sparse_spent };
+    pub fn charge_current(&mut self, is_in_burst: bool) {
+        let is_sparse_turn = self.is_sparse_turn();
+        let spent = if is_sparse_turn { &mut self.sparse_spent } else { &mut self.backlogged_spent };
         *spent += 1;
         if *spent == QUANTUM {
             let key = self.remove_current();
-            self.backlogged.extend(key);
+            let stays_sparse = is_in_burst && self.sparse.len() < MAX_BURST_COUNT;
+            if stays_sparse { self.sparse.extend(key) } else { self.backlogged.extend(key) }
+        }
+        if is_sparse_turn && is_in_burst {
+            self.burst_spent = self.burst_spent.saturating_add(1);
         }
     }
 
-    /// Handles a current flow that has nothing to send, and returns whether it left the scheduler. A sparse flow
-    /// first passes through the backlogged list, so that pausing between cells cannot starve the others.
-    pub fn retire_current(&mut self) -> bool {
-        let must_stay = !self.sparse.is_empty() && !self.backlogged.is_empty();
+    /// Handles a current flow that has nothing to send, and returns whether it left the scheduler. Outside a burst, a
+    /// sparse flow first passes through the backlogged list, so that pausing between cells cannot starve the others.
+    pub fn retire_current(&mut self, is_in_burst: bool) -> bool {
+        let must_stay = self.is_sparse_turn() && !self.backlogged.is_empty() && !is_in_burst;
         let key = self.remove_current();
         if must_stay {
             self.backlogged.extend(key);
@@ -57,12 +74,12 @@ impl<K: Copy> Scheduler<K> {
     }
 
     pub fn remove_current(&mut self) -> Option<K> {
-        if self.sparse.is_empty() {
-            self.backlogged_spent = 0;
-            self.backlogged.pop_front()
-        } else {
+        if self.is_sparse_turn() {
             self.sparse_spent = 0;
             self.sparse.pop_front()
+        } else {
+            (self.backlogged_spent, self.burst_spent) = (0, 0);
+            self.backlogged.pop_front()
         }
     }
 
@@ -105,11 +122,11 @@ mod tests {
                     }
                 }
                 while let Some(idle_flow) = scheduler.current().filter(|&flow| backlogs[flow] == 0) {
-                    is_queued[idle_flow] = !scheduler.retire_current();
+                    is_queued[idle_flow] = !scheduler.retire_current(false);
                 }
                 let flow = scheduler.current().unwrap();
                 (backlogs[flow], sent_counts[flow]) = (backlogs[flow] - 1, sent_counts[flow] + 1);
-                scheduler.charge_current();
+                scheduler.charge_current(false);
                 prop_assert_eq!(scheduler.len(), is_queued.iter().filter(|&&is_queued| is_queued).count());
             }
             let (lowest, quantum) = (*sent_counts[..BACKLOGGED_COUNT].iter().min().unwrap(), usize::from(QUANTUM));
@@ -119,10 +136,24 @@ mod tests {
         }
 
         #[test]
+        fn bursts_and_backlogged_flows_each_get_half(burst_count in 1..=MAX_BURST_COUNT, backlogged_count in 1..50usize) {
+            let mut scheduler = Scheduler::default();
+            (0..burst_count).for_each(|flow| scheduler.push_sparse(flow));
+            (0..backlogged_count).for_each(|flow| scheduler.push_backlogged(burst_count + flow));
+            let mut burst_cell_count = 0;
+            for _ in 0..100 * usize::from(QUANTUM) {
+                let is_in_burst = scheduler.current().unwrap() < burst_count;
+                burst_cell_count += usize::from(is_in_burst);
+                scheduler.charge_current(is_in_burst);
+            }
+            prop_assert_eq!(burst_cell_count, 50 * usize::from(QUANTUM));
+        }
+
+        #[test]
         fn an_idle_flow_goes_next(flow_count in 1..50usize, cell_count in 0..500usize) {
             let mut scheduler = Scheduler::default();
             (0..flow_count).for_each(|flow| scheduler.push_backlogged(flow));
-            (0..cell_count).for_each(|_| scheduler.charge_current());
+            (0..cell_count).for_each(|_| scheduler.charge_current(false));
             scheduler.push_sparse(flow_count);
             prop_assert_eq!(scheduler.current(), Some(flow_count));
         }

@@ -139,13 +139,13 @@ impl Engine {
                 continue;
             };
             if !stream.has_output(Lane::Bulk) {
-                stream.is_queued[Lane::Bulk as usize] = !session.bulk_scheduler.retire_current();
+                stream.is_queued[Lane::Bulk as usize] = !session.bulk_scheduler.retire_current(false);
                 continue;
             }
             let probe = Message::Probe { stream: stream.id.index };
             stream.pending.bulk_probe = stream.pending.bulk_probe && !writer.write_message(&probe);
             stream.write_data(Lane::Bulk, writer);
-            session.bulk_scheduler.charge_current();
+            session.bulk_scheduler.charge_current(false);
             let (is_cell_full, is_fin_left) = (stream.has_output(Lane::Bulk), stream.send.get_pending_fin().is_some());
             if stream.take_read_wakeup() {
                 self.signal_ready(key);

@@ -34,6 +34,8 @@ use crate::{
     wire::{CircuitId, Frame, Lane, MAX_RECORD_SIZE, Notice, Teardown},
 };
 
+/// How many cells a bulk lane that has been quiet sends ahead of backlogged ones. It covers a 100 KB reply.
+const BURST_SIZE: u8 = 128;
 const UNPACED_BATCH_SIZE: usize = 64 << 10;
 
 slotmap::new_key_type! {
@@ -121,6 +123,14 @@ struct LaneState {
     is_report_queued: bool,
     /// The low bits of the sent count at the last housekeeping, to notice a lane that stays blocked.
     checked_sent_count: u16,
+    /// Cells sent, less `BURST_SIZE` for each housekeeping that found the lane empty.
+    recent_cell_count: u8,
+}
+
+impl LaneState {
+    fn is_in_burst(&self, lane: Lane) -> bool {
+        lane == Lane::Bulk && self.recent_cell_count < BURST_SIZE
+    }
 }
 
 #[derive(Debug)]
@@ -431,6 +441,11 @@ impl<T: Copy> Link<T> {
         // Probes are skipped while earlier control is unsent, which bounds the queue when the peer does not read.
         if self.circuit_control.is_empty() {
             self.probe_blocked_lanes();
+        }
+        for state in self.circuits.iter_mut().map(|(_, circuit)| &mut circuit.lanes[Lane::Bulk as usize]) {
+            if !state.has_cells {
+                state.recent_cell_count = state.recent_cell_count.saturating_sub(BURST_SIZE);
+            }
         }
         let circuits = &self.circuits;
         let is_live = |slot: &Slot| circuits.get(slot.index as usize).is_some_and(|circuit| circuit.id == slot.id);

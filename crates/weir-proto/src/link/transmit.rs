@@ -234,7 +234,8 @@ impl<T: Copy> Link<T> {
             if fill != Fill::Nothing {
                 state.sender.spend(&mut self.sender, uses_floor);
                 writer.commit_cell(header);
-                self.schedulers[lane as usize].charge_current();
+                state.recent_cell_count = state.recent_cell_count.saturating_add(1);
+                self.schedulers[lane as usize].charge_current(state.is_in_burst(lane));
                 cell_count += 1;
             }
         }
@@ -267,7 +268,7 @@ impl<T: Copy> Link<T> {
             };
             let state = &mut circuit.lanes[lane as usize];
             if !state.has_cells {
-                state.is_scheduled = !scheduler.retire_current();
+                state.is_scheduled = !scheduler.retire_current(state.is_in_burst(lane));
                 continue;
             }
             match state.sender.get_permit(&self.sender, lane) {

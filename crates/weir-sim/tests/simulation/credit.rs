@@ -126,3 +126,24 @@ fn a_100_kb_reply_spends_no_round_trip_on_credit() -> TestResult {
     assert!(times.iter().all(|time| (millis(200)..millis(225)).contains(time)), "{times:?}");
     Ok(())
 }
+
+#[test]
+fn a_100_kb_reply_goes_ahead_of_backlogged_circuits() -> TestResult {
+    let mut topology = create_topology(3);
+    disable_pacing(&mut topology);
+    (topology.connector_config.relay_count, topology.max_queue_delay) = (1, millis(5));
+    topology.set_access_link(topology.select_hosts(Role::Connector)[0], AccessLink::new(20_000_000, millis(10)));
+    let other_client = topology.add_client(0, AccessLink::BROADBAND);
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1), 10));
+    for isolation_key in 0..20 {
+        simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::download(other_client, 0, 1 << 40) });
+    }
+    for _ in 0..2 {
+        simulation.run_for(seconds(3))?;
+        // Half of the link carries it in 90 ms, and an equal share in 950 ms.
+        let [_, completion_time] = time_reply(&mut simulation, client)?;
+        assert!(completion_time < millis(200), "{completion_time:?}");
+    }
+    Ok(())
+}

@@ -31,9 +31,9 @@ fn create_bottleneck_config(rate_mbit: f64, rtt_ms: u64) -> LinkConfig {
 }
 
 /// Leaves applications with small buffers, so that thousands can stall, and lets links grow theirs.
-fn allow_large_windows(scenario: &Scenario<'_>) {
+fn set_socket_buffer_limit(scenario: &Scenario<'_>, max_size: usize) {
     for name in ["net.ipv4.tcp_rmem", "net.ipv4.tcp_wmem"] {
-        scenario.host.set_sysctl(name, &format!("4096 {} {}", 32 << 10, 128 << 20)).unwrap();
+        scenario.host.set_sysctl(name, &format!("4096 {} {max_size}", 32 << 10)).unwrap();
     }
 }
 
@@ -91,7 +91,7 @@ fn measure_shares(direction: &'static str) {
     let [stalled_client, paused_client, probing_client] = [5, 6, 7];
     let arguments = format!("{ONE_LINK} --clients 8 --set relay.client_link_timeout=10m");
     run_scenario(&arguments, |mut scenario| {
-        allow_large_windows(&scenario);
+        set_socket_buffer_limit(&scenario, 6 << 20);
         let site_link = add_site_link(&mut scenario, create_bottleneck_config(RATE_MBIT, 10));
         for (client_index, rtt_ms) in RTTS_MS.into_iter().enumerate() {
             scenario.add_access_link(client_index, create_link_config(1000.0, rtt_ms));
@@ -106,11 +106,11 @@ fn measure_shares(direction: &'static str) {
         ];
         thread::sleep(Duration::from_secs(10));
         scenario.get_client(paused_client).pause();
-        wait_until("the stalled circuits have filled their windows", || {
+        // Filling the windows of the stalled circuits takes most of a minute at this rate.
+        while loaded_link.get_statistics().get_utilization() > 0.1 {
             loaded_link.reset_statistics();
             thread::sleep(Duration::from_secs(1));
-            loaded_link.get_statistics().get_utilization() < 0.2
-        });
+        }
 
         let probe_options = "--probes 2 --probe-interval 10ms --unloaded 4s --loaded 30s";
         let probes = scenario.start_load(probing_client, probe_options);
@@ -165,7 +165,7 @@ fn measure_upload_shares() {
 fn measure_replies() {
     const REQUESTS: &str = "--request-rate 4 --circuits 16 --reply-size 100kB --skew 0 --loaded 12s";
     run_scenario(&format!("{ONE_LINK} --clients 2"), |mut scenario| {
-        allow_large_windows(&scenario);
+        set_socket_buffer_limit(&scenario, 6 << 20);
         add_site_link(&mut scenario, create_bottleneck_config(100.0, 50));
         let send_requests = |scenario: &mut Scenario<'_>| {
             let load = scenario.start_load(0, REQUESTS);
@@ -185,7 +185,7 @@ fn measure_replies() {
 #[ignore = "a measurement"]
 fn measure_a_stalled_download() {
     run_scenario(ONE_LINK, |mut scenario| {
-        allow_large_windows(&scenario);
+        set_socket_buffer_limit(&scenario, 6 << 20);
         let load = scenario.start_load(0, "--stalled 1");
         thread::sleep(Duration::from_secs(2));
         let peaks = sample_relay_peaks(&scenario, Duration::from_secs(3));
@@ -199,7 +199,7 @@ fn measure_a_stalled_download() {
 fn measure_a_long_link() {
     for rtt_ms in [100, 250] {
         run_scenario(&format!("{ONE_LINK} --clients 2"), |mut scenario| {
-            allow_large_windows(&scenario);
+            set_socket_buffer_limit(&scenario, 128 << 20);
             add_site_link(&mut scenario, create_bottleneck_config(2000.0, rtt_ms));
             let options = "--bulk 1000 --circuits 1000 --warmup 12s --loaded 20s --timeout 10s";
             let loads = [0, 1].map(|client_index| scenario.start_load(client_index, options));
@@ -238,7 +238,7 @@ fn measure_peers_that_never_read() {
         |lab| lab.add_host("network").unwrap(),
         &arguments,
         |scenario| {
-            allow_large_windows(&scenario);
+            set_socket_buffer_limit(&scenario, 6 << 20);
             let services = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_io().build().unwrap();
             SERVICE_PORTS.into_iter().for_each(|port| drop(services.spawn(serve_endless_downloads(port))));
             let identity = scenario.get_client(0).load_identity();
