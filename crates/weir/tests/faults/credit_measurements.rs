@@ -12,19 +12,24 @@ use std::{
 
 use tokio::net::TcpSocket;
 use weir_lab::{DuplexLink, LinkConfig};
-use weir_load::{Report, report::StreamClass};
+use weir_load::{Access, History, Network, Report, Workload, report::StreamClass, run_workload};
 use weir_proto::wire::{BODY_SIZE, CELL_SIZE, Frame, Message};
 
 use crate::{
     scenario::*,
     support::{
-        raw_client::{RawClient, encode_floor_cell},
+        raw_client::{RawClient, create_runtime, encode_floor_cell},
         *,
     },
 };
 
 const MIB: f64 = (1 << 20) as f64;
-const ONE_LINK: &str = "--relays 3 --set connector.relay_count=1 --set client.standby_circuits=false";
+
+/// Every circuit crosses the connector's only link. `WEIR_DEV_ARGUMENTS` adds settings, such as `--set relay.pacing=false`.
+fn get_one_link_arguments() -> String {
+    let extra_arguments = std::env::var("WEIR_DEV_ARGUMENTS").unwrap_or_default();
+    format!("--relays 3 --set connector.relay_count=1 --set client.standby_circuits=false {extra_arguments}")
+}
 
 fn create_bottleneck_config(rate_mbit: f64, rtt_ms: u64) -> LinkConfig {
     create_link_config(rate_mbit, rtt_ms).with_queue_time(Duration::from_millis(100))
@@ -89,7 +94,7 @@ fn measure_shares(direction: &'static str) {
     const RATE_MBIT: f64 = 100.0;
     const RTTS_MS: [u64; 5] = [5, 20, 60, 150, 300];
     let [stalled_client, paused_client, probing_client] = [5, 6, 7];
-    let arguments = format!("{ONE_LINK} --clients 8 --set relay.client_link_timeout=10m");
+    let arguments = format!("{} --clients 8 --set relay.client_link_timeout=10m", get_one_link_arguments());
     run_scenario(&arguments, |mut scenario| {
         set_socket_buffer_limit(&scenario, 6 << 20);
         let site_link = add_site_link(&mut scenario, create_bottleneck_config(RATE_MBIT, 10));
@@ -163,20 +168,25 @@ fn measure_upload_shares() {
 #[test]
 #[ignore = "a measurement"]
 fn measure_replies() {
-    const REQUESTS: &str = "--request-rate 4 --circuits 16 --reply-size 100kB --skew 0 --loaded 12s";
-    run_scenario(&format!("{ONE_LINK} --clients 2"), |mut scenario| {
+    run_scenario(&format!("{} --clients 2", get_one_link_arguments()), |mut scenario| {
         set_socket_buffer_limit(&scenario, 6 << 20);
         add_site_link(&mut scenario, create_bottleneck_config(100.0, 50));
-        let send_requests = |scenario: &mut Scenario<'_>| {
-            let load = scenario.start_load(0, REQUESTS);
-            thread::sleep(Duration::from_secs(12));
-            format_requests(&load.assert_success())
+        let send_requests = |scenario: &Scenario<'_>, access, options| {
+            let mut target = Network::load(&scenario.get_network_file()).unwrap().create_target(access).unwrap();
+            target.clients.truncate(1);
+            target.select_services(&[SERVICE.into()]).unwrap();
+            let options = format!("--request-rate 4 --reply-size 100kB --skew 0 --loaded 12s {options}");
+            let workload = Workload::parse_arguments(&options).unwrap();
+            let report = create_runtime().block_on(run_workload(&target, &workload, History::disabled())).unwrap();
+            assert_eq!(report.count_errors(), 0);
+            format_requests(&report)
         };
-        send_requests(&mut scenario);
-        println!("measured replies on an idle 50 ms path: {}", send_requests(&mut scenario));
+        // The first run builds the circuits and lets the pacer measure the link.
+        send_requests(&scenario, Access::Socks, "--circuits 16");
+        println!("measured replies through a forward: {}", send_requests(&scenario, Access::Forward, ""));
         let load = scenario.start_load(1, "--bulk 50 --circuits 50");
         thread::sleep(Duration::from_secs(3));
-        println!("measured replies beside 50 downloads: {}", send_requests(&mut scenario));
+        println!("measured replies beside 50 downloads: {}", send_requests(&scenario, Access::Socks, "--circuits 16"));
         load.abort();
     });
 }
@@ -184,7 +194,7 @@ fn measure_replies() {
 #[test]
 #[ignore = "a measurement"]
 fn measure_a_stalled_download() {
-    run_scenario(ONE_LINK, |mut scenario| {
+    run_scenario(&get_one_link_arguments(), |mut scenario| {
         set_socket_buffer_limit(&scenario, 6 << 20);
         let load = scenario.start_load(0, "--stalled 1");
         thread::sleep(Duration::from_secs(2));
@@ -198,7 +208,7 @@ fn measure_a_stalled_download() {
 #[ignore = "a measurement"]
 fn measure_a_long_link() {
     for rtt_ms in [100, 250] {
-        run_scenario(&format!("{ONE_LINK} --clients 2"), |mut scenario| {
+        run_scenario(&format!("{} --clients 2", get_one_link_arguments()), |mut scenario| {
             set_socket_buffer_limit(&scenario, 128 << 20);
             add_site_link(&mut scenario, create_bottleneck_config(2000.0, rtt_ms));
             let options = "--bulk 1000 --circuits 1000 --warmup 12s --loaded 20s --timeout 10s";
