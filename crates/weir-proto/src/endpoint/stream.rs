@@ -23,6 +23,7 @@ const MAX_WINDOW: usize = 32 << 20;
 const MIN_SEND_BUFFER: usize = 4 << 10;
 /// Read ahead of the link by this much, so that reads are large.
 const MAX_UNSENT: usize = 256 << 10;
+const SLOW_STREAM_UNSENT: usize = 16 << 10;
 const STREAM_OVERHEAD: usize = 1 << 10;
 /// Windows are sized for at least this RTT, which covers the batching in five processes on a fast path.
 const MIN_RTT: Duration = Duration::from_millis(10);
@@ -149,7 +150,13 @@ impl Stream {
     }
 
     fn get_max_unsent(&self) -> usize {
-        (self.reservation.budget().available() / 64).clamp(MIN_SEND_BUFFER, MAX_UNSENT)
+        let budget = self.reservation.budget();
+        let affordable = (budget.available() / 64).clamp(MIN_SEND_BUFFER, MAX_UNSENT);
+        if budget.available() > budget.limit() / 2 {
+            return affordable;
+        }
+        // A stream that waits for its circuit has little in flight, and must leave the rest for new streams' floors.
+        affordable.min((self.send.retained() - self.send.unsent()).max(SLOW_STREAM_UNSENT))
     }
 
     /// Returns `true` once, when a driver that found no room to send should try again.

@@ -46,6 +46,11 @@ impl Circuit {
     pub fn count_queued_cells(&self) -> usize {
         self.queues.as_flattened().iter().map(VecDeque::len).sum()
     }
+
+    /// A lower bound, since one cell of each queue may be on its floor.
+    fn count_pool_cells(&self) -> usize {
+        self.queues.as_flattened().iter().map(|queue| queue.len().saturating_sub(1)).sum()
+    }
 }
 
 impl Relay {
@@ -245,12 +250,10 @@ impl Relay {
         let mut stalled: Vec<_> = self
             .circuits
             .iter()
-            .map(|(key, circuit)| (circuit.count_queued_cells(), now - circuit.last_progress_at, key))
-            // Cells on the floors cost nothing that closing the circuit would give to others.
-            .filter(|&(cell_count, stall, _)| cell_count > 4 && stall >= STALL_THRESHOLD)
+            .map(|(key, circuit)| (circuit.count_pool_cells(), now - circuit.last_progress_at, key))
+            .filter(|&(cell_count, stall, _)| cell_count > 0 && stall >= STALL_THRESHOLD)
             .collect();
-        // One cell of a stalled circuit is on a floor.
-        let stalled_count = stalled.iter().map(|(cell_count, ..)| cell_count - 1).sum();
+        let stalled_count = stalled.iter().map(|(cell_count, ..)| cell_count).sum();
         let mut cells_to_free = pool.count_excess_cells(stalled_count, self.shared.config.worker_count.into());
         if cells_to_free > 0 {
             stalled.sort_unstable();

@@ -147,3 +147,19 @@ fn a_100_kb_reply_goes_ahead_of_backlogged_circuits() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn streams_that_wait_for_their_circuit_leave_the_connector_room_for_new_ones() -> TestResult {
+    let mut topology = create_topology(3);
+    topology.connector_config.buffer_limit = 16 << 20;
+    let slow_client = topology.add_client(0, AccessLink::new(1_000_000, millis(10)));
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    let add_download = |index| {
+        let plan = StreamPlan::download(slow_client, 0, 1 << 40);
+        simulation.add_stream(StreamPlan { start_delay: millis(20) * index, ..plan })
+    };
+    let handles: Vec<_> = (0..240).map(add_download).collect();
+    simulation.run_for(seconds(8))?;
+    assert!(handles.iter().all(|&handle| simulation.get_stream(handle).service.is_some()));
+    Ok(())
+}

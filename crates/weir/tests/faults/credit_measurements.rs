@@ -242,7 +242,7 @@ fn measure_peers_that_never_read() {
     let arguments = format!(
         "--relays 3 {services} --set relay.total_buffer_limit=256MiB --set relay.max_links_per_identity=64 \
         --set relay.max_circuits_per_identity=40000 --set connector.max_circuits_per_identity=40000 \
-        --set connector.max_streams_per_identity=40000 --set connector.buffer_limit=3GiB"
+        --set connector.max_streams_per_identity=40000 --set connector.buffer_limit=4GiB"
     );
     run_scenario_on_host(
         |lab| lab.add_host("network").unwrap(),
