@@ -20,7 +20,7 @@ pub fn count_read_bytes(simulation: &Simulation, handles: &[StreamHandle]) -> u6
 }
 
 /// Returns how many circuits the relays have refused and destroyed for lack of memory.
-fn count_memory_failures(simulation: &Simulation) -> [usize; 2] {
+pub fn count_memory_failures(simulation: &Simulation) -> [usize; 2] {
     [true, false].map(|is_refusal| {
         sum_over_relays(simulation, |relay| {
             let statistics = relay.collect_statistics();

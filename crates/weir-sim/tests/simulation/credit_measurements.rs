@@ -7,7 +7,7 @@ use weir_proto::{link::credit::CELL_COST, relay::Relay};
 use weir_sim::{AccessLink, Expectation, Failure, Fault, HostId, Simulation, StreamHandle, StreamPlan, Topology};
 
 use crate::{
-    credit::{count_read_bytes, disable_pacing, time_reply},
+    credit::{count_memory_failures, count_read_bytes, disable_pacing, time_reply},
     support::*,
 };
 
@@ -102,14 +102,14 @@ fn measure_paused_clients() -> TestResult {
         add_transfers(&mut simulation, &StreamPlan::download(client, 0, 1 << 40), 50);
     }
     simulation.run_for(seconds(10))?;
-    let (running_mib, running_count) = (get_queued_mib(&simulation), count_interruptions(&simulation));
+    let (running_mib, running_count) = (get_queued_mib(&simulation), count_memory_failures(&simulation)[1]);
     clients.iter().try_for_each(|&client| simulation.inject_fault(Fault::Pause(client)))?;
     simulation.run_for(millis(2500))?;
     println!(
-        "measured 1,000 slow downloads: {running_mib:.1} MiB queued and {running_count} interruptions; \
+        "measured 1,000 slow downloads: {running_mib:.1} MiB queued and {running_count} evictions; \
          paused: {:.1} MiB and {}",
         get_queued_mib(&simulation),
-        count_interruptions(&simulation),
+        count_memory_failures(&simulation)[1],
     );
     Ok(())
 }
