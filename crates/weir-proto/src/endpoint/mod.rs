@@ -15,6 +15,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 pub(crate) mod timeouts;
+mod vegas;
 
 use std::collections::VecDeque;
 

@@ -7,6 +7,8 @@
 mod bulk_connection;
 mod congestion;
 pub mod credit;
+#[cfg(feature = "ewma-scheduler")]
+mod ewma;
 mod liveness;
 mod receive;
 mod table;
@@ -17,6 +19,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use slab::Slab;
 use weir_directory::{Name, Role, SignedCredential};
 
+#[cfg(feature = "ewma-scheduler")]
+use self::ewma::Scheduler;
 use self::{
     bulk_connection::BulkConnection,
     congestion::CongestionController,
@@ -28,9 +32,10 @@ pub use self::{
     table::{Action, Dial, LinkEvent, LinkTable},
     transmit::Fill,
 };
+#[cfg(not(feature = "ewma-scheduler"))]
+use crate::scheduler::Scheduler;
 use crate::{
     Instant,
-    scheduler::Scheduler,
     wire::{CircuitId, Frame, Lane, MAX_RECORD_SIZE, Notice, Teardown},
 };
 
@@ -129,7 +134,7 @@ struct LaneState {
 
 impl LaneState {
     fn is_in_burst(&self, lane: Lane) -> bool {
-        lane == Lane::Bulk && self.recent_cell_count < BURST_SIZE
+        !cfg!(feature = "plain-round-robin") && lane == Lane::Bulk && self.recent_cell_count < BURST_SIZE
     }
 }
 
