@@ -20,9 +20,6 @@ mod time;
 mod window;
 pub mod wire;
 
-/// Whether Tor's end-to-end windows replace per-hop credit.
-pub const HAS_END_TO_END_WINDOWS: bool = cfg!(feature = "end-to-end-windows");
-
 pub use node::Node;
 pub use rate::TokenBucket;
 pub use time::Instant;

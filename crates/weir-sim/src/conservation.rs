@@ -52,10 +52,6 @@ impl Simulation {
             ensure!(budget.reserved() <= budget.limit(), "{budget:?} is over its limit");
             return Ok(());
         }
-        if weir_proto::HAS_END_TO_END_WINDOWS {
-            // Nothing bounds a relay's queues between two checks of its memory.
-            return Ok(());
-        }
         let (config, mut reserved_bytes, mut budget_bytes) = (self.topology.get_relay_config(host), 0, 0);
         for index in self.processes[host.0].workers.clone() {
             let Machine::Relay(relay) = &mut self.workers[index].machine else { continue };

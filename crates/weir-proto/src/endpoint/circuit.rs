@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::{CircuitKey, Engine, SessionKey, vegas::VegasWindow};
+use super::{CircuitKey, Engine, SessionKey};
 use crate::{
     link::{Attachment, LinkTable},
     onion::{self, Layer},
@@ -20,7 +20,6 @@ pub(crate) struct Circuit {
     pub session: Option<SessionKey>,
     /// Encoded messages, each with the index of its innermost layer.
     pub(super) outbox: VecDeque<(usize, Box<[u8]>)>,
-    pub(super) vegas: Option<Box<VegasWindow>>,
 }
 
 impl std::fmt::Debug for Circuit {
@@ -31,13 +30,7 @@ impl std::fmt::Debug for Circuit {
 
 impl Circuit {
     pub fn new(attachment: Attachment) -> Self {
-        Self {
-            attachment,
-            layers: Vec::new(),
-            session: None,
-            outbox: VecDeque::new(),
-            vegas: crate::HAS_END_TO_END_WINDOWS.then(|| Box::new(VegasWindow::new())),
-        }
+        Self { attachment, layers: Vec::new(), session: None, outbox: VecDeque::new() }
     }
 
     pub(super) fn seal_cell(&mut self, layer_index: usize, lane: Lane, payload: &mut Payload) {
@@ -57,9 +50,6 @@ impl Engine {
     ) -> Result<usize, Reason> {
         let circuit = self.circuits.get_mut(key).ok_or(Reason::Finished)?;
         links.free_cells(circuit.attachment, lane, 1);
-        if lane == Lane::Bulk && circuit.vegas.as_mut().is_some_and(|vegas| vegas.record_received()) {
-            self.wakes.push((circuit.attachment, Lane::Interactive));
-        }
         for (layer_index, layer) in circuit.layers.iter_mut().enumerate() {
             layer.open(lane, payload).map_err(|_| Reason::IntegrityFailure)?;
             if onion::is_innermost(payload) {

@@ -28,12 +28,6 @@ impl Engine {
                 self.send_to_hop(circuit_key, circuit.layers.len() - 1, &Message::Pong { sent_at });
                 return Ok(());
             }
-            Message::Sendme { count } => {
-                let circuit = &mut self.circuits[circuit_key];
-                let vegas = circuit.vegas.as_mut().ok_or(Violation::UnexpectedMessage)?;
-                self.wakes.push((circuit.attachment, crate::wire::Lane::Bulk));
-                return (0..count).try_for_each(|_| vegas.handle_sendme(now));
-            }
             Message::Pong { sent_at } => {
                 let session = circuit.session.map(|session| &mut self.sessions[session]);
                 if let Some(session) = session.filter(|session| session.ping_sent_at.as_micros() == sent_at) {

@@ -15,7 +15,6 @@ mod stream;
 #[cfg(test)]
 mod tests;
 pub(crate) mod timeouts;
-mod vegas;
 
 use std::collections::VecDeque;
 

@@ -173,15 +173,6 @@ impl CellSource<CircuitKey> for Engine {
         }
         let Some(session) = circuit.session else { return Fill::Nothing };
         let mut writer = BodyWriter::new(body);
-        match (&mut circuit.vegas, lane) {
-            (Some(vegas), Lane::Bulk) if !vegas.can_send() => return Fill::Nothing,
-            (Some(vegas), Lane::Interactive) => {
-                if let count @ 1.. = vegas.take_owed_sendmes() {
-                    writer.write_message(&Message::Sendme { count });
-                }
-            }
-            _ => {}
-        }
         let has_more = match lane {
             Lane::Interactive => self.write_interactive_messages(now, session, &mut writer),
             Lane::Bulk => self.write_bulk_messages(session, &mut writer),
@@ -190,9 +181,6 @@ impl CellSource<CircuitKey> for Engine {
             return Fill::Nothing;
         }
         let circuit = &mut self.circuits[key];
-        if let (Some(vegas), Lane::Bulk) = (&mut circuit.vegas, lane) {
-            vegas.record_sent(now);
-        }
         circuit.seal_cell(circuit.layers.len() - 1, lane, payload);
         if has_more { Fill::More } else { Fill::Last }
     }

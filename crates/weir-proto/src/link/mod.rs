@@ -7,8 +7,6 @@
 mod bulk_connection;
 mod congestion;
 pub mod credit;
-#[cfg(feature = "ewma-scheduler")]
-mod ewma;
 mod liveness;
 mod receive;
 mod table;
@@ -19,8 +17,6 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use slab::Slab;
 use weir_directory::{Name, Role, SignedCredential};
 
-#[cfg(feature = "ewma-scheduler")]
-use self::ewma::Scheduler;
 use self::{
     bulk_connection::BulkConnection,
     congestion::CongestionController,
@@ -32,10 +28,9 @@ pub use self::{
     table::{Action, Dial, LinkEvent, LinkTable},
     transmit::Fill,
 };
-#[cfg(not(feature = "ewma-scheduler"))]
-use crate::scheduler::Scheduler;
 use crate::{
     Instant,
+    scheduler::Scheduler,
     wire::{CircuitId, Frame, Lane, MAX_RECORD_SIZE, Notice, Teardown},
 };
 
@@ -134,7 +129,7 @@ struct LaneState {
 
 impl LaneState {
     fn is_in_burst(&self, lane: Lane) -> bool {
-        !cfg!(feature = "plain-round-robin") && lane == Lane::Bulk && self.recent_cell_count < BURST_SIZE
+        lane == Lane::Bulk && self.recent_cell_count < BURST_SIZE
     }
 }
 

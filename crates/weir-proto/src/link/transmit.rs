@@ -221,8 +221,6 @@ impl<T: Copy> Link<T> {
         writer: &mut RecordWriter<'_>,
         source: &mut impl CellSource<T>,
     ) -> usize {
-        #[cfg(feature = "ewma-scheduler")]
-        self.schedulers[lane as usize].set_time(now);
         let mut cell_count = 0;
         while cell_count < max_count
             && writer.has_room_for_cell()

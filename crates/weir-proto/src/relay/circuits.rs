@@ -241,30 +241,8 @@ impl Relay {
         }
     }
 
-    /// Tor's answer to a full relay: closes the circuits that have waited longest, until a tenth of the limit is free.
-    fn shed_oldest_circuits(&mut self) {
-        let config = &self.shared.config;
-        let max_cell_count =
-            config.total_buffer_limit / usize::from(config.worker_count) / crate::link::credit::CELL_COST;
-        if self.forwarder.queued_cell_count <= max_cell_count {
-            return;
-        }
-        let queued = self.circuits.iter().filter(|(_, circuit)| circuit.count_queued_cells() > 0);
-        let mut oldest: Vec<_> = queued.map(|(key, circuit)| (circuit.last_progress_at, key)).collect();
-        oldest.sort_unstable();
-        let teardown = Teardown::reported_by(Reason::BufferLimit, &self.shared.name);
-        for (_, key) in oldest {
-            if self.forwarder.queued_cell_count > max_cell_count / 10 * 9 {
-                self.destroy_circuit(key, &teardown);
-            }
-        }
-    }
-
     /// The last resort when stalled circuits hold the memory that others need. Their streams resume.
     pub(super) fn evict_stalled_circuits(&mut self, now: Instant) {
-        if crate::HAS_END_TO_END_WINDOWS {
-            return self.shed_oldest_circuits();
-        }
         let pool = &self.shared.credit_pool;
         if !pool.is_nearly_exhausted() {
             return;

@@ -73,10 +73,6 @@ pub enum Message<'a> {
         #[serde(serialize_with = "super::serialize_bytes")]
         handshake: &'a [u8],
     },
-    /// Each of `count` acknowledges 16 bulk cells. Only with end-to-end windows.
-    Sendme {
-        count: u32,
-    },
 }
 
 /// Removes the first message from `body` and returns it with its raw bytes. Returns `None` at the end.

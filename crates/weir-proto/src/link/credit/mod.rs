@@ -72,15 +72,6 @@ impl CreditPolicy {
     pub fn for_relay(pool: CreditPool, circuit_buffer_limit: usize, is_client_link: bool) -> Self {
         let idle_link_window =
             if is_client_link { 16 } else { (pool.budget().limit() / 256 / CELL_COST).clamp(16, 512) };
-        if crate::HAS_END_TO_END_WINDOWS {
-            // More than any window, so that no hop ever pushes back.
-            return Self {
-                initial_window: 1 << 20,
-                direction_cells: 1 << 22,
-                idle_link_window: 1 << 24,
-                ..Self::for_endpoint()
-            };
-        }
         Self {
             pool,
             direction_cells: (circuit_buffer_limit / 2 / CELL_COST).max(2) as u64,
