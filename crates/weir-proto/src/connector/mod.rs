@@ -18,7 +18,7 @@ pub use self::services::ServiceLimits;
 use self::{
     attachments::Attachments,
     services::Services,
-    sessions::{CircuitState, ClientState, SessionState},
+    sessions::{CircuitState, ClientState, LostCircuits, SessionState},
 };
 use crate::{
     Instant, Node,
@@ -84,6 +84,7 @@ pub struct Connector {
     /// Circuits that wait for their handshake: first those that streams are waiting on, then standbys.
     handshake_queues: [VecDeque<CircuitKey>; 2],
     handshake_quota: HandshakeQuota,
+    lost_circuits: VecDeque<LostCircuits>,
     interrupted_sessions: Vec<SessionKey>,
     tick_at: Instant,
     sweep_at: Instant,
@@ -117,6 +118,7 @@ impl Connector {
             clients: BTreeMap::new(),
             handshake_queues: Default::default(),
             handshake_quota: HandshakeQuota::default(),
+            lost_circuits: VecDeque::new(),
             interrupted_sessions: Vec::new(),
             tick_at: now,
             sweep_at: now,
@@ -192,11 +194,12 @@ impl Node for Connector {
         }
         let has_more_handshakes = self.run_handshakes(now);
         self.process_link_events(now);
-        has_more_handshakes
+        self.remove_lost_circuits(now) || has_more_handshakes
     }
 
     fn next_deadline(&self) -> Instant {
-        self.tick_at.min(self.links.next_deadline()).min(self.engine.next_deadline())
+        let own_deadline = if self.lost_circuits.is_empty() { self.tick_at } else { Instant::ZERO };
+        own_deadline.min(self.links.next_deadline()).min(self.engine.next_deadline())
     }
 
     fn poll_transmit(&mut self, now: Instant, link: LinkId, connection: Connection, buffer: &mut [u8]) -> usize {
@@ -220,7 +223,7 @@ impl Node for Connector {
                 self.handle_create(link, id, hop_index, is_urgent, handshake)?;
             }
             Incoming::Destroyed { circuits, teardown } => {
-                circuits.into_iter().for_each(|circuit| self.destroy_circuit(now, circuit, &teardown));
+                self.lost_circuits.push_back(LostCircuits { keys: circuits, teardown, lost_at: now });
             }
             Incoming::Violated { circuit, violation } => self.fail_circuit(now, circuit, violation.into()),
             Incoming::Notice { circuit, notice: Notice::ClientSilent } => self.handle_silent_client(now, circuit),
@@ -236,7 +239,7 @@ impl Node for Connector {
             self.handle_link_closed(now, id, &link, reason, is_remote);
             let teardown = link.create_teardown(now, Reason::ConnectorLinkLost, reason);
             let teardown = Teardown { reporter: Some(self.identity.name().clone()), ..teardown };
-            link.circuits().for_each(|circuit| self.destroy_circuit(now, circuit, &teardown));
+            self.lost_circuits.push_back(LostCircuits { keys: link.circuits().collect(), teardown, lost_at: now });
         }
     }
 }

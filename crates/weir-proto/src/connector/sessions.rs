@@ -13,6 +13,7 @@ use crate::{
     },
     handshake::{CONNECTOR_HOP_INDEX, Responder},
     link::LinkId,
+    time::to_u32,
     wire::{
         CircuitId, CloseReason, Lane, Message, Outcome, Payload, Reason, Teardown, Violation, get_body, read_message,
     },
@@ -21,6 +22,8 @@ use crate::{
 const HANDSHAKE_COST: Duration = Duration::from_micros(250);
 /// About one second of work. Standby circuits may fill only a quarter of it.
 const MAX_PENDING_HANDSHAKES: usize = 4096;
+/// About half a millisecond of reports. All of a failed relay's circuits at once would hold up the others for 0.1 s.
+const LOST_CIRCUITS_PER_ROUND: usize = 32;
 const BUSY_RETRY_MS: u32 = 500;
 /// Dialing and building take 7 round trips, and a proxy adds up to 3.
 const REDIAL_ROUND_TRIPS: u32 = 10;
@@ -39,6 +42,13 @@ pub(super) enum CircuitState {
 pub(super) struct SessionState {
     pub signed_credential: Arc<SignedCredential>,
     last_used_at: Instant,
+}
+
+/// Circuits that their link has released and whose sessions have not been interrupted yet.
+pub(super) struct LostCircuits {
+    pub keys: Vec<CircuitKey>,
+    pub teardown: Teardown,
+    pub lost_at: Instant,
 }
 
 #[derive(Default)]
@@ -257,7 +267,24 @@ impl Connector {
         self.destroy_circuit(now, key, &self.create_teardown(reason));
     }
 
-    pub(super) fn destroy_circuit(&mut self, now: Instant, key: CircuitKey, teardown: &Teardown) {
+    /// Returns whether more are waiting.
+    pub(super) fn remove_lost_circuits(&mut self, now: Instant) -> bool {
+        let mut quota = LOST_CIRCUITS_PER_ROUND;
+        while quota > 0
+            && let Some(mut lost) = self.lost_circuits.pop_front()
+        {
+            let silence_ms = lost.teardown.silence_ms.saturating_add(to_u32((now - lost.lost_at).as_millis()));
+            let (teardown, count) = (Teardown { silence_ms, ..lost.teardown.clone() }, lost.keys.len().min(quota));
+            lost.keys.drain(lost.keys.len() - count..).for_each(|key| self.destroy_circuit(now, key, &teardown));
+            quota -= count;
+            if !lost.keys.is_empty() {
+                self.lost_circuits.push_front(lost);
+            }
+        }
+        !self.lost_circuits.is_empty()
+    }
+
+    fn destroy_circuit(&mut self, now: Instant, key: CircuitKey, teardown: &Teardown) {
         if let Some(CircuitState::Established(signed)) = self.circuits.remove(key)
             && let Some(client) = self.clients.get_mut(&signed.credential.name)
         {

@@ -2,6 +2,8 @@
 //!
 //! The simulator itself checks the deadlines, and that no stream off the failed relay is interrupted.
 
+mod timing;
+
 use weir_directory::Role;
 use weir_proto::{endpoint::ReportKind, relay::Relay, wire::Outcome};
 use weir_sim::{AccessLink, Direction, Failure, Fault, HostId, Simulation, Source, StreamHandle, StreamPlan, Topology};

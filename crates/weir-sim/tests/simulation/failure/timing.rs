@@ -1,0 +1,145 @@
+//! Failures whose outcome depends on their timing. Each test repeats its fault at many phases of the protocol's timers.
+
+use std::time::Duration;
+
+use weir_directory::Role;
+use weir_proto::endpoint::ReportKind;
+use weir_sim::{
+    AccessLink, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StreamHandle, StreamPlan, Topology,
+};
+
+use crate::support::*;
+
+const PHASE_COUNT: u32 = 12;
+/// With [`PHASE_COUNT`], this covers a client's heartbeat interval.
+const PHASE_STEP: Duration = millis(90);
+
+fn start_client(mut topology: Topology, access: AccessLink, seed: u32) -> Result<(Simulation, HostId), Failure> {
+    topology.set_access_link(topology.select_hosts(Role::Client)[0], access);
+    start_simulation(topology, seed.into())
+}
+
+/// Deals the relays to the regions in turn. The connector is in the last region and the client in the first.
+fn create_regions(relay_count: usize, region_count: usize) -> Topology {
+    let mut topology = Topology::default();
+    topology.inter_region_rtt = millis(20);
+    (0..relay_count).for_each(|index| _ = topology.add_relay(index % region_count));
+    topology.add_connector(region_count - 1, 0);
+    topology.add_client(0, AccessLink::BROADBAND);
+    topology
+}
+
+fn cut_inbound(host: HostId) -> Fault {
+    Fault::Cut(host, Direction::Inbound)
+}
+
+/// Fails the relay at `position` of the stream's path, and runs past the deadline that the simulator checks.
+fn fail_relay(
+    simulation: &mut Simulation,
+    handle: StreamHandle,
+    position: usize,
+    create_fault: fn(HostId) -> Fault,
+) -> TestResult {
+    let relay = simulation.get_path(handle).unwrap()[position];
+    simulation.inject_fault(create_fault(relay))?;
+    simulation.run_for(seconds(6))
+}
+
+fn count_resets(simulation: &Simulation) -> usize {
+    let ends = simulation.streams().iter().flat_map(|stream| stream.ends());
+    ends.map(|end| count_reports(end, ReportKind::Reset)).sum()
+}
+
+/// Queued data keeps arriving after the failure, and the data of one session delays the resumption of the other.
+#[test]
+fn streams_on_a_busy_narrowband_link_resume_within_5_seconds() -> TestResult {
+    for (phase, create_fault) in
+        (0..PHASE_COUNT).flat_map(|phase| [(phase, Fault::Pause as _), (phase, cut_inbound as _)])
+    {
+        let (mut simulation, client) = start_client(create_topology(6), AccessLink::NARROWBAND, phase)?;
+        let source = Source::Periodic { size: 2000, interval: millis(500), count: 100 };
+        let plan = StreamPlan::new(client, 0, source, source);
+        let handles = [0, 1].map(|isolation_key| simulation.add_stream(StreamPlan { isolation_key, ..plan.clone() }));
+        simulation.run_for(seconds(25) + PHASE_STEP * phase)?;
+        fail_relay(&mut simulation, handles[0], 0, create_fault)?;
+        assert!(count_interruptions(&simulation) > 0 && count_resets(&simulation) == 0, "phase {phase}");
+    }
+    Ok(())
+}
+
+/// The failed relay blames its neighbors, and no standby avoids it.
+#[test]
+fn streams_resume_among_four_relays_when_one_cannot_hear() -> TestResult {
+    for (phase, position) in (0..4 * PHASE_COUNT).flat_map(|phase| (0..3).map(move |position| (phase, position))) {
+        let mut topology = create_regions(4, 1 + phase as usize % 3);
+        topology.add_connector(0, 1);
+        let (mut simulation, client) = start_client(topology, AccessLink::BROADBAND, phase)?;
+        let handles = [0, 1].map(|site| simulation.add_stream(StreamPlan::keystrokes(client, site, millis(500), 100)));
+        simulation.run_for(millis(400) + PHASE_STEP * phase)?;
+        fail_relay(&mut simulation, handles[0], position, cut_inbound)?;
+        assert!(count_interruptions(&simulation) > 0 && count_resets(&simulation) == 0, "phase {phase}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_entry_that_fails_just_after_the_first_open_is_reported_within_2800_ms() -> TestResult {
+    for phase in 1..=PHASE_COUNT {
+        let mut topology = create_topology(6);
+        topology.client_config.idle_circuit_timeout = seconds(60);
+        let start_delay = seconds(10) + millis(400) * phase;
+        let (mut simulation, client) = start_client(topology, AccessLink::BROADBAND, phase)?;
+        let handle =
+            simulation.add_stream(StreamPlan { start_delay, ..StreamPlan::keystrokes(client, 0, seconds(30), 2) });
+        simulation.add_stream(StreamPlan::download(client, 0, 1));
+        simulation.run_for(start_delay + millis(100))?;
+        simulation.inject_fault(Fault::Pause(simulation.get_path(handle).unwrap()[0]))?;
+        simulation.run_for(millis(2800))?;
+        let end = simulation.get_stream(handle).client.as_ref().unwrap();
+        assert_eq!(count_reports(end, ReportKind::Interrupted), 1, "phase {phase}");
+    }
+    Ok(())
+}
+
+/// No path starts at that relay, so the client may have to dial two others.
+#[test]
+fn a_slow_client_reaches_a_connector_that_is_attached_only_to_its_entry() -> TestResult {
+    for seed in 0..8 * PHASE_COUNT {
+        let mut topology = create_regions(3, 2);
+        topology.connector_config.relay_count = 1;
+        let (mut simulation, client) = start_client(topology, AccessLink::SATELLITE, seed)?;
+        simulation.run_for(seconds(5))?;
+        let handle = simulation.add_stream(StreamPlan::download(client, 0, 1000));
+        simulation.run_until_closed(seconds(30))?;
+        assert!(simulation.get_stream(handle).is_complete(), "seed {seed}");
+    }
+    Ok(())
+}
+
+/// The simulator fails a node that dials one relay more than 25 times in 10 s.
+#[test]
+fn a_client_with_many_silent_links_does_not_flood_relays_with_dials() -> TestResult {
+    for seed in 0..PHASE_COUNT {
+        let mut topology = create_topology(7);
+        topology.relay_config.max_circuits_per_identity = 2;
+        let (mut simulation, client) = start_client(topology, AccessLink::BROADBAND, seed)?;
+        simulation.expectation = Expectation::Safety;
+        for isolation_key in 0..4 {
+            simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::keystrokes(client, 0, millis(500), 60) });
+        }
+        (1..5).for_each(|index| simulation.schedule_fault(seconds(4) * index, Fault::ChangeAddress(client)));
+        simulation.run_for(seconds(25))?;
+        assert!(count_interruptions(&simulation) > 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_killed_client_on_a_fast_link_resets_the_service_within_5_seconds() -> TestResult {
+    let (mut simulation, client) = start_client(create_topology(6), AccessLink::BROADBAND, 1)?;
+    let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(500), 100));
+    simulation.schedule_fault(seconds(2), Fault::Crash(client));
+    simulation.run_for(seconds(7))?;
+    assert_eq!(count_reports(simulation.get_stream(handle).service.as_ref().unwrap(), ReportKind::Reset), 1);
+    Ok(())
+}
