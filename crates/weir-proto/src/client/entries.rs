@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use rand::RngExt;
 use weir_directory::{Directory, DirectoryError, Name, Scope, path::draw_load_cost};
 
 use super::Client;
@@ -30,6 +31,8 @@ const ACTIVE_HEARTBEAT: Duration = Duration::from_secs(1);
 const IDLE_HEARTBEAT: Duration = Duration::from_secs(25);
 const MIN_DIAL_STAGGER: Duration = Duration::from_millis(300);
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
+/// Shorter than the time that a standby waits for an entry of its own.
+const REPLACEMENT_SPREAD: Duration = Duration::from_millis(1500);
 const MAX_CONCURRENT_DIALS: usize = 4;
 const MAX_ENTRY_COUNT: usize = 8;
 const STATUS_MAX_AGE: Duration = Duration::from_secs(30);
@@ -42,6 +45,8 @@ pub(super) struct Entries {
     backoffs: BTreeMap<Name, Backoff>,
     region_rtts: BTreeMap<Name, Duration>,
     next_dial_at: Instant,
+    /// Spreads the TLS handshakes of a failed relay's clients. See [`Client::is_replacement_deferred`].
+    replace_at: Instant,
     /// Spaces the dials for a better entry relay, since the new link may turn out to be no better.
     improvement_backoff: Backoff,
     /// The RTT of the last link that worked.
@@ -235,6 +240,7 @@ impl Client {
         };
         if dials.len() < max_dial_count
             && (is_short || self.entries.improvement_backoff.is_due(now))
+            && (preferred.is_empty() || !self.is_replacement_deferred(now))
             && (dials.is_empty() || now >= self.entries.next_dial_at)
             && let Some(name) = self.select_relay_to_dial(now, is_improvement)
         {
@@ -246,6 +252,20 @@ impl Client {
             return false;
         }
         !is_short && dials.is_empty()
+    }
+
+    /// A lost entry is replaced at leisure while another answers and no session waits for a build.
+    fn is_replacement_deferred(&self, now: Instant) -> bool {
+        let has_circuit = |key| {
+            !self.is_build_urgent(key) || self.sessions[key].spare.is_some_and(|spare| self.is_circuit_usable(spare))
+        };
+        now < self.entries.replace_at
+            && self.entries.list.iter().any(|entry| self.is_preferred(now, entry) && !entry.is_overdue)
+            && self.sessions.keys().all(has_circuit)
+    }
+
+    pub(super) fn defer_replacement(&mut self, now: Instant) {
+        self.entries.replace_at = now + REPLACEMENT_SPREAD.mul_f64(self.rng.random());
     }
 
     fn is_dialing(&self, id: LinkId) -> bool {
@@ -405,6 +425,7 @@ impl Client {
         if link.is_connected() {
             tracing::warn!(event = "link_closed", peer = %name, %reason, is_remote, circuits = link.circuit_count());
             self.check_all_links(now);
+            self.defer_replacement(now);
         }
         // Without streams to hold, an offline client has no reason to retry quickly.
         let longest = Duration::from_secs(if self.sessions.is_empty() { 30 } else { 2 });

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
 use weir_directory::{AdmissionError, Name};
 
 use super::{
@@ -23,6 +24,12 @@ use crate::{
 /// The part of the margin in [`RESUME_TIMEOUT`] that is spent on an `Activate` in flight, which the connector has
 /// probably accepted.
 const ACTIVATION_GRACE: Duration = Duration::from_millis(300);
+
+/// Idle sessions leave a failed or draining relay within this time. All at once, their activations would queue ahead of
+/// other sessions' keystrokes at the connector. See `journal/failover-storm.md`.
+const IDLE_MOVE_SPREAD: Duration = Duration::from_millis(900);
+/// A session is idle if it received nothing for this long before the failure, and has nothing to deliver.
+const IDLE_THRESHOLD: Duration = Duration::from_secs(2);
 
 impl Client {
     pub(super) fn handle_circuit_lost(
@@ -68,6 +75,7 @@ impl Client {
         let teardown = link.create_teardown(now, Reason::ClientLinkSilent, CloseReason::Silent);
         let failed_at = now - teardown.silence();
         let circuits: Vec<_> = link.circuits().collect();
+        self.defer_replacement(now);
         for key in circuits.into_iter().filter_map(|circuit| self.engine.circuits[circuit].session).collect::<Vec<_>>()
         {
             self.interrupt_session(now, key, &teardown, failed_at, RESUME_TIMEOUT);
@@ -93,8 +101,13 @@ impl Client {
                 relay.iter().for_each(|relay| self.penalize(relay, now + SHORT_PENALTY));
                 if hop_index == 0 {
                     self.retire_entry(link);
+                    self.defer_replacement(now);
                 }
-                // Spreads the moves of a draining relay's sessions over a short time.
+                if self.engine.sessions[key].circuit == Some(circuit) {
+                    self.defer_move(now, key, now);
+                    self.defer_standby(now, key);
+                }
+                // Spreads the builds of the sessions that have no standby.
                 self.sessions[key].backoff = Backoff::default();
                 self.sessions[key].backoff.postpone(now, Duration::from_millis(50), &mut self.rng);
                 self.entries.invalidate_statuses(&self.sessions[key].route.site);
@@ -110,6 +123,11 @@ impl Client {
         failed_at: Instant,
         timeout: Duration,
     ) {
+        // After a second break, no time is left to spare.
+        self.sessions[key].move_at = now;
+        if self.engine.sessions[key].interruption.is_none() {
+            self.defer_move(now, key, failed_at);
+        }
         self.engine.interrupt_session(now, key, cause, failed_at, timeout);
         self.defer_standby(now, key);
         // A build that waits for the failed relay would time out too late.
@@ -124,6 +142,23 @@ impl Client {
         let state = &mut self.sessions[key];
         (state.needs_activation, state.activation_sent_at, state.backoff) = (true, None, Backoff::default());
         self.changed_sessions.push(key);
+    }
+
+    /// Uses a third of the time that would be left after the move, and only with a standby that shares no relay with
+    /// the path in use, since any other may have failed too.
+    fn defer_move(&mut self, now: Instant, key: SessionKey, failed_at: Instant) {
+        let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
+        let standby = state.spare.and_then(|spare| self.circuits[spare].path.as_ref());
+        let is_disjoint = standby.is_some_and(|path| path.relays.iter().all(|it| !state.relays.contains(it)));
+        if is_disjoint && failed_at - session.received_at > IDLE_THRESHOLD {
+            let slack = (failed_at + RESUME_TIMEOUT) - (now + 3 * session.rtt);
+            state.move_at = now + IDLE_MOVE_SPREAD.min(slack / 3).mul_f64(self.rng.random());
+        }
+    }
+
+    /// Whether the session is still idle and waits for its turn to move to its standby.
+    pub(super) fn is_move_deferred(&self, now: Instant, key: SessionKey) -> bool {
+        now < self.sessions[key].move_at && !self.engine.has_undelivered_data(key)
     }
 
     /// Holds or gives up the streams of an interrupted session. Returns whether the session still exists.

@@ -11,6 +11,7 @@ use super::{Client, entries::is_clearly_lower};
 use crate::{
     Instant,
     endpoint::{CircuitKey, SessionKey},
+    link::LinkId,
 };
 
 /// The interval between reviews doubles from the first to the longest, and an activation starts it again.
@@ -41,9 +42,7 @@ impl Client {
         backoff.record_failure(now, FIRST_REVIEW_INTERVAL, LONGEST_REVIEW_INTERVAL, &mut self.rng);
         let Some(connector) = self.engine.sessions[key].peer.clone() else { return true };
         let path = self.find_path(now, link, &connector, None, false).filter(|path| {
-            is_clearly_lower(self.get_entry_rtt(link) + path.estimated_rtt, self.estimate_rtt(active))
-                // Estimates for the same regions differ only by noise.
-                && self.get_active_path(key).is_some_and(|active| self.get_regions(active) != self.get_regions(path))
+            self.is_path_shorter(link, path, active)
                 && !self.entries.is_retiring(link)
                 && !path.relays.iter().any(|relay| self.is_penalized(now, relay))
         });
@@ -55,6 +54,17 @@ impl Client {
             state.previous_circuits.extend(state.spare.replace(circuit));
         }
         true
+    }
+
+    /// Whether `path`, from the entry relay of `link`, is clearly shorter than that of the circuit `active`.
+    pub(super) fn is_path_shorter(&self, link: LinkId, path: &Path, active: CircuitKey) -> bool {
+        let state = &self.circuits[active];
+        let estimate_rtt = |link, path: &Path| self.get_entry_rtt(link) + path.estimated_rtt;
+        // Estimates for the same regions differ only by noise.
+        state.path.as_ref().is_some_and(|active_path| {
+            self.get_regions(active_path) != self.get_regions(path)
+                && is_clearly_lower(estimate_rtt(link, path), estimate_rtt(state.link, active_path))
+        })
     }
 
     /// Whether `circuit`, which the session has left, would survive the failure of any region of the active path.

@@ -26,7 +26,7 @@ use self::{
 };
 use crate::{
     Instant, Node,
-    endpoint::{CircuitKey, EndpointNode, Engine, SessionKey, StreamEvent, StreamKey},
+    endpoint::{CircuitKey, EndpointNode, Engine, SessionKey, StreamEvent, StreamKey, timeouts::estimate_failure_time},
     handshake::StaticKey,
     link::{Connection, Incoming, Link, LinkEvent, LinkId, LinkTable, Tuning},
     wire::{CloseReason, Lane, Message, Payload, Reason, Teardown, Violation, get_body, read_message},
@@ -256,7 +256,7 @@ impl Node for Client {
                 let get_travel_time =
                     |link: &Link<_>| link.rtt().saturating_sub(link.min_rtt().unwrap_or_default() / 2);
                 let travel_time = self.links.get(link).map_or(Duration::ZERO, get_travel_time);
-                let failed_at = now - teardown.silence() - travel_time;
+                let failed_at = estimate_failure_time(now, &teardown) - travel_time;
                 circuits.into_iter().for_each(|circuit| self.handle_circuit_lost(now, circuit, &teardown, failed_at));
             }
             Incoming::Welcome { .. } => self.handle_welcome(link),
@@ -284,7 +284,7 @@ impl Node for Client {
                     _ => Reason::ClientLinkLost,
                 };
                 let teardown = link.create_teardown(now, circuit_reason, reason);
-                let failed_at = now - teardown.silence().max(link.rtt() / 2);
+                let failed_at = estimate_failure_time(now, &teardown).min(now - link.rtt() / 2);
                 link.circuits().for_each(|circuit| self.handle_circuit_lost(now, circuit, &teardown, failed_at));
             }
         }

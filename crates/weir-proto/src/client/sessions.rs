@@ -5,7 +5,11 @@ use std::time::Duration;
 use rand::RngExt;
 use weir_directory::{Name, path::Path};
 
-use super::{Client, Route, blame::SHORT_PENALTY, builder::Stage, entries::is_clearly_lower};
+use super::{
+    Client, Route,
+    blame::SHORT_PENALTY,
+    builder::{CircuitState, Stage},
+};
 use crate::{
     Instant,
     endpoint::{CircuitKey, SessionKey, timeouts::RESUME_TIMEOUT},
@@ -41,7 +45,11 @@ pub(super) struct SessionState {
     pub review_backoff: Backoff,
     /// When a relay failure last took a ready circuit, and the earliest time for the next standby.
     pub relay_failure: Option<(Instant, Instant)>,
+    /// An idle session stays off its standby until then, so that a relay's sessions do not all move at once.
+    pub move_at: Instant,
     pub activated_at: Instant,
+    /// The relays of the last activation.
+    pub relays: Vec<Name>,
     /// When builds that find no connector stop being repeated. The first such build sets it.
     pub offline_at: Option<Instant>,
     pub last_used_at: Instant,
@@ -66,7 +74,9 @@ impl Client {
             overlap_backoff: Backoff::default(),
             review_backoff: Backoff::default(),
             relay_failure: None,
+            move_at: now,
             activated_at: now,
+            relays: Vec::new(),
             offline_at: None,
             last_used_at: now,
         };
@@ -113,11 +123,6 @@ impl Client {
         self.circuits.get(key).is_none_or(|state| state.is_draining || self.entries.is_retiring(state.link))
     }
 
-    pub(super) fn estimate_rtt(&self, key: CircuitKey) -> Duration {
-        let state = &self.circuits[key];
-        self.get_entry_rtt(state.link) + state.path.as_ref().map_or(Duration::ZERO, |path| path.estimated_rtt)
-    }
-
     pub(super) fn is_build_urgent(&self, key: SessionKey) -> bool {
         let active = self.engine.sessions[key].circuit;
         active.is_none_or(|circuit| !self.is_circuit_usable(circuit) || self.is_circuit_draining(circuit))
@@ -139,10 +144,8 @@ impl Client {
             let link = self.circuits[spare].link;
             let is_stranded = (!self.is_link_usable(link) && self.is_online())
                 || (self.is_build_urgent(key) && !self.circuits[spare].is_ready() && self.is_link_failing(now, link));
-            if is_stranded {
-                self.defer_standby(now, key);
-            }
             if is_stranded || self.is_circuit_draining(spare) {
+                self.defer_standby(now, key);
                 self.remove_circuit(spare, Reason::Finished);
             } else if self.is_build_stalled(now, key, spare) {
                 self.race_stalled_build(now, key, spare);
@@ -151,7 +154,9 @@ impl Client {
                 state.previous_circuits.extend(state.spare.take());
             }
         }
-        if let Some(circuit) = self.select_next_circuit(key) {
+        if !self.is_move_deferred(now, key)
+            && let Some(circuit) = self.select_next_circuit(key)
+        {
             self.activate_circuit(now, key, circuit);
         }
         let needs_spare =
@@ -224,7 +229,8 @@ impl Client {
             return Some(active);
         }
         let is_better = |&spare: &CircuitKey| {
-            self.is_circuit_draining(active) || is_clearly_lower(self.estimate_rtt(spare), self.estimate_rtt(active))
+            let CircuitState { link, path, .. } = &self.circuits[spare];
+            self.is_circuit_draining(active) || path.as_ref().is_some_and(|it| self.is_path_shorter(*link, it, active))
         };
         spare.filter(|spare| state.is_activation_stalled || (state.activation_sent_at.is_none() && is_better(spare)))
     }
@@ -243,7 +249,7 @@ impl Client {
             state.backoff.postpone(now, STANDBY_REBUILD_DELAY, &mut self.rng);
         }
         (state.incarnation, state.activation_sent_at, state.needs_activation) = (Some(*incarnation), Some(now), false);
-        (state.activated_at, state.is_activation_stalled) = (now, false);
+        (state.activated_at, state.is_activation_stalled, state.relays) = (now, false, path.relays.to_vec());
         (session.peer, session.rtt) = (Some(path.connector.clone()), *rtt);
         session.epoch += 1;
         // The silent link has revived with its circuit, so no relay has failed and the answer is worth waiting for.

@@ -9,7 +9,7 @@ use crate::{
     Instant,
     endpoint::{
         Circuit, CircuitKey, SessionKey,
-        timeouts::{RECONNECT_TIMEOUT, RESUME_TIMEOUT},
+        timeouts::{RECONNECT_TIMEOUT, RESUME_TIMEOUT, estimate_failure_time},
     },
     handshake::{CONNECTOR_HOP_INDEX, Responder},
     link::LinkId,
@@ -243,7 +243,7 @@ impl Connector {
             self.interrupted_sessions.push(key);
         }
         self.sessions[key].last_used_at = now;
-        self.engine.interrupt_session(now, key, cause, now - cause.silence(), timeout);
+        self.engine.interrupt_session(now, key, cause, estimate_failure_time(now, cause), timeout);
     }
 
     pub(super) fn expire_interruptions(&mut self, now: Instant) {

@@ -40,7 +40,9 @@ impl Engine {
         };
         // Late cells from a circuit that the session has left stop here.
         let Some(session_key) = circuit.session else { return Ok(()) };
-        match (self.sessions[session_key].streams.get(&index).copied(), message) {
+        let session = &mut self.sessions[session_key];
+        session.received_at = now;
+        match (session.streams.get(&index).copied(), message) {
             (key, Message::End { outcome, confirmed, .. }) => {
                 self.send_reply(session_key, Message::EndAck { stream: index });
                 key.into_iter().for_each(|key| self.handle_end(now, key, outcome, confirmed, is_client));

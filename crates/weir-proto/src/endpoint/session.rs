@@ -34,6 +34,8 @@ pub(crate) struct Session {
     pub dropped_below: u64,
     pub interruption: Option<Interruption>,
     pub rtt: Duration,
+    /// When a stream's message last arrived.
+    pub received_at: Instant,
     pub(super) ping_sent_at: Instant,
     /// The last two measurements of `rtt` on this circuit agree.
     pub(super) is_rtt_stable: bool,
@@ -71,6 +73,7 @@ impl Engine {
             dropped_below: 0,
             interruption: None,
             rtt: Duration::ZERO,
+            received_at: Instant::ZERO,
             ping_sent_at: Instant::ZERO,
             is_rtt_stable: false,
             interactive_allowance: TokenBucket::new(INTERACTIVE_RATE, 2.0 * INTERACTIVE_BURST as f64),
@@ -82,6 +85,12 @@ impl Engine {
 
     pub(crate) fn get_stream_keys(&self, key: SessionKey) -> Vec<StreamKey> {
         self.sessions[key].streams.values().copied().collect()
+    }
+
+    /// Whether a stream is opening or closing, or has bytes that the far application lacks.
+    pub(crate) fn has_undelivered_data(&self, key: SessionKey) -> bool {
+        let mut streams = self.sessions[key].streams.values().map(|&stream| &self.streams[stream]);
+        streams.any(|stream| stream.phase != Phase::Open || !stream.send.is_confirmed())
     }
 
     pub(crate) fn attach_stream(&mut self, now: Instant, key: StreamKey, session_key: SessionKey, index: u64) {

@@ -7,6 +7,8 @@ use std::{
     ops::{Deref, DerefMut},
     path::PathBuf,
     process::{Command, Stdio},
+    sync::{Condvar, Mutex},
+    thread::available_parallelism,
     time::Duration,
 };
 
@@ -49,6 +51,7 @@ pub fn run_scenario_on_host(
     if should_skip_test() {
         return;
     }
+    let _slot = ScenarioSlot::acquire();
     weir_transport::platform::raise_descriptor_limit().unwrap();
     let lab = Lab::new().unwrap();
     let host = add_host(&lab);
@@ -61,6 +64,28 @@ pub fn run_scenario_on_host(
         exempt_local_connections(&host, &network);
         test(Scenario { lab: &lab, host: &host, nodes_behind_links: Vec::new(), network, service, load_count: 0 });
     });
+}
+
+/// Limits the scenarios that run at once to one per two cores, or two in all. Each has about a dozen processes, and
+/// one that waits seconds for a CPU is a second fault, under which no deadline is promised.
+struct ScenarioSlot;
+
+static RUNNING_COUNT: Mutex<usize> = Mutex::new(0);
+static SLOT_RELEASED: Condvar = Condvar::new();
+
+impl ScenarioSlot {
+    fn acquire() -> Self {
+        let limit = (available_parallelism().unwrap().get() / 2).max(2);
+        *SLOT_RELEASED.wait_while(RUNNING_COUNT.lock().unwrap(), |count| *count >= limit).unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for ScenarioSlot {
+    fn drop(&mut self) {
+        *RUNNING_COUNT.lock().unwrap() -= 1;
+        SLOT_RELEASED.notify_one();
+    }
 }
 
 /// Keeps all connections but those to relays away from the router, which would look up the owners of each one. With

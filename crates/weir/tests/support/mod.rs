@@ -28,17 +28,20 @@ pub use self::{node::*, traffic::*};
 /// Generous, so that only a defect exceeds it on a busy machine.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Polls until `get_value` returns a value.
 #[track_caller]
 pub fn wait_for_value<T>(description: &str, mut get_value: impl FnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + TIMEOUT;
     loop {
+        let polled_at = Instant::now();
         if let Some(value) = get_value() {
             return value;
         }
         assert!(Instant::now() < deadline, "timeout after {TIMEOUT:?} waiting until {description}");
-        thread::sleep(POLL_INTERVAL);
+        // A poll that starts a process or parses a log must leave the CPU to the nodes under test.
+        thread::sleep((3 * polled_at.elapsed()).clamp(POLL_INTERVAL, MAX_POLL_INTERVAL));
     }
 }
 
