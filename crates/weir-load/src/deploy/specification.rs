@@ -146,9 +146,9 @@ mod tests {
         for (original, replacement, expected) in [
             ("controller = true", "", "0 hosts have controller"),
             ("services = 1200", "services = 8", "9 sites"),
-            ("10.0.1.{1..5}", "10.0.2.{1..5}", "listed twice"),
-            ("10.0.1.{1..5}", "10.0.1.{5..1}", "FIRST..LAST"),
-            ("10.0.1.{1..5}", "../host", "DNS name"),
+            ("10.0.1.{1..11}", "10.0.2.{1..6}", "listed twice"),
+            ("10.0.1.{1..11}", "10.0.1.{5..1}", "FIRST..LAST"),
+            ("10.0.1.{1..11}", "../host", "DNS name"),
             ("regions = [", "regions = [\"extra\", ", "13 rows"),
         ] {
             let error = Specification::parse(&JORVIK.replacen(original, replacement, 1)).unwrap_err();
