@@ -11,6 +11,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use weir_proto::{onion::Cipher, wire::CELL_SIZE};
 
 const RUN_COUNT: usize = 21;
 /// Measured duration of one run of an in-memory term.
@@ -25,11 +26,14 @@ fn generate_random_bytes(length: usize) -> Vec<u8> {
     bytes
 }
 
+/// Copies one cell at a time, as a relay does. One large copy would use `rep movsb`, which some CPUs run 15 times
+/// slower at some distances between the buffers.
 fn measure_copy() -> Result<f64> {
     let (source, mut destination) = (generate_random_bytes(64 << 10), vec![0; 64 << 10]);
     let (start, mut byte_count) = (Instant::now(), 0);
     while start.elapsed() < RUN_DURATION {
-        black_box(&mut destination).copy_from_slice(&source);
+        let cells = black_box(&mut destination).chunks_mut(CELL_SIZE).zip(source.chunks(CELL_SIZE));
+        cells.for_each(|(destination, source)| black_box(destination).copy_from_slice(source));
         byte_count += source.len();
     }
     Ok(compute_cost_per_kibibyte(start.elapsed(), byte_count))
@@ -44,10 +48,11 @@ fn main() -> Result<()> {
         eprintln!("warning: this is a debug build; use --release for representative timings");
     }
     let tcp_name = format!("Kernel TCP receive and send, 64 KiB calls, {}", tcp::select_congestion_control());
+    let layer_name = format!("One layer, {:?}", Cipher::detect_fastest());
     let terms: [(&str, Measurement); _] = [
         (&tcp_name, tcp::measure_forwarding),
         ("TLS open and seal, AES-128-GCM in place, 16 KiB records", tls::measure_records),
-        ("One AEGIS-128L layer, one of 60,000 keys, preloaded", cipher::measure_layer),
+        (&layer_name, cipher::measure_layer),
         ("One copy from the receive buffer to the send buffer", measure_copy),
     ];
     // The terms alternate, so a period of interference affects all of them.

@@ -1,15 +1,18 @@
 //! TLS 1.3 record protection (RFC 8446, section 5) in the caller's buffer. rustls keeps the key schedule.
 
+mod key;
 #[cfg(test)]
 mod tests;
 
 use std::{fmt, ops::Range};
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use rustls::{
     ConnectionTrafficSecrets, ExtractedSecrets, client::ClientConnectionData, kernel::KernelConnection,
     server::ServerConnectionData,
 };
+
+pub use self::key::RecordKey;
+use self::key::TAG_SIZE;
 
 /// The bytes of a record before its plaintext.
 pub const RECORD_HEADER_SIZE: usize = 5;
@@ -21,7 +24,6 @@ pub const MAX_RECORD_SIZE: usize = RECORD_HEADER_SIZE + MAX_RECORD_PLAINTEXT + R
 /// The space that [`RecordLayer::write_key_update`] needs.
 pub const KEY_UPDATE_RECORD_SIZE: usize = RECORD_HEADER_SIZE + KEY_UPDATE_MESSAGE.len() + RECORD_TRAILER_SIZE;
 
-const TAG_SIZE: usize = 16;
 /// RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key.
 const RECORDS_PER_KEY: u64 = 1 << 22;
 
@@ -146,7 +148,7 @@ impl RecordLayer {
 
 impl fmt::Debug for RecordLayer {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("RecordLayer").field("algorithm", self.send.key.algorithm()).finish_non_exhaustive()
+        formatter.debug_struct("RecordLayer").finish_non_exhaustive()
     }
 }
 
@@ -180,27 +182,28 @@ impl KeySchedule {
 }
 
 struct TrafficKey {
-    key: LessSafeKey,
+    key: RecordKey,
     iv: [u8; 12],
     sequence: u64,
 }
 
 impl TrafficKey {
     fn new((sequence, secrets): (u64, ConnectionTrafficSecrets)) -> Self {
-        let (algorithm, key, iv) = match secrets {
-            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (&AES_128_GCM, key, iv),
-            ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv } => (&CHACHA20_POLY1305, key, iv),
+        let (key, iv) = match secrets {
+            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (RecordKey::new_aes_128_gcm(key.as_ref()), iv),
+            ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv } => {
+                (RecordKey::new_chacha20_poly1305(key.as_ref()), iv)
+            }
             _ => unreachable!("link TLS enables only AES-128-GCM and ChaCha20-Poly1305"),
         };
-        let key = UnboundKey::new(algorithm, key.as_ref()).expect("rustls derives a key of the algorithm's size");
-        Self { key: LessSafeKey::new(key), iv: iv.as_ref().try_into().expect("a TLS 1.3 IV has 12 bytes"), sequence }
+        Self { key, iv: iv.as_ref().try_into().expect("a TLS 1.3 IV has 12 bytes"), sequence }
     }
 
-    fn take_nonce(&mut self) -> Nonce {
+    fn take_nonce(&mut self) -> [u8; 12] {
         let mut nonce = self.iv;
         nonce[4..].iter_mut().zip(self.sequence.to_be_bytes()).for_each(|(byte, mask)| *byte ^= mask);
         self.sequence += 1;
-        Nonce::assume_unique_for_key(nonce)
+        nonce
     }
 
     fn seal(&mut self, content_type: u8, record: &mut [u8]) {
@@ -209,18 +212,16 @@ impl TrafficKey {
         let (header, body) = record.split_at_mut(RECORD_HEADER_SIZE);
         let [high, low] = (body.len() as u16).to_be_bytes();
         header.copy_from_slice(&[APPLICATION_DATA, 3, 3, high, low]);
-        let (content, tag_space) = body.split_at_mut(body.len() - TAG_SIZE);
-        content[content.len() - 1] = content_type;
+        body[body.len() - RECORD_TRAILER_SIZE] = content_type;
         let nonce = self.take_nonce();
-        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(&*header), content);
-        tag_space.copy_from_slice(tag.expect("a record is within the AEAD's size limit").as_ref());
+        self.key.seal(nonce, header, body);
     }
 
     /// Returns the content type and the content, without padding.
     fn open<'a>(&mut self, record: &'a mut [u8]) -> Result<(u8, &'a [u8]), RecordError> {
         let (header, body) = record.split_at_mut(RECORD_HEADER_SIZE);
         let nonce = self.take_nonce();
-        let padded = self.key.open_in_place(nonce, Aad::from(&*header), body).or(Err(RecordError::Authentication))?;
+        let padded = self.key.open(nonce, header, body).ok_or(RecordError::Authentication)?;
         let type_index = padded.iter().rposition(|byte| *byte != 0).ok_or(RecordError::UnexpectedContentType(0))?;
         Ok((padded[type_index], &padded[..type_index]))
     }
