@@ -1,10 +1,12 @@
 //! The signed, versioned directory, its deltas, and the admission and access rules that it defines.
 
+use std::sync::OnceLock;
+
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdmissionError, Credential, GroupId, KeyChain, Name, PublicKeys, Role, Signature, SignedCredential, Table,
+    AdmissionError, Credential, GroupId, KeyChain, Mesh, Name, PublicKeys, Role, Signature, SignedCredential, Table,
     UnixSeconds,
 };
 
@@ -122,7 +124,7 @@ impl Contents {
     }
 }
 
-fn compute_hash(value: &impl Serialize) -> [u8; 32] {
+pub(crate) fn compute_hash(value: &impl Serialize) -> [u8; 32] {
     digest(&SHA256, &crate::encode(value)).as_ref().try_into().expect("a SHA-256 digest has 32 bytes")
 }
 
@@ -199,6 +201,7 @@ pub struct Directory {
     pub(crate) head: Head,
     pub(crate) signature: Signature,
     pub(crate) contents: Contents,
+    pub(crate) mesh: OnceLock<Mesh>,
 }
 
 impl Directory {
@@ -235,7 +238,7 @@ impl Directory {
         if scope == Scope::Full && current.is_some_and(|directory| contents.drops_revocation_of(&directory.contents)) {
             return Err(DirectoryError::DroppedRevocation);
         }
-        Ok(Self { head, signature, contents })
+        Ok(Self { head, signature, contents, mesh: OnceLock::new() })
     }
 
     /// Returns what a node that holds `base_version` needs to reach this version.
@@ -257,6 +260,11 @@ impl Directory {
 
     pub fn contents(&self) -> &Contents {
         &self.contents
+    }
+
+    /// The first call derives it from the contents.
+    pub fn mesh(&self) -> &Mesh {
+        self.mesh.get_or_init(|| Mesh::new(self))
     }
 
     /// Iterates over the relays that have enrolled.

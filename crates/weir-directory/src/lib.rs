@@ -7,6 +7,7 @@ mod authority;
 mod credential;
 mod directory;
 mod keys;
+mod mesh;
 mod name;
 pub mod path;
 mod status;
@@ -19,6 +20,7 @@ pub use directory::{
     AccessError, Connector, Contents, Directory, DirectoryError, Head, IdentityOverride, Relay, Scope, Service, Update,
 };
 pub use keys::{KeyChain, NodeKeys, PublicKeys, Signature, SigningKey, VerifyingKey};
+pub use mesh::{Mesh, Placement};
 pub use name::{Name, NameError};
 pub use status::{ConnectorStatus, RelayStatus, SignedStatus, Status, StatusBody, StatusTable};
 pub use store::{StateDirectory, StoreError, write_private_file};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
-use crate::{Directory, Name, RelayStatus, StatusBody, StatusTable};
+use crate::{Directory, Name, Placement, RelayStatus, StatusBody, StatusTable};
 
 /// Assumed between two regions until a relay has measured it.
 const UNKNOWN_RTT: Duration = Duration::from_millis(150);
@@ -13,6 +13,8 @@ const LOAD_COST_SCALE: Duration = Duration::from_millis(1);
 /// Above any real RTT, so a standby path shares a relay with the active one only when there is no other way.
 const SHARED_RELAY_COST: Duration = Duration::from_secs(20);
 const SHARED_REGION_COST: Duration = Duration::from_secs(1);
+/// For a hop between relays that the mesh does not join. Without it, every pair of relays ends up with a link.
+const NEW_LINK_COST: Duration = Duration::from_millis(8);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Path {
@@ -37,10 +39,15 @@ struct Candidate<'a> {
     name: &'a Name,
     region: &'a Name,
     status: &'a RelayStatus,
+    placement: Placement,
     cost: Duration,
 }
 
 impl Candidate<'_> {
+    fn get_link_cost(&self, other: &Self) -> Duration {
+        if self.placement.is_adjacent(&other.placement) { Duration::ZERO } else { NEW_LINK_COST }
+    }
+
     fn estimate_rtt(&self, other: &Self) -> Duration {
         let measured = self.status.region_rtts.get(other.region).or_else(|| other.status.region_rtts.get(self.region));
         match measured {
@@ -67,7 +74,7 @@ pub fn select_path(request: &PathRequest<'_>, rng: &mut impl Rng) -> Option<Path
         for middle in candidates.iter().filter(|middle| middle.name != last.name) {
             let rtt =
                 entry.estimate_rtt(middle) + middle.estimate_rtt(last) + Duration::from_micros(connector_rtt.into());
-            let cost = middle.cost + last.cost + rtt;
+            let cost = middle.cost + last.cost + rtt + entry.get_link_cost(middle) + middle.get_link_cost(last);
             if best.is_none_or(|(best_cost, ..)| cost < best_cost) {
                 best = Some((cost, [&entry, middle, last], rtt));
             }
@@ -86,7 +93,8 @@ fn collect_candidates<'a>(request: &PathRequest<'a>, rng: &mut impl Rng) -> Vec<
     let active_regions: Vec<_> = active_relays.iter().filter_map(|name| relays.get(name.as_str())).collect();
     let create_candidate = |status: &'a crate::Status| {
         let StatusBody::Relay(relay_status) = &status.body else { return None };
-        let relay = relays.get(status.name.as_str()).filter(|relay| relay.keys.is_some() && !status.is_draining)?;
+        let relay = relays.get(status.name.as_str()).filter(|_| !status.is_draining)?;
+        let placement = request.directory.mesh().get_placement(&status.name)?;
         let mut cost = (request.get_penalty)(&status.name)? + draw_load_cost(status.load_percent, rng);
         if active_relays.contains(&status.name) {
             cost += SHARED_RELAY_COST;
@@ -94,7 +102,7 @@ fn collect_candidates<'a>(request: &PathRequest<'a>, rng: &mut impl Rng) -> Vec<
         if active_regions.iter().any(|active| active.region == relay.region) {
             cost += SHARED_REGION_COST;
         }
-        Some(Candidate { name: &status.name, region: &relay.region, status: relay_status, cost })
+        Some(Candidate { name: &status.name, region: &relay.region, status: relay_status, placement, cost })
     };
     request.statuses.iter().filter_map(create_candidate).collect()
 }

@@ -65,14 +65,12 @@ impl SignedStatus {
 #[derive(Debug, Clone, Default)]
 pub struct StatusTable {
     entries: BTreeMap<Name, Entry>,
-    change_count: u64,
 }
 
 #[derive(Debug, Clone)]
 struct Entry {
     signed: Arc<SignedStatus>,
     expires_at: Duration,
-    change_index: u64,
 }
 
 impl StatusTable {
@@ -86,8 +84,7 @@ impl StatusTable {
         if is_stale || age >= Self::LIFETIME || !signed.verify(directory) {
             return false;
         }
-        self.change_count += 1;
-        let entry = Entry { expires_at: now + Self::LIFETIME - age, change_index: self.change_count, signed };
+        let entry = Entry { expires_at: now + Self::LIFETIME - age, signed };
         self.entries.insert(entry.signed.status.name.clone(), entry);
         true
     }
@@ -100,18 +97,12 @@ impl StatusTable {
         self.entries.get(name).map(|entry| &entry.signed.status)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Status> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Status> {
         self.entries.values().map(|entry| &entry.signed.status)
     }
 
-    /// How many statuses have been stored. It serves as a cursor for [`Self::select_changes`].
-    pub fn change_count(&self) -> u64 {
-        self.change_count
-    }
-
-    /// Iterates over the statuses stored after `cursor`, each with its age.
-    pub fn select_changes(&self, cursor: u64, now: Duration) -> impl Iterator<Item = (&Arc<SignedStatus>, Duration)> {
-        let changes = self.entries.values().filter(move |entry| entry.change_index > cursor);
-        changes.map(move |entry| (&entry.signed, (now + Self::LIFETIME).saturating_sub(entry.expires_at)))
+    /// Returns a node's status in the form to pass on, and its age.
+    pub fn get_signed(&self, name: &str, now: Duration) -> Option<(&Arc<SignedStatus>, Duration)> {
+        self.entries.get(name).map(|entry| (&entry.signed, (now + Self::LIFETIME).saturating_sub(entry.expires_at)))
     }
 }

@@ -1,17 +1,12 @@
 //! Spreads the directory and the statuses.
 //!
 //! Neighbors tell each other their directory version, and the one that is ahead pushes a delta. Each relay subscribes
-//! to the statuses of the relays 1, 2, 4, ... positions after it by name, so a status reaches every relay in a
-//! logarithmic number of steps and each receives it a logarithmic number of times. Clients are never pushed to. They
-//! ask when they need a path, and get only the statuses that bear on it.
+//! to the statuses of the next running relay on the mesh's ring, which keeps the graph connected, and of three at
+//! random, which makes its diameter logarithmic. A relay so receives each status four times at any network size.
+//! Clients are never pushed to. They ask when they need a path, and get only the statuses that bear on it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use rand::seq::SliceRandom;
 use weir_directory::{
     Directory, DirectoryError, Name, RelayStatus, Role, Scope, SignedStatus, Status, StatusBody, StatusTable,
 };
@@ -22,16 +17,31 @@ use crate::{Instant, link::LinkId, time::to_u32, wire::Gossip};
 pub(crate) const STATUS_REFRESH_INTERVAL: Duration = Duration::from_secs(45);
 const LOAD_CHANGE_INTERVAL: Duration = Duration::from_secs(3);
 const SIGNIFICANT_LOAD_CHANGE: u8 = 15;
-/// How many relays of each nearby region a client is offered as middle relays.
-const MIDDLES_PER_REGION: usize = 4;
-const MIN_MIDDLE_COUNT: usize = 12;
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
+const RANDOM_SUBSCRIPTION_COUNT: usize = 3;
+/// With `MAX_REGION_CANDIDATES`, this keeps a relay from dialing the whole network while most of it is down.
+const MAX_RANDOM_CANDIDATES: usize = 8;
+const MAX_REGION_CANDIDATES: usize = 3;
 
-/// The status that this relay last signed.
+/// The state of the work that only the first worker does.
 #[derive(Default)]
 pub(super) struct Publication {
+    /// The status that this relay last signed.
     last: Option<(Instant, Status)>,
+    status_checked_at: Instant,
     links_checked_at: Instant,
     links_checked_version: u64,
+    expiry_checked_at: Instant,
+    random_candidates: Vec<Name>,
+}
+
+/// What a relay says about itself in every gossip.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Announcement {
+    directory_version: u64,
+    is_synchronized: bool,
+    is_draining: bool,
 }
 
 #[derive(Default)]
@@ -42,8 +52,8 @@ pub(super) struct GossipState {
     is_subscribed: bool,
     /// When this relay last wanted the link for gossip or for measuring a region.
     needed_at: Instant,
-    /// The version and flags in the last gossip sent.
-    announced: Option<(u64, [bool; 3])>,
+    /// What the last gossip announced, and its `is_subscribed`.
+    announced: Option<(Announcement, bool)>,
     status_cursor: u64,
     /// A client's unanswered query.
     query_sites: Option<Vec<Name>>,
@@ -52,6 +62,12 @@ pub(super) struct GossipState {
 impl GossipState {
     pub fn is_needed(&self, now: Instant) -> bool {
         self.is_peer_subscribed || now - self.needed_at < Duration::from_secs(10)
+    }
+
+    fn is_current(&self, announcement: Announcement, change_count: u64) -> bool {
+        self.announced == Some((announcement, self.is_subscribed))
+            && self.peer_version.is_none_or(|version| version >= announcement.directory_version)
+            && (!self.is_peer_subscribed || self.status_cursor == change_count)
     }
 }
 
@@ -86,51 +102,70 @@ impl Relay {
         }
         self.refresh_directory(now);
         if let Some(directory) = &self.directory {
-            insert_statuses(&mut self.shared.statuses.lock(), directory, &mut gossip, now);
+            let mut statuses = self.shared.statuses.lock();
+            for (signed, age_ms) in gossip.statuses {
+                statuses.insert(directory, signed, Duration::from_millis(age_ms.into()), get_uptime(now));
+            }
         }
         self.send_gossip(now, id);
     }
 
+    fn get_announcement(&self) -> Announcement {
+        Announcement {
+            directory_version: self.directory.as_ref().map_or(0, |directory| directory.version()),
+            is_synchronized: self.shared.is_synchronized(),
+            is_draining: self.is_draining,
+        }
+    }
+
+    /// Runs on every tick, so a link that lacks nothing costs only a comparison.
+    pub(super) fn send_pending_gossip(&mut self, now: Instant) {
+        let (announcement, change_count) = (self.get_announcement(), self.shared.statuses.lock().change_count());
+        for index in 0..self.infrastructure_links.len() {
+            let id = self.infrastructure_links[index];
+            if !self.link_states[id].gossip.is_current(announcement, change_count) {
+                self.send_gossip(now, id);
+            }
+        }
+    }
+
     /// Sends whatever the peer lacks, unless earlier gossip is still on its way out.
     pub(super) fn send_gossip(&mut self, now: Instant, id: LinkId) {
+        let announcement @ Announcement { directory_version, is_synchronized, is_draining } = self.get_announcement();
         let (Some(link), Some(state)) = (self.links.get(id), self.link_states.get_mut(id)) else { return };
         if !link.is_connected() || link.is_sending_gossip() {
             return;
         }
         let (state, peer) = (&mut state.gossip, link.peer());
-        let version = self.directory.as_ref().map_or(0, |directory| directory.version());
-        let mut gossip = Gossip {
-            directory_version: version,
-            is_synchronized: self.shared.is_synchronized(),
-            is_draining: self.is_draining,
-            is_subscribed: state.is_subscribed,
-            ..Gossip::default()
-        };
+        let is_subscribed = state.is_subscribed;
+        let mut gossip = Gossip { directory_version, is_synchronized, is_draining, is_subscribed, ..Gossip::default() };
         if let (Some(directory), Some(peer_version)) = (&self.directory, state.peer_version)
-            && peer_version < version
+            && peer_version < directory_version
         {
-            gossip.update = Some(directory.create_update(peer_version, Scope::from(peer.role)));
-            state.peer_version = Some(version);
+            gossip.update = Some(self.shared.create_update(directory, peer_version, Scope::from(peer.role)));
+            state.peer_version = Some(directory_version);
         }
-        let table = self.shared.statuses.lock();
-        let encode_status = |(signed, age): (&Arc<SignedStatus>, Duration)| (signed.clone(), to_u32(age.as_millis()));
         if let (Some(sites), Some(directory), Some(signed)) =
             (state.query_sites.take(), &self.directory, &peer.signed_credential)
         {
             gossip.unreachable_relays = select_unreachable_relays(&self.neighbors, directory).cloned().collect();
-            let names = select_for_client(directory, &table, &self.shared.name, &sites, &gossip, &mut self.rng);
-            let selected = table.select_changes(0, get_uptime(now)).filter(|(it, _)| names.contains(&it.status.name));
-            gossip.statuses = selected.map(encode_status).collect();
+            gossip.statuses = self.shared.statuses.lock().select_for_client(
+                directory,
+                &self.shared.name,
+                &sites,
+                &gossip.unreachable_relays,
+                get_uptime(now),
+                &mut self.rng,
+            );
             gossip.groups = directory.get_groups(&signed.credential).to_vec();
             gossip.unix_time = self.shared.unix_time();
             state.announced = None;
-        } else if state.is_peer_subscribed && state.status_cursor < table.change_count() {
-            gossip.statuses = table.select_changes(state.status_cursor, get_uptime(now)).map(encode_status).collect();
-            state.status_cursor = table.change_count();
+        } else if state.is_peer_subscribed {
+            let statuses = self.shared.statuses.lock();
+            gossip.statuses = statuses.select_changes(state.status_cursor, get_uptime(now));
+            state.status_cursor = statuses.change_count();
         }
-        drop(table);
-        let announcement = Some((version, [gossip.is_synchronized, gossip.is_draining, gossip.is_subscribed]));
-        let has_news = std::mem::replace(&mut state.announced, announcement) != announcement;
+        let has_news = state.announced.replace((announcement, is_subscribed)) != Some((announcement, is_subscribed));
         if has_news || gossip.update.is_some() || !gossip.statuses.is_empty() {
             self.links.send_gossip(id, &gossip);
         }
@@ -138,37 +173,25 @@ impl Relay {
 
     /// Keeps links to the relays that this one subscribes to, and to one relay of each region for its RTT.
     pub(super) fn maintain_gossip_links(&mut self, now: Instant) {
-        let Some(directory) = self.directory.clone() else { return };
-        {
-            let mut publication = self.shared.publication.lock();
-            let interval = Duration::from_millis(if self.shared.is_settled(now) { 1000 } else { 0 });
-            if now - publication.links_checked_at < interval && publication.links_checked_version == directory.version()
-            {
-                return;
-            }
-            (publication.links_checked_at, publication.links_checked_version) = (now, directory.version());
+        let (shared, Some(directory)) = (self.shared.clone(), self.directory.clone()) else { return };
+        let (mesh, mut publication) = (directory.mesh(), shared.publication.lock());
+        if std::mem::replace(&mut publication.links_checked_version, directory.version()) != directory.version() {
+            publication.random_candidates = mesh.select_random_relays(&shared.name, MAX_RANDOM_CANDIDATES);
+        } else if shared.is_settled(now) && now - publication.links_checked_at < CHECK_INTERVAL {
+            return;
         }
-        self.shared.statuses.lock().remove_expired(get_uptime(now));
-        let (before, after): (Vec<_>, Vec<_>) = directory
-            .enrolled_relays()
-            .filter(|(name, _)| **name != self.shared.name)
-            .partition(|(name, _)| **name < self.shared.name);
-        let own_index = before.len();
-        let ring = [after, before].concat();
-        let mut regions: BTreeMap<&Name, Vec<&Name>> = BTreeMap::new();
-        for (name, relay) in &ring {
-            regions.entry(&relay.region).or_default().push(name);
+        publication.links_checked_at = now;
+        if now - publication.expiry_checked_at >= EXPIRY_INTERVAL {
+            publication.expiry_checked_at = now;
+            shared.statuses.lock().remove_expired(get_uptime(now));
         }
-        let mut subscriptions = Vec::new();
-        for distance in (0..usize::BITS).map(|power| 1usize << power).take_while(|&distance| distance <= ring.len()) {
-            let candidates = ring[distance - 1..].iter().take(distance.max(3)).map(|(name, _)| *name);
-            subscriptions.extend(self.connect_to_first(now, candidates));
-        }
-        for members in regions.values() {
-            self.connect_to_first(
-                now,
-                members.iter().copied().cycle().skip(own_index % members.len()).take(members.len()),
-            );
+        let successor = self.connect_to_first(now, mesh.select_successors(&shared.name));
+        let mut candidates = publication.random_candidates.iter();
+        let random = std::iter::from_fn(|| self.connect_to_first(now, &mut candidates));
+        let random = random.filter(|&id| Some(id) != successor).take(RANDOM_SUBSCRIPTION_COUNT);
+        let subscriptions: Vec<_> = random.chain(successor).collect();
+        for region in mesh.regions() {
+            self.connect_to_first(now, mesh.select_peers(&shared.name, region).take(MAX_REGION_CANDIDATES));
         }
         for &id in &self.infrastructure_links {
             self.link_states[id].gossip.is_subscribed = subscriptions.contains(&id);
@@ -184,24 +207,23 @@ impl Relay {
 
     pub(super) fn publish_status(&mut self, now: Instant) {
         let Some(directory) = self.directory.as_ref().filter(|_| self.shared.is_synchronized()) else { return };
-        let mut body = RelayStatus::default();
-        for name in self.neighbors.keys() {
-            let Some(rtt) = self.get_neighbor_link(name).and_then(|id| self.links.get(id)?.min_rtt()) else { continue };
-            let (rtts, key) = match directory.contents().relays.get(name.as_str()) {
-                Some(relay) => (&mut body.region_rtts, &relay.region),
-                None => (&mut body.connector_rtts, name),
-            };
-            let rtt = to_u32(rtt.as_micros());
-            rtts.entry(key.clone()).and_modify(|lowest| *lowest = rtt.min(*lowest)).or_insert(rtt);
-        }
         let (load_percent, is_draining) = (self.shared.get_load_percent(), self.is_draining);
         let mut publication = self.shared.publication.lock();
+        let is_urgent = publication.last.as_ref().is_none_or(|(_, last)| {
+            let connectors = self.select_neighbor_rtts(Role::Connector).map(|(name, _)| name);
+            is_draining != last.is_draining
+                || !matches!(&last.body, StatusBody::Relay(body) if body.connector_rtts.keys().eq(connectors))
+        });
+        if !is_urgent && now - publication.status_checked_at < CHECK_INTERVAL {
+            return;
+        }
+        publication.status_checked_at = now;
+        let body = self.measure_rtts(directory);
         let mut sequence = now.as_micros();
         if let Some((published_at, last)) = &publication.last
             && let StatusBody::Relay(last_body) = &last.body
         {
-            let has_changed = is_draining != last.is_draining
-                || !body.connector_rtts.keys().eq(last_body.connector_rtts.keys())
+            let has_changed = is_urgent
                 || (now - *published_at >= LOAD_CHANGE_INTERVAL
                     && (load_percent.abs_diff(last.load_percent) >= SIGNIFICANT_LOAD_CHANGE
                         || have_rtts_changed(&last_body.region_rtts, &body.region_rtts)
@@ -227,47 +249,21 @@ impl Relay {
         self.shared.statuses.lock().insert(directory, signed, Duration::ZERO, get_uptime(now));
         publication.last = Some((now, status));
     }
+
+    fn measure_rtts(&self, directory: &Directory) -> RelayStatus {
+        let mut body = RelayStatus::default();
+        for (name, rtt) in self.select_neighbor_rtts(Role::Connector) {
+            body.connector_rtts.insert(name.clone(), to_u32(rtt.as_micros()));
+        }
+        for (name, rtt) in self.select_neighbor_rtts(Role::Relay) {
+            let Some(relay) = directory.contents().relays.get(name.as_str()) else { continue };
+            let lowest = body.region_rtts.entry(relay.region.clone()).or_insert(u32::MAX);
+            *lowest = to_u32(rtt.as_micros()).min(*lowest);
+        }
+        body
+    }
 }
 
 fn have_rtts_changed(published: &BTreeMap<Name, u32>, measured: &BTreeMap<Name, u32>) -> bool {
     measured.iter().any(|(name, &rtt)| published.get(name).is_none_or(|&old| old.abs_diff(rtt) > 2000 + old / 5))
-}
-
-/// Chooses a set whose size does not grow with the network: the entry relay, the sites' connectors, the relays that
-/// they are attached to, and a random few middle relays near either end.
-fn select_for_client(
-    directory: &Directory,
-    table: &StatusTable,
-    entry: &Name,
-    sites: &[Name],
-    gossip: &Gossip,
-    rng: &mut impl rand::Rng,
-) -> BTreeSet<Name> {
-    let contents = directory.contents();
-    let is_requested = |name: &Name| contents.connectors.get(name.as_str()).is_some_and(|it| sites.contains(&it.site));
-    let (mut selected, mut middles) = (BTreeSet::new(), Vec::new());
-    for status in table.iter() {
-        match &status.body {
-            StatusBody::Connector(_) if is_requested(&status.name) => drop(selected.insert(status.name.clone())),
-            StatusBody::Relay(relay) if status.name == *entry || relay.connector_rtts.keys().any(is_requested) => {
-                selected.insert(status.name.clone());
-            }
-            StatusBody::Relay(_) if !status.is_draining && !gossip.unreachable_relays.contains(&status.name) => {
-                middles.push(&status.name);
-            }
-            _ => {}
-        }
-    }
-    if sites.is_empty() {
-        return selected;
-    }
-    let get_region = |name: &Name| contents.relays.get(name.as_str()).map(|relay| &relay.region);
-    let mut quotas: BTreeMap<_, _> = selected.iter().map(|name| (get_region(name), MIDDLES_PER_REGION)).collect();
-    middles.shuffle(rng);
-    let (mut chosen, others): (Vec<_>, Vec<_>) = middles.into_iter().partition(|name| {
-        quotas.get_mut(&get_region(name)).and_then(|quota| quota.checked_sub(1).map(|rest| *quota = rest)).is_some()
-    });
-    chosen.extend(others.into_iter().take(MIN_MIDDLE_COUNT.saturating_sub(chosen.len()).max(2)));
-    selected.extend(chosen.into_iter().cloned());
-    selected
 }

@@ -5,6 +5,7 @@ mod forward;
 mod gossip;
 mod neighbors;
 mod shared;
+mod statuses;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -221,9 +222,7 @@ impl Relay {
             self.maintain_gossip_links(now);
             self.publish_status(now);
         }
-        for index in 0..self.infrastructure_links.len() {
-            self.send_gossip(now, self.infrastructure_links[index]);
-        }
+        self.send_pending_gossip(now);
     }
 }
 

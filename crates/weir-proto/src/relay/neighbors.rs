@@ -136,6 +136,12 @@ impl Relay {
         self.neighbors.get(name).filter(|neighbor| !neighbor.is_down)?.link
     }
 
+    /// Iterates over the neighbors with `role` whose RTT has been measured.
+    pub(super) fn select_neighbor_rtts(&self, role: Role) -> impl Iterator<Item = (&Name, Duration)> {
+        let links = self.neighbors.values().filter(|it| !it.is_down).filter_map(|it| self.links.get(it.link?));
+        links.filter(move |link| link.peer().role == role).filter_map(|link| Some((&link.peer().name, link.min_rtt()?)))
+    }
+
     /// Returns a link that is open or being dialed, or `None` while the relay is known to be down.
     pub(super) fn connect_to_relay(&mut self, now: Instant, name: &Name) -> Option<LinkId> {
         if self.neighbors.get(name).is_none_or(|neighbor| neighbor.link.is_none() && neighbor.backoff.is_due(now)) {

@@ -10,11 +10,11 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use weir_directory::{
-    AdmissionError, Directory, DirectoryError, Identity, Name, Role, Scope, SignedCredential, StatusTable, UnixSeconds,
-    Update, VerifyingKey,
+    AdmissionError, Directory, DirectoryError, Identity, Name, Role, Scope, SignedCredential, UnixSeconds, Update,
+    VerifyingKey,
 };
 
-use super::RelayConfig;
+use super::{RelayConfig, statuses::StatusStore};
 use crate::{Instant, budget::Budget, handshake::StaticKey, link::credit::CreditPool, wire::CloseReason};
 
 /// How long a starting relay prefers the controller's word to a peer's.
@@ -29,10 +29,12 @@ pub struct RelayShared {
     pub(super) identity: Arc<Identity>,
     pub(super) static_key: StaticKey,
     pub(super) config: RelayConfig,
-    pub(super) statuses: Mutex<StatusTable>,
+    pub(super) statuses: Mutex<StatusStore>,
     pub(super) publication: Mutex<super::gossip::Publication>,
     pub(super) credit_pool: CreditPool,
     directory: RwLock<Option<Arc<Directory>>>,
+    /// The last delta of each scope. After a change nearly every peer needs the same one, and each takes a full scan.
+    last_updates: Mutex<[Option<Update>; 2]>,
     started_at: Instant,
     /// The lowest version of a peer that has caught up, and the highest version of any peer.
     peer_versions: Mutex<(Option<u64>, Option<u64>)>,
@@ -53,6 +55,7 @@ impl RelayShared {
             statuses: Mutex::default(),
             publication: Mutex::default(),
             directory: RwLock::new(directory.map(Arc::new)),
+            last_updates: Mutex::default(),
             started_at: now,
             peer_versions: Mutex::default(),
             is_synchronized: AtomicBool::new(false),
@@ -76,6 +79,12 @@ impl RelayShared {
         tracing::info!(event = "directory_updated", version = directory.version());
         *parking_lot::RwLockUpgradableReadGuard::upgrade(current) = Some(Arc::new(directory));
         Ok(())
+    }
+
+    pub(super) fn create_update(&self, directory: &Directory, base_version: u64, scope: Scope) -> Update {
+        let last = &mut self.last_updates.lock()[scope as usize];
+        last.take_if(|update| (update.base_version, update.head.version) != (base_version, directory.version()));
+        last.get_or_insert_with(|| directory.create_update(base_version, scope)).clone()
     }
 
     /// The controller has confirmed that this relay's directory is current.

@@ -40,6 +40,9 @@ pub struct GrowthOptions {
     pub relays: u16,
     #[arg(long, default_value = "40000")]
     pub clients: NonZeroUsize,
+    /// The share of the clients that open a stream. The others only keep a link to one relay
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u8).range(0..=100))]
+    pub active_percent: u8,
     #[arg(long, default_value = "12")]
     pub regions: NonZeroUsize,
     /// 1 checks credit and memory after every step, which visits all links of the node that ran
@@ -52,10 +55,9 @@ pub struct GrowthOptions {
 /// Calls `report` after each phase: `startup`, `idle`, `ramp`, `loaded`, `crash` and `revocation`.
 pub fn measure_growth(options: &GrowthOptions, mut report: impl FnMut(Value)) -> Result<(), Failure> {
     let mut run = Run::start(options);
-    let mut rng = StdRng::seed_from_u64(options.seed);
     report(run.measure_phase("startup", STARTUP_DURATION)?);
     report(run.measure_phase("idle", IDLE_DURATION)?);
-    let handles = run.add_streams(count_sites(options), &mut rng);
+    let handles = run.add_streams(options);
     report(run.measure_phase("ramp", RAMP_DURATION + SETTLE_DURATION)?);
     let mut loaded = run.measure_phase("loaded", LOADED_DURATION)?;
     loaded["streams"] = run.describe_streams(&handles);
@@ -161,9 +163,11 @@ impl Run {
         }))
     }
 
-    /// Each client opens one stream, exchanges 100 bytes and leaves it open. A few send a keystroke every second.
-    fn add_streams(&mut self, site_count: usize, rng: &mut StdRng) -> Vec<StreamHandle> {
-        let weights = (0..site_count).map(|site| 1.0 / (1 + site % SITES_PER_60_RELAYS) as f64);
+    /// Each active client opens a stream, exchanges 100 bytes and leaves it open. A few send a keystroke every second.
+    fn add_streams(&mut self, options: &GrowthOptions) -> Vec<StreamHandle> {
+        let rng = &mut StdRng::seed_from_u64(options.seed);
+        let active_count = self.clients.len() * usize::from(options.active_percent) / 100;
+        let weights = (0..count_sites(options)).map(|site| 1.0 / (1 + site % SITES_PER_60_RELAYS) as f64);
         let sites = WeightedIndex::new(weights).expect("there is a site, and all weights are positive");
         let add_stream = |(index, &client): (usize, &HostId)| {
             let site = sites.sample(rng);
@@ -176,7 +180,7 @@ impl Run {
             plan.start_delay = RAMP_DURATION.mul_f64(rng.random());
             self.simulation.add_stream(plan)
         };
-        self.clients.iter().enumerate().map(add_stream).collect()
+        self.clients[..active_count].iter().enumerate().map(add_stream).collect()
     }
 
     fn describe_streams(&self, handles: &[StreamHandle]) -> Value {

@@ -6,6 +6,7 @@ mod credit_measurements;
 mod delivery;
 mod failure;
 mod fairness;
+mod growth;
 mod integrity;
 mod memory;
 mod paths;
