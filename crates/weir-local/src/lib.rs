@@ -18,3 +18,13 @@ pub use command::{Command, CommandContext, run_command};
 pub use config::LocalConfig;
 pub use control::ControlClient;
 pub use listeners::{BindError, ListenAddresses, Listeners};
+
+/// The code that reads an application's bytes, for the fuzz targets.
+#[doc(hidden)]
+pub mod parsers {
+    pub use crate::{
+        browser::{HeadScanner, HostPolicy},
+        http::proxy::{parse_username, rewrite_request},
+        socks::{Negotiation, negotiate_target},
+    };
+}

@@ -57,7 +57,7 @@ impl From<Reason> for ReplyCode {
 }
 
 #[derive(Debug, PartialEq, Eq)]
-enum Negotiation {
+pub enum Negotiation {
     Connect(Target),
     /// Holds the last reply.
     Refuse(Vec<u8>),
@@ -78,7 +78,7 @@ pub async fn serve_connection(gateway: Gateway, mut socket: TcpStream) {
 }
 
 /// Consumes exactly the handshake, so that pipelined data stays in the buffer of `stream`.
-async fn negotiate_target(stream: &mut (impl AsyncBufRead + AsyncWrite + Unpin)) -> io::Result<Negotiation> {
+pub async fn negotiate_target(stream: &mut (impl AsyncBufRead + AsyncWrite + Unpin)) -> io::Result<Negotiation> {
     // This also stops a web page: no request that a browser sends starts with this byte.
     check_version(stream, VERSION).await?;
     let methods = read_field(stream).await?;

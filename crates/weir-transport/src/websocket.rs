@@ -34,8 +34,8 @@ const MAX_WRITE_SIZE: usize = MAX_RECORD_PLAINTEXT - 8;
 
 /// A WebSocket inside ordinary TLS, as a byte stream. It buffers at most one written frame.
 #[derive(Debug)]
-pub struct Tunnel {
-    stream: HttpsStream,
+pub struct Tunnel<S = HttpsStream> {
+    stream: S,
     is_client: bool,
     read_state: ReadState,
     /// The part of a header or control payload that has arrived.
@@ -103,7 +103,14 @@ impl Tunnel {
         Ok(Self::new(stream, false))
     }
 
-    fn new(stream: HttpsStream, is_client: bool) -> Self {
+    pub(crate) fn tcp_stream(&self) -> &TcpStream {
+        self.stream.tcp_stream()
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Tunnel<S> {
+    /// Takes over `stream` after the upgrade.
+    pub fn new(stream: S, is_client: bool) -> Self {
         Self {
             stream,
             is_client,
@@ -114,10 +121,6 @@ impl Tunnel {
             pong_payload: None,
             is_close_sent: false,
         }
-    }
-
-    pub(crate) fn tcp_stream(&self) -> &TcpStream {
-        self.stream.tcp_stream()
     }
 
     /// Reads until `partial` has `length` bytes.
@@ -199,7 +202,7 @@ impl Tunnel {
     }
 }
 
-impl AsyncRead for Tunnel {
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Tunnel<S> {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let this = self.get_mut();
         loop {
@@ -234,7 +237,7 @@ impl AsyncRead for Tunnel {
     }
 }
 
-impl AsyncWrite for Tunnel {
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for Tunnel<S> {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         // Waiting for the previous frame passes the kernel's back-pressure to the link's scheduler.
         ready!(self.poll_send(context))?;

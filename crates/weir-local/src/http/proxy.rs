@@ -142,7 +142,7 @@ impl ProxyConnection<'_> {
 }
 
 /// Converts an absolute-form request to origin form (RFC 9112, section 3.2.2).
-fn rewrite_request<B>(mut request: Request<B>) -> Request<B> {
+pub fn rewrite_request<B>(mut request: Request<B>) -> Request<B> {
     let uri = std::mem::take(request.uri_mut());
     let query = uri.query().map(|query| format!("?{query}")).unwrap_or_default();
     *request.uri_mut() = Uri::try_from(format!("{}{query}", uri.path())).unwrap_or_default();
@@ -174,7 +174,7 @@ fn remove_hop_by_hop_headers(headers: &mut HeaderMap, keeps_upgrade: bool) {
     }
 }
 
-fn parse_username(headers: &HeaderMap) -> Option<Vec<u8>> {
+pub fn parse_username(headers: &HeaderMap) -> Option<Vec<u8>> {
     let (_scheme, encoded) = headers.get(header::PROXY_AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     let credentials = BASE64.decode(encoded.trim().as_bytes()).ok()?;
     credentials.split(|&byte| byte == b':').next().map(<[u8]>::to_vec)

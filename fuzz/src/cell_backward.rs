@@ -1,0 +1,76 @@
+//! The hops of a real client's circuit send it any plaintext, between the calls of its application. Once its network
+//! has gone, it must release every stream and reserved byte.
+
+use rand::{SeedableRng, rngs::StdRng};
+use serde::{Deserialize, Serialize};
+use weir_proto::endpoint::EndpointNode;
+use weir_sim::get_service_name;
+
+use crate::{
+    cell_forward::create_stream_bodies,
+    input::{Cell, decode_steps, encode_steps},
+    support::{arbitrary::draw_body, millis, scripted_path::ScriptedPath, seconds},
+};
+
+#[derive(Serialize, Deserialize)]
+enum Step {
+    Receive(Cell),
+    Wait {
+        tenths_of_second: u8,
+    },
+    Open,
+    /// Makes the later calls on the stream that was opened before the current one.
+    SwitchStream,
+    Write {
+        length: u16,
+    },
+    Read,
+    Finish,
+    Abort,
+}
+
+pub fn run_input(input: &[u8]) {
+    let mut path = ScriptedPath::establish(1);
+    let mut streams = vec![path.stream];
+    for step in decode_steps(input) {
+        let (now, key, engine) = (path.now, streams[0], path.client.engine());
+        match step {
+            Step::Receive(cell) => path.send_body(cell.get_hop_index(), cell.lane, cell.get_body()),
+            Step::Wait { tenths_of_second } => path.run_client(millis(100) * tenths_of_second.into()),
+            Step::Open => drop(streams.splice(..0, path.client.open_stream(now, get_service_name(0), 0))),
+            Step::SwitchStream => streams.rotate_left(1),
+            Step::Write { length } => {
+                let length = engine.reserve_send_capacity(key).min(length.into());
+                engine.write_stream(now, key, &vec![1; length]);
+            }
+            Step::Read => {
+                engine.consume_stream(now, key, engine.peek_stream(key)[0].len());
+                engine.take_stream_fin(key);
+                engine.confirm_delivery(now, key, 0);
+            }
+            Step::Finish => engine.finish_stream(now, key),
+            Step::Abort => engine.abort_stream(now, key),
+        }
+        path.run_client(millis(1));
+    }
+    streams.iter().for_each(|&key| path.client.engine().abort_stream(path.now, key));
+    // Without its driver, the client hears nothing for longer than the roaming timeout.
+    for _ in 0..40 {
+        path.now = path.now + seconds(3);
+        weir_proto::Node::advance(&mut path.client, path.now);
+        weir_proto::Node::advance(&mut path.client, path.now + millis(500));
+        while path.client.poll_stream_event().is_some() {}
+    }
+    assert_eq!((path.client.engine().stream_count(), path.client.engine().budget().reserved()), (0, 0));
+}
+
+pub fn create_seeds() -> Vec<Vec<u8>> {
+    let (mut rng, receive_body) = (StdRng::seed_from_u64(0), |body| Step::Receive(Cell::for_last_hop(body)));
+    let exchange = create_stream_bodies().map(receive_body).into_iter().chain([Step::Read, Step::Finish]);
+    let mut seeds = vec![encode_steps(exchange)];
+    seeds.extend((0..30).map(|_| {
+        let [first, second] = [(); 2].map(|()| receive_body(draw_body(&mut rng)));
+        encode_steps([Step::Write { length: 3 }, first, Step::Read, Step::Open, second, Step::SwitchStream])
+    }));
+    seeds
+}

@@ -1,0 +1,71 @@
+//! A client with a real circuit and an open stream sends any plaintext to its relays and its connector. The simulator
+//! checks their memory after every step, and they must still serve a new circuit at the end.
+
+use rand::{SeedableRng, rngs::StdRng};
+use serde::{Deserialize, Serialize};
+use weir_directory::{Role, encode};
+use weir_proto::wire::Message;
+use weir_sim::{Expectation, Simulation};
+
+use crate::{
+    input::{Cell, decode_steps, encode_steps},
+    support::{arbitrary::draw_body, create_topology, millis, raw_client::RawClient},
+};
+
+#[derive(Serialize, Deserialize)]
+enum Step {
+    Send(Cell),
+    /// Sends the later cells on the other of two circuits.
+    SwitchCircuit,
+    Wait {
+        tenths_of_second: u8,
+    },
+}
+
+/// Long enough for the resume deadline, without making an input slow.
+const MAX_WAIT_TENTHS: u64 = 80;
+
+pub fn run_input(input: &[u8]) {
+    let topology = create_topology(3);
+    let host = topology.select_hosts(Role::Client)[0];
+    let simulation = &mut Simulation::new(topology, 1);
+    simulation.expectation = Expectation::Safety;
+    simulation.run_for(millis(400)).unwrap();
+    let mut client = RawClient::connect_as_host(simulation, host);
+    let mut circuits = [(); 2].map(|()| client.build_full_circuit(simulation).unwrap());
+    client.open_stream(simulation, circuits[0], 0);
+    let mut tenths_left = MAX_WAIT_TENTHS;
+    for step in decode_steps(input) {
+        match step {
+            Step::Send(cell) => {
+                client.send_body(simulation, circuits[0], cell.get_hop_index(), cell.lane, cell.get_body());
+            }
+            Step::SwitchCircuit => circuits.reverse(),
+            Step::Wait { tenths_of_second } => {
+                let tenths = tenths_left.min(tenths_of_second.into());
+                tenths_left -= tenths;
+                simulation.run_for(millis(100 * tenths)).unwrap();
+                client.await_replies(simulation);
+            }
+        }
+    }
+    let mut client = RawClient::connect_as_host(simulation, host);
+    let circuit = client.build_full_circuit(simulation).unwrap();
+    assert!(client.ping_hop(simulation, circuit, 3));
+}
+
+/// The bodies of one side of stream 0 that sends three bytes and closes.
+pub(crate) fn create_stream_bodies() -> [Vec<u8>; 3] {
+    let data = [encode(&Message::Data { stream: 0, offset: 0, length: 3 }), b"abc".to_vec()].concat();
+    [data, encode(&Message::Probe { stream: 0 }), encode(&Message::Fin { stream: 0, offset: 3 })]
+}
+
+pub fn create_seeds() -> Vec<Vec<u8>> {
+    let (mut rng, send_body) = (StdRng::seed_from_u64(0), |body| Step::Send(Cell::for_last_hop(body)));
+    let mut seeds = vec![encode_steps(create_stream_bodies().map(send_body))];
+    seeds.extend((0..30).map(|_| {
+        let [first, second] = [(); 2].map(|()| send_body(draw_body(&mut rng)));
+        encode_steps([first, Step::SwitchCircuit, second, Step::Wait { tenths_of_second: 10 }])
+    }));
+    seeds
+}

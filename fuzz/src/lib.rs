@@ -1,0 +1,43 @@
+//! One module for each fuzz target. `run_input` panics when an input breaks a promise, and `create_seeds` derives a
+//! corpus from valid traffic in the current wire format. `docs/fuzzing.md` has the commands.
+
+mod input;
+#[path = "../../crates/weir-sim/tests/simulation/support/mod.rs"]
+#[expect(dead_code, reason = "the simulator's tests use the rest")]
+mod support;
+
+pub mod cell_backward;
+pub mod cell_forward;
+pub mod directory;
+pub mod http;
+pub mod link;
+pub mod record;
+pub mod socks;
+pub mod websocket;
+
+pub struct Target {
+    pub name: &'static str,
+    pub run_input: fn(&[u8]),
+    pub create_seeds: fn() -> Vec<Vec<u8>>,
+}
+
+macro_rules! list_targets {
+    ($($module:ident),*) => {
+        &[$(Target { name: stringify!($module), run_input: $module::run_input, create_seeds: $module::create_seeds }),*]
+    };
+}
+
+pub const TARGETS: &[Target] =
+    list_targets!(cell_backward, cell_forward, directory, http, link, record, socks, websocket);
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn every_target_has_seeds_that_pass_its_checks() {
+        for target in super::TARGETS {
+            let seeds = (target.create_seeds)();
+            assert!(!seeds.is_empty(), "{} has no seeds", target.name);
+            seeds.iter().for_each(|seed| (target.run_input)(seed));
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! The decoders of a record's contents without any state, and so thousands of times faster than `link`. Whatever
+//! decodes must survive a round trip.
+
+use rand::{SeedableRng, rngs::StdRng};
+use weir_directory::{decode, encode};
+use weir_proto::wire::{Frame, Gossip, Hello, Item, Purpose, read_item, read_message};
+
+use crate::{directory::NETWORK, link::capture_records, support::arbitrary::draw_body};
+
+pub fn run_input(input: &[u8]) {
+    if let Ok(hello) = Hello::decode(input) {
+        assert_eq!(Hello::decode(&hello.encode()), Ok(hello));
+    }
+    let mut body = input;
+    while let Ok(Some((message, _))) = read_message(&mut body) {
+        assert_eq!(decode(&encode(&message)), Some(message));
+    }
+    let mut record = input.to_vec();
+    let mut rest = record.as_mut_slice();
+    while !rest.is_empty() {
+        match read_item(&mut rest) {
+            Ok(Item::Frame(Frame::Gossip { fragment, .. })) => {
+                if let Some(encoded) = decode::<Gossip>(fragment).map(|gossip| encode(&gossip)) {
+                    assert_eq!(encode(&decode::<Gossip>(&encoded).unwrap()), encoded);
+                }
+            }
+            Ok(Item::Frame(frame)) => assert_eq!(decode(&encode(&frame)), Some(frame)),
+            Ok(Item::Run(header, cells)) => {
+                let mut run = header.encode_run(&cells[0]);
+                assert!(matches!(read_item(&mut run.as_mut_slice()), Ok(Item::Run(decoded, _)) if decoded == header));
+            }
+            Err(_) => return,
+        }
+    }
+}
+
+pub fn create_seeds() -> Vec<Vec<u8>> {
+    let mut seeds: Vec<_> = capture_records().into_iter().map(|(_, record)| record).collect();
+    let signed_credential = NETWORK.get_first_identity().signed_credential.clone();
+    seeds.push(Hello { signed_credential, purpose: Purpose::Link { worker_index: None } }.encode());
+    let fragment = &encode(&Gossip { update: Some(NETWORK.create_update(0)), ..Gossip::default() });
+    seeds.push(Frame::Gossip { is_last: true, fragment }.encode_record());
+    let mut rng = StdRng::seed_from_u64(0);
+    seeds.extend((0..40).map(|_| draw_body(&mut rng)));
+    seeds
+}
