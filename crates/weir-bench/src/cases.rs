@@ -38,6 +38,14 @@ pub enum Position {
     Site,
 }
 
+/// When a plain CUBIC transfer starts on the same bottleneck.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CompetitorStart {
+    /// Before the unloaded phase, so that the queue is full when the transfers start.
+    Earlier,
+    WithTransfers,
+}
+
 #[derive(Debug, Clone, Copy)]
 pub struct Case {
     pub name: &'static str,
@@ -51,8 +59,7 @@ pub struct Case {
     pub jitter: Duration,
     pub bulk_count: usize,
     pub idle_circuit_count: usize,
-    /// A plain TCP transfer shares the bottleneck.
-    pub has_competitor: bool,
+    pub competitor_start: Option<CompetitorStart>,
     pub probe_count: usize,
     pub probe_interval: Duration,
     pub duration: Duration,
@@ -77,7 +84,7 @@ const HOTEL: Case = Case {
     jitter: Duration::ZERO,
     bulk_count: 4,
     idle_circuit_count: 0,
-    has_competitor: false,
+    competitor_start: None,
     probe_count: 1,
     probe_interval: millis(30),
     duration: Duration::from_secs(30),
@@ -101,6 +108,30 @@ const BACKBONE: Case = Case {
 
 const SAME_CLIENT: &[Variant] = &[Variant::SameDown, Variant::SameUp];
 
+const COMPETITOR: Case = Case {
+    name: "competitor",
+    bulk_count: 1,
+    competitor_start: Some(CompetitorStart::WithTransfers),
+    duration: Duration::from_secs(60),
+    variants: SAME_CLIENT,
+    ..HOTEL
+};
+
+const FAST_COMPETITOR: Case =
+    Case { name: "competitor-fast", rates_mbit: &[100.0], rtt: millis(50), queue_time: millis(100), ..COMPETITOR };
+
+const LONG_PATH: Case = Case {
+    name: "long-path",
+    rates_mbit: &[100.0],
+    rtt: millis(200),
+    queue_time: millis(200),
+    bulk_count: 1,
+    probe_interval: millis(100),
+    warmup: Duration::from_secs(5),
+    variants: SAME_CLIENT,
+    ..HOTEL
+};
+
 pub const CASES: &[Case] = &[
     BACKBONE,
     HOTEL,
@@ -122,32 +153,36 @@ pub const CASES: &[Case] = &[
         duration: Duration::from_secs(40),
         ..HOTEL
     },
+    COMPETITOR,
+    Case { name: "competitor-first", competitor_start: Some(CompetitorStart::Earlier), ..COMPETITOR },
+    FAST_COMPETITOR,
+    Case { name: "competitor-fast-first", competitor_start: Some(CompetitorStart::Earlier), ..FAST_COMPETITOR },
+    LONG_PATH,
     Case {
-        name: "competitor",
-        bulk_count: 1,
-        has_competitor: true,
-        duration: Duration::from_secs(60),
-        variants: SAME_CLIENT,
-        ..HOTEL
+        name: "gigabit",
+        rates_mbit: &[1000.0],
+        rtt: millis(20),
+        queue_time: millis(50),
+        bulk_count: 4,
+        ..LONG_PATH
     },
     Case {
-        name: "competitor-fast",
-        position: Position::Access,
-        idle_circuit_count: 0,
-        bulk_count: 1,
-        has_competitor: true,
-        duration: Duration::from_secs(60),
-        variants: SAME_CLIENT,
-        ..BACKBONE
+        name: "satellite",
+        rates_mbit: &[50.0],
+        rtt: millis(700),
+        queue_time: millis(700),
+        duration: Duration::from_secs(45),
+        warmup: Duration::from_secs(15),
+        ..LONG_PATH
     },
     Case {
-        name: "long-path",
-        rates_mbit: &[100.0],
-        rtt: millis(200),
-        queue_time: millis(200),
+        name: "narrowband",
+        rates_mbit: &[0.128],
+        rtt: millis(600),
+        queue_time: millis(5000),
         bulk_count: 1,
-        probe_interval: millis(100),
-        warmup: Duration::from_secs(5),
+        probe_interval: millis(400),
+        duration: Duration::from_secs(120),
         variants: SAME_CLIENT,
         ..HOTEL
     },

@@ -6,6 +6,7 @@ use socket2::SockRef;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpSocket},
+    time::{Instant, sleep_until},
 };
 
 pub struct Competitor {
@@ -32,17 +33,18 @@ impl Competitor {
         self.listener.local_addr()
     }
 
-    /// Returns the goodput in Mbit/s.
-    pub async fn run_transfer(&self, is_upload: bool, duration: Duration) -> io::Result<f64> {
+    /// Transfers for `warmup` and then for `duration`. Returns the goodput during `duration`, in Mbit/s.
+    pub async fn run_transfer(&self, is_upload: bool, warmup: Duration, duration: Duration) -> io::Result<f64> {
         let near = create_socket()?.connect(self.get_address()?).await?;
         let (far, _) = TcpListener::from_std(self.listener.try_clone()?)?.accept().await?;
         let (mut sender, mut receiver) = if is_upload { (near, far) } else { (far, near) };
         let (mut buffer, mut byte_count) = (vec![0; 1 << 16], 0);
-        let (data, mut deadline) = (buffer.clone(), std::pin::pin!(tokio::time::sleep(duration)));
+        let measured_from = Instant::now() + warmup;
+        let (data, mut deadline) = (buffer.clone(), std::pin::pin!(sleep_until(measured_from + duration)));
         loop {
             tokio::select! {
                 written = sender.write(&data) => drop(written?),
-                received = receiver.read(&mut buffer) => byte_count += received?,
+                received = receiver.read(&mut buffer) => byte_count += received? * usize::from(Instant::now() >= measured_from),
                 () = &mut deadline => break,
             }
         }

@@ -1,11 +1,11 @@
-//! Weir's benchmarks on emulated wide-area links. `docs/performance.md` has the results.
+//! Weir's benchmarks on emulated wide-area links. `docs/performance/latency.md` has the results.
 
 mod cases;
 mod competitor;
 mod system;
 mod trial;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::{Context, ensure};
 use clap::Parser;
@@ -41,9 +41,12 @@ struct Arguments {
     /// The congestion control of systems other than Weir, which chooses its own.
     #[arg(long, default_value = "cubic")]
     congestion_control: String,
-    /// Prints the bottleneck's utilization and queueing delay over time.
+    /// Adds `trace` to each JSON line: [seconds, busy percentage, longest queueing delay in ms] for every 100 ms.
     #[arg(long)]
     trace: bool,
+    /// Keeps each trial's node state and logs under this directory.
+    #[arg(long)]
+    output_directory: Option<PathBuf>,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -66,6 +69,7 @@ fn main() -> anyhow::Result<()> {
                         duration: arguments.seconds.map_or(case.duration, Duration::from_secs),
                         congestion_control: &arguments.congestion_control,
                         is_traced: arguments.trace,
+                        output_directory: arguments.output_directory.as_deref(),
                     };
                     let result = trial.run().with_context(|| format!("{} {variant} on {}", case.name, system.name))?;
                     println!("{}", serde_json::to_string(&result)?);

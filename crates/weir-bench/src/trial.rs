@@ -11,12 +11,14 @@ use weir_lab::{DuplexLink, Lab, LabOptions, LinkConfig, Nodes, Selector};
 use weir_load::{Access, History, Network, Report, Service, Target, Workload, dial::Transport, run_workload};
 
 use crate::{
-    cases::{Case, Position, STEP_INTERVAL, Variant},
+    cases::{Case, CompetitorStart, Position, STEP_INTERVAL, Variant},
     competitor::Competitor,
     system::{CLIENT_COUNT, System},
 };
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// A spinning emulator occupies three cores. With fewer than this, it would delay the nodes.
+const MIN_SPIN_CPU_COUNT: usize = 8;
 const CONCURRENT_OPENS: usize = 200;
 
 pub struct Trial<'a> {
@@ -27,6 +29,8 @@ pub struct Trial<'a> {
     pub duration: Duration,
     pub congestion_control: &'a str,
     pub is_traced: bool,
+    /// Where to keep the nodes' state and logs. Without it they are deleted.
+    pub output_directory: Option<&'a Path>,
 }
 
 #[derive(Debug, Serialize)]
@@ -37,6 +41,7 @@ pub struct TrialResult {
     seed: u64,
     /// Absent if a keystroke was lost.
     pub added_p99_ms: Option<f64>,
+    unloaded_p50_ms: Option<f64>,
     unloaded_p99_ms: Option<f64>,
     pub loaded_p50_ms: Option<f64>,
     loaded_p99_ms: Option<f64>,
@@ -46,7 +51,13 @@ pub struct TrialResult {
     pub error_count: u64,
     /// How late the emulator itself delivered packets.
     lateness_p99_ms: f64,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    trace: Vec<TracePoint>,
 }
+
+/// Seconds since the transfers started, the bottleneck's busy percentage, and its longest queueing delay in ms.
+#[derive(Debug, Serialize)]
+struct TracePoint(f32, f32, f32);
 
 /// The bottleneck during one sample interval.
 struct Sample {
@@ -58,7 +69,8 @@ impl Trial<'_> {
     pub fn run(&self) -> anyhow::Result<TrialResult> {
         let case = self.case;
         let is_fast = case.rates_mbit.iter().any(|&rate| rate > 50.0);
-        let lab = Lab::with_options(LabOptions { seed: self.seed, spin: is_fast, delivery_thread_count: 2 })?;
+        let spin = is_fast && std::thread::available_parallelism()?.get() >= MIN_SPIN_CPU_COUNT;
+        let lab = Lab::with_options(LabOptions { seed: self.seed, spin, delivery_thread_count: 2 })?;
         let host = lab.add_loopback_host("network")?;
         if !self.system.is_weir() {
             host.set_congestion_control(self.congestion_control)?;
@@ -66,7 +78,7 @@ impl Trial<'_> {
         let service = host.run(|| Service::start(([127, 0, 0, 1], 0).into(), 1, History::disabled()))?;
         let competitor = host.run(Competitor::bind)?;
         let (address, competitor_address) = (service.local_address(), competitor.get_address()?);
-        let directory = tempfile::tempdir()?;
+        let directory = self.create_directory()?;
         let settings: &[_] = match case.position {
             Position::Access => &[],
             Position::Site => &["connector.relay_count=1", "client.standby_circuits=false"],
@@ -93,6 +105,13 @@ impl Trial<'_> {
             launcher.wait()?;
         }
         Ok(self.summarize(&report, competitor_mbit_s, &samples, lateness))
+    }
+
+    fn create_directory(&self) -> std::io::Result<tempfile::TempDir> {
+        let prefix = format!("{}-{}-{}-{}-", self.case.name, self.variant, self.system.name, self.seed);
+        let parent = self.output_directory.map_or_else(std::env::temp_dir, Path::to_path_buf);
+        std::fs::create_dir_all(&parent)?;
+        tempfile::Builder::new().prefix(&prefix).disable_cleanup(self.output_directory.is_some()).tempdir_in(parent)
     }
 
     fn create_link_config(&self, rate_mbit: f64) -> LinkConfig {
@@ -149,11 +168,11 @@ impl Trial<'_> {
             self.variant.bulk_clients(),
         ))?;
         let run_competitor = async {
-            if !case.has_competitor {
-                return Ok(None);
-            }
-            tokio::time::sleep(unloaded + 3 * case.rtt).await;
-            anyhow::Ok(Some(competitor.run_transfer(self.variant.is_upload(), self.duration).await?))
+            let Some(start) = case.competitor_start else { return Ok(None) };
+            let lead_time = unloaded + 3 * case.rtt;
+            let warmup = if start == CompetitorStart::Earlier { lead_time } else { Duration::ZERO };
+            tokio::time::sleep(lead_time - warmup).await;
+            anyhow::Ok(Some(competitor.run_transfer(self.variant.is_upload(), warmup, self.duration).await?))
         };
         let run_workload = async { Ok(run_workload(target, &workload, History::disabled()).await?) };
         tokio::try_join!(run_workload, run_competitor)
@@ -188,6 +207,7 @@ impl Trial<'_> {
         let started_at =
             SystemTime::UNIX_EPOCH + Duration::from_micros(report.loaded_started_at.as_microsecond() as u64);
         let (mut busy_time, mut elapsed_time) = (Duration::ZERO, Duration::ZERO);
+        let mut trace = Vec::new();
         for Sample { ended_at, statistics } in samples {
             let Some(offset) = ended_at.duration_since(started_at).ok().filter(|&offset| offset <= self.duration)
             else {
@@ -197,13 +217,9 @@ impl Trial<'_> {
                 (busy_time, elapsed_time) = (busy_time + statistics.busy_time, elapsed_time + statistics.elapsed_time);
             }
             if self.is_traced {
-                let (median, maximum) =
-                    (statistics.queue_delay.get_quantile(0.5), statistics.queue_delay.get_maximum());
-                let busy_percent = 100.0 * statistics.get_utilization();
-                eprintln!(
-                    "{:6.1} s  busy {busy_percent:3.0}%  queue {median:8.1?} max {maximum:8.1?}",
-                    offset.as_secs_f64()
-                );
+                let busy_percent = (100.0 * statistics.get_utilization()).round() as f32;
+                let delay_ms = statistics.queue_delay.get_maximum().as_micros() as f32 / 1000.0;
+                trace.push(TracePoint(offset.as_millis() as f32 / 1000.0, busy_percent, delay_ms));
             }
         }
         let get_figure = |name: &str| report.summary.get(name).copied();
@@ -213,6 +229,7 @@ impl Trial<'_> {
             system: self.system.name.clone(),
             seed: self.seed,
             added_p99_ms: get_figure("added_p99_ms"),
+            unloaded_p50_ms: get_figure("unloaded_p50_ms"),
             unloaded_p99_ms: get_figure("unloaded_p99_ms"),
             loaded_p50_ms: get_figure("loaded_p50_ms"),
             loaded_p99_ms: get_figure("loaded_p99_ms"),
@@ -221,6 +238,7 @@ impl Trial<'_> {
             competitor_mbit_s,
             error_count: report.count_errors(),
             lateness_p99_ms: lateness.as_secs_f64() * 1000.0,
+            trace,
         }
     }
 }
