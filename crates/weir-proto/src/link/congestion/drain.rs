@@ -1,0 +1,124 @@
+//! Periodic pauses that empty the queue, and the detection of traffic that does not pause.
+//!
+//! Periods are aligned by the wall clock, so all links behind one bottleneck pause together and each sees the path's
+//! base delay. A queue that outlasts a drain belongs to other traffic. Pacing would then only starve the link, so it
+//! competes as ordinary TCP until a later drain finds the queue gone.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+const PERIOD_MICROS: u64 = 4_000_000;
+const MAX_DRAIN_TIME: f64 = 2.0;
+/// Links differ in the length of their drains, so the last ping may come after another link has resumed.
+const PINGS_PER_DRAIN: u32 = 4;
+/// How long a queue must have lasted, beyond its own delay and the feedback, to count as other traffic's.
+const MIN_CONGESTION_TIME: f64 = 0.7;
+
+#[derive(Debug, Clone, Copy, Default)]
+enum State {
+    #[default]
+    Clear,
+    /// Every sample since `since` has shown a queue.
+    Congested {
+        since: Instant,
+        peak_delay: f64,
+    },
+    Competing {
+        is_confirmed: bool,
+    },
+}
+
+/// The pings that a drain in progress has yet to send.
+#[derive(Debug, Clone, Copy)]
+struct PendingPings {
+    count: u32,
+    next_at: Instant,
+    interval: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Drain {
+    state: State,
+    next_period_at: Instant,
+    pending_pings: Option<PendingPings>,
+    /// The one-way delay at the end of the previous drain, in microseconds.
+    previous_one_way: i64,
+}
+
+impl Drain {
+    pub fn is_competing(&self) -> bool {
+        matches!(self.state, State::Competing { .. })
+    }
+
+    /// Returns when the next ping is due, if bulk cells must wait for a drain.
+    pub fn get_ping_time(&self) -> Option<Instant> {
+        self.pending_pings.map(|pings| pings.next_at)
+    }
+
+    pub fn is_period_over(&self, now: Instant) -> bool {
+        now >= self.next_period_at
+    }
+
+    /// Starts a drain of `length`, if this period has one.
+    pub fn start_period(&mut self, now: Instant, length: f64) {
+        self.next_period_at = Instant::from_micros((now.as_micros() + 1).next_multiple_of(PERIOD_MICROS));
+        // A competing link's drain takes longer than the full queue, so it is less frequent.
+        let is_confirmed = matches!(self.state, State::Competing { is_confirmed: true });
+        let period = if is_confirmed { 3 * PERIOD_MICROS } else { PERIOD_MICROS };
+        let start = Instant::from_micros(now.as_micros() / period * period);
+        // This drain decides whether to compete, so it must leave no doubt.
+        let length = if matches!(self.state, State::Congested { .. }) { 2.5 * length } else { length };
+        let length = Duration::from_secs_f64(length.min(MAX_DRAIN_TIME));
+        // A link that had nothing to send while the others paused would measure their new queue.
+        if now < start + length {
+            let interval = length / PINGS_PER_DRAIN;
+            self.pending_pings = Some(PendingPings { count: PINGS_PER_DRAIN, next_at: now + interval, interval });
+        }
+    }
+
+    /// Returns whether this ping ends a drain.
+    pub fn record_ping(&mut self, now: Instant) -> bool {
+        let Some(pings) = self.pending_pings.as_mut().filter(|pings| now >= pings.next_at) else { return false };
+        (pings.count, pings.next_at) = (pings.count - 1, pings.next_at + pings.interval);
+        self.pending_pings.take_if(|pings| pings.count == 0).is_some()
+    }
+
+    /// `has_queue` says whether `delay` is more than noise.
+    pub fn record_sample(&mut self, sent_at: Instant, delay: f64, has_queue: bool) {
+        match &mut self.state {
+            State::Competing { .. } => {}
+            _ if !has_queue => self.state = State::Clear,
+            State::Clear => self.state = State::Congested { since: sent_at, peak_delay: delay },
+            State::Congested { peak_delay, .. } => *peak_delay = peak_delay.max(delay),
+        }
+    }
+
+    /// Judges the last ping of a drain, which was `excess` above the base delay. Returns whether the path has changed.
+    pub fn record_result(&mut self, sent_at: Instant, one_way: i64, excess: f64, round: f64, threshold: f64) -> bool {
+        // Another flow's queue changes from one drain to the next, and a longer path does not.
+        let change = one_way.abs_diff(std::mem::replace(&mut self.previous_one_way, one_way)) as f64 * 1e-6;
+        match self.state {
+            State::Clear => {}
+            State::Congested { since, peak_delay } => {
+                // A drop in capacity leaves a queue too, but that one is gone after its own delay.
+                let has_lasted = (sent_at - since).as_secs_f64() > 2.0 * (peak_delay + round) + MIN_CONGESTION_TIME;
+                if has_lasted && excess > threshold {
+                    self.state = State::Competing { is_confirmed: false };
+                }
+            }
+            // Far below the base, the base itself included part of the other traffic's queue.
+            State::Competing { .. } if excess.abs() < threshold || change < threshold / 2.0 => {
+                self.state = State::Clear;
+                return excess >= threshold;
+            }
+            State::Competing { .. } => self.state = State::Competing { is_confirmed: true },
+        }
+        false
+    }
+
+    /// Forgets the other traffic, when this link's transfers have ended.
+    pub fn stop_competing(&mut self) {
+        self.state = State::Clear;
+    }
+}

@@ -1,0 +1,137 @@
+//! Runs controllers against a packet-level model of one router queue, with TCP underneath.
+//! The limits guard against regressions in the model. `weir-bench` measures the real targets.
+
+mod model;
+mod network;
+
+use self::model::{Scenario, run_scenario};
+
+#[track_caller]
+fn check_scenario(scenario: Scenario, max_delay_ms: f64, min_utilization: f64) {
+    let outcomes: Vec<_> = (1..=3).map(|seed| run_scenario(&scenario, seed)).collect();
+    println!("{outcomes:.2?}");
+    for outcome in outcomes {
+        let is_met = outcome.p99_delay_ms <= max_delay_ms && outcome.utilization >= min_utilization;
+        assert!(is_met && outcome.fairness > 0.5, "{outcome:?}");
+    }
+}
+
+const HOTEL: Scenario = Scenario {
+    rates_mbit: &[5.0],
+    rtt_ms: 80,
+    queue_ms: 500,
+    jitter_ms: 0,
+    loss: 0.0,
+    shaper_burst_bytes: 0.0,
+    route_change: None,
+    scheduling_ms: (20.0, 0.5),
+    start_times: &[0],
+    competitor: 0..0,
+    keystroke_interval_ms: 30,
+    seconds: 30,
+    warmup_seconds: 0,
+    is_paced: true,
+};
+const BACKBONE: Scenario =
+    Scenario { rates_mbit: &[100.0], rtt_ms: 50, queue_ms: 100, keystroke_interval_ms: 5, seconds: 20, ..HOTEL };
+const SHIP: Scenario =
+    Scenario { rates_mbit: &[2.0], rtt_ms: 700, queue_ms: 1000, keystroke_interval_ms: 100, seconds: 120, ..HOTEL };
+const CELLULAR: Scenario =
+    Scenario { rates_mbit: &[2.0, 20.0], rtt_ms: 60, queue_ms: 300, loss: 0.01, seconds: 40, ..HOTEL };
+
+#[test]
+fn backbone_queue_stays_short() {
+    check_scenario(BACKBONE, 4.0, 0.9);
+}
+
+#[test]
+fn backbone_is_shared_by_three_links() {
+    check_scenario(Scenario { start_times: &[0, 0, 0], ..BACKBONE }, 8.0, 0.9);
+}
+
+#[test]
+fn hotel_queue_stays_short() {
+    check_scenario(HOTEL, 12.0, 0.9);
+}
+
+#[test]
+fn hotel_queue_fills_without_pacing() {
+    assert!(run_scenario(&Scenario { is_paced: false, ..HOTEL }, 1).p99_delay_ms > 450.0);
+}
+
+#[test]
+fn hotel_is_shared_by_links_that_start_together() {
+    check_scenario(Scenario { start_times: &[0, 0], ..HOTEL }, 25.0, 0.9);
+}
+
+#[test]
+fn hotel_is_shared_with_late_links() {
+    check_scenario(Scenario { start_times: &[0, 5, 11], seconds: 45, ..HOTEL }, 45.0, 0.9);
+}
+
+#[test]
+fn ship_queue_stays_short() {
+    check_scenario(SHIP, 30.0, 0.9);
+}
+
+#[test]
+fn ship_is_shared_by_links_that_start_together() {
+    check_scenario(Scenario { start_times: &[0, 0], ..SHIP }, 60.0, 0.9);
+}
+
+/// One cell takes 70 ms.
+#[test]
+fn narrowband_queue_stays_below_a_second() {
+    let scenario = Scenario { rates_mbit: &[0.128], rtt_ms: 600, queue_ms: 5000, keystroke_interval_ms: 400, ..SHIP };
+    check_scenario(scenario, 1000.0, 0.9);
+}
+
+#[test]
+fn long_path_is_filled() {
+    check_scenario(Scenario { rtt_ms: 200, seconds: 60, ..BACKBONE }, 10.0, 0.92);
+}
+
+#[test]
+fn multi_gigabit_path_is_filled() {
+    check_scenario(Scenario { rates_mbit: &[5000.0], rtt_ms: 250, warmup_seconds: 10, ..BACKBONE }, 30.0, 0.95);
+}
+
+#[test]
+fn jitter_is_not_taken_for_a_queue() {
+    check_scenario(Scenario { rates_mbit: &[30.0], rtt_ms: 30, jitter_ms: 8, ..HOTEL }, 25.0, 0.8);
+}
+
+#[test]
+fn hosts_that_stall_half_of_the_time_fill_the_link() {
+    check_scenario(Scenario { scheduling_ms: (4.0, 4.0), ..BACKBONE }, 35.0, 0.82);
+}
+
+/// A shaper passes bursts at line rate, so the start overshoots.
+#[test]
+fn token_bucket_shaper_keeps_a_short_queue_after_the_start() {
+    check_scenario(Scenario { shaper_burst_bytes: 30_000.0, warmup_seconds: 3, ..HOTEL }, 60.0, 0.9);
+}
+
+/// A drop to a tenth leaves one bandwidth-delay product in the queue, which takes 540 ms to drain.
+#[test]
+fn rate_steps_are_followed_under_loss() {
+    check_scenario(CELLULAR, 750.0, 0.88);
+}
+
+#[test]
+fn longer_route_becomes_the_base_delay() {
+    check_scenario(Scenario { route_change: Some((5, 30)), seconds: 45, warmup_seconds: 18, ..HOTEL }, 20.0, 0.9);
+}
+
+/// A link that kept pacing would get 6%, with its keystrokes. The model's TCP gains on an earlier flow only slowly.
+#[test]
+fn link_competes_with_cubic_whichever_starts_first() {
+    for competitor in [-20..60, 0..60, 10..60] {
+        check_scenario(Scenario { competitor, seconds: 60, warmup_seconds: 20, ..HOTEL }, 550.0, 0.12);
+    }
+}
+
+#[test]
+fn pacing_resumes_after_the_competitor_has_left() {
+    check_scenario(Scenario { competitor: 0..15, seconds: 45, warmup_seconds: 30, ..HOTEL }, 20.0, 0.9);
+}
