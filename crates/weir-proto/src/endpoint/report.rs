@@ -4,7 +4,11 @@ use std::{fmt, time::Duration};
 
 use weir_directory::Name;
 
-use crate::wire::{Reason, Teardown};
+use super::{Engine, Phase, StreamEvent, StreamKey};
+use crate::{
+    Instant,
+    wire::{Outcome, Reason, Teardown},
+};
 
 /// The same at both ends.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -78,5 +82,72 @@ impl StreamReport {
             received_offset: 0,
             age: Duration::ZERO,
         }
+    }
+}
+
+impl Engine {
+    pub(super) fn report_closed(&mut self, now: Instant, key: StreamKey, outcome: Outcome) {
+        let stream = &self.streams[key];
+        let (kind, reason) = match outcome {
+            Outcome::Complete => (ReportKind::Completed, None),
+            Outcome::Refused(reason) if stream.interruption.is_none() => (ReportKind::Refused, Some(reason)),
+            Outcome::Reset(reason) if stream.phase == Phase::Unsent => (ReportKind::Refused, Some(reason)),
+            Outcome::Refused(reason) | Outcome::Reset(reason) => (ReportKind::Reset, Some(reason)),
+        };
+        // Every reset that no application asked for is a break, and a break is first reported as an interruption.
+        match reason {
+            None => self.resume_stream(now, key),
+            Some(reason) if kind == ReportKind::Reset && reason != Reason::ApplicationReset => {
+                self.interrupt_stream(now, key, &Teardown::new(reason));
+            }
+            Some(_) => {}
+        }
+        let interruption = self.streams[key].interruption.take().map(|cause| *cause);
+        let cause = interruption.filter(|cause| Some(cause.reason) == reason).or(reason.map(Teardown::new));
+        let report = self.create_report(now, key, kind, cause);
+        self.events.push_back(StreamEvent::Closed(key, outcome, report));
+    }
+
+    pub(super) fn interrupt_stream(&mut self, now: Instant, key: StreamKey, cause: &Teardown) {
+        let stream = &mut self.streams[key];
+        if matches!(stream.phase, Phase::Opening | Phase::Open) && stream.interruption.is_none() {
+            stream.interruption = Some(Box::new(cause.clone()));
+            let report = self.create_report(now, key, ReportKind::Interrupted, Some(cause.clone()));
+            self.events.push_back(StreamEvent::Report(key, report));
+        }
+    }
+
+    pub(crate) fn resume_stream(&mut self, now: Instant, key: StreamKey) {
+        if let Some(cause) = self.streams[key].interruption.take() {
+            let report = self.create_report(now, key, ReportKind::Resumed, Some(*cause));
+            self.events.push_back(StreamEvent::Report(key, report));
+        }
+    }
+
+    pub fn describe_stream(&self, now: Instant, key: StreamKey) -> Option<Box<StreamReport>> {
+        let cause = self.streams.get(key).filter(|stream| stream.is_live())?.interruption.as_deref().cloned();
+        let kind = if cause.is_some() { ReportKind::Interrupted } else { ReportKind::Active };
+        Some(self.create_report(now, key, kind, cause))
+    }
+
+    fn create_report(
+        &self,
+        now: Instant,
+        key: StreamKey,
+        kind: ReportKind,
+        cause: Option<Teardown>,
+    ) -> Box<StreamReport> {
+        let stream = &self.streams[key];
+        Box::new(StreamReport {
+            kind,
+            stream_id: stream.id,
+            service: stream.service.clone(),
+            peer: stream.session.and_then(|session| self.sessions.get(session)?.peer.clone()),
+            cause,
+            sent_offset: stream.send.end(),
+            confirmed_offset: stream.send.confirmed_offset(),
+            received_offset: stream.receive.delivered(),
+            age: now - stream.created_at,
+        })
     }
 }

@@ -4,10 +4,7 @@ use std::time::Duration;
 
 use weir_directory::Name;
 
-use super::{
-    Engine, ReportKind, SessionKey, StreamEvent, StreamId, StreamKey, StreamReport, receive_half::ReceiveHalf,
-    send_half::SendHalf,
-};
+use super::{Engine, SessionKey, StreamEvent, StreamId, StreamKey, receive_half::ReceiveHalf, send_half::SendHalf};
 use crate::{
     Instant, TokenBucket,
     budget::Reservation,
@@ -36,6 +33,9 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 /// A stream that stays within this rate and burst uses the interactive lane.
 const INTERACTIVE_RATE: f64 = 16_384.0;
 pub(super) const INTERACTIVE_BURST: usize = 8 << 10;
+/// This much of a large first write shares a cell with the stream's `Ack`. On the bulk lane a reply's headers would wait
+/// for the windows of the session's other streams, which is half a minute at 128 kbit/s.
+const HEAD_SIZE: usize = 896;
 /// Even one byte takes a cell, so a write costs at least this much of the stream's interactive allowance.
 const MIN_WRITE_COST: usize = 128;
 /// Writes up to this size do not draw on the session's allowance, so a burst of requests cannot demote keystrokes.
@@ -77,7 +77,7 @@ pub(crate) struct Stream {
     /// When the stream is reset unless it has opened, or has flushed its data after a local reset.
     pub deadline: Option<(Instant, Reason)>,
     pub(super) is_aborting: bool,
-    created_at: Instant,
+    pub(super) created_at: Instant,
 
     reservation: Reservation,
     /// What the driver may be reading from the socket, possibly on another thread. It stays reserved until written.
@@ -265,14 +265,22 @@ impl Engine {
             && session_allowance.as_mut().is_none_or(|allowance| allowance.refill(now) >= cost);
         // Optimistic data must not overtake its `Open`.
         let lane = if is_sparse || stream.phase != Phase::Open { Lane::Interactive } else { Lane::Bulk };
+        let mut head_size = 0;
         if is_sparse {
             stream.interactive_allowance.spend(cost);
             session_allowance.into_iter().for_each(|allowance| allowance.spend(cost));
         } else {
+            if let Some(allowance) = session_allowance.filter(|_| stream.send.end() == 0)
+                && allowance.refill(now) >= HEAD_SIZE
+            {
+                allowance.spend(HEAD_SIZE);
+                head_size = data.len().min(HEAD_SIZE);
+                stream.send.append(&data[..head_size], Lane::Interactive);
+            }
             stream.interactive_allowance.refill(now);
             stream.interactive_allowance.clear();
         }
-        stream.send.append(data, lane);
+        stream.send.append(&data[head_size..], lane);
         stream.release_surplus();
         self.schedule_stream(now, key);
     }
@@ -388,71 +396,6 @@ impl Engine {
         }
         self.detach_stream(key);
         self.streams.remove(key);
-    }
-
-    fn report_closed(&mut self, now: Instant, key: StreamKey, outcome: Outcome) {
-        let stream = &self.streams[key];
-        let (kind, reason) = match outcome {
-            Outcome::Complete => (ReportKind::Completed, None),
-            Outcome::Refused(reason) if stream.interruption.is_none() => (ReportKind::Refused, Some(reason)),
-            Outcome::Reset(reason) if stream.phase == Phase::Unsent => (ReportKind::Refused, Some(reason)),
-            Outcome::Refused(reason) | Outcome::Reset(reason) => (ReportKind::Reset, Some(reason)),
-        };
-        // Every reset that no application asked for is a break, and a break is first reported as an interruption.
-        match reason {
-            None => self.resume_stream(now, key),
-            Some(reason) if kind == ReportKind::Reset && reason != Reason::ApplicationReset => {
-                self.interrupt_stream(now, key, &Teardown::new(reason));
-            }
-            Some(_) => {}
-        }
-        let interruption = self.streams[key].interruption.take().map(|cause| *cause);
-        let cause = interruption.filter(|cause| Some(cause.reason) == reason).or(reason.map(Teardown::new));
-        let report = self.create_report(now, key, kind, cause);
-        self.events.push_back(StreamEvent::Closed(key, outcome, report));
-    }
-
-    pub(super) fn interrupt_stream(&mut self, now: Instant, key: StreamKey, cause: &Teardown) {
-        let stream = &mut self.streams[key];
-        if matches!(stream.phase, Phase::Opening | Phase::Open) && stream.interruption.is_none() {
-            stream.interruption = Some(Box::new(cause.clone()));
-            let report = self.create_report(now, key, ReportKind::Interrupted, Some(cause.clone()));
-            self.events.push_back(StreamEvent::Report(key, report));
-        }
-    }
-
-    pub(crate) fn resume_stream(&mut self, now: Instant, key: StreamKey) {
-        if let Some(cause) = self.streams[key].interruption.take() {
-            let report = self.create_report(now, key, ReportKind::Resumed, Some(*cause));
-            self.events.push_back(StreamEvent::Report(key, report));
-        }
-    }
-
-    pub fn describe_stream(&self, now: Instant, key: StreamKey) -> Option<Box<StreamReport>> {
-        let cause = self.streams.get(key).filter(|stream| stream.is_live())?.interruption.as_deref().cloned();
-        let kind = if cause.is_some() { ReportKind::Interrupted } else { ReportKind::Active };
-        Some(self.create_report(now, key, kind, cause))
-    }
-
-    fn create_report(
-        &self,
-        now: Instant,
-        key: StreamKey,
-        kind: ReportKind,
-        cause: Option<Teardown>,
-    ) -> Box<StreamReport> {
-        let stream = &self.streams[key];
-        Box::new(StreamReport {
-            kind,
-            stream_id: stream.id,
-            service: stream.service.clone(),
-            peer: stream.session.and_then(|session| self.sessions.get(session)?.peer.clone()),
-            cause,
-            sent_offset: stream.send.end(),
-            confirmed_offset: stream.send.confirmed_offset(),
-            received_offset: stream.receive.delivered(),
-            age: now - stream.created_at,
-        })
     }
 
     pub(super) fn signal_ready(&mut self, key: StreamKey) {

@@ -7,9 +7,20 @@ use weir_proto::{
     endpoint::ReportKind,
     wire::{Outcome, Reason},
 };
-use weir_sim::{Expectation, Fault, Side, Source, StreamPlan, create_credit_interceptor};
+use weir_sim::{AccessLink, Expectation, Fault, Side, Source, StreamPlan, create_credit_interceptor};
 
 use crate::support::*;
+
+#[test]
+fn the_first_bytes_of_a_reply_do_not_wait_behind_a_download_on_a_slow_link() -> TestResult {
+    let mut topology = create_topology(3);
+    let client = topology.add_client(0, AccessLink::NARROWBAND);
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    let download = simulation.add_stream(StreamPlan::download(client, 0, 1 << 40));
+    run_until(&mut simulation, seconds(15), |it| it.get_stream(download).count_read_bytes() > 10_000)?;
+    let reply = simulation.add_stream(StreamPlan::download(client, 0, 100_000));
+    run_until(&mut simulation, seconds(4), |it| it.get_stream(reply).count_read_bytes() > 0)
+}
 
 #[test]
 fn transfers_in_both_directions_complete_over_every_worker_count() -> TestResult {

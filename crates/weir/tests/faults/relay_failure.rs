@@ -129,6 +129,24 @@ fn check_reset(fault: Fault, hop_index: usize, (options, stream_count): Traffic,
     });
 }
 
+/// Neither TCP nor the client has measured the longer path when the relay fails.
+fn check_resumption_after_rtt_rise(fault: Fault, hop_index: usize, (options, stream_count): Traffic, rtt_ms: u64) {
+    run_scenario("", |mut scenario| {
+        let link = scenario.add_access_link(0, create_link_config(10.0, 4));
+        let load = scenario.start_load(0, options);
+        scenario.wait_for_streams(0, stream_count);
+        let relay = scenario.get_node(&scenario.wait_for_path(0)[hop_index]);
+        [link.forward, link.reverse].iter().for_each(|it| it.set_config(create_link_config(10.0, rtt_ms)).unwrap());
+        fault.inject(&scenario, relay);
+        let failed_at = SystemTime::now();
+        let breaks =
+            assert_reported_breaks(scenario.get_client(0), scenario.get_node("connector-0"), stream_count, RESUMED);
+        assert_timely_interruptions(&format!("RTT rise to {rtt_ms} ms, hop {hop_index}"), &breaks, failed_at);
+        load.assert_success();
+        assert_eq!(scenario.assert_valid_history().reset_stream_count, 0);
+    });
+}
+
 /// Defines a module with one test for each position of the failed relay.
 macro_rules! test_each_position {
     ($($module:ident: $check:ident($fault:ident, $traffic:ident, $access_rtt_ms:literal);)*) => {$(
@@ -165,6 +183,7 @@ test_each_position! {
     idle_streams_resume_after_an_outbound_cut: check_resumption(CutOutbound, IDLE, 20);
     busy_streams_resume_after_an_outbound_cut: check_resumption(CutOutbound, BUSY, 20);
     satellite_streams_resume_after_a_black_hole: check_resumption(BlackHole, BUSY, 700);
+    streams_resume_after_an_rtt_rise_and_a_black_hole: check_resumption_after_rtt_rise(BlackHole, BUSY, 700);
     streams_with_no_other_path_are_reset_after_a_kill: check_reset(Kill, BUSY, 20);
     streams_with_no_other_path_are_reset_after_a_pause: check_reset(Pause, IDLE, 20);
     satellite_streams_with_no_other_path_are_reset: check_reset(BlackHole, BUSY, 700);
