@@ -13,10 +13,10 @@ use crate::{
     Instant,
     endpoint::{
         CircuitKey, SessionKey,
-        timeouts::{RECONNECT_TIMEOUT, RESUME_TIMEOUT},
+        timeouts::{RECONNECT_TIMEOUT, RESUME_TIMEOUT, estimate_failure_time},
     },
     handshake::CONNECTOR_HOP_INDEX,
-    link::LinkId,
+    link::{Link, LinkId},
     time::Backoff,
     wire::{CloseReason, Notice, Reason, Teardown},
 };
@@ -25,11 +25,18 @@ use crate::{
 /// probably accepted.
 const ACTIVATION_GRACE: Duration = Duration::from_millis(300);
 
+/// A queue this long is probably full and dropping packets.
+const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(600);
 /// Idle sessions leave a failed or draining relay within this time. All at once, their activations would queue ahead of
 /// other sessions' keystrokes at the connector. See `journal/failover-storm.md`.
 const IDLE_MOVE_SPREAD: Duration = Duration::from_millis(900);
 /// A session is idle if it received nothing for this long before the failure, and has nothing to deliver.
 const IDLE_THRESHOLD: Duration = Duration::from_secs(2);
+
+/// Returns the earliest time of the failure behind a teardown that has just crossed `link`, through any queue on it.
+pub(super) fn date_teardown(now: Instant, link: &Link<CircuitKey>, teardown: &Teardown) -> Instant {
+    estimate_failure_time(now, teardown) - link.rtt().saturating_sub(link.min_rtt().unwrap_or_default() / 2)
+}
 
 impl Client {
     pub(super) fn handle_circuit_lost(
@@ -74,11 +81,16 @@ impl Client {
         self.entries.record_silence(now, &link.peer().name);
         let teardown = link.create_teardown(now, Reason::ClientLinkSilent, CloseReason::Silent);
         let failed_at = now - teardown.silence();
+        // On a congested link, a pong can wait seconds for a retransmission although no relay has failed. The streams
+        // could not resume before the deadline, so they are held as in an outage, and the connector's answer decides.
+        let is_congested = teardown.silence() + link.rtt() > RESUME_TIMEOUT
+            || link.min_rtt().is_some_and(|min_rtt| link.rtt() > min_rtt + CONGESTED_QUEUE_DELAY);
+        let timeout = if is_congested { self.get_roaming_hold() } else { RESUME_TIMEOUT };
         let circuits: Vec<_> = link.circuits().collect();
         self.defer_replacement(now);
         for key in circuits.into_iter().filter_map(|circuit| self.engine.circuits[circuit].session).collect::<Vec<_>>()
         {
-            self.interrupt_session(now, key, &teardown, failed_at, RESUME_TIMEOUT);
+            self.interrupt_session(now, key, &teardown, failed_at, timeout);
         }
     }
 

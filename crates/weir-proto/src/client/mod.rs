@@ -20,15 +20,16 @@ pub use self::inspect::{ClientSnapshot, LinkSnapshot, PingResult, SessionSnapsho
 use self::{
     builder::CircuitState,
     entries::Entries,
+    failover::date_teardown,
     inspect::Ping,
     routing::{Request, Route},
     sessions::SessionState,
 };
 use crate::{
     Instant, Node,
-    endpoint::{CircuitKey, EndpointNode, Engine, SessionKey, StreamEvent, StreamKey, timeouts::estimate_failure_time},
+    endpoint::{CircuitKey, EndpointNode, Engine, SessionKey, StreamEvent, StreamKey},
     handshake::StaticKey,
-    link::{Connection, Incoming, Link, LinkEvent, LinkId, LinkTable, Tuning},
+    link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
     wire::{CloseReason, Lane, Message, Payload, Reason, Teardown, Violation, get_body, read_message},
 };
 
@@ -252,11 +253,7 @@ impl Node for Client {
             Incoming::Violated { circuit, violation } => failure = Some((circuit, violation.into())),
             Incoming::Notice { circuit, notice } => self.handle_notice(now, circuit, notice),
             Incoming::Destroyed { circuits, teardown } => {
-                // Any queue may be in this direction.
-                let get_travel_time =
-                    |link: &Link<_>| link.rtt().saturating_sub(link.min_rtt().unwrap_or_default() / 2);
-                let travel_time = self.links.get(link).map_or(Duration::ZERO, get_travel_time);
-                let failed_at = estimate_failure_time(now, &teardown) - travel_time;
+                let failed_at = self.links.get(link).map_or(now, |link| date_teardown(now, link, &teardown));
                 circuits.into_iter().for_each(|circuit| self.handle_circuit_lost(now, circuit, &teardown, failed_at));
             }
             Incoming::Welcome { .. } => self.handle_welcome(link),
@@ -284,7 +281,7 @@ impl Node for Client {
                     _ => Reason::ClientLinkLost,
                 };
                 let teardown = link.create_teardown(now, circuit_reason, reason);
-                let failed_at = estimate_failure_time(now, &teardown).min(now - link.rtt() / 2);
+                let failed_at = date_teardown(now, &link, &teardown);
                 link.circuits().for_each(|circuit| self.handle_circuit_lost(now, circuit, &teardown, failed_at));
             }
         }

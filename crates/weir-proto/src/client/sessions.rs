@@ -261,7 +261,7 @@ impl Client {
             epoch: session.epoch,
             is_new: !state.is_established,
             rtt_us: to_u32(rtt.as_micros()),
-            cause: session.interruption.as_ref().map(|interruption| interruption.cause.reason),
+            cause: session.interruption.as_ref().map(|interruption| Box::new(interruption.cause.clone())),
         };
         tracing::debug!(event = "circuit_activated", relays = ?path.relays, connector = %path.connector);
         let (link, has_streams) = (circuit_state.link, !session.streams.is_empty());

@@ -193,7 +193,7 @@ impl Connector {
         key: SessionKey,
         epoch: u32,
         rtt_us: u32,
-        cause: Option<Reason>,
+        cause: Option<Box<Teardown>>,
     ) -> Result<(), Violation> {
         if self.engine.circuits[circuit].session.is_some_and(|carried| carried != key) {
             return Err(Violation::UnexpectedMessage);
@@ -203,8 +203,8 @@ impl Connector {
             return Ok(());
         }
         // The client may notice a break first. Both ends report it all the same.
-        if let Some(reason) = cause {
-            self.engine.interrupt_session(now, key, &Teardown::new(reason), now, RESUME_TIMEOUT);
+        if let Some(cause) = cause {
+            self.engine.interrupt_session(now, key, &cause, now, RESUME_TIMEOUT);
         }
         let session = &mut self.engine.sessions[key];
         (session.epoch, session.rtt, session.interruption) = (epoch, Duration::from_micros(rtt_us.into()), None);

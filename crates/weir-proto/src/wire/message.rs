@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use weir_directory::Name;
 
-use super::{Outcome, Reason, Violation};
+use super::{Outcome, Teardown, Violation};
 
 /// In `received` and `confirmed`, a FIN counts as one byte after the data.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +49,7 @@ pub enum Message<'a> {
         epoch: u32,
         is_new: bool,
         rtt_us: u32,
-        cause: Option<Reason>,
+        cause: Option<Box<Teardown>>,
     },
     /// The connector gave up the streams with an index below `dropped_below`. All others have resumed.
     Activated {

@@ -105,7 +105,8 @@ pub fn draw_body(rng: &mut StdRng) -> Vec<u8> {
             19..21 => Message::End { stream, outcome, confirmed: first },
             21..23 => Message::EndAck { stream },
             23..25 => {
-                let (session, cause) = ([stream as u8 / 4; 16], rng.random_bool(0.5).then_some(reason));
+                let (session, cause) =
+                    ([stream as u8 / 4; 16], rng.random_bool(0.5).then(|| Box::new(Teardown::new(reason))));
                 Message::Activate { session, epoch: first as u32, is_new: flag, rtt_us: second as u32, cause }
             }
             25 => Message::Activated { epoch: first as u32, is_known: flag, dropped_below: second },
