@@ -362,10 +362,12 @@ impl<T: Copy> Link<T> {
     fn count_waiting(&self, counts: &mut WaitCounts) {
         for (_, circuit) in &self.circuits {
             for lane in Lane::ALL.into_iter().filter(|&lane| circuit.lanes[lane as usize].has_cells) {
-                let count = match (circuit.lanes[lane as usize].sender.get_permit(&self.sender, lane), self.bulk_limit)
-                {
+                let state = &circuit.lanes[lane as usize];
+                let count = match (state.sender.get_permit(&self.sender, lane), self.bulk_limit) {
                     (Permit::WaitForLaneCredit, _) => &mut counts.circuit_credit,
                     (Permit::WaitForLinkCredit, _) => &mut counts.link_credit,
+                    // A larger initial window takes effect with the lane's next `Credit`.
+                    _ if !state.is_scheduled && !state.is_parked => &mut counts.circuit_credit,
                     (_, BulkLimit::Pacing) if lane == Lane::Bulk => &mut counts.pacing,
                     (_, BulkLimit::Bandwidth) if lane == Lane::Bulk => &mut counts.bandwidth_limit,
                     _ => &mut counts.socket,

@@ -126,6 +126,7 @@ fn measure_long_link_goodput(circuit_count: usize, rtt_ms: u64, pacing: bool) ->
     topology.add_connector(1, 0);
     let clients: Vec<_> = (0..4).map(|_| topology.add_client(0, AccessLink::new(1_000_000_000, millis(2)))).collect();
     let (mut simulation, _) = start_simulation(topology, 1)?;
+    simulation.steps_per_conservation_check = 1000;
     simulation.run_for(seconds(2))?;
     let add_download = |index: usize| {
         let plan = StreamPlan::download(clients[index % clients.len()], 0, 1 << 40);

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::net::TcpSocket;
+use tokio::{io::AsyncReadExt, net::TcpSocket};
 use weir_lab::{DuplexLink, LinkConfig};
 use weir_load::{Access, History, Network, Report, Workload, report::StreamClass, run_workload};
 use weir_proto::wire::{BODY_SIZE, CELL_SIZE, Frame, Message};
@@ -207,27 +207,31 @@ fn measure_a_stalled_download() {
 #[test]
 #[ignore = "a measurement"]
 fn measure_a_long_link() {
-    for rtt_ms in [100, 250] {
+    // 4 MiB is Linux's default limit on a send buffer.
+    for (rtt_ms, buffer_mib) in [(100, 128), (250, 128), (250, 4)] {
         run_scenario(&format!("{} --clients 2", get_one_link_arguments()), |mut scenario| {
-            set_socket_buffer_limit(&scenario, 128 << 20);
+            set_socket_buffer_limit(&scenario, buffer_mib << 20);
             add_site_link(&mut scenario, create_bottleneck_config(2000.0, rtt_ms));
             let options = "--bulk 1000 --circuits 1000 --warmup 12s --loaded 20s --timeout 10s";
             let loads = [0, 1].map(|client_index| scenario.start_load(client_index, options));
             let peaks = sample_relay_peaks(&scenario, Duration::from_secs(22));
             let gbit_s: f64 = loads.into_iter().map(|load| load.finish().summary["goodput_gbit_s"]).sum();
-            println!("measured {rtt_ms} ms link: {gbit_s:.2} Gbit/s, {}", format_memory(&peaks));
+            println!(
+                "measured {rtt_ms} ms link, {buffer_mib} MiB sockets: {gbit_s:.2} Gbit/s, {}",
+                format_memory(&peaks)
+            );
         });
     }
 }
 
-/// Writes to every connection for as long as it takes bytes.
-async fn serve_endless_downloads(port: u16) {
+/// Writes `byte_count` bytes to every connection.
+async fn serve_downloads(port: u16, byte_count: u64) {
     let socket = TcpSocket::new_v4().unwrap();
-    socket.set_send_buffer_size(8 << 10).unwrap();
+    socket.set_send_buffer_size(64 << 10).unwrap();
     socket.bind(([127, 0, 0, 1], port).into()).unwrap();
     let listener = socket.listen(4096).unwrap();
     while let Ok((mut connection, _)) = listener.accept().await {
-        tokio::spawn(async move { tokio::io::copy(&mut tokio::io::repeat(0), &mut connection).await });
+        tokio::spawn(async move { tokio::io::copy(&mut tokio::io::repeat(0).take(byte_count), &mut connection).await });
     }
 }
 
@@ -240,9 +244,9 @@ fn measure_peers_that_never_read() {
     const SERVICE_PORTS: [u16; 3] = [7001, 7002, 7003];
     let services = SERVICE_PORTS.map(|port| format!("--service source-{port}=127.0.0.1:{port}")).join(" ");
     let arguments = format!(
-        "--relays 3 {services} --set relay.total_buffer_limit=256MiB --set relay.max_links_per_identity=64 \
+        "--relays 3 --connectors 2 {services} --set relay.total_buffer_limit=256MiB --set relay.max_links_per_identity=64 \
         --set relay.max_circuits_per_identity=40000 --set connector.max_circuits_per_identity=40000 \
-        --set connector.max_streams_per_identity=40000 --set connector.buffer_limit=4GiB"
+        --set connector.max_streams_per_identity=40000 --set connector.buffer_limit=2GiB"
     );
     run_scenario_on_host(
         |lab| lab.add_host("network").unwrap(),
@@ -250,13 +254,18 @@ fn measure_peers_that_never_read() {
         |scenario| {
             set_socket_buffer_limit(&scenario, 6 << 20);
             let services = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_io().build().unwrap();
-            SERVICE_PORTS.into_iter().for_each(|port| drop(services.spawn(serve_endless_downloads(port))));
+            // The short downloads fit in the kernel and close, which keeps this process below 20,000 descriptors.
+            for (port, byte_count) in SERVICE_PORTS.into_iter().zip([u64::MAX, 96 << 10, 96 << 10]) {
+                services.spawn(serve_downloads(port, byte_count));
+            }
             let identity = scenario.get_client(0).load_identity();
-            let path = ["relay-0", "relay-1", "relay-2", "connector-0"]
-                .map(|name| (name, scenario.get_node(name).load_identity().credential().keys));
+            let load_hop = |name| (name, scenario.get_node(name).load_identity().credential().keys);
+            let paths =
+                ["connector-0", "connector-1"].map(|name| ["relay-0", "relay-1", "relay-2", name].map(load_hop));
             let (entry, barrier, is_done) =
                 (scenario.get_node("relay-0"), Barrier::new(PEER_COUNT + 1), AtomicBool::new(false));
             let run_peer = |peer_index: usize| {
+                let path = paths[peer_index % paths.len()];
                 let mut peer = RawClient::connect(entry, &identity).unwrap();
                 let build_circuit = |_| {
                     (0..)
@@ -287,8 +296,10 @@ fn measure_peers_that_never_read() {
                 (0..PEER_COUNT).for_each(|peer_index| drop(scope.spawn(move || run_peer(peer_index))));
                 barrier.wait();
                 let peaks = sample_relay_peaks(&scenario, Duration::from_secs(35));
-                let stream_count = scenario.get_node("connector-0").read_metric("weir_connector_streams");
                 is_done.store(true, Relaxed);
+                let count_opened =
+                    |node: &&Node| node.read_metric("weir_connector_stream_events_total{event=\"stream_opened\"}");
+                let stream_count: f64 = scenario.select_nodes("connector").iter().map(count_opened).sum();
                 println!("measured peers that never read: {stream_count} streams, {}", format_memory(&peaks));
             });
         },
