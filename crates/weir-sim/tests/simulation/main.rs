@@ -8,6 +8,7 @@ mod failure;
 mod fairness;
 mod growth;
 mod integrity;
+mod limits;
 mod memory;
 mod paths;
 mod robustness;

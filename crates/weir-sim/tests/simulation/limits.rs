@@ -1,0 +1,131 @@
+//! Limits per service and per identity, and the counts that say which limit a lane waits for.
+
+use weir_directory::Role;
+use weir_proto::{
+    connector::ServiceLimits,
+    link::WaitCounts,
+    wire::{CloseReason, Outcome, Reason},
+};
+use weir_sim::{AccessLink, Expectation, Failure, Fault, HostId, Simulation, StreamPlan, Topology, get_service_name};
+
+use crate::{
+    credit::disable_pacing,
+    support::{raw_client::RawClient, *},
+};
+
+/// Opens one stream from each of `clients` in turn, and returns the outcome of each that has closed.
+fn open_streams(simulation: &mut Simulation, clients: &[HostId]) -> Result<Vec<Option<Outcome>>, Failure> {
+    simulation.expectation = Expectation::Safety;
+    let mut outcomes = Vec::new();
+    for &client in clients {
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1), 100));
+        simulation.run_for(seconds(3))?;
+        outcomes.push(simulation.get_stream(handle).client.as_ref().unwrap().outcome);
+    }
+    Ok(outcomes)
+}
+
+#[test]
+fn a_service_refuses_streams_beyond_max_streams() -> TestResult {
+    let mut topology = create_topology(3);
+    let limits = ServiceLimits { max_streams: 2, ..ServiceLimits::default() };
+    topology.connector_config.services.insert(get_service_name(0), limits);
+    let other_client = topology.add_client(0, AccessLink::BROADBAND);
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    let outcomes = open_streams(&mut simulation, &[client, client, other_client])?;
+    assert_eq!(outcomes, [None, None, Some(Outcome::Refused(Reason::ServiceLimit))]);
+    Ok(())
+}
+
+#[test]
+fn streams_beyond_max_pending_connects_wait_their_turn() -> TestResult {
+    let mut topology = create_topology(3);
+    let limits = ServiceLimits { max_pending_connects: 2, ..ServiceLimits::default() };
+    topology.connector_config.services.insert(get_service_name(0), limits);
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    for _ in 0..6 {
+        simulation.add_stream(StreamPlan { accept_delay: seconds(1), ..StreamPlan::download(client, 0, 1000) });
+    }
+    simulation.run_for(millis(500))?;
+    for expected_count in [2, 4, 6] {
+        simulation.run_for(seconds(1))?;
+        assert_eq!(simulation.streams().iter().filter(|stream| stream.service.is_some()).count(), expected_count);
+    }
+    Ok(())
+}
+
+#[test]
+fn one_identity_at_its_stream_limit_does_not_affect_another() -> TestResult {
+    let mut topology = create_topology(3);
+    topology.connector_config.max_streams_per_identity = 2;
+    let other_client = topology.add_client(0, AccessLink::BROADBAND);
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    let outcomes = open_streams(&mut simulation, &[client, client, client, other_client])?;
+    assert_eq!(outcomes, [None, None, Some(Outcome::Refused(Reason::IdentityLimit)), None]);
+    Ok(())
+}
+
+#[test]
+fn relays_and_connectors_limit_the_circuits_of_one_identity() -> TestResult {
+    for (relay_limit, connector_limit) in [(2, 100), (100, 2)] {
+        let mut topology = create_topology(3);
+        topology.relay_config.max_circuits_per_identity = relay_limit;
+        topology.connector_config.max_circuits_per_identity = connector_limit;
+        let other_host = topology.add_client(0, AccessLink::BROADBAND);
+        let (mut simulation, host) = start_simulation(topology, 1)?;
+        // The identities' own client processes must hold none of the circuits.
+        [host, other_host].into_iter().try_for_each(|host| simulation.inject_fault(Fault::Crash(host)))?;
+        // The first two links share the identity's limit.
+        let mut peers = [host, host, other_host].map(|host| RawClient::connect_as_host(&mut simulation, host));
+        let refusals = [0, 1, 1, 2].map(|index| peers[index].build_full_circuit(&mut simulation).err());
+        assert_eq!(refusals, [None, None, Some(Reason::IdentityLimit), None]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_link_beyond_an_identitys_limit_replaces_its_quietest_one() -> TestResult {
+    let mut topology = create_topology(3);
+    topology.relay_config.max_links_per_identity = 2;
+    let (mut simulation, host) = start_simulation(topology, 1)?;
+    simulation.inject_fault(Fault::Crash(host))?;
+    let mut peers = [(); 3].map(|()| RawClient::connect_as_host(&mut simulation, host));
+    peers.iter_mut().for_each(|peer| peer.await_replies(&mut simulation));
+    assert_eq!(peers.map(|peer| peer.close_reason), [Some(CloseReason::Replaced), None, None]);
+    Ok(())
+}
+
+/// Returns the highest count of each kind at any relay, while one client downloads.
+fn sample_wait_counts(topology: Topology) -> Result<WaitCounts, Failure> {
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    simulation.add_stream(StreamPlan::download(client, 0, 1 << 40));
+    simulation.run_for(seconds(3))?;
+    let mut peak = WaitCounts::default();
+    for relay in simulation.topology().select_hosts(Role::Relay).into_iter().cycle().take(30) {
+        simulation.run_for(millis(30))?;
+        let counts = simulation.get_relay_workers(relay).next().unwrap().collect_statistics().waiting;
+        peak.circuit_credit = peak.circuit_credit.max(counts.circuit_credit);
+        peak.pacing = peak.pacing.max(counts.pacing);
+        peak.bandwidth_limit = peak.bandwidth_limit.max(counts.bandwidth_limit);
+        peak.socket = peak.socket.max(counts.socket);
+    }
+    Ok(peak)
+}
+
+#[test]
+fn wait_counts_name_the_limit_that_holds_a_lane() -> TestResult {
+    let counts = sample_wait_counts(create_topology(3))?;
+    assert_eq!((counts.pacing, counts.bandwidth_limit), (1, 0), "{counts:?}");
+
+    let mut topology = create_topology(3);
+    disable_pacing(&mut topology);
+    topology.relay_config.circuit_buffer_limit = 32 << 10;
+    topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(2_000_000, millis(10)));
+    let counts = sample_wait_counts(topology.clone())?;
+    assert_eq!((counts.circuit_credit, counts.socket, counts.pacing), (1, 1, 0), "{counts:?}");
+
+    topology.relay_config.bandwidth_limit = Some(100_000);
+    let counts = sample_wait_counts(topology)?;
+    assert_eq!((counts.bandwidth_limit, counts.pacing), (1, 0), "{counts:?}");
+    Ok(())
+}
