@@ -297,9 +297,8 @@ fn measure_peers_that_never_read() {
                 barrier.wait();
                 let peaks = sample_relay_peaks(&scenario, Duration::from_secs(35));
                 is_done.store(true, Relaxed);
-                let count_opened =
-                    |node: &&Node| node.read_metric("weir_connector_stream_events_total{event=\"stream_opened\"}");
-                let stream_count: f64 = scenario.select_nodes("connector").iter().map(count_opened).sum();
+                let count_opened = |node: &&Node| node.read_events("stream_opened").len();
+                let stream_count: usize = scenario.select_nodes("connector").iter().map(count_opened).sum();
                 println!("measured peers that never read: {stream_count} streams, {}", format_memory(&peaks));
             });
         },
