@@ -102,6 +102,7 @@ pub struct LinkTable<T> {
     events: VecDeque<(LinkId, LinkEvent<T>)>,
     timers: TimerQueue<LinkId>,
     silence_suppressed_until: Instant,
+    timers_handled_at: Instant,
     bandwidth: Option<TokenBucket>,
     /// Links that wait for `bandwidth`, served in turn.
     bandwidth_queue: VecDeque<LinkId>,
@@ -118,6 +119,7 @@ impl<T: Copy> LinkTable<T> {
             events: VecDeque::new(),
             timers: TimerQueue::default(),
             silence_suppressed_until: Instant::ZERO,
+            timers_handled_at: Instant::ZERO,
             bandwidth: bandwidth_limit.map(create_bucket),
             bandwidth_queue: VecDeque::new(),
             bandwidth_retry_at: Instant::NEVER,
@@ -428,7 +430,10 @@ impl<T: Copy> LinkTable<T> {
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Instant) {
-        if now - self.timers.next_deadline() > STALL_THRESHOLD {
+        // A deadline that was already past when it was scheduled is no sign of a stall. Counting it would let one
+        // overdue link postpone the detection of silence on all links for as long as it is used.
+        let due_at = self.timers.next_deadline().max(std::mem::replace(&mut self.timers_handled_at, now));
+        if now - due_at > STALL_THRESHOLD {
             self.silence_suppressed_until = now + STALL_THRESHOLD;
         }
         while let Some((deadline, id)) = self.timers.pop_expired(now) {
@@ -515,5 +520,35 @@ fn start_bulk_dial<T>(actions: &mut VecDeque<Action>, now: Instant, id: LinkId, 
         && let Some(purpose) = link.bulk_connection.start_dial(now)
     {
         actions.push_back(Action::Dial(id, Connection::Bulk, Box::new(Dial { purpose, ..Dial::clone(dial) })));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{
+        super::{Tuning, credit::CreditPolicy},
+        *,
+    };
+
+    #[test]
+    fn silence_is_detected_after_a_stall_while_the_link_is_in_use() {
+        let mut table = LinkTable::<()>::new(None);
+        let peer = Peer { name: "peer".parse().unwrap(), role: Role::Relay, signed_credential: None };
+        let options = LinkOptions {
+            credit: CreditPolicy::for_endpoint(),
+            heartbeat_interval: Duration::from_millis(500),
+            silence_grace: Duration::ZERO,
+            max_gossip_size: 0,
+            tuning: Tuning::default(),
+        };
+        let get_time = |milliseconds| Instant::ZERO + Duration::from_millis(milliseconds);
+        let id = table.accept(get_time(0), peer, options, (0, 1));
+        table.handle_timeout(get_time(1000));
+        let closed_at = (5000..10_000).step_by(100).find(|&milliseconds| {
+            table.send_gossip(id, &Gossip::default());
+            table.handle_timeout(get_time(milliseconds));
+            table.get(id).is_none()
+        });
+        assert_eq!(closed_at, Some(5000 + STALL_THRESHOLD.as_millis() as u64));
     }
 }
