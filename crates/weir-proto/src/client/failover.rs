@@ -25,6 +25,8 @@ use crate::{
 /// probably accepted.
 const ACTIVATION_GRACE: Duration = Duration::from_millis(300);
 
+/// An unconfirmed failure's deadline is extended by this much at a time, which covers a brief second silence.
+const UNCONFIRMED_EXTENSION: Duration = Duration::from_secs(1);
 /// A queue this long is probably full and dropping packets.
 const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(600);
 /// Idle sessions leave a failed or draining relay within this time. All at once, their activations would queue ahead of
@@ -88,8 +90,9 @@ impl Client {
         let timeout = if is_congested { self.get_roaming_hold() } else { RESUME_TIMEOUT };
         let circuits: Vec<_> = link.circuits().collect();
         self.defer_replacement(now);
-        for key in circuits.into_iter().filter_map(|circuit| self.engine.circuits[circuit].session).collect::<Vec<_>>()
-        {
+        for circuit in circuits {
+            let Some(key) = self.engine.circuits[circuit].session else { continue };
+            self.sessions[key].silent_circuit.get_or_insert(circuit);
             self.interrupt_session(now, key, &teardown, failed_at, timeout);
         }
     }
@@ -179,10 +182,13 @@ impl Client {
         // Over a slow link, the deadline or the end of the outage can come before the second link is declared silent.
         let is_suspect = interruption.cause.reason == Reason::ClientLinkSilent || now >= interruption.deadline();
         let is_roaming = !self.is_online() || (is_suspect && self.have_links_failed(now, interruption.failed_at));
-        let roaming_hold = self.get_roaming_hold();
+        let (roaming_hold, is_unconfirmed) = (self.get_roaming_hold(), self.is_failure_unconfirmed(key));
         let Some(interruption) = &mut self.engine.sessions[key].interruption else { return true };
         if is_roaming {
             interruption.timeout = roaming_hold;
+        }
+        if is_unconfirmed && now >= interruption.deadline() {
+            interruption.timeout = (now - interruption.failed_at + UNCONFIRMED_EXTENSION).min(roaming_hold);
         }
         let is_answer_due = self.sessions[key].activation_sent_at.is_some();
         if now < interruption.deadline() + if is_answer_due { ACTIVATION_GRACE } else { Duration::ZERO } {
@@ -197,6 +203,21 @@ impl Client {
         }
         self.abandon_session(now, key, reason);
         false
+    }
+
+    /// Whether congestion may be all that interrupted the session, in which case the connector has no deadline running.
+    /// That is so if the silent link has revived with its circuit, or an `Activate` is on its way around that link's
+    /// relay. The connector's answer then decides.
+    fn is_failure_unconfirmed(&self, key: SessionKey) -> bool {
+        let (session, state) = (&self.engine.sessions[key], &self.sessions[key]);
+        let Some(circuit) = state.silent_circuit.filter(|&circuit| self.circuits.contains_key(circuit)) else {
+            return false;
+        };
+        let entry = self.circuits[circuit].path.as_ref().map(|path| &path.relays[0]);
+        let is_bypassed = state.activation_sent_at.is_some()
+            && session.circuit.is_some_and(|active| self.is_circuit_usable(active))
+            && entry.is_some_and(|entry| !state.relays.contains(entry));
+        is_bypassed || self.is_circuit_usable(circuit)
     }
 
     fn get_roaming_hold(&self) -> Duration {

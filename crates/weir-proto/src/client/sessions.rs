@@ -7,7 +7,6 @@ use weir_directory::{Name, path::Path};
 
 use super::{
     Client, Route,
-    blame::SHORT_PENALTY,
     builder::{CircuitState, Stage},
 };
 use crate::{
@@ -19,6 +18,8 @@ use crate::{
 
 /// After a failover, the new standby is built within one to two times this, which spreads a storm of rebuilds.
 const STANDBY_REBUILD_DELAY: Duration = Duration::from_millis(500);
+/// Heartbeats find a failed relay sooner. This is for one that withholds cells, and must not expire in a long queue.
+const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct SessionState {
     pub route: Route,
@@ -47,6 +48,8 @@ pub(super) struct SessionState {
     pub relay_failure: Option<(Instant, Instant)>,
     /// An idle session stays off its standby until then, so that a relay's sessions do not all move at once.
     pub move_at: Instant,
+    /// The circuit whose silent link caused the interruption. No relay has confirmed such a failure.
+    pub silent_circuit: Option<CircuitKey>,
     pub activated_at: Instant,
     /// The relays of the last activation.
     pub relays: Vec<Name>,
@@ -75,6 +78,7 @@ impl Client {
             review_backoff: Backoff::default(),
             relay_failure: None,
             move_at: now,
+            silent_circuit: None,
             activated_at: now,
             relays: Vec::new(),
             offline_at: None,
@@ -197,7 +201,7 @@ impl Client {
         }
         let (session, state) = (&self.engine.sessions[key], &self.sessions[key]);
         if let (Some(sent_at), Some(circuit)) = (state.activation_sent_at, session.circuit)
-            && now - sent_at > SHORT_PENALTY + 2 * session.rtt
+            && now - sent_at > ACTIVATION_TIMEOUT + 2 * session.rtt
             && self.is_circuit_usable(circuit)
             && self.links.get(self.circuits[circuit].link).is_some_and(|link| !link.is_overdue(now))
         {
@@ -252,10 +256,6 @@ impl Client {
         (state.activated_at, state.is_activation_stalled, state.relays) = (now, false, path.relays.to_vec());
         (session.peer, session.rtt) = (Some(path.connector.clone()), *rtt);
         session.epoch += 1;
-        // The silent link has revived with its circuit, so no relay has failed and the answer is worth waiting for.
-        if let Some(interruption) = session.interruption.as_mut().filter(|_| session.circuit == Some(circuit)) {
-            interruption.timeout = interruption.timeout.max(now - interruption.failed_at + 3 * *rtt);
-        }
         let message = Message::Activate {
             session: session.id,
             epoch: session.epoch,
@@ -290,6 +290,7 @@ impl Client {
         self.engine.confirm_session(now, key, dropped_below);
         let state = &mut self.sessions[key];
         (state.is_established, state.activation_sent_at, state.is_activation_stalled) = (true, None, false);
+        state.silent_circuit = None;
         let state = &self.sessions[key];
         if state.spare.is_none()
             && let Some(index) = state.previous_circuits.iter().position(|&it| self.is_standby_candidate(key, it))

@@ -1,11 +1,12 @@
 //! Failures whose outcome depends on their timing. Each test repeats its fault at many phases of the protocol's timers.
 
-use std::time::Duration;
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use weir_directory::Role;
-use weir_proto::endpoint::ReportKind;
+use weir_proto::{Instant, endpoint::ReportKind};
 use weir_sim::{
-    AccessLink, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StreamHandle, StreamPlan, Topology,
+    AccessLink, Direction, Expectation, Failure, Fault, HostId, Interceptor, Simulation, Source, StreamHandle,
+    StreamPlan, Topology,
 };
 
 use crate::support::*;
@@ -141,5 +142,40 @@ fn a_killed_client_on_a_fast_link_resets_the_service_within_5_seconds() -> TestR
     simulation.schedule_fault(seconds(2), Fault::Crash(client));
     simulation.run_for(seconds(7))?;
     assert_eq!(count_reports(simulation.get_stream(handle).service.as_ref().unwrap(), ReportKind::Reset), 1);
+    Ok(())
+}
+
+/// Holds the cells that `destination` is sent before `release_at`, as a congested relay would. Frames pass.
+fn create_queue_interceptor(destination: HostId, release_at: Instant) -> Interceptor {
+    let queues = Rc::new(RefCell::new(BTreeMap::<_, Vec<_>>::new()));
+    let held_cells = queues.clone();
+    let mut hold_cells = create_cell_interceptor(move |route, _, run| {
+        if route.destination != destination || route.now >= release_at {
+            return run;
+        }
+        held_cells.borrow_mut().entry(route.socket).or_default().push(run);
+        Vec::new()
+    });
+    Box::new(move |route, record| {
+        let released = if route.now >= release_at { queues.borrow_mut().remove(&route.socket) } else { None };
+        released.into_iter().flatten().chain(hold_cells(route, record)).collect()
+    })
+}
+
+/// The entry link stalls although no relay has failed, and every answer from the connector is seconds late.
+#[test]
+fn congestion_on_both_circuits_resets_no_stream() -> TestResult {
+    for (phase, stall) in (0..PHASE_COUNT).flat_map(|phase| [(phase, millis(2900)), (phase, seconds(20))]) {
+        let (mut simulation, client) = start_client(create_topology(6), AccessLink::BROADBAND, phase)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(500), 30));
+        simulation.run_for(seconds(6) + PHASE_STEP * phase)?;
+        let entry = simulation.get_path(handle).unwrap()[0];
+        simulation.inject_fault(Fault::CutPair(entry, client))?;
+        simulation.schedule_fault(stall, Fault::Recover(entry));
+        simulation.interceptor = Some(create_queue_interceptor(client, simulation.now() + seconds(7)));
+        simulation.run_until_closed(seconds(30))?;
+        assert!(count_interruptions(&simulation) > 0 && simulation.get_stream(handle).is_complete(), "phase {phase}");
+    }
     Ok(())
 }
