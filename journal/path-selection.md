@@ -53,3 +53,17 @@ Not built:
 - **Moving sessions off busy relays.** Statuses are refreshed by all clients at once after a failure, which is also when
   relays are busiest, so the moves would feed the storm. Only new circuits follow load. After a rolling restart the relay
   that restarted first had 11,000 circuits and the last ones a few hundred.
+
+## Two more causes, found at full size
+
+With the review in place, a run with 60 relays still had a 99th percentile of 15 to 24 times the best path, with no
+fault and no interruption. The values were few and exact: 13.3 for clients in Virginia, which is a detour through
+Oregon, and none at all for clients in Mumbai. So they came from single connectors and not from clients.
+
+- **A connector measured the regions once, with one sample each, and then waited 5 minutes.** All nodes started together,
+  so its own region could be missing or slow in that sample, and it attached to far relays only. Now each region gets two
+  samples, and a round is repeated after 2, 8 and 32 s while a region is missing. The cause was inferred from the values;
+  the connectors' attachments were not logged.
+- **The second entry relay stayed where the first, blind dial had gone.** Traces of lost sessions showed clients in
+  London with standbys through Sydney. Only the nearest entry was ever improved. Now a region that is clearly nearer than
+  the farther entry is dialed too.

@@ -216,17 +216,18 @@ impl Client {
         let needed_count = if self.sessions.is_empty() { 1 } else { 2 };
         self.retire_surplus_entries(now, needed_count);
         let preferred: Vec<_> = self.entries.list.iter().filter(|entry| self.is_preferred(now, entry)).collect();
-        let nearest_rtt = preferred.iter().map(|entry| self.get_region_rtt(&entry.name)).min();
+        let nearest = preferred.iter().min_by_key(|entry| self.get_region_rtt(&entry.name));
+        let nearest_region = nearest.and_then(|entry| self.get_region(&entry.name)).cloned();
+        // The second entry counts too: a failover moves the sessions to it.
+        let farthest_rtt = preferred.iter().map(|entry| self.get_region_rtt(&entry.name)).max().unwrap_or_default();
         let shares_region =
             matches!(preferred[..], [first, second] if self.get_region(&first.name) == self.get_region(&second.name));
-        let region_in_use = preferred.first().and_then(|entry| self.get_region(&entry.name)).cloned();
         let is_short = preferred.len() < needed_count;
+        let is_better = |region: &Name, rtt: Duration| {
+            Some(region) != nearest_region.as_ref() && (shares_region || is_clearly_lower(rtt, farthest_rtt))
+        };
         let dials: Vec<_> = self.entries.list.iter().map(|it| it.link).filter(|&id| self.is_dialing(id)).collect();
-        let has_nearer_region = self
-            .entries
-            .region_rtts
-            .values()
-            .any(|&rtt| nearest_rtt.is_some_and(|nearest| is_clearly_lower(rtt, nearest)));
+        let has_nearer_region = self.entries.region_rtts.iter().any(|(region, &rtt)| is_better(region, rtt));
         let has_other_region = shares_region && self.directory.contents().regions.iter().nth(1).is_some();
         if !is_short && !has_nearer_region && !has_other_region {
             dials.iter().for_each(|&id| self.links.close(id, CloseReason::Idle));
@@ -234,8 +235,7 @@ impl Client {
         }
         let max_dial_count = if is_short { MAX_CONCURRENT_DIALS } else { 1 };
         let is_improvement = |client: &Self, name: &Name| {
-            let is_better = nearest_rtt.is_some_and(|nearest| is_clearly_lower(client.get_region_rtt(name), nearest))
-                || (has_other_region && client.get_region(name) != region_in_use.as_ref());
+            let is_better = client.get_region(name).is_some_and(|it| is_better(it, client.get_region_rtt(name)));
             is_short || (is_better && !client.is_penalized(now, name))
         };
         if dials.len() < max_dial_count

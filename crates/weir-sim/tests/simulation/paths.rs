@@ -64,3 +64,23 @@ fn session_survives_a_region_outage_and_returns_afterwards() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn second_entry_returns_to_the_second_nearest_region() -> TestResult {
+    let (topology, relays) = create_regions(0);
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    let second_region = &relays[RELAYS_PER_REGION..2 * RELAYS_PER_REGION];
+    for &relay in second_region {
+        simulation.inject_fault(Fault::Crash(relay))?;
+        simulation.schedule_fault(seconds(10), Fault::Recover(relay));
+    }
+    simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(500), 200));
+    simulation.run_for(seconds(60))?;
+    let client_link_count = |relay: &HostId| -> usize {
+        simulation.get_relay_workers(*relay).map(|worker| worker.collect_statistics().client_link_count).sum()
+    };
+    let counts: Vec<usize> =
+        relays.chunks(RELAYS_PER_REGION).map(|it| it.iter().map(client_link_count).sum()).collect();
+    assert_eq!(counts, [1, 1, 0, 0]);
+    Ok(())
+}
