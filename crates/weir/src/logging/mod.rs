@@ -1,17 +1,23 @@
 //! JSON-line logs, written by a background thread so that a slow disk does not delay forwarding.
 
+mod json;
+
 use std::{
     fs::{self, File},
     io::{self, Write},
     path::Path,
     sync::{Mutex, MutexGuard, PoisonError},
     thread::{self, Thread},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result};
-use tracing::level_filters::LevelFilter;
-use tracing_subscriber::{filter::Targets, layer::SubscriberExt};
+use tracing::{Event, Subscriber, level_filters::LevelFilter};
+use tracing_subscriber::{
+    Layer,
+    filter::Targets,
+    layer::{self, SubscriberExt},
+};
 
 use crate::config::LogSettings;
 
@@ -37,13 +43,7 @@ pub fn start(settings: &LogSettings) -> Result<()> {
             thread::sleep(WRITE_INTERVAL);
         }
     })?;
-    let layer = tracing_subscriber::fmt::layer()
-        .json()
-        .flatten_event(true)
-        .with_target(false)
-        .with_current_span(false)
-        .with_span_list(false)
-        .with_writer(move || LineWriter(writer_thread.thread().clone()));
+    let layer = JsonLines(writer_thread.thread().clone());
     let filter = Targets::new().with_default(settings.level.min(LevelFilter::WARN)).with_target("weir", settings.level);
     Ok(tracing::subscriber::set_global_default(tracing_subscriber::registry().with(layer).with(filter))?)
 }
@@ -77,13 +77,14 @@ fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Queues lines for the thread that it holds. The subscriber passes each line in one call.
-struct LineWriter(Thread);
+/// Queues lines for the thread that it holds.
+struct JsonLines(Thread);
 
-impl Write for LineWriter {
-    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+impl<S: Subscriber> Layer<S> for JsonLines {
+    fn on_event(&self, event: &Event<'_>, _: layer::Context<'_, S>) {
+        let line = json::format_event(event, SystemTime::now().max(SystemTime::UNIX_EPOCH));
         let mut pending_lines = lock_mutex(&PENDING_LINES);
-        pending_lines.extend_from_slice(line);
+        pending_lines.extend_from_slice(&line);
         let is_full = pending_lines.len() > MAX_PENDING_BYTES;
         drop(pending_lines);
         if is_full {
@@ -91,11 +92,6 @@ impl Write for LineWriter {
         } else {
             self.0.unpark();
         }
-        Ok(line.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }
 
@@ -113,6 +109,8 @@ mod tests {
             start(&LogSettings { file: Some(path.into()), ..LogSettings::default() }).unwrap();
             let padding = "x".repeat(2 * MAX_PENDING_BYTES / LINE_COUNT);
             (0..LINE_COUNT).for_each(|index| tracing::info!(event = "counted", index, padding));
+            let (text, absent) = ("\"quoted\"\n\\ é", None::<u64>);
+            tracing::warn!(text, shown = %text, debugged = ?Some(1), negative = -1, ratio = 0.5, is_set = true, absent);
             _ = thread::spawn(|| panic!("deliberate")).join();
             return;
         }
@@ -123,8 +121,15 @@ mod tests {
         assert_eq!(output.status.code(), Some(101));
         let text = fs::read_to_string(path).unwrap();
         let lines: Vec<serde_json::Value> = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
-        assert_eq!(lines.len(), LINE_COUNT + 1);
+        assert_eq!(lines.len(), LINE_COUNT + 2);
         assert!(lines[..LINE_COUNT].iter().enumerate().all(|(index, line)| line["index"] == index));
-        assert_eq!(lines[LINE_COUNT]["event"], "panicked");
+        let (timestamp, text) = (lines[LINE_COUNT]["timestamp"].as_str().unwrap(), "\"quoted\"\n\\ é");
+        assert!(humantime::parse_rfc3339(timestamp).unwrap().elapsed().is_ok(), "{timestamp}");
+        let expected_line = serde_json::json!({
+            "timestamp": timestamp, "level": "WARN", "text": text, "shown": text, "debugged": "Some(1)",
+            "negative": -1, "ratio": 0.5, "is_set": true,
+        });
+        assert_eq!(lines[LINE_COUNT], expected_line);
+        assert_eq!(lines[LINE_COUNT + 1]["event"], "panicked");
     }
 }
