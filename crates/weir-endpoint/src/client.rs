@@ -90,6 +90,7 @@ pub struct ClientStatus {
 #[derive(Clone)]
 pub struct Client {
     handle: Handle<ClientWorker>,
+    runtime: tokio::runtime::Handle,
 }
 
 impl Client {
@@ -142,7 +143,7 @@ impl Client {
         worker.start_measurement();
         let (handle, commands) = create_channel();
         tokio::spawn(run_worker(worker, commands));
-        Self { handle }
+        Self { handle, runtime: tokio::runtime::Handle::current() }
     }
 
     /// Opens a stream to `service`, and returns once the service has accepted it.
@@ -174,6 +175,8 @@ impl Client {
         let AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter } = request;
         let ((reports, receiver), (open_result, opened)) = (watch::channel(None), oneshot::channel());
         let owner = Owner { open_result: Some(open_result), reports: Some(reports), is_open: false };
+        let socket =
+            self.adopt_socket(socket).map_err(|_| AttachError { reason: Reason::BufferLimit, socket: None })?;
         let socket = ApplicationSocket::from_tcp(socket);
         let attachment = Attachment { initial_data, success_reply, input_filter, ..Attachment::new(socket, owner) };
         self.handle.send(move |worker| worker.open_stream(service, isolation_key, attachment));
@@ -182,6 +185,16 @@ impl Client {
             Err((reason, Some(ApplicationSocket::Tcp(socket, _)))) => Err(AttachError { reason, socket: Some(socket) }),
             Err((reason, _)) => Err(AttachError { reason, socket: None }),
         }
+    }
+
+    /// A socket of another runtime would wake that runtime's thread, and then the client's, for each keystroke.
+    fn adopt_socket(&self, socket: TcpStream) -> std::io::Result<TcpStream> {
+        if tokio::runtime::Handle::try_current().is_ok_and(|runtime| runtime.id() == self.runtime.id()) {
+            return Ok(socket);
+        }
+        socket.set_zero_linger()?;
+        let (socket, _context) = (socket.into_std()?, self.runtime.enter());
+        TcpStream::from_std(socket)
     }
 
     async fn call<R: Send + 'static>(&self, command: impl FnOnce(&mut ClientWorker) -> R + Send + 'static) -> R {

@@ -15,7 +15,7 @@ use crate::{
     browser::HostPolicy,
     control::{ControlFile, ControlServer, Publication},
     gateway::{Gateway, Tunnel},
-    http::proxy,
+    http::{ProxyRuntime, proxy},
     socks,
     target::Target,
 };
@@ -33,6 +33,8 @@ pub enum BindError {
     AlreadyRunning { path: PathBuf },
     #[error("cannot write {}: {error}", path.display())]
     ControlFile { path: PathBuf, error: io::Error },
+    #[error("cannot start the thread of the HTTP proxy: {0}")]
+    Thread(io::Error),
 }
 
 /// The bound addresses, with port 0 resolved.
@@ -46,7 +48,7 @@ pub struct ListenAddresses {
 
 enum Interface {
     Socks,
-    Http,
+    Http(ProxyRuntime),
     Control(Publication),
     Forward(Name),
 }
@@ -81,7 +83,13 @@ impl Listeners {
             Ok(address)
         };
         addresses.socks = config.socks.map(|address| add_listener("socks", Interface::Socks, address)).transpose()?;
-        addresses.http = config.http.map(|address| add_listener("http", Interface::Http, address)).transpose()?;
+        if let Some(address) = config.http {
+            let runtime = ProxyRuntime::start().map_err(BindError::Thread)?;
+            let handle = runtime.handle().clone();
+            // The listener registers with the runtime that is current when it is bound.
+            let _context = handle.enter();
+            addresses.http = Some(add_listener("http", Interface::Http(runtime), address)?);
+        }
         for (service, &address) in &config.forwards {
             let address = add_listener(&format!("forwards.{service}"), Interface::Forward(service.clone()), address)?;
             addresses.forwards.insert(service.clone(), address);
@@ -97,16 +105,17 @@ impl Listeners {
     pub async fn serve(self, client: Client) {
         let gateway = Gateway { client, policy: self.policy };
         let mut tasks = JoinSet::new();
-        let mut publications = Vec::new();
+        let (mut publications, mut runtimes) = (Vec::new(), Vec::new());
         for (interface, listener) in self.listeners {
             let gateway = gateway.clone();
             match interface {
                 Interface::Socks => tasks.spawn(accept_connections(listener, move |socket| {
                     socks::serve_connection(gateway.clone(), socket)
                 })),
-                Interface::Http => tasks.spawn(accept_connections(listener, move |socket| {
-                    proxy::serve_connection(gateway.clone(), socket)
-                })),
+                Interface::Http(runtime) => {
+                    let serve_connection = move |socket| proxy::serve_connection(gateway.clone(), socket);
+                    tasks.spawn_on(accept_connections(listener, serve_connection), runtimes.push_mut(runtime).handle())
+                }
                 Interface::Forward(service) => tasks.spawn(accept_connections(listener, move |socket| {
                     serve_forward(gateway.clone(), service.clone(), socket)
                 })),
