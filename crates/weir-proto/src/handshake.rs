@@ -1,5 +1,4 @@
-//! Circuit handshakes: Noise NK with each relay, and Noise IK with the connector, which also authenticates the client.
-//! The first byte of each payload negotiates the layer's cipher: the client offers its fastest, and the hop chooses.
+//! Circuit handshakes. The pattern of each hop authenticates no more than is needed, because each key costs an X25519.
 
 use std::sync::Arc;
 
@@ -117,19 +116,25 @@ fn create_state(
     remote_key: Option<&[u8; 32]>,
     rng: &mut impl CryptoRng,
 ) -> Result<HandshakeState, Violation> {
-    let is_mutual = hop_index == CONNECTOR_HOP_INDEX;
-    let pattern = if is_mutual { "Noise_IK_25519_ChaChaPoly_SHA256" } else { "Noise_NK_25519_ChaChaPoly_SHA256" };
+    let (pattern, authenticates_hop, authenticates_client) = match hop_index {
+        // This handshake travels only inside the client's link, whose TLS has authenticated the entry relay.
+        0 => ("Noise_NN_25519_ChaChaPoly_SHA256", false, false),
+        CONNECTOR_HOP_INDEX => ("Noise_IK_25519_ChaChaPoly_SHA256", true, true),
+        _ => ("Noise_NK_25519_ChaChaPoly_SHA256", true, false),
+    };
     let prologue = [b"weir/1 hop ".as_slice(), &[hop_index]].concat();
     let mut seed = [0; 32];
     rng.fill_bytes(&mut seed);
     let build_state = || {
         let resolver = Box::new(Resolver { static_key: local_key.clone(), seed });
         let mut builder = Builder::with_resolver(pattern.parse()?, resolver).prologue(&prologue)?;
-        if is_mutual || remote_key.is_none() {
+        let is_authenticated = if remote_key.is_some() { authenticates_client } else { authenticates_hop };
+        if is_authenticated {
             builder = builder.local_private_key(&local_key.0.secret)?;
         }
         match remote_key {
-            Some(key) => builder.remote_public_key(key)?.build_initiator(),
+            Some(key) if authenticates_hop => builder.remote_public_key(key)?.build_initiator(),
+            Some(_) => builder.build_initiator(),
             None => builder.build_responder(),
         }
     };

@@ -123,7 +123,12 @@ proptest! {
         for index in 0..2 {
             let public_key = keys.public_keys().agreement;
             let (initiator, request) = Initiator::start(hop_index, &client_key, &public_key, b"", rng)?;
-            prop_assert!(Responder::start(hop_index, &hop_key, &corrupt(&request)[index], rng).is_err());
+            if let Ok((responder, _)) = Responder::start(hop_index, &hop_key, &corrupt(&request)[index], rng) {
+                // The entry relay's first message has no tag, so the client detects the change in the reply.
+                prop_assert_eq!(hop_index, 0);
+                prop_assert!(responder.finish(b"").and_then(|(_, reply)| initiator.finish(&reply)).is_err());
+            }
+            let (initiator, request) = Initiator::start(hop_index, &client_key, &public_key, b"", rng)?;
             let (_, reply) = Responder::start(hop_index, &hop_key, &request, rng)?.0.finish(b"")?;
             prop_assert!(initiator.finish(&corrupt(&reply)[index]).is_err());
         }
