@@ -1,4 +1,4 @@
-//! Descriptor exhaustion and connection floods cost new connections only.
+//! Exhaustion of descriptors or ports and connection floods cost new connections only.
 
 use std::{
     fs,
@@ -103,6 +103,24 @@ fn connector_without_descriptors_refuses_new_streams_only() {
     drop(streams);
     let mut new_stream = wait_for_value("a new stream opens", || client.open_stream("echo", ECHO_PORT).ok());
     assert_echo(&mut new_stream, b"after the exhaustion");
+}
+
+#[test]
+fn connector_uses_every_local_port_and_then_refuses_new_streams_only() {
+    const PORT_COUNT: usize = 32;
+    require_lab!();
+    let deployment = start_deployment(3);
+    let client = deployment.start_client("laptop");
+    let range = format!("20000 {}", 20_000 + PORT_COUNT - 1);
+    deployment.connector.host.set_sysctl("net.ipv4.ip_local_port_range", &range).unwrap();
+    let open_stream = || client.open_stream("echo", ECHO_PORT).ok();
+    let mut streams: Vec<_> = std::iter::from_fn(open_stream).take(2 * PORT_COUNT).collect();
+    assert_eq!(streams.len(), PORT_COUNT);
+    assert_echo(&mut streams[0], b"during the exhaustion");
+    assert_eq!(deployment.connector.read_metric("weir_connector_unhealthy_services"), 0.0);
+    // A reset frees the port at once, where a clean close would leave it in TIME-WAIT.
+    rustix::net::sockopt::set_socket_linger(streams.pop().unwrap(), Some(Duration::ZERO)).unwrap();
+    assert_echo(&mut wait_for_value("a new stream opens", open_stream), b"after the exhaustion");
 }
 
 #[test]
