@@ -89,6 +89,10 @@ impl StatusTable {
         true
     }
 
+    pub fn remove(&mut self, name: &Name) {
+        self.entries.remove(name);
+    }
+
     pub fn remove_expired(&mut self, now: Duration) {
         self.entries.retain(|_, entry| entry.expires_at > now);
     }

@@ -40,6 +40,12 @@ impl Client {
 
     /// Decides which nodes to avoid for a while.
     pub(super) fn assign_blame(&mut self, now: Instant, path: Option<&Path>, teardown: &Teardown) {
+        // A query returns only the relays that lead to the site, so nothing would replace this outdated status.
+        if let (Reason::ConnectorNotAttached, Some(reporter)) = (teardown.reason, &teardown.reporter)
+            && !self.entries.contains_relay(reporter)
+        {
+            self.statuses.remove(reporter);
+        }
         let (suspects, duration): (Vec<&Name>, _) = match teardown.reason {
             Reason::RelayLinkLost | Reason::ConnectorLinkLost if self.has_reported_another(now, teardown) => {
                 (teardown.reporter.iter().collect(), FAILURE_PENALTY)
