@@ -1,8 +1,8 @@
 //! Periodic pauses that empty the queue, and the detection of traffic that does not pause.
 //!
 //! Periods are aligned by the wall clock, so all links behind one bottleneck pause together and each sees the path's
-//! base delay. A queue that outlasts a drain belongs to other traffic. Pacing would then only starve the link, so it
-//! competes as ordinary TCP until a later drain finds the queue gone.
+//! base delay. A queue that outlasts a drain belongs to other traffic. A short target would then only starve the link,
+//! so it competes with a long one until a later drain finds the queue gone.
 
 use std::time::Duration;
 
@@ -20,13 +20,9 @@ enum State {
     #[default]
     Clear,
     /// Every sample since `since` has shown a queue.
-    Congested {
-        since: Instant,
-        peak_delay: f64,
-    },
-    Competing {
-        is_confirmed: bool,
-    },
+    Congested { since: Instant, peak_delay: f64 },
+    /// `foreign_delay` is the queue that the last drain left.
+    Competing { foreign_delay: f64, is_confirmed: bool },
 }
 
 /// The pings that a drain in progress has yet to send.
@@ -51,6 +47,11 @@ impl Drain {
         matches!(self.state, State::Competing { .. })
     }
 
+    /// Returns the length of the other traffic's queue, if this link is competing with it.
+    pub fn get_foreign_delay(&self) -> Option<f64> {
+        if let State::Competing { foreign_delay, .. } = self.state { Some(foreign_delay) } else { None }
+    }
+
     /// Returns when the next ping is due, if bulk cells must wait for a drain.
     pub fn get_ping_time(&self) -> Option<Instant> {
         self.pending_pings.map(|pings| pings.next_at)
@@ -64,11 +65,11 @@ impl Drain {
     pub fn start_period(&mut self, now: Instant, length: f64) {
         self.next_period_at = Instant::from_micros((now.as_micros() + 1).next_multiple_of(PERIOD_MICROS));
         // A competing link's drain takes longer than the full queue, so it is less frequent.
-        let is_confirmed = matches!(self.state, State::Competing { is_confirmed: true });
+        let is_confirmed = matches!(self.state, State::Competing { is_confirmed: true, .. });
         let period = if is_confirmed { 3 * PERIOD_MICROS } else { PERIOD_MICROS };
         let start = Instant::from_micros(now.as_micros() / period * period);
         // This drain decides whether to compete, so it must leave no doubt.
-        let length = if matches!(self.state, State::Congested { .. }) { 2.5 * length } else { length };
+        let length = if !is_confirmed && !matches!(self.state, State::Clear) { 2.5 * length } else { length };
         let length = Duration::from_secs_f64(length.min(MAX_DRAIN_TIME));
         // A link that had nothing to send while the others paused would measure their new queue.
         if now < start + length {
@@ -104,15 +105,23 @@ impl Drain {
                 // A drop in capacity leaves a queue too, but that one is gone after its own delay.
                 let has_lasted = (sent_at - since).as_secs_f64() > 2.0 * (peak_delay + round) + MIN_CONGESTION_TIME;
                 if has_lasted && excess > threshold {
-                    self.state = State::Competing { is_confirmed: false };
+                    self.state = State::Competing { foreign_delay: excess, is_confirmed: false };
                 }
+            }
+            // This link may have pushed the other traffic's window below the path's capacity, so one more drain decides.
+            State::Competing { foreign_delay, is_confirmed: true } if excess.abs() < threshold => {
+                self.state = State::Competing { foreign_delay: foreign_delay / 2.0, is_confirmed: false };
             }
             // Far below the base, the base itself included part of the other traffic's queue.
             State::Competing { .. } if excess.abs() < threshold || change < threshold / 2.0 => {
                 self.state = State::Clear;
                 return excess >= threshold;
             }
-            State::Competing { .. } => self.state = State::Competing { is_confirmed: true },
+            State::Competing { foreign_delay, .. } => {
+                // A loss shortens the other traffic's queue only for a while. One that grows must be followed closely.
+                let is_confirmed = excess < 2.0 * foreign_delay;
+                self.state = State::Competing { foreign_delay: excess.max(0.7 * foreign_delay), is_confirmed };
+            }
         }
         false
     }

@@ -15,6 +15,7 @@ const RATE_GAIN: f64 = 0.75;
 const MAX_SLOWDOWN: f64 = 10.0;
 /// A burst that waited less than this is not evidence of other traffic.
 const MIN_BUSY_WAIT: f64 = 0.0004;
+const PEAK_RATE_HALF_LIFE: f64 = 30.0;
 const NOISE_GAIN: f64 = 0.05;
 /// A queue below this fraction of the tolerance counts as empty.
 const EMPTY_FRACTION: f64 = 0.4;
@@ -27,6 +28,8 @@ const MAX_BACKOFF: f64 = 0.055;
 #[derive(Debug)]
 pub(super) struct Estimator {
     rate: f64,
+    /// The highest recent rate. A starved link's bursts are too small to measure the capacity.
+    peak_rate: f64,
     /// How long the newest probe's burst waited. Scheduling noise and retransmissions delay single pings and a queue
     /// delays them all, so this is the lowest of three samples.
     queue_delay: f64,
@@ -44,6 +47,7 @@ impl Estimator {
     pub fn new(rate: f64) -> Self {
         Self {
             rate,
+            peak_rate: rate,
             queue_delay: 0.0,
             recent_waits: [0.0; 2],
             noise: 0.0,
@@ -70,6 +74,11 @@ impl Estimator {
         self.bottleneck.capacity().max(self.rate)
     }
 
+    /// The fraction of the bottleneck that this link uses. A shaper inflates the capacity, so that counts only so far.
+    pub fn get_share(&self) -> f64 {
+        self.rate / self.get_capacity().min(10.0 * self.rate).max(self.peak_rate)
+    }
+
     pub fn is_growing(&self) -> bool {
         self.growth.is_growing()
     }
@@ -94,13 +103,19 @@ impl Estimator {
         if probe.burst_bytes > 0 {
             self.noise += ((wait - self.queue_delay).min(3.0 * self.noise + 0.002) - self.noise) * NOISE_GAIN;
         }
+        let round_fraction = (interval / setpoint.round).min(1.0);
+        if probe.was_competing {
+            self.compete(probe, wait, service_time * self.rate / interval.max(1e-6), round_fraction, setpoint.target);
+            return wait;
+        }
         // A ping with no bytes ahead of it says little about the rate, however late it is.
         let error = (self.queue_delay - predicted_delay).min(interval.max(MAX_SLOWDOWN * service_time));
-        if error > 0.0 || probe.was_paced || probe.was_competing {
+        if error > 0.0 || probe.was_paced {
             self.correct_rate(error, service_time, setpoint.round);
         }
-        self.probe_capacity(probe, (interval / setpoint.round).min(1.0), setpoint);
+        self.probe_capacity(probe, round_fraction, setpoint);
         self.rate = self.rate.clamp(MIN_RATE, MAX_RATE);
+        self.peak_rate = self.rate.max(self.peak_rate * (-interval / PEAK_RATE_HALF_LIFE).exp2());
         wait
     }
 
@@ -118,6 +133,15 @@ impl Estimator {
             // lasts only until the queue is empty.
             self.bottleneck.scale_capacity(factor * factor);
         }
+    }
+
+    /// The queue never empties and is mostly other traffic's, so the model does not hold. The rate follows the room
+    /// below the target instead, and stays within twice what the kernel has been sending.
+    fn compete(&mut self, probe: &Probe, wait: f64, sending_rate: f64, round_fraction: f64, target: f64) {
+        self.queue_delay = wait;
+        let factor = if probe.was_underused { 2.0 * sending_rate / self.rate } else { f64::MAX };
+        self.rate *= factor.min(target / wait).clamp(0.5, 2.0).powf(round_fraction);
+        self.rate = self.rate.clamp(MIN_RATE, MAX_RATE);
     }
 
     /// Raises the rate while the queue is empty, and lowers it a little while it is not.

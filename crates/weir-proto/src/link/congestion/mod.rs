@@ -47,13 +47,17 @@ const TOLERANCE_PER_LATENESS: f64 = 3.5;
 const QUEUED_BURSTS: f64 = 0.55;
 /// On a fast bottleneck that would be lost in the noise, so a link keeps this much of the bottleneck's time queued.
 const QUEUED_TIME: f64 = 0.0004;
-const MIN_SHARE: f64 = 0.1;
+const MIN_SHARE: f64 = 0.02;
 /// A queue that exceeds the tolerance by this much throughout a drain is other traffic's.
 const MIN_FOREIGN_QUEUE: f64 = 0.006;
 /// The pacer's rate is set to reach the target within this many rounds.
 const CORRECTION_ROUNDS: f64 = 0.45;
 const MAX_PACING_GAIN: f64 = 1.25;
+const MAX_COMPETING_GAIN: f64 = 2.0;
+/// Half of the shortest liveness timeout. Beside a longer foreign queue, a link yields.
+const MAX_COMPETING_DELAY: f64 = 0.85;
 const LATENESS_MEMORY: f64 = 0.5;
+const LATENESS_STEP: f64 = 0.005;
 const MAX_LATENESS: f64 = 0.05;
 
 /// What the sender knew when it sent a ping.
@@ -113,6 +117,7 @@ pub(super) struct CongestionController {
     lateness: f64,
     /// Whether cells have waited since `last_active_at`.
     has_waiting_cells: bool,
+    was_socket_full: bool,
     /// Interactive bytes that were taken from the pacer since the last burst.
     charged_bytes: usize,
 
@@ -143,6 +148,7 @@ impl CongestionController {
             latest_delay: 0.0,
             lateness: 0.0,
             has_waiting_cells: false,
+            was_socket_full: false,
             charged_bytes: 0,
             feedback_delay: 0.0,
             in_flight_limit: INITIAL_WINDOW,
@@ -200,9 +206,15 @@ impl CongestionController {
         let floor = MIN_TOLERANCE.max(TOLERANCE_PER_RTT * self.get_path_rtt());
         let tolerance = (floor + TOLERANCE_PER_LATENESS * self.lateness).hypot(variation);
         let share_term = (QUEUED_BURSTS * self.get_min_burst() / self.estimator.rate())
-            .max(QUEUED_TIME / (self.estimator.rate() / self.estimator.get_capacity()).max(MIN_SHARE));
-        let target = tolerance + share_term;
-        Setpoint { round: self.get_round(), target, tolerance }
+            .max(QUEUED_TIME / self.estimator.get_share().max(MIN_SHARE));
+        // This lets all links together have about as much in flight as the other traffic. A link that has
+        // mistaken other links for foreign traffic therefore cannot fill a deep queue.
+        let competing_term = self
+            .drain
+            .get_foreign_delay()
+            .map_or(0.0, |delay| (self.get_path_rtt() + 2.5 * delay).min(MAX_COMPETING_DELAY));
+        let target = tolerance + share_term + competing_term;
+        Setpoint { round: self.get_round() + competing_term, target, tolerance }
     }
 
     /// A ping overtakes whatever the kernel still holds, so those bytes must be few and must not count as sent.
@@ -254,7 +266,7 @@ impl CongestionController {
         if self.is_idle(now) {
             self.drain.stop_competing();
         } else {
-            if std::mem::take(&mut self.has_waiting_cells) {
+            if std::mem::take(&mut self.has_waiting_cells) && !self.was_socket_full {
                 self.record_lateness(now);
             }
             if self.drain.is_period_over(now) {
@@ -263,9 +275,6 @@ impl CongestionController {
         }
         if self.drain.get_ping_time().is_some() {
             return 0;
-        }
-        if self.drain.is_competing() {
-            return usize::MAX;
         }
         let tokens = self.pacer.refill(now);
         // Waiting for a whole burst fills packets. A burst that has started is finished.
@@ -283,7 +292,9 @@ impl CongestionController {
         // Timers are up to a millisecond late on any machine.
         let lateness = (now - self.get_retry_time().max(self.last_active_at)).as_secs_f64() - 0.001;
         let weight = (now - self.last_active_at).as_secs_f64().min(MAX_LATENESS) / LATENESS_MEMORY;
-        self.lateness += (lateness.clamp(0.0, MAX_LATENESS) - self.lateness) * weight;
+        // A single stall is no reason to raise the target.
+        self.lateness +=
+            (lateness.clamp(0.0, (LATENESS_STEP + 5.0 * self.lateness).min(MAX_LATENESS)) - self.lateness) * weight;
     }
 
     pub fn record_bulk(&mut self, now: Instant, byte_count: usize) {
@@ -294,9 +305,7 @@ impl CongestionController {
         self.next_probe.was_idle |= self.is_idle(now);
         self.last_active_at = now;
         self.sent_bytes += byte_count as u64;
-        if !self.drain.is_competing() {
-            self.pacer.spend(byte_count);
-        }
+        self.pacer.spend(byte_count);
     }
 
     /// Interactive cells never wait for the pacer, but bulk cells make room for them.
@@ -312,7 +321,7 @@ impl CongestionController {
 
     /// Records why sending stopped: cells are waiting for the pacer, or there are none.
     pub fn record_limit(&mut self, now: Instant, has_cells: bool) {
-        self.has_waiting_cells = has_cells;
+        (self.has_waiting_cells, self.was_socket_full) = (has_cells, self.is_socket_full());
         if has_cells {
             self.next_probe.was_idle |= self.is_idle(now);
             self.last_active_at = now;
@@ -442,7 +451,8 @@ impl CongestionController {
         let correction = (target - predicted_delay) / (CORRECTION_ROUNDS * round).max(MIN_ROUND);
         // A sample far above the estimate is worth a pause until the next ones confirm or refute it.
         let is_outlier = wait > delay + round / 3.0 + 4.0 * tolerance;
-        let gain = if is_outlier { 0.0 } else { (1.0 + correction).clamp(0.0, MAX_PACING_GAIN) };
+        let max_gain = if self.drain.is_competing() { MAX_COMPETING_GAIN } else { MAX_PACING_GAIN };
+        let gain = if is_outlier { 0.0 } else { (1.0 + correction).clamp(0.0, max_gain) };
         self.set_pacer_rate(now, (rate * gain).max(CELL));
         // The return path's queue must not count against the window.
         let feedback_delay = (rtt - self.latest_delay).max(self.get_path_rtt());

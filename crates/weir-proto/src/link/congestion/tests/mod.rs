@@ -26,6 +26,7 @@ const HOTEL: Scenario = Scenario {
     route_change: None,
     scheduling_ms: (20.0, 0.5),
     start_times: &[0],
+    short_link_count: 0,
     competitor: 0..0,
     keystroke_interval_ms: 30,
     seconds: 30,
@@ -77,6 +78,13 @@ fn ship_queue_stays_short() {
 #[test]
 fn ship_is_shared_by_links_that_start_together() {
     check_scenario(Scenario { start_times: &[0, 0], ..SHIP }, 60.0, 0.9);
+}
+
+/// A relay's own network port: the links must not take each other for foreign traffic and fill its deep queue.
+#[test]
+fn port_with_a_hundred_links_keeps_a_bounded_queue() {
+    let port = Scenario { rates_mbit: &[1300.0], rtt_ms: 3, queue_ms: 3000, scheduling_ms: (30.0, 5.0), ..BACKBONE };
+    check_scenario(Scenario { short_link_count: 100, ..port }, 100.0, 0.85);
 }
 
 /// One cell takes 70 ms.
@@ -132,6 +140,12 @@ fn link_competes_with_cubic_whichever_starts_first() {
 }
 
 #[test]
+fn link_does_not_fill_a_deep_queue_after_the_competitor_has_left() {
+    let scenario = Scenario { queue_ms: 5000, competitor: 0..8, seconds: 40, warmup_seconds: 16, ..HOTEL };
+    check_scenario(scenario, 1000.0, 0.8);
+}
+
+#[test]
 fn pacing_resumes_after_the_competitor_has_left() {
-    check_scenario(Scenario { competitor: 0..15, seconds: 45, warmup_seconds: 30, ..HOTEL }, 20.0, 0.9);
+    check_scenario(Scenario { competitor: 0..15, seconds: 50, warmup_seconds: 35, ..HOTEL }, 20.0, 0.9);
 }

@@ -17,6 +17,7 @@ const IDLE_SECONDS: i64 = 6;
 const RATE_STEP_INTERVAL: u64 = 5 * SECOND;
 const HEARTBEAT_INTERVAL: u64 = SECOND;
 const PEER_CLOCK_OFFSET: u64 = 123_456_789;
+const MEAN_PAUSE: f64 = 2e6;
 const PING_SIZE: u64 = 40;
 const UNSENT_LIMIT: u64 = 16 << 10;
 const DIAL_THRESHOLD: u64 = 32 * CELL_SIZE as u64;
@@ -36,6 +37,8 @@ pub struct Scenario {
     pub scheduling_ms: (f64, f64),
     /// When each link starts its transfer, in seconds. With several links, the keystrokes come from another.
     pub start_times: &'static [u64],
+    /// Further links, each of which alternates between a transfer of 10 kB to 10 MB and a pause.
+    pub short_link_count: usize,
     /// When a CUBIC transfer runs, in seconds.
     pub competitor: Range<i64>,
     pub keystroke_interval_ms: u64,
@@ -75,6 +78,8 @@ struct Link {
     starts_at: u64,
     wakes_at: u64,
     sent_bytes: u64,
+    /// The value of `sent_bytes` at which the transfer ends.
+    transfer_end: u64,
     moves_at: u64,
 }
 
@@ -174,10 +179,11 @@ impl Model {
         let (time, dial_time) = (Instant::from_micros(now), 3 * self.get_rtt());
         self.report_socket_state(now, flow);
         let (link, tcp) = (&mut self.links[flow], &mut self.connections[flow]);
-        let allowance = if self.scenario.is_paced { link.controller.get_allowance(time) } else { usize::MAX };
-        let is_paced = allowance != usize::MAX;
+        let is_paced = self.scenario.is_paced;
         let room = UNSENT_LIMIT.max(4 * link.controller.get_burst_size() as u64).saturating_sub(tcp.unsent_bytes);
-        let byte_count = if is_paced { allowance } else { room as usize } / CELL_SIZE * CELL_SIZE;
+        let allowance = if is_paced { link.controller.get_allowance(time) as u64 } else { room }
+            .min(link.transfer_end - link.sent_bytes);
+        let byte_count = allowance as usize / CELL_SIZE * CELL_SIZE;
         if byte_count > 0 {
             link.controller.record_bulk(time, byte_count);
             tcp.unsent_bytes += byte_count as u64;
@@ -186,18 +192,22 @@ impl Model {
             }
             link.sent_bytes += byte_count as u64;
         }
-        if is_paced {
-            link.controller.record_limit(time, true);
-        }
+        let has_cells = link.sent_bytes < link.transfer_end;
+        link.controller.record_limit(time, has_cells);
         self.run_kernel(now, flow);
         self.report_socket_state(now, flow);
-        if self.links[flow].controller.is_probe_due(time, is_paced) {
+        if self.links[flow].controller.is_probe_due(time, has_cells) {
             self.send_ping(now, flow);
         }
         let link = &mut self.links[flow];
         let retry_at = link.controller.get_retry_time().as_micros().clamp(now + 1, now + HEARTBEAT_INTERVAL);
         let timer = retry_at.next_multiple_of(TIMER_RESOLUTION) + self.rng.random_range(0..TIMER_RESOLUTION / 2);
         link.wakes_at = if is_paced { timer } else { now + self.step };
+        if !has_cells {
+            link.transfer_end += draw_transfer_size(&mut self.rng);
+            link.starts_at = now + draw_exponential(MEAN_PAUSE, &mut self.rng);
+            link.wakes_at = link.starts_at.min(now + HEARTBEAT_INTERVAL);
+        }
     }
 
     fn send_ping(&mut self, now: u64, flow: usize) {
@@ -238,6 +248,11 @@ impl Model {
     }
 }
 
+/// Log-uniform, with a mean of 1.5 MB.
+fn draw_transfer_size(rng: &mut StdRng) -> u64 {
+    10_f64.powf(rng.random_range(1.0..4.0)) as u64 * CELL_SIZE as u64
+}
+
 pub fn run_scenario(scenario: &Scenario, seed: u64) -> Outcome {
     let mut rng = StdRng::seed_from_u64(seed);
     let max_rate_mbit = scenario.rates_mbit.iter().copied().fold(0.0, f64::max);
@@ -245,17 +260,21 @@ pub fn run_scenario(scenario: &Scenario, seed: u64) -> Outcome {
     let start = 1000 * SECOND + rng.random_range(0..12_000) * 1000;
     let origin = start - IDLE_SECONDS.max(-scenario.competitor.start) as u64 * SECOND;
     let (measured_from, end) = (start + scenario.warmup_seconds * SECOND, start + scenario.seconds * SECOND);
-    let create_link = |start_time: &u64| Link {
+    let create_link = |start_time: Option<&u64>| Link {
         controller: CongestionController::new(),
         hosts: Default::default(),
         pings: OrderedChannel::default(),
         pongs: OrderedChannel::default(),
-        starts_at: start + start_time * SECOND + rng.random_range(0..5000),
+        starts_at: start
+            + start_time.map_or_else(|| draw_exponential(MEAN_PAUSE, &mut rng), |time| time * SECOND)
+            + rng.random_range(0..5000),
+        transfer_end: if start_time.is_some() { u64::MAX } else { draw_transfer_size(&mut rng) },
         wakes_at: origin + rng.random_range(0..SECOND),
         sent_bytes: 0,
         moves_at: u64::MAX,
     };
-    let links: Vec<_> = scenario.start_times.iter().map(create_link).collect();
+    let links: Vec<_> =
+        scenario.start_times.iter().map(Some).chain(vec![None; scenario.short_link_count]).map(create_link).collect();
     let connections = (0..=links.len()).map(|_| Tcp::new()).collect();
     let mut bottleneck = Bottleneck::default();
     bottleneck.limit_bytes = max_rate_mbit * 125.0 * scenario.queue_ms as f64;
@@ -271,7 +290,8 @@ pub fn run_scenario(scenario: &Scenario, seed: u64) -> Outcome {
             competitor_start_bytes = model.connections[model.links.len()].delivered_bytes;
         }
         if late_start_bytes.is_empty() && now >= end - (end - start) / 3 {
-            late_start_bytes = model.links.iter().map(|link| link.sent_bytes).collect();
+            late_start_bytes =
+                model.links.iter().take(model.scenario.start_times.len()).map(|link| link.sent_bytes).collect();
         }
         if now >= next_keystroke_at {
             next_keystroke_at += draw_exponential(model.scenario.keystroke_interval_ms as f64 * 1000.0, &mut model.rng);
@@ -286,6 +306,7 @@ pub fn run_scenario(scenario: &Scenario, seed: u64) -> Outcome {
     Outcome {
         p99_delay_ms: model.keystroke_delays[model.keystroke_delays.len() * 99 / 100] as f64 / 1000.0,
         utilization: (model.bottleneck.served_bytes - competitor_bytes as f64 * 1.044) / capacity,
-        fairness: shares.clone().fold(f64::MAX, f64::min) * model.links.len() as f64 / shares.sum::<f64>(),
+        fairness: shares.clone().fold(f64::MAX, f64::min) * model.scenario.start_times.len() as f64
+            / shares.sum::<f64>(),
     }
 }
