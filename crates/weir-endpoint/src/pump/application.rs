@@ -9,17 +9,13 @@ use weir_runtime::{TokenWaker, with_scratch};
 
 use super::{
     Attachment, Owner,
-    jobs::{BULK_JOB_SIZE, Job},
-    rate_limit::Direction,
+    jobs::Job,
     receive_buffer::ReceiveBuffer,
     transfer::{Connection, Plan, Transfer},
 };
 use crate::events::Addresses;
 
-/// A smaller transfer costs less than handing it to a thread.
-const MIN_BULK_JOB_SIZE: usize = 64 << 10;
-
-/// A value for each direction, indexed by [`Direction`].
+/// A value for each direction, indexed by [`super::rate_limit::Direction`].
 pub(super) type PerDirection<T> = [T; 2];
 
 /// How one transfer ended in one direction.
@@ -43,8 +39,6 @@ pub(super) struct Application {
     pub needs_service: bool,
     pub is_bulk_queued: bool,
     pub is_rate_waiting: PerDirection<bool>,
-    /// What the socket gave at the last read, and took at the last write.
-    last_sizes: PerDirection<usize>,
 }
 
 impl Application {
@@ -69,7 +63,6 @@ impl Application {
             needs_service: false,
             is_bulk_queued: false,
             is_rate_waiting: [false; 2],
-            last_sizes: [0; 2],
         }
     }
 
@@ -90,34 +83,10 @@ impl Application {
     }
 
     /// Like [`Self::transfer`], for another thread. Its result goes to [`Self::finish_transfer`].
-    /// Data goes in `buffer`, which may be empty.
-    pub fn create_job(
-        &mut self,
-        engine: &mut Engine,
-        key: StreamKey,
-        limits: PerDirection<usize>,
-        mut buffer: Vec<u8>,
-    ) -> Option<Job> {
+    pub fn create_job(&mut self, engine: &mut Engine, key: StreamKey, limits: PerDirection<usize>) -> Option<Job> {
         let connection = self.connection.take()?;
-        let (plan, [first, second]) = self.plan_transfer(&connection, engine, key, limits);
-        let output_size = first.len() + second.len();
-        buffer.resize(buffer.len().max(output_size), 0);
-        buffer[..first.len()].copy_from_slice(first);
-        buffer[first.len()..output_size].copy_from_slice(second);
-        Some(Job::Transfer { key, connection, plan, buffer, output_size })
-    }
-
-    /// Returns the limits for a bulk job, if the socket has lately moved enough at once to be worth one.
-    pub fn get_bulk_job_limits(&self, engine: &mut Engine, key: StreamKey) -> Option<PerDirection<usize>> {
-        let connection = self.connection.as_ref()?;
-        let [read_size, written_size] = self.last_sizes;
-        let output_size: usize = engine.peek_stream(key).iter().map(|part| part.len()).sum();
-        let is_large = output_size.min(written_size) >= MIN_BULK_JOB_SIZE
-            || (read_size >= MIN_BULK_JOB_SIZE
-                && !connection.has_read_fin()
-                && engine.reserve_send_capacity(key) >= MIN_BULK_JOB_SIZE);
-        // Output that the socket does not take is copied for nothing.
-        is_large.then_some([BULK_JOB_SIZE, (2 * written_size).clamp(MIN_BULK_JOB_SIZE, BULK_JOB_SIZE)])
+        let (plan, output) = self.plan_transfer(&connection, engine, key, limits);
+        Some(Job::Transfer { key, connection, plan, output: output.concat() })
     }
 
     fn plan_transfer<'a>(
@@ -152,10 +121,6 @@ impl Application {
         // A blocked socket is where acknowledgements would otherwise stop.
         if transfer.written_size > 0 || transfer.is_write_blocked {
             engine.consume_stream(now, key, transfer.written_size);
-            self.last_sizes[Direction::ToApplication as usize] = transfer.written_size;
-        }
-        if plan.read_capacity > 0 {
-            self.last_sizes[Direction::FromApplication as usize] = input.len();
         }
         if transfer.has_sent_fin {
             engine.take_stream_fin(key);

@@ -40,11 +40,6 @@ impl ApplicationSocket {
         Self::Tcp(socket, addresses.map(|(local, peer)| Addresses { local, peer }))
     }
 
-    /// Only a socket that makes system calls gains from another thread.
-    pub fn is_tcp(&self) -> bool {
-        matches!(self, Self::Tcp(..))
-    }
-
     pub fn get_addresses(&self) -> Option<Addresses> {
         if let Self::Tcp(_, addresses) = self { *addresses } else { None }
     }
