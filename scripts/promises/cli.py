@@ -1,0 +1,105 @@
+"""Runs the scenarios in parallel processes and prints what each recorded and violated."""
+
+import argparse
+import contextlib
+import dataclasses
+import itertools
+import json
+import random
+import resource
+import shutil
+import subprocess
+import tempfile
+import time
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from .checks import check_record, is_established, measure_delays
+from .harness import Harness
+from .planted import run_planted_faults
+from .record import Record
+from .scenarios import SCENARIOS
+
+PLANTED = "planted_faults"
+EXAMPLE_COUNT = 3
+
+
+def summarize_record(record: Record) -> list[str]:
+    byte_count = sum(end.received_bytes for stream in record.streams for end in stream.get_ends())
+    lines = [f"{len(record.streams)} streams, {byte_count} bytes compared, {len(record.faults)} faults"]
+    slowest: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
+    for fault, stream in itertools.product(record.faults, record.streams):
+        for check, _, delay, _ in measure_delays(stream, fault) if is_established(stream, fault) else []:
+            delays = slowest[f"{fault.action} of {fault.node.split('-')[0]}"]
+            delays[check] = max(delay, delays[check])
+    for kind, delays in sorted(slowest.items()):
+        texts = (f"{check.removeprefix('late_')} {delay:.2f} s" for check, delay in delays.items())
+        lines.append(f"  {kind}: slowest {', '.join(texts)}")
+    return lines + [f"  {it.description}: {it.value:.3f}" for it in record.bounds if it.check == "unfair_share"]
+
+
+def run_scenario(name: str, binary: Path, directory: Path, seed: str) -> tuple[bool, list[str]]:
+    """Returns whether the scenario passed, and its report."""
+    if name == PLANTED:
+        results = run_planted_faults(binary, directory, seed)
+        missed = [f"  MISSED {fault}" for fault, is_detected in results.items() if not is_detected]
+        return not missed, [f"{sum(results.values())} of {len(results)} detected", *missed]
+    violations: dict[str, list[str]] = defaultdict(list)
+    with contextlib.ExitStack() as cleanup:
+        harness = Harness(binary, directory, seed, cleanup)
+        try:
+            SCENARIOS[name](harness)
+        except (TimeoutError, subprocess.SubprocessError) as error:
+            violations["no_recovery"].append(str(error))
+        harness.finish_scenario()
+    for check, description in check_record(harness.record):
+        violations[check].append(description)
+    (directory / "record.json").write_text(json.dumps(dataclasses.asdict(harness.record)))
+    (directory / "violations.json").write_text(json.dumps(violations, indent=1))
+    lines = summarize_record(harness.record)
+    for check, descriptions in violations.items():
+        lines.append(f"  VIOLATION {check}: {len(descriptions)}")
+        lines.extend(f"    {description}" for description in descriptions[:EXAMPLE_COUNT])
+    return not violations, lines
+
+
+def parse_arguments() -> argparse.Namespace:
+    names = [*SCENARIOS, PLANTED]
+    parser = argparse.ArgumentParser(description="Checks Weir's promises under faults. See docs/promises.md.")
+    parser.add_argument("--binary", type=Path, default=Path(__file__).parents[2] / "target/release/weir")
+    parser.add_argument("--seed", type=int, default=random.randrange(1 << 32), help="default: random")
+    parser.add_argument("--jobs", type=int, default=4, help="scenarios that run at once (default: 4)")
+    parser.add_argument("--scenarios", nargs="+", choices=names, default=names, metavar="NAME", help=", ".join(names))
+    options = parser.parse_args()
+    if not options.binary.is_file():
+        parser.error(f"--binary {options.binary} does not exist; run `cargo build --release -p weir`")
+    return options
+
+
+def main() -> int:
+    options, started_at = parse_arguments(), time.time()
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    directory = Path(tempfile.mkdtemp(prefix="weir-promises-"))
+    print(f"seed {options.seed}, output directory {directory}", flush=True)
+    failed_names = []
+    # A scenario's listeners and stuck threads end with its process.
+    with ProcessPoolExecutor(options.jobs, max_tasks_per_child=1) as executor:
+        futures = {
+            name: executor.submit(
+                run_scenario, name, options.binary.resolve(), directory / name, f"{options.seed} {name}"
+            )
+            for name in options.scenarios
+        }
+        for name, future in futures.items():
+            has_passed, lines = future.result()
+            print(f"{name}: " + "\n".join(lines), flush=True)
+            if has_passed:
+                shutil.rmtree(directory / name)
+            else:
+                failed_names.append(name)
+    if not failed_names:
+        directory.rmdir()
+    print(f"FAILED {', '.join(failed_names)}" if failed_names else "passed", f"in {time.time() - started_at:.0f} s")
+    return int(bool(failed_names))

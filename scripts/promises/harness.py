@@ -1,0 +1,117 @@
+"""Runs a network under load, and records each fault with the outcome that the documents promise for it."""
+
+import contextlib
+import functools
+import math
+import random
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from .checks import SETTLE_SECONDS
+from .load import INTERACTIVE, Load
+from .network import Network, Node, wait_until
+from .record import DEADLINE_SECONDS, Behavior, Bound, Fault, Interface, Outcome, Plan, Record
+from .servers import start_thread
+
+SAMPLE_SECONDS = 0.25
+LOG_FLUSH_SECONDS = 1
+CANARY = Plan("canary", Behavior(size=1), Behavior(size=1))
+
+
+def read_usage(node: Node) -> float:
+    return node.read_metrics().get("queued_bytes" if node.role == "relay" else "streams", math.inf)
+
+
+class Harness:
+    network: Network
+
+    def __init__(self, binary: Path, directory: Path, seed: str, cleanup: contextlib.ExitStack) -> None:
+        self.binary, self.directory, self.cleanup = binary, directory, cleanup
+        self.generator = random.Random(seed)
+        self.record = Record()
+        self.load = Load(self.record, self.generator)
+        self.peaks: dict[tuple[str, str], float] = {}
+        self.finished = threading.Event()
+
+    def start_network(self, options: str) -> None:
+        self.network = Network(self.binary, self.directory, self.load.service_address, options.split())
+        self.cleanup.callback(self.network.stop_nodes)
+        self.load.ports = self.network.wait_for_nodes()
+        for node in self.network.select_nodes("relay", "connector", "client"):
+            start_thread(self.sample_metrics, node)
+
+    def start_mixed_load(self) -> None:
+        for client in self.get_clients():
+            self.load.start_mixed_load(client)
+        self.wait_for_recovery()
+
+    def get_clients(self) -> list[str]:
+        return [client for client in self.load.ports if client not in self.record.revoked_at]
+
+    def select_clients(self, node: Node) -> list[str]:
+        return [client for client in self.get_clients() if node.name in self.network.read_path(client)]
+
+    def get_hop(self, client: str, hop_index: int) -> Node:
+        return self.network.nodes[self.network.read_path(client)[hop_index]]
+
+    def sample_metrics(self, node: Node) -> None:
+        while not self.finished.wait(SAMPLE_SECONDS):
+            for name, value in node.read_metrics().items():
+                self.peaks[node.name, name] = max(value, self.peaks.get((node.name, name), 0))
+
+    def add_bound(self, check: str, description: str, value: float, limit: float) -> None:
+        self.record.bounds.append(Bound(check, description, value, limit))
+
+    def has_working_streams(self, client: str) -> bool:
+        if self.load.run_stream(client, Interface.SOCKS, CANARY).is_failed():
+            return False
+        streams = [stream for stream in self.record.streams if stream.client == client and stream.plan == INTERACTIVE]
+        return all(stream.service_ends for stream in streams if stream.client_end.closed_at > time.time())
+
+    def wait_for_recovery(self) -> None:
+        """Waits until every client opens streams again and those that replace lost ones are established."""
+        for client in self.get_clients():
+            wait_until(f"{client} opens streams", functools.partial(self.has_working_streams, client))
+        time.sleep(SETTLE_SECONDS + 0.5)
+
+    @contextlib.contextmanager
+    def record_fault(
+        self,
+        action: str,
+        node: str,
+        outcome: Outcome,
+        clients: list[str],
+        timeout_seconds: float = DEADLINE_SECONDS,
+        has_report: bool = True,
+    ) -> Iterator[Fault]:
+        """The body injects the fault and repairs it."""
+        fault = Fault(action, node, outcome, clients, time.time(), timeout_seconds, has_report=has_report)
+        self.record.faults.append(fault)
+        yield fault
+        self.wait_for_recovery()
+        fault.ended_at = time.time()
+
+    def add_fault(self, action: str, node: str, outcome: Outcome) -> None:
+        """Records a fault that the next one follows without a wait for recovery."""
+        now = time.time()
+        self.record.faults.append(Fault(action, node, outcome, self.get_clients(), now, ended_at=now + 1))
+
+    def finish_scenario(self) -> None:
+        self.load.finish_streams()
+        self.finished.set()
+        nodes = self.network.select_nodes("relay", "connector", "client")
+        with contextlib.suppress(TimeoutError):
+            wait_until("every node is idle", lambda: not any(read_usage(node) for node in nodes))
+        time.sleep(LOG_FLUSH_SECONDS)
+        for node in nodes:
+            self.add_bound("leak", f"streams or queued bytes of {node.name} after the load", read_usage(node), 0)
+            for name in ("buffer_bytes", "reserved_bytes"):
+                peak, limit = self.peaks[node.name, name], self.peaks[node.name, "buffer_limit_bytes"]
+                self.add_bound("memory_limit", f"peak {name} of {node.name}", peak, limit)
+        for node in self.network.nodes.values():
+            errors = [line for line in node.read_log() if line["level"] == "ERROR"]
+            self.add_bound("node_error", f"error lines of {node.name} {errors[:1]}", len(errors), 0)
+            self.add_bound("node_error", f"unexpected exits of {node.name}", node.has_exited(), 0)
+        self.network.join_logs(self.record)

@@ -1,0 +1,266 @@
+"""The fault schedules. Each runs on a network of its own."""
+
+import itertools
+import shutil
+import time
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+
+from .harness import CANARY, Harness
+from .load import DOWNLOAD, IDLE, INTERACTIVE, STALLED_DOWNLOAD, STALLED_UPLOAD
+from .network import Node
+from .record import DEADLINE_SECONDS, MIB, Interface, Outcome
+from .servers import AccessProxy
+
+CONTROLLER = "controller-0"
+CONNECTOR_HOP = 3
+# Longer than the deadline, so that no repair can help to meet it.
+OUTAGE_SECONDS = DEADLINE_SECONDS + 1
+DRAIN_SECONDS = 3
+ROAMING_SECONDS = 15
+# docs/protocol.md: a session is held for `roaming_timeout` and this long to reconnect.
+RECONNECT_SECONDS = 8
+
+
+def fail_node(node: Node, action: str, outage_seconds: float = OUTAGE_SECONDS) -> None:
+    if action == "pause":
+        node.send_signal(SIGSTOP)
+        time.sleep(outage_seconds)
+        node.send_signal(SIGCONT)
+    else:
+        node.stop_process(SIGTERM if action == "drain" else SIGKILL)
+        time.sleep(outage_seconds)
+        node.restart_process()
+    node.wait_until_ready()
+
+
+def run_relay_failures(harness: Harness) -> None:
+    """Every action at every hop, with another path available. The controller is down for the second half."""
+    generator = harness.generator
+    harness.start_network(f"--relays 8 --regions 2 --clients 3 --set relay.workers={generator.choice([1, 2])}")
+    harness.start_mixed_load()
+    controller = harness.network.nodes[CONTROLLER]
+    cases = list(itertools.product(["kill", "pause", "drain"], range(3)))
+    for index, (action, hop_index) in enumerate(generator.sample(cases, len(cases))):
+        if index == len(cases) // 2:
+            with harness.record_fault("kill", CONTROLLER, Outcome.UNINTERRUPTED, harness.get_clients()):
+                controller.stop_process()
+        relay = harness.get_hop(generator.choice(harness.get_clients()), hop_index)
+        outcome = Outcome.UNINTERRUPTED if action == "drain" else Outcome.RESUMED
+        with harness.record_fault(action, relay.name, outcome, harness.select_clients(relay)):
+            fail_node(relay, action, 0 if action == "drain" else OUTAGE_SECONDS)
+    controller.restart_process()
+    controller.wait_until_ready()
+
+
+def run_no_other_path(harness: Harness) -> None:
+    harness.start_network("--relays 3 --clients 2")
+    harness.start_mixed_load()
+    cases = list(itertools.product(["kill", "pause"], range(3)))
+    for action, hop_index in harness.generator.sample(cases, len(cases)):
+        relay = harness.get_hop("client-0", hop_index)
+        with harness.record_fault(action, relay.name, Outcome.RESET, harness.get_clients()):
+            fail_node(relay, action)
+
+
+def run_rolling_restart(harness: Harness) -> None:
+    """docs/operations.md: four relays suffice for a restart without interruption, one relay after another."""
+    harness.start_network("--relays 4 --clients 2")
+    harness.start_mixed_load()
+    for relay in harness.generator.sample(harness.network.select_nodes("relay"), 4) * 3:
+        harness.add_fault("drain", relay.name, Outcome.UNINTERRUPTED)
+        fail_node(relay, "drain", 0)
+    harness.wait_for_recovery()
+
+
+def run_endpoint_failures(harness: Harness) -> None:
+    harness.start_network(f"--clients 2 --connectors 2 --set connector.drain_timeout={DRAIN_SECONDS}s")
+    harness.start_mixed_load()
+    cases = list(itertools.product(["kill", "pause", "drain"], ["client", "connector"]))
+    for action, role in harness.generator.sample(cases, len(cases)):
+        client = harness.generator.choice(harness.get_clients())
+        node = harness.network.nodes[client] if role == "client" else harness.get_hop(client, CONNECTOR_HOP)
+        clients = [client] if role == "client" else harness.select_clients(node)
+        with harness.record_fault(action, node.name, Outcome.RESET, clients) as fault:
+            if (action, role) == ("pause", "client"):
+                fault.outcome, fault.timeout_seconds = Outcome.RESUMED, OUTAGE_SECONDS + DEADLINE_SECONDS
+            elif action == "drain":
+                fault.has_report, fault.timeout_seconds = False, DRAIN_SECONDS + DEADLINE_SECONDS
+            if role == "connector":
+                fault.recovery_seconds = 0.5 if action == "drain" else DEADLINE_SECONDS
+            if (action, role) == ("pause", "connector"):
+                # This request waits in the connector's socket, and reaches the service after the client has given up.
+                node.send_signal(SIGSTOP)
+                harness.load.start_stream(client, Interface.CONNECT, CANARY, is_repeated=False)
+            fail_node(node, action)
+
+
+def run_brief_stalls(harness: Harness) -> None:
+    """Pauses and outages near the heartbeat timeouts, which end while the failover is under way."""
+    proxy, generator = AccessProxy(), harness.generator
+    harness.start_network(proxy.get_options())
+    harness.start_mixed_load()
+    for hop_index in generator.sample([0, 1, 2, None] * 4, 16):
+        seconds, clients = generator.uniform(1.5, 3.5), harness.get_clients()
+        relay = None if hop_index is None else harness.get_hop(clients[0], hop_index)
+        action, name = ("pause", relay.name) if relay else ("outage", "access network")
+        with harness.record_fault(action, name, Outcome.RESUMED, clients, has_report=False):
+            if relay:
+                fail_node(relay, action, seconds)
+            else:
+                proxy.interrupt_network(seconds, has_new_address=False)
+
+
+def run_roaming(harness: Harness) -> None:
+    proxy = AccessProxy()
+    timeouts = (f"--set {role}.roaming_timeout={ROAMING_SECONDS}s" for role in ("client", "connector"))
+    harness.start_network(" ".join([proxy.get_options(), *timeouts, "--set relay.client_link_timeout=30s"]))
+    harness.start_mixed_load()
+    hold_seconds = ROAMING_SECONDS + RECONNECT_SECONDS
+    cases = [
+        ("outage", ROAMING_SECONDS - 2, Outcome.RESUMED),
+        ("address change", 0, Outcome.RESUMED),
+        ("outage and address change", ROAMING_SECONDS - 2, Outcome.RESUMED),
+        ("outage", hold_seconds + OUTAGE_SECONDS, Outcome.RESET),
+    ]
+    for action, seconds, outcome in harness.generator.sample(cases, len(cases)):
+        timeout_seconds = seconds + RECONNECT_SECONDS if outcome is Outcome.RESUMED else hold_seconds + DEADLINE_SECONDS
+        with harness.record_fault(action, "access network", outcome, harness.get_clients(), timeout_seconds) as fault:
+            fault.may_refuse = True
+            proxy.interrupt_network(seconds, has_new_address="address change" in action)
+
+
+def run_revocation_and_disks(harness: Harness) -> None:
+    """Two clients lose access and keep trying, while nodes return with disks from before that."""
+    harness.start_network("--clients 3")
+    harness.start_mixed_load()
+    network, generator = harness.network, harness.generator
+    controller, connector = network.nodes[CONTROLLER], network.nodes["connector-0"]
+    for node in network.select_nodes("relay", "connector", "controller"):
+        node.save_snapshot()
+    for client, arguments in [("client-1", ["revoke"]), ("client-2", ["set-groups", "--none"])]:
+        with harness.record_fault(arguments[0], client, Outcome.RESET, [client], has_report=False):
+            network.run_command(CONTROLLER, "admin", *arguments, client)
+            harness.record.revoked_at[client] = time.time()
+            time.sleep(DEADLINE_SECONDS)
+    for fault in harness.record.faults:
+        fault.ended_at = float("inf")
+
+    def restore_disks(nodes: list[Node], *lost_files: str) -> None:
+        for node in nodes:
+            node.stop_process()
+            node.restore_snapshot(*lost_files)
+        for node in nodes:
+            node.restart_process()
+        for node in nodes:
+            node.wait_until_ready()
+
+    for lost_files in [(), ("controller.db*", "published-directory")]:
+        with harness.record_fault("kill", CONTROLLER, Outcome.UNINTERRUPTED, ["client-0"]):
+            restore_disks([controller], *lost_files)
+    relay = harness.get_hop("client-0", generator.randrange(3))
+    with harness.record_fault("kill", relay.name, Outcome.RESUMED, ["client-0"]):
+        relay.stop_process()
+        shutil.rmtree(relay.get_state_directory())
+        token = network.run_command(CONTROLLER, "admin", "invite", relay.name, "--re-enroll")
+        network.run_command(relay.name, "enroll", token.strip())
+        relay.restart_process()
+        relay.wait_until_ready()
+    controller.stop_process()
+    stale_relays = [node for node in network.select_nodes("relay") if node is not relay]
+    with harness.record_fault("kill", connector.name, Outcome.UNSPECIFIED, ["client-0"]):
+        restore_disks([connector, *generator.sample(stale_relays, 3)])
+    # The controller, the connector and all relays but one have old disks, and everything starts at once.
+    with harness.record_fault("kill", connector.name, Outcome.UNSPECIFIED, ["client-0"]):
+        relay.stop_process()
+        for node in [connector, *stale_relays]:
+            node.stop_process()
+        relay.restart_process()
+        restore_disks([connector, *stale_relays, controller])
+
+
+def run_memory_and_fairness(harness: Harness) -> None:
+    """Three relays, so that all circuits share them, and a bandwidth limit, so that they compete."""
+    circuit_limit = MIB // 4
+    settings = ["total_buffer_limit=8MiB", f"circuit_buffer_limit={circuit_limit}", "bandwidth_limit=80Mbit"]
+    harness.start_network("--relays 3 --clients 2 " + " ".join(f"--set relay.{setting}" for setting in settings))
+    load, sample_seconds, download_count, stalled_count = harness.load, 5, 4, 20
+
+    def measure_downloads() -> list[int]:
+        streams = [stream for stream in load.record.streams if stream.plan == DOWNLOAD and stream.client == "client-0"]
+        counts = [stream.client_end.received_bytes for stream in streams]
+        time.sleep(sample_seconds)
+        return [stream.client_end.received_bytes - count for stream, count in zip(streams, counts, strict=True)]
+
+    for plan in [INTERACTIVE] + [DOWNLOAD] * download_count:
+        load.start_stream("client-0", Interface.ISOLATED_SOCKS, plan)
+    load.start_stream("client-1", Interface.SOCKS, INTERACTIVE)
+    time.sleep(2)
+    fair_share = sum(measure_downloads()) / download_count
+    for plan in [DOWNLOAD] * stalled_count + [STALLED_DOWNLOAD, STALLED_UPLOAD] * 2:
+        load.start_stream("client-1", Interface.ISOLATED_SOCKS, plan)
+    time.sleep(5)
+    client = harness.network.nodes["client-1"]
+    with harness.record_fault("pause", client.name, Outcome.RESUMED, [client.name], 20):
+        client.send_signal(SIGSTOP)
+        time.sleep(OUTAGE_SECONDS)
+        shortfall = 1 - min(measure_downloads()) / fair_share
+        client.send_signal(SIGCONT)
+    harness.add_bound("unfair_share", "the slowest download's shortfall beside stalled circuits", shortfall, 0.25)
+    for relay in harness.network.select_nodes("relay"):
+        peak = harness.peaks[relay.name, "largest_circuit_bytes"]
+        harness.add_bound("memory_limit", f"peak largest_circuit_bytes of {relay.name}", peak, circuit_limit)
+
+
+def run_full_relays(harness: Harness) -> None:
+    """One client asks for more circuits than the relays can reserve floors for, beside another's mixed load."""
+    harness.start_network("--relays 3 --clients 2 --set relay.total_buffer_limit=4MiB")
+    harness.load.start_mixed_load("client-0")
+    harness.wait_for_recovery()
+    with harness.record_fault("fill", "every relay", Outcome.UNSPECIFIED, ["client-1"]):
+        for _ in range(900):
+            harness.load.start_stream("client-1", Interface.ISOLATED_SOCKS, IDLE, is_repeated=False)
+            time.sleep(0.01)
+        time.sleep(OUTAGE_SECONDS)
+    metric = 'refused_circuits_total{reason="buffer_limit"}'
+    has_no_refusal = all(name != metric for _, name in harness.peaks)
+    harness.add_bound("no_coverage", "no relay refused a circuit", has_no_refusal, 0)
+
+
+def run_overlapping_faults(harness: Harness) -> None:
+    """Up to three nodes of any role are down at once."""
+    harness.start_network("--clients 2 --connectors 2 --set relay.drain_timeout=1s --set connector.drain_timeout=1s")
+    harness.start_mixed_load()
+    generator, clients = harness.generator, harness.get_clients()
+    with harness.record_fault("overlap", "any node", Outcome.UNSPECIFIED, clients):
+        failed: list[tuple[Node, str]] = []
+        for index in range(33):
+            if index >= 3:
+                node, action = failed.pop(generator.randrange(len(failed)))
+                if action == "pause":
+                    node.send_signal(SIGCONT)
+                else:
+                    node.stop_process(SIGKILL if action == "kill" else SIGCONT)
+                    node.restart_process()
+            if index < 30:
+                nodes = [node for node in harness.network.nodes.values() if all(node is not it for it, _ in failed)]
+                (node,) = generator.choices(nodes, [4 if node.role == "relay" else 1 for node in nodes])
+                action = generator.choice(["kill", "pause", "drain"])
+                failed.append((node, action))
+                harness.add_fault(action, node.name, Outcome.UNSPECIFIED)
+                node.send_signal({"kill": SIGKILL, "pause": SIGSTOP, "drain": SIGTERM}[action])
+            time.sleep(generator.uniform(0.2, 2.5))
+        time.sleep(RECONNECT_SECONDS)
+
+
+SCENARIOS = {
+    "relay_failures": run_relay_failures,
+    "roaming": run_roaming,
+    "brief_stalls": run_brief_stalls,
+    "endpoint_failures": run_endpoint_failures,
+    "no_other_path": run_no_other_path,
+    "overlapping_faults": run_overlapping_faults,
+    "revocation_and_disks": run_revocation_and_disks,
+    "memory_and_fairness": run_memory_and_fairness,
+    "full_relays": run_full_relays,
+    "rolling_restart": run_rolling_restart,
+}
