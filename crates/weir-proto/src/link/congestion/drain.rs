@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::Probe;
 use crate::Instant;
 
 const PERIOD_MICROS: u64 = 4_000_000;
@@ -14,6 +15,9 @@ const MAX_DRAIN_TIME: f64 = 2.0;
 const PINGS_PER_DRAIN: u32 = 4;
 /// How long a queue must have lasted, beyond its own delay and the feedback, to count as other traffic's.
 const MIN_CONGESTION_TIME: f64 = 0.7;
+/// Another flow's queue changes by more than this from one drain to the next, and a longer path does not.
+const MAX_PATH_VARIATION: f64 = 0.003;
+const COMPETITOR_MEMORY: Duration = Duration::from_secs(32);
 
 #[derive(Debug, Clone, Copy, Default)]
 enum State {
@@ -40,6 +44,8 @@ pub(super) struct Drain {
     pending_pings: Option<PendingPings>,
     /// The one-way delay at the end of the previous drain, in microseconds.
     previous_one_way: i64,
+    /// Until then, a lasting queue is taken for the same competitor without a drain.
+    suspect_until: Instant,
 }
 
 impl Drain {
@@ -68,8 +74,12 @@ impl Drain {
         let is_confirmed = matches!(self.state, State::Competing { is_confirmed: true, .. });
         let period = if is_confirmed { 3 * PERIOD_MICROS } else { PERIOD_MICROS };
         let start = Instant::from_micros(now.as_micros() / period * period);
-        // This drain decides whether to compete, so it must leave no doubt.
-        let length = if !is_confirmed && !matches!(self.state, State::Clear) { 2.5 * length } else { length };
+        // A drain that decides whether to compete must leave no doubt.
+        let length = match self.state {
+            State::Congested { .. } => 2.5 * length,
+            State::Competing { is_confirmed: false, .. } => 1.25 * length,
+            _ => length,
+        };
         let length = Duration::from_secs_f64(length.min(MAX_DRAIN_TIME));
         // A link that had nothing to send while the others paused would measure their new queue.
         if now < start + length {
@@ -85,44 +95,40 @@ impl Drain {
         self.pending_pings.take_if(|pings| pings.count == 0).is_some()
     }
 
-    /// `has_queue` says whether `delay` is more than noise.
-    pub fn record_sample(&mut self, sent_at: Instant, delay: f64, has_queue: bool) {
+    /// `has_queue` says whether the probe's `delay` is more than noise.
+    pub fn record_sample(&mut self, probe: &Probe, delay: f64, has_queue: bool, round: f64) {
         match &mut self.state {
             State::Competing { .. } => {}
             _ if !has_queue => self.state = State::Clear,
-            State::Clear => self.state = State::Congested { since: sent_at, peak_delay: delay },
-            State::Congested { peak_delay, .. } => *peak_delay = peak_delay.max(delay),
+            State::Clear => self.state = State::Congested { since: probe.sent_at, peak_delay: delay },
+            State::Congested { since, peak_delay } => {
+                *peak_delay = peak_delay.max(delay);
+                // A drop in capacity leaves a queue too, but that one is gone after its own delay.
+                let min_duration = 2.0 * *peak_delay + round + MIN_CONGESTION_TIME;
+                let is_foreign = probe.ends_drain || probe.sent_at < self.suspect_until;
+                if is_foreign && (probe.sent_at - *since).as_secs_f64() > min_duration {
+                    self.state = State::Competing { foreign_delay: delay, is_confirmed: false };
+                }
+            }
         }
     }
 
     /// Judges the last ping of a drain, which was `excess` above the base delay. Returns whether the path has changed.
-    pub fn record_result(&mut self, sent_at: Instant, one_way: i64, excess: f64, round: f64, threshold: f64) -> bool {
-        // Another flow's queue changes from one drain to the next, and a longer path does not.
+    pub fn record_result(&mut self, now: Instant, one_way: i64, excess: f64, threshold: f64) -> bool {
         let change = one_way.abs_diff(std::mem::replace(&mut self.previous_one_way, one_way)) as f64 * 1e-6;
-        match self.state {
-            State::Clear => {}
-            State::Congested { since, peak_delay } => {
-                // A drop in capacity leaves a queue too, but that one is gone after its own delay.
-                let has_lasted = (sent_at - since).as_secs_f64() > 2.0 * (peak_delay + round) + MIN_CONGESTION_TIME;
-                if has_lasted && excess > threshold {
-                    self.state = State::Competing { foreign_delay: excess, is_confirmed: false };
-                }
-            }
-            // This link may have pushed the other traffic's window below the path's capacity, so one more drain decides.
-            State::Competing { foreign_delay, is_confirmed: true } if excess.abs() < threshold => {
-                self.state = State::Competing { foreign_delay: foreign_delay / 2.0, is_confirmed: false };
-            }
-            // Far below the base, the base itself included part of the other traffic's queue.
-            State::Competing { .. } if excess.abs() < threshold || change < threshold / 2.0 => {
-                self.state = State::Clear;
-                return excess >= threshold;
-            }
-            State::Competing { foreign_delay, .. } => {
-                // A loss shortens the other traffic's queue only for a while. One that grows must be followed closely.
-                let is_confirmed = excess < 2.0 * foreign_delay;
-                self.state = State::Competing { foreign_delay: excess.max(0.7 * foreign_delay), is_confirmed };
-            }
+        let State::Competing { foreign_delay, is_confirmed } = self.state else { return false };
+        // Far below the base, the base itself included part of the other traffic's queue.
+        let is_queue_gone = excess.abs() < threshold || change < MAX_PATH_VARIATION;
+        if is_queue_gone && !is_confirmed {
+            self.state = State::Clear;
+            return excess >= threshold;
         }
+        if !is_queue_gone {
+            self.suspect_until = now + COMPETITOR_MEMORY;
+        }
+        // A loss shortens the other traffic's queue only for a while, so it takes two drains to stop competing.
+        let foreign_delay = excess.max(0.7 * foreign_delay);
+        self.state = State::Competing { foreign_delay, is_confirmed: !is_queue_gone };
         false
     }
 

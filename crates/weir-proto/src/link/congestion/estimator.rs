@@ -83,6 +83,11 @@ impl Estimator {
         self.growth.is_growing()
     }
 
+    /// Undoes most of the backing off that a competitor has caused.
+    pub fn restore_rate(&mut self) {
+        self.rate = self.rate.max(self.peak_rate / 2.0);
+    }
+
     pub fn limit_rate(&mut self, max_rate: f64) {
         self.rate = self.rate.min(max_rate);
     }

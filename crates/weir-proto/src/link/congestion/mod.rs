@@ -56,6 +56,8 @@ const MAX_PACING_GAIN: f64 = 1.25;
 const MAX_COMPETING_GAIN: f64 = 2.0;
 /// Half of the shortest liveness timeout. Beside a longer foreign queue, a link yields.
 const MAX_COMPETING_DELAY: f64 = 0.85;
+/// A drain that leaves more than this has found a queue and says nothing about jitter.
+const MAX_JITTER_DELAY: f64 = 0.04;
 const LATENESS_MEMORY: f64 = 0.5;
 const LATENESS_STEP: f64 = 0.005;
 const MAX_LATENESS: f64 = 0.05;
@@ -406,7 +408,11 @@ impl CongestionController {
         let setpoint = self.get_setpoint();
         let wait = self.estimator.record_sample(&probe, self.latest_delay, setpoint);
         let has_queue = !probe.was_idle && wait > setpoint.tolerance + MIN_FOREIGN_QUEUE;
-        self.drain.record_sample(sent_at, self.latest_delay, has_queue);
+        let was_competing = self.drain.is_competing();
+        self.drain.record_sample(&probe, self.latest_delay, has_queue, setpoint.round);
+        if self.drain.is_competing() && !was_competing {
+            self.estimator.restore_rate();
+        }
         self.update_pacer(now, rtt.as_secs_f64(), wait);
         Some(rtt)
     }
@@ -416,13 +422,7 @@ impl CongestionController {
         let (rtt, excess) = (now - probe.sent_at, self.base_delay.get_excess(one_way));
         let may_expire = !self.drain.is_competing() || probe.was_idle;
         let has_path_changed = if probe.ends_drain {
-            self.drain.record_result(
-                probe.sent_at,
-                one_way,
-                excess,
-                self.get_round(),
-                self.get_setpoint().tolerance + MIN_FOREIGN_QUEUE,
-            )
+            self.drain.record_result(now, one_way, excess, self.get_setpoint().tolerance + MIN_FOREIGN_QUEUE)
         } else {
             // A small rise is more likely another link's queue than a new path.
             probe.was_idle && rtt.as_secs_f64() > 1.5 * self.get_path_rtt() + 0.02
@@ -432,7 +432,7 @@ impl CongestionController {
         }
         let delay = self.base_delay.record_sample(now, rtt, one_way, may_expire);
         // While this link is idle, another link's queue looks like jitter too. The drains correct that.
-        if probe.ends_drain && may_expire {
+        if probe.ends_drain && may_expire && delay < MAX_JITTER_DELAY {
             self.base_delay.record_jitter(delay.min(self.latest_delay));
         } else if probe.was_idle && probe.burst_bytes == 0 {
             self.base_delay.record_jitter((delay - self.latest_delay).abs());
