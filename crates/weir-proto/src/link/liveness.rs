@@ -36,6 +36,7 @@ pub(super) struct Liveness {
     unanswered_ping: Option<UnansweredPing>,
     pub is_silent: bool,
     smoothed_rtt: Option<Duration>,
+    latest_rtt: Duration,
     pub min_rtt: WindowedMinimum,
 }
 
@@ -56,6 +57,7 @@ impl Liveness {
             unanswered_ping: None,
             is_silent: false,
             smoothed_rtt: None,
+            latest_rtt: Duration::ZERO,
             min_rtt: WindowedMinimum::default(),
         }
     }
@@ -86,7 +88,9 @@ impl Liveness {
             (now - sample, self.heartbeat_interval, None);
         // A pong that waited out an outage says nothing about the path.
         let sample = sample.min(MAX_TIMEOUT);
-        self.smoothed_rtt = Some(self.smoothed_rtt.map_or(sample, |smoothed| (smoothed * 3 + sample) / 4));
+        let smoothed = self.smoothed_rtt.map_or(sample, |smoothed| (smoothed * 3 + sample) / 4);
+        // Two long samples in a row mean a longer path, and credit windows sized for the old one would not grow.
+        self.smoothed_rtt = Some(smoothed.max(sample.min(std::mem::replace(&mut self.latest_rtt, sample))));
     }
 
     pub fn rtt(&self) -> Duration {
