@@ -2,7 +2,12 @@
 
 use std::collections::VecDeque;
 
-use crate::wire::{Lane, Violation};
+use crate::wire::{BODY_SIZE, Lane, Violation};
+
+/// With this much unacknowledged, holding back less than a cell costs no throughput.
+const MIN_HOLDING_BYTES: u64 = 64 << 10;
+/// The most that the header of a `Data` message takes of a cell.
+const MAX_DATA_HEADER_SIZE: usize = 32;
 
 #[derive(Debug, Default)]
 pub(crate) struct SendHalf {
@@ -102,9 +107,19 @@ impl SendHalf {
     pub fn get_pending_lane(&self) -> Option<Lane> {
         if self.next == self.end() {
             (self.fin == Fin::Pending).then_some(Lane::Interactive)
+        } else if self.next < self.interactive_end {
+            Some(Lane::Interactive)
         } else {
-            Some(if self.next < self.interactive_end { Lane::Interactive } else { Lane::Bulk })
+            (!self.is_tail_held()).then_some(Lane::Bulk)
         }
+    }
+
+    /// The bytes just below the limit would fill only part of a cell. They wait while an acknowledgement is certain to
+    /// come, which usually raises the limit.
+    fn is_tail_held(&self) -> bool {
+        self.is_at_limit()
+            && self.unsent() < BODY_SIZE - MAX_DATA_HEADER_SIZE
+            && self.next - self.acknowledged >= MIN_HOLDING_BYTES
     }
 
     /// Returns the offset and length of what may be sent on `lane` now.

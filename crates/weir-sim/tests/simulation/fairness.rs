@@ -65,7 +65,6 @@ fn unpaced_transfers_beside_stalled_circuits_get_their_max_min_share() -> TestRe
 }
 
 #[test]
-#[ignore = "known miss: pings take the 1 Mbit/s client from 90% of its share to 89%; see journal/congestion-control.md"]
 fn paced_transfers_beside_stalled_circuits_get_their_max_min_share() -> TestResult {
     assert_max_min_shares(true)
 }
