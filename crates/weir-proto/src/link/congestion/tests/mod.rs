@@ -32,6 +32,7 @@ const HOTEL: Scenario = Scenario {
     seconds: 30,
     warmup_seconds: 0,
     is_paced: true,
+    has_bulk_connection: true,
 };
 const BACKBONE: Scenario =
     Scenario { rates_mbit: &[100.0], rtt_ms: 50, queue_ms: 100, keystroke_interval_ms: 5, seconds: 20, ..HOTEL };
@@ -124,6 +125,13 @@ fn token_bucket_shaper_keeps_a_short_queue_after_the_start() {
 #[test]
 fn rate_steps_are_followed_under_loss() {
     check_scenario(CELLULAR, 750.0, 0.88);
+}
+
+#[test]
+fn bulk_connection_keeps_losses_away_from_keystrokes() {
+    let lossy = Scenario { rates_mbit: &[20.0], loss: 0.001, ..CELLULAR };
+    assert!(run_scenario(&Scenario { has_bulk_connection: false, ..lossy.clone() }, 1).p99_delay_ms > 40.0);
+    check_scenario(lossy, 15.0, 0.9);
 }
 
 #[test]

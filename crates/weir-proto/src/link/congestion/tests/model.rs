@@ -46,11 +46,13 @@ pub struct Scenario {
     /// The first seconds, which count for no result.
     pub warmup_seconds: u64,
     pub is_paced: bool,
+    /// Without it, keystrokes and pings wait for the retransmission of bulk packets. Applies to a single link.
+    pub has_bulk_connection: bool,
 }
 
 #[derive(Debug)]
 pub struct Outcome {
-    /// The time that a keystroke spends in the queue.
+    /// The time that a keystroke spends in the queue and behind lost bulk packets.
     pub p99_delay_ms: f64,
     /// The links' bytes over the bottleneck's capacity.
     pub utilization: f64,
@@ -90,6 +92,8 @@ struct Model {
     step: u64,
     bottleneck: Bottleneck,
     last_arrival: u64,
+    /// When the latest lost bulk packet on the interactive connection will have been replaced.
+    blocked_until: u64,
     links: Vec<Link>,
     /// One for each link, and last the competitor's.
     connections: Vec<Tcp>,
@@ -111,19 +115,23 @@ impl Model {
         let delay = self.get_rtt() / 2 + route_change.map_or(0, |(_, added_ms)| added_ms * 1000);
         self.last_arrival =
             self.last_arrival.max(now + delay + self.rng.random_range(0..=self.scenario.jitter_ms * 1000));
+        let blocked_time = self.blocked_until.saturating_sub(self.last_arrival);
         match packet.content {
             Content::Segment { flow, .. } => {
                 let fate = if self.rng.random_bool(self.scenario.loss) { Fate::Corrupted } else { Fate::Delivered };
+                if fate == Fate::Corrupted && !self.scenario.has_bulk_connection {
+                    self.blocked_until = self.last_arrival + self.get_rtt();
+                }
                 let time = self.last_arrival + self.get_rtt() / 2;
                 self.connections[flow].schedule_feedback(time, packet, fate);
             }
             Content::Ping { flow } => {
                 let time =
-                    self.last_arrival + self.draw_retransmission_delay() + draw_exponential(150.0, &mut self.rng);
+                    self.last_arrival + blocked_time + self.draw_retransmission_delay() + draw_exponential(150.0, &mut self.rng);
                 self.links[flow].pings.0.push_back((time, packet.sent_at));
             }
             Content::Keystroke if packet.sent_at >= self.start + self.scenario.warmup_seconds * SECOND => {
-                self.keystroke_delays.push(now - packet.sent_at);
+                self.keystroke_delays.push(now - packet.sent_at + blocked_time);
             }
             Content::Keystroke => {}
         }
@@ -281,7 +289,7 @@ pub fn run_scenario(scenario: &Scenario, seed: u64) -> Outcome {
     bottleneck.shaper_burst_bytes = scenario.shaper_burst_bytes;
     let (scenario, keystroke_delays) = (scenario.clone(), Vec::new());
     let mut model =
-        Model { scenario, rng, start, step, bottleneck, last_arrival: 0, links, connections, keystroke_delays };
+        Model { scenario, rng, start, step, bottleneck, last_arrival: 0, blocked_until: 0, links, connections, keystroke_delays };
     let (mut capacity, mut next_keystroke_at, mut late_start_bytes) = (0.0, origin, Vec::new());
     let mut competitor_start_bytes = 0;
     for now in (origin..end).step_by(step as usize) {
