@@ -305,11 +305,6 @@ impl<T: Copy> Link<T> {
         self.liveness.rtt()
     }
 
-    /// The congestion controller's estimate, in bytes per second.
-    pub fn bulk_rate(&self) -> f64 {
-        self.congestion.rate()
-    }
-
     pub fn has_bulk_connection(&self) -> bool {
         self.bulk_connection.is_attached()
     }

@@ -39,7 +39,7 @@ impl<T: Copy> Link<T> {
                 self.write_control(now, writer);
                 let cell_count = self.write_cells(now, Lane::Interactive, usize::MAX, writer, source);
                 if cell_count > 0 {
-                    self.congestion.record_interactive(now, cell_count * CELL_SIZE);
+                    self.congestion.record_interactive(cell_count * CELL_SIZE);
                 }
                 self.write_gossip(writer);
                 let mut bandwidth = bandwidth;
@@ -101,6 +101,7 @@ impl<T: Copy> Link<T> {
         }
         if self.bulk_connection.is_move_pending() {
             self.bulk_connection.finish_move();
+            self.congestion.record_connection_change(now);
         }
         while let Some(&(slot, control)) = self.circuit_control.front()
             && writer.remaining() >= SMALL_FRAME_SIZE

@@ -7,6 +7,7 @@ use crate::{Instant, time::WindowedMinimum};
 /// Holds two drains, so that each window sees the path without a queue.
 const BASE_DELAY_WINDOW: Duration = Duration::from_secs(9);
 const JITTER_GAIN: f64 = 0.16;
+/// The least by which one sample may exceed three times the estimate.
 const JITTER_STEP: f64 = 0.003;
 const MAX_JITTER: f64 = 0.005;
 

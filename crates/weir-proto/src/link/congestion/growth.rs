@@ -8,6 +8,7 @@ use super::Setpoint;
 const IDLE_TIME_GAIN: f64 = 0.4;
 /// Other links see the same idle time, and the estimate of their share is coarse. A share of 10% halves the gain.
 const SHARED_CAUTION: f64 = 7.0;
+/// Per round.
 const FOREIGN_SHARE_DECAY: f64 = 0.6;
 /// A rate that the kernel or the application does not use has not been tested, so it counts as this many times its share.
 const UNTESTED_WEIGHT: f64 = 2.0;

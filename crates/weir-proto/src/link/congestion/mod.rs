@@ -37,6 +37,8 @@ const LOSSY_PROBES_PER_ROUND: f64 = 4.0;
 const BYTES_PER_PROBE: f64 = 10.0 * CELL;
 const MAX_PROBE_COUNT: usize = 64;
 
+/// The tolerance is a floor, which grows with the path's RTT and this host's lateness, combined with the variation of
+/// the delay: the path's jitter, or the noise in the samples.
 const MIN_TOLERANCE: f64 = 0.0007;
 const TOLERANCE_PER_RTT: f64 = 0.003;
 const TOLERANCE_PER_JITTER: f64 = 5.5;
@@ -47,6 +49,7 @@ const TOLERANCE_PER_LATENESS: f64 = 3.5;
 const QUEUED_BURSTS: f64 = 0.55;
 /// On a fast bottleneck that would be lost in the noise, so a link keeps this much of the bottleneck's time queued.
 const QUEUED_TIME: f64 = 0.0004;
+/// Caps that at 20 ms for a starved link.
 const MIN_SHARE: f64 = 0.02;
 /// A queue that exceeds the tolerance by this much throughout a drain is other traffic's.
 const MIN_FOREIGN_QUEUE: f64 = 0.006;
@@ -58,6 +61,7 @@ const MAX_COMPETING_GAIN: f64 = 2.0;
 const MAX_COMPETING_DELAY: f64 = 0.85;
 /// A drain that leaves more than this has found a queue and says nothing about jitter.
 const MAX_JITTER_DELAY: f64 = 0.04;
+/// The time over which lateness is averaged, and the least by which one sample may exceed five times the average.
 const LATENESS_MEMORY: f64 = 0.5;
 const LATENESS_STEP: f64 = 0.005;
 const MAX_LATENESS: f64 = 0.05;
@@ -119,6 +123,7 @@ pub(super) struct CongestionController {
     lateness: f64,
     /// Whether cells have waited since `last_active_at`.
     has_waiting_cells: bool,
+    /// They waited for the kernel, so a late wake-up is not this process's fault.
     was_socket_full: bool,
     /// Interactive bytes that were taken from the pacer since the last burst.
     charged_bytes: usize,
@@ -135,6 +140,7 @@ pub(super) struct CongestionController {
     /// The fields of the next probe, as they accumulate.
     next_probe: Probe,
     last_probe: Probe,
+    /// When the last burst started, and the wire bytes before it.
     last_burst: Probe,
     last_active_at: Instant,
 }
@@ -228,12 +234,7 @@ impl CongestionController {
         self.record_socket_state(now, SocketState { unsent_bytes, in_flight_bytes: None });
     }
 
-    pub fn rate(&self) -> f64 {
-        self.estimator.rate()
-    }
-
     /// Bulk cells have moved to a new connection, whose kernel starts with a small window again.
-    #[cfg_attr(not(test), expect(dead_code))]
     pub fn record_connection_change(&mut self, now: Instant) {
         self.estimator.limit_rate(INITIAL_WINDOW / self.get_path_rtt());
         self.set_pacer_rate(now, self.estimator.rate());
@@ -311,7 +312,7 @@ impl CongestionController {
     }
 
     /// Interactive cells never wait for the pacer, but bulk cells make room for them.
-    pub fn record_interactive(&mut self, _: Instant, byte_count: usize) {
+    pub fn record_interactive(&mut self, byte_count: usize) {
         // The bound leaves bulk cells half of the rate under a flood of interactive ones.
         let charged = byte_count.min(self.get_burst_size().saturating_sub(self.charged_bytes));
         if self.has_waiting_cells && charged > 0 {

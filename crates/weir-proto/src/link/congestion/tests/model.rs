@@ -126,8 +126,10 @@ impl Model {
                 self.connections[flow].schedule_feedback(time, packet, fate);
             }
             Content::Ping { flow } => {
-                let time =
-                    self.last_arrival + blocked_time + self.draw_retransmission_delay() + draw_exponential(150.0, &mut self.rng);
+                let time = self.last_arrival
+                    + blocked_time
+                    + self.draw_retransmission_delay()
+                    + draw_exponential(150.0, &mut self.rng);
                 self.links[flow].pings.0.push_back((time, packet.sent_at));
             }
             Content::Keystroke if packet.sent_at >= self.start + self.scenario.warmup_seconds * SECOND => {
@@ -226,7 +228,7 @@ impl Model {
     fn send_keystroke(&mut self, now: u64) {
         self.bottleneck.push_packet(Packet { content: Content::Keystroke, size: CELL_SIZE as u64, sent_at: now });
         if let [link] = &mut self.links[..] {
-            link.controller.record_interactive(Instant::from_micros(now), CELL_SIZE);
+            link.controller.record_interactive(CELL_SIZE);
         }
     }
 
@@ -288,8 +290,18 @@ pub fn run_scenario(scenario: &Scenario, seed: u64) -> Outcome {
     bottleneck.limit_bytes = max_rate_mbit * 125.0 * scenario.queue_ms as f64;
     bottleneck.shaper_burst_bytes = scenario.shaper_burst_bytes;
     let (scenario, keystroke_delays) = (scenario.clone(), Vec::new());
-    let mut model =
-        Model { scenario, rng, start, step, bottleneck, last_arrival: 0, blocked_until: 0, links, connections, keystroke_delays };
+    let mut model = Model {
+        scenario,
+        rng,
+        start,
+        step,
+        bottleneck,
+        last_arrival: 0,
+        blocked_until: 0,
+        links,
+        connections,
+        keystroke_delays,
+    };
     let (mut capacity, mut next_keystroke_at, mut late_start_bytes) = (0.0, origin, Vec::new());
     let mut competitor_start_bytes = 0;
     for now in (origin..end).step_by(step as usize) {
