@@ -24,3 +24,25 @@ alternating runs. `snow` 0.10 builds dalek without its precomputed tables. The l
 
 With `snow`'s default resolver, the curve operations alone cost as much as Tor's whole circuit. With aws-lc-rs they
 leave 15 to 40 µs of the target for everything else, and 20,000 rebuilds take 1.7 CPU-seconds instead of 4.7.
+
+## The whole cost of a circuit
+
+`weir-load bench --case circuits` builds a circuit for each stream and makes one round trip on it, so its figure
+includes about ten cells of that stream. With one connector, the connector was the bottleneck at 2,400 circuits a second
+(650 µs each, for Noise IK, an Ed25519 check and the stream), and the relays took 281 to 357 µs per circuit because each
+message woke them by itself. The figures below use four connectors and eight clients, which saturates the relays.
+
+In the unsaturated profile of a middle relay (Zen 3), X25519 was 32%, the kernel 40%, TLS 4% and SHA-256 1%. `snow`'s
+allocations and pattern parsing did not appear. **The roofline of Noise NK is its three curve operations, about 92 µs
+there,** so only fewer or faster operations help.
+
+| Option | Result |
+|---|---|
+| **Noise NN with the entry relay** | Chosen. The link's TLS has authenticated that relay, and the handshake never leaves the link. Mean relay CPU per circuit in three runs: 184, 171 and 172 µs, against 197, 187 and 198 with NK. The client saves the same agreement |
+| No curve operation at the entry, like Tor's `CREATE_FAST` | Would save about 17 µs more of the mean. Not built: no library offers it, so the key derivation would be Weir's own |
+| X25519 through the Edwards form, which dalek vectorizes | No gain. On a loaded Zen 5, with the AVX-512 IFMA backend, the best of 21 runs was 22 µs per multiplication, 8 to convert the peer's key and 4.5 to convert each result: 61 µs for two agreements, against aws-lc's best of 48. The AVX2 backend took 33 per multiplication. It also needs a compiler flag |
+| One agreement with a rotating relay key, as in HPKE | Would save about 50 µs at each hop. Not built: forward secrecy would depend on the rotation, and the keys would have to be gossiped |
+| Reusing the relay's ephemeral key | Would save 11 µs. The Noise specification forbids it |
+
+A connector verifies the signature of the same credential for each circuit of a client. Remembering the last one would
+save about 54 µs of its handshake; this was not built.

@@ -47,3 +47,5 @@ stream, on an idle machine of the same type:
 | Plain request through the HTTP proxy | 3.7 to 4.6 | not run |
 | `weir connect`, 64 KiB pipes | 3.8 to 4.9 | 3.3 to 4.1 |
 | `weir connect`, 1 MiB pipes | 3.6 to 4.9 | 3.5 to 4.6 |
+
+[endpoint-data-path.md](endpoint-data-path.md) compares all the interfaces.

@@ -1,0 +1,78 @@
+# One stream through the endpoints
+
+**Result: the target of 1.5 times the HAProxy chain is missed on Zen 3.** The relays there cost nearly as much per byte
+as the client, so relieving the client gains almost nothing. The HTTP proxy got its own thread. Moving a client's bulk
+socket calls to another thread was built and removed.
+
+## Problem
+
+One stream ran at 4.2 to 4.6 Gbit/s by SOCKS5, 1.46 to 1.49 times the HAProxy chain on Zen 5, with the client at 100%
+of a core. The client does a relay's work on one link, and three more layers.
+
+Shares of the client's CPU time, from `perf`:
+
+| Part | Zen 5 down | Zen 5 up | Zen 3 down | Zen 3 up |
+|---|---|---|---|---|
+| Four layers | 32% | 25% | 34% | 30% |
+| TLS | 6% | 6% | 19% | 17% |
+| Kernel | 45% | 34% | 34% | 33% |
+| Of that, the application's socket | 34% | 15% | | |
+| Copies in user space | 3% | 14% | 1% | 9% |
+| Client, ns per KiB | 2,150 | 2,210 | 1,530 to 1,610 | 1,720 to 1,790 |
+| A relay in the same run | 1,390 to 1,450 | 1,380 to 1,460 | 1,380 to 1,560 | 1,480 to 1,560 |
+
+The Zen 5 machine was loaded, and the Zen 3 one quiet. The Zen 3 figures predate `ring` for TLS records, which lowers the
+cost of relays and endpoints alike.
+
+**Roofline.** The system calls are already 256 KiB each, one in and one out per round. A client's floor is the kernel,
+TLS and four layers, which are 83 and 87% of its time on Zen 3. The chain's ceiling is its slowest process. On Zen 3 an
+HAProxy hop moved 4.6 to 5.1 Gbit per CPU-second and a relay 4.6 to 5.9, because both pay the same kernel and TLS. A
+client that cost nothing would therefore reach about 1.2 times HAProxy there.
+
+## Bulk socket calls on another thread
+
+The [connector's jobs](stream-opens.md) were extended to bulk transfers, in client and connector: while the event loop
+was at least half busy, a stream that had moved 64 KiB at once got jobs of up to 512 KiB. The code is commit `2dc5474`,
+which the next commit removes. Gbit/s by SOCKS5 on the quiet Zen 3, three runs:
+
+| | Down | Up | Client CPU, ns per KiB |
+|---|---|---|---|
+| **On the event loop** | 5.23, 4.68, 4.77 | 4.49, 4.57, 4.70 | 1,530 to 1,790 |
+| Jobs | 4.38, 3.84, 3.98 | 3.58, 3.42, 3.27 | 2,000 to 2,330 |
+| Jobs, and 1 MiB of read-ahead instead of 256 KiB | 5.49, 4.44, 4.91 | 4.78, 4.81, 4.32 | 1,800 to 2,170 |
+| The same, and `TCP_NOTSENT_LOWAT` at 512 KiB | 5.42, 5.01, 5.35 | 4.17, 4.59, 4.86 | 1,780 to 2,080 |
+| On the event loop, with Reno on application sockets instead of BBR | 5.68, 4.47, 5.22 | 4.29, 4.60, 4.57 | 1,390 to 1,880 |
+
+- A stream has one job at a time, so with 256 KiB of read-ahead the link ran dry while each read was away.
+- **Wrong guess: the event loop would lose the whole cost of the socket.** In a download it gained a copy into the job,
+  6% of the client's time, and about as much again for waking the thread.
+- The relays were 83 to 93% busy in every run with the longer read-ahead, so there was little to gain.
+- The larger `TCP_NOTSENT_LOWAT` may gain a tenth downward, and would let each stalled stream hold eight times as much
+  in the kernel. Reno is within the noise.
+
+On Zen 5 the client costs half as much again as a relay, so the jobs might pay there. No quiet Zen 5 machine with enough
+CPUs was available to show it. Handing the engine's buffers to the job without a copy, and sealing TLS records on a
+second thread, were not built.
+
+## The HTTP proxy's thread
+
+A plain request passes through hyper twice and through the library's pipe, which all ran on the client's thread.
+
+| Gbit/s, three runs | Down | Up |
+|---|---|---|
+| On the client's thread | 4.40, 3.82, 4.00 | 4.12, 3.77, 4.40 |
+| **On its own thread** | 4.20, 3.95, 4.35 | 5.20, 4.38, 5.36 |
+
+Uploads gain a quarter, and downloads nothing, because the connector is then as busy as the client. A CONNECT socket
+moves to the client's runtime, so a tunnel's keystrokes meet no second thread.
+
+## An echo on an idle path
+
+`strace` shows the minimum: each of the five processes makes one `epoll_wait`, one `recv` and one `send` per direction,
+on one thread. An endpoint adds one `ioctl` after it has written to the application. A credit frame, when one is due,
+follows the cell. In the client's profile, 40% is the scheduler's switch and the wakeup of the next process, and no
+function of Weir exceeds 1.3%. Nothing was changed.
+
+**Wrong guess: Weir was slower than HAProxy here,** by a median of 1.13 against 0.94 ms on a loaded machine. On the quiet
+one it was faster in each of three runs: medians of 0.59 to 0.64 against 0.67 to 0.78 ms, and p99 of 1.04 to 1.16 against
+1.21 to 1.30.
