@@ -25,6 +25,12 @@ PLANTED = "planted_faults"
 EXAMPLE_COUNT = 3
 
 
+def count_kernel_drops() -> int:
+    """Returns how many TCP segments this host has dropped for lack of memory. They can include a FIN or a reset."""
+    names, values = (line.split() for line in Path("/proc/net/netstat").read_text().splitlines()[:2])
+    return int(values[names.index("TCPRcvQDrop")])
+
+
 def summarize_record(record: Record) -> list[str]:
     byte_count = sum(end.received_bytes for stream in record.streams for end in stream.get_ends())
     lines = [f"{len(record.streams)} streams, {byte_count} bytes compared, {len(record.faults)} faults"]
@@ -46,6 +52,7 @@ def run_scenario(name: str, binary: Path, directory: Path, seed: str) -> tuple[b
         missed = [f"  MISSED {fault}" for fault, is_detected in results.items() if not is_detected]
         return not missed, [f"{sum(results.values())} of {len(results)} detected", *missed]
     violations: dict[str, list[str]] = defaultdict(list)
+    initial_drop_count = count_kernel_drops()
     with contextlib.ExitStack() as cleanup:
         harness = Harness(binary, directory, seed, cleanup)
         try:
@@ -58,6 +65,8 @@ def run_scenario(name: str, binary: Path, directory: Path, seed: str) -> tuple[b
     (directory / "record.json").write_text(json.dumps(dataclasses.asdict(harness.record)))
     (directory / "violations.json").write_text(json.dumps(violations, indent=1))
     lines = summarize_record(harness.record)
+    if drop_count := count_kernel_drops() - initial_drop_count:
+        lines.append(f"  the host dropped {drop_count} TCP segments for lack of memory, which is an unplanned fault")
     for check, descriptions in violations.items():
         lines.append(f"  VIOLATION {check}: {len(descriptions)}")
         lines.extend(f"    {description}" for description in descriptions[:EXAMPLE_COUNT])

@@ -88,7 +88,7 @@ def run_endpoint_failures(harness: Harness) -> None:
             if role == "connector":
                 fault.recovery_seconds = 0.5 if action == "drain" else DEADLINE_SECONDS
             if (action, role) == ("pause", "connector"):
-                # This request waits in the connector's socket, and reaches the service after the client has given up.
+                # This request waits in the connector's socket, and can reach the service after its reset.
                 node.send_signal(SIGSTOP)
                 harness.load.start_stream(client, Interface.CONNECT, CANARY, is_repeated=False)
             fail_node(node, action)
