@@ -15,8 +15,6 @@ use crate::{
 const MAX_SPARE_BUFFERS: usize = 2048;
 /// An empty queue keeps this much capacity, so that a busy circuit does not allocate.
 const RETAINED_QUEUE_CAPACITY: usize = 16;
-/// How many cells ahead of its use a buffer is loaded into the cache. See `journal/forwarding-path.md`.
-const PREFETCH_DISTANCE: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Forwarder {
@@ -53,11 +51,6 @@ impl Forwarder {
         self.queued_cell_count += 1;
         match self.spare_buffers.pop() {
             Some(mut buffer) => {
-                self.spare_buffers
-                    .iter()
-                    .nth_back(PREFETCH_DISTANCE - 1)
-                    .into_iter()
-                    .for_each(|next| prefetch_cell(next));
                 buffer.copy_from_slice(payload);
                 buffer
             }
@@ -88,20 +81,6 @@ impl Forwarder {
     }
 }
 
-/// Buffers are scattered over the heap, so the CPU cannot predict the next one. Does nothing except on x86-64.
-fn prefetch_cell(payload: &Payload) {
-    for line in payload.iter().step_by(64).chain(payload.last()) {
-        cfg_select! {
-            target_arch = "x86_64" => {
-                use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-                // SAFETY: every x86-64 CPU has SSE, and a prefetch has no observable effect.
-                unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(line).cast()) }
-            }
-            _ => { _ = line }
-        }
-    }
-}
-
 struct Source<'a> {
     forwarder: &'a mut Forwarder,
     circuits: &'a mut SlotMap<CircuitKey, Circuit>,
@@ -122,7 +101,6 @@ impl CellSource<CircuitSide> for Source<'_> {
             payload.fill(0);
             get_body_mut(payload)[..reply.len()].copy_from_slice(&reply);
         } else if let (Some(buffer), Some(source)) = (queue.pop_front(), source) {
-            queue.get(PREFETCH_DISTANCE - 1).into_iter().for_each(|next| prefetch_cell(next));
             payload.copy_from_slice(&*buffer);
             self.forwarder.recycle_buffer(buffer);
             self.forwarder.forwarded_cell_count += 1;
