@@ -69,8 +69,9 @@ pub trait EndpointNode: Node<Circuit = CircuitKey> {
 #[derive(Debug)]
 pub struct Engine {
     pub(crate) circuits: SlotMap<CircuitKey, Circuit>,
-    pub(crate) sessions: SlotMap<SessionKey, Session>,
-    pub(crate) streams: SlotMap<StreamKey, Stream>,
+    /// Sessions and streams are boxed so that their tables stay small after a peak.
+    pub(crate) sessions: SlotMap<SessionKey, Box<Session>>,
+    pub(crate) streams: SlotMap<StreamKey, Box<Stream>>,
     budget: Budget,
     events: VecDeque<StreamEvent>,
     timers: TimerQueue<StreamKey>,

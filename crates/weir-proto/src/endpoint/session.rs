@@ -62,7 +62,7 @@ impl Interruption {
 
 impl Engine {
     pub(crate) fn create_session(&mut self, id: [u8; 16], peer: Option<Name>) -> SessionKey {
-        self.sessions.insert(Session {
+        self.sessions.insert(Box::new(Session {
             id,
             peer,
             circuit: None,
@@ -80,7 +80,7 @@ impl Engine {
             replies: VecDeque::new(),
             interactive_queue: VecDeque::new(),
             bulk_scheduler: Scheduler::default(),
-        })
+        }))
     }
 
     pub(crate) fn get_stream_keys(&self, key: SessionKey) -> Vec<StreamKey> {

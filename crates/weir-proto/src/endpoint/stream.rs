@@ -225,11 +225,11 @@ impl Engine {
         };
         stream.send.raise_limit(MIN_WINDOW as u64);
         stream.receive.raise_limit(MIN_WINDOW as u64);
-        Some(self.streams.insert(stream))
+        Some(self.streams.insert(Box::new(stream)))
     }
 
     fn get_attached_stream(&mut self, key: StreamKey) -> Option<&mut Stream> {
-        self.streams.get_mut(key).filter(|stream| stream.is_live() && !stream.is_aborting)
+        self.streams.get_mut(key).map(Box::as_mut).filter(|stream| stream.is_live() && !stream.is_aborting)
     }
 
     /// Returns how many bytes the next [`Self::write_stream`] may take, and reserves memory for them. After 0, a
@@ -391,7 +391,7 @@ impl Engine {
 
     /// Forgets the stream without telling the far end. This is the only place where a stream's state is dropped.
     pub(crate) fn remove_stream(&mut self, now: Instant, key: StreamKey, outcome: Outcome) {
-        if self.streams.get(key).is_some_and(Stream::is_live) {
+        if self.streams.get(key).is_some_and(|stream| stream.is_live()) {
             self.report_closed(now, key, outcome);
         }
         self.detach_stream(key);

@@ -103,7 +103,7 @@ impl Relay {
         handshake: &[u8],
     ) -> Result<CircuitKey, ()> {
         self.circuits.try_insert_with_key(|key| {
-            Ok(Circuit {
+            Ok(Box::new(Circuit {
                 hop_index,
                 previous: self.links.accept_circuit(link, id, CircuitSide { key, side: Side::Previous }).ok_or(())?,
                 next: None,
@@ -114,7 +114,7 @@ impl Relay {
                 has_grown_queue: false,
                 reply: None,
                 last_progress_at: now,
-            })
+            }))
         })
     }
 

@@ -35,7 +35,7 @@ impl Forwarder {
         &mut self,
         now: Instant,
         links: &mut LinkTable<CircuitSide>,
-        circuits: &mut SlotMap<CircuitKey, Circuit>,
+        circuits: &mut SlotMap<CircuitKey, Box<Circuit>>,
         link: LinkId,
         connection: Connection,
         buffer: &mut [u8],
@@ -65,7 +65,7 @@ impl Forwarder {
         }
     }
 
-    pub fn release_idle_memory(&mut self, circuits: &mut SlotMap<CircuitKey, Circuit>) {
+    pub fn release_idle_memory(&mut self, circuits: &mut SlotMap<CircuitKey, Box<Circuit>>) {
         if std::mem::replace(&mut self.forwarded_at_last_release, self.forwarded_cell_count)
             == self.forwarded_cell_count
         {
@@ -83,7 +83,7 @@ impl Forwarder {
 
 struct Source<'a> {
     forwarder: &'a mut Forwarder,
-    circuits: &'a mut SlotMap<CircuitKey, Circuit>,
+    circuits: &'a mut SlotMap<CircuitKey, Box<Circuit>>,
 }
 
 impl CellSource<CircuitSide> for Source<'_> {

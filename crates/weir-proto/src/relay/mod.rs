@@ -127,7 +127,8 @@ pub struct Relay {
     /// Links to relays and connectors, so that a tick need not visit every client.
     infrastructure_links: Vec<LinkId>,
     unreported_silent_links: Vec<LinkId>,
-    circuits: SlotMap<CircuitKey, Circuit>,
+    /// Boxed so that the table stays small after a peak.
+    circuits: SlotMap<CircuitKey, Box<Circuit>>,
     forwarder: Forwarder,
     /// Circuits that wait for their handshake: first those that streams are waiting on, then standbys.
     handshake_queues: [VecDeque<CircuitKey>; 2],
@@ -192,7 +193,7 @@ impl Relay {
             client_link_count: self.link_states.len() - self.infrastructure_links.len(),
             other_link_count: self.infrastructure_links.len(),
             queued_cell_count: self.forwarder.queued_cell_count,
-            largest_circuit_cell_count: self.circuits.values().map(Circuit::count_queued_cells).max().unwrap_or(0),
+            largest_circuit_cell_count: self.circuits.values().map(|it| it.count_queued_cells()).max().unwrap_or(0),
             pending_handshake_count: self.handshake_queues.iter().map(VecDeque::len).sum(),
             forwarded_cell_count: self.forwarder.forwarded_cell_count,
             waiting: self.links.count_waiting(),
