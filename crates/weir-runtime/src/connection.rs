@@ -6,7 +6,7 @@ use std::{io, pin::Pin, task::Poll, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use weir_proto::{
     Instant,
-    link::{Connection, LinkId},
+    link::{Connection, LinkId, SocketState},
     wire::CELL_SIZE,
 };
 use weir_transport::{
@@ -38,6 +38,7 @@ pub(crate) struct ConnectionIo {
     needs_flush: bool,
     may_have_backlog: bool,
     congestion_check_at: Instant,
+    was_competing: bool,
     unsent_limit: usize,
     /// The kernel may hold more than a heartbeat for this socket.
     was_busy: bool,
@@ -66,6 +67,7 @@ impl ConnectionIo {
             needs_flush: false,
             may_have_backlog: false,
             congestion_check_at: Instant::ZERO,
+            was_competing: false,
             unsent_limit: platform::UNSENT_LIMIT,
             was_busy: false,
             is_read_queued: false,
@@ -175,15 +177,24 @@ impl ConnectionIo {
         Ok((size, is_full))
     }
 
-    /// Returns how many bytes the kernel has taken and not sent. It asks only if there can be any.
-    pub fn measure_backlog(&mut self) -> usize {
+    /// Asks the kernel for unsent bytes only if there can be any, and for bytes in flight only after a loss.
+    pub fn measure_socket_state(&mut self) -> SocketState {
         let backlog = if self.may_have_backlog { platform::get_unsent_bytes(&self.socket) } else { 0 };
         self.may_have_backlog = backlog > 0 || self.is_write_blocked();
-        backlog + self.unsent.len() - self.unsent_offset
+        let has_lost_packet = self.congestion_check_at == Instant::NEVER;
+        SocketState {
+            unsent_bytes: backlog + self.unsent.len() - self.unsent_offset,
+            in_flight_bytes: has_lost_packet.then(|| platform::get_in_flight_bytes(&self.socket).ok()).flatten(),
+        }
     }
 
     /// Called while the kernel is holding bytes back, which may be because of loss.
-    pub fn check_congestion_control(&mut self, now: Instant) {
+    pub fn check_congestion_control(&mut self, now: Instant, is_competing: bool) {
+        // A loss while the link was backing off has left a window of a few packets, which would take a minute to grow.
+        if !std::mem::replace(&mut self.was_competing, is_competing) && is_competing {
+            platform::restart_slow_start(&self.socket);
+            self.congestion_check_at = now;
+        }
         if now >= self.congestion_check_at {
             let is_final = platform::upgrade_congestion_control(&self.socket);
             self.congestion_check_at = if is_final { Instant::NEVER } else { now + CONGESTION_CHECK_INTERVAL };

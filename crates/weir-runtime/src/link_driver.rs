@@ -330,10 +330,10 @@ impl LinkDriver {
             let carries_bulk = node.links().get(link).is_some_and(|link| link.carries_bulk(connection));
             let is_writable = io.flush()?;
             if carries_bulk {
-                let backlog = io.measure_backlog();
-                node.links().record_socket_backlog(now, link, backlog);
-                if backlog > 0 && may_upgrade {
-                    io.check_congestion_control(now);
+                let state = io.measure_socket_state();
+                node.links().record_socket_state(now, link, state);
+                if state.unsent_bytes > 0 && may_upgrade {
+                    io.check_congestion_control(now, node.links().get(link).is_some_and(|link| link.is_competing()));
                 }
             }
             if !is_writable {
@@ -345,7 +345,7 @@ impl LinkDriver {
             let write_record = |buffer: &mut [u8]| node.poll_transmit(now, link, connection, buffer);
             let (size, is_full) = with_scratch(|scratch| io.write_records(&mut scratch[..batch_size], write_record))?;
             if carries_bulk && size > 0 {
-                node.links().record_socket_backlog(now, link, io.measure_backlog());
+                node.links().record_socket_state(now, link, io.measure_socket_state());
             }
             Ok((size, is_full && !io.is_write_blocked()))
         };

@@ -38,6 +38,14 @@ pub fn upgrade_congestion_control(socket: &Socket) -> bool {
     system::upgrade_congestion_control(&SockRef::from(socket.tcp_stream())).unwrap_or(true)
 }
 
+/// Returns a connection to Reno's slow start, as if it had lost no packet. Does nothing where BBR is unavailable.
+pub fn restart_slow_start(socket: &Socket) {
+    // Only a change to BBR resets the slow start threshold.
+    for name in ["reno", "bbr", "reno"] {
+        let _ = system::set_congestion_control(&SockRef::from(socket.tcp_stream()), Some(name));
+    }
+}
+
 /// Sets `TCP_NOTSENT_LOWAT`. Does nothing on Windows, which has no such option.
 pub fn set_unsent_limit(socket: &Socket, bytes: usize) -> io::Result<()> {
     system::set_unsent_limit(&SockRef::from(socket.tcp_stream()), bytes)
@@ -75,6 +83,12 @@ pub fn get_unacknowledged_bytes(stream: &TcpStream) -> io::Result<usize> {
 /// Returns how many written bytes the kernel has not sent yet. Outside Linux it cannot tell, and returns 0.
 pub fn get_unsent_bytes(socket: &Socket) -> usize {
     system::get_unsent_bytes(&SockRef::from(socket.tcp_stream())).unwrap_or(0)
+}
+
+/// Returns how many sent bytes are still in the network: neither acknowledged, even selectively, nor lost.
+/// Outside Linux it returns [`io::ErrorKind::Unsupported`].
+pub fn get_in_flight_bytes(socket: &Socket) -> io::Result<usize> {
+    system::get_in_flight_bytes(&SockRef::from(socket.tcp_stream()))
 }
 
 /// Returns the socket's kernel memory. Outside Linux, both buffers are reported as full.
@@ -144,6 +158,14 @@ mod system {
         query_queue(socket, libc::SIOCOUTQNSD as _)
     }
 
+    pub fn get_in_flight_bytes(socket: &SockRef<'_>) -> io::Result<usize> {
+        // These are `tcpi_unacked` to `tcpi_retrans` of `struct tcp_info`. They count packets, which may not be full.
+        let [.., sent, acknowledged, lost, resent] =
+            unix::get_option::<10>(socket, libc::IPPROTO_TCP, libc::TCP_INFO)?.map(u64::from);
+        let sent_bytes = get_unacknowledged_bytes(socket)?.saturating_sub(get_unsent_bytes(socket)?) as u64;
+        Ok((sent_bytes * (sent + resent).saturating_sub(acknowledged + lost) / sent.max(1)) as usize)
+    }
+
     fn query_queue(socket: &SockRef<'_>, request: libc::Ioctl) -> io::Result<usize> {
         let mut bytes: libc::c_int = 0;
         // SAFETY: both requests write one `int` through the pointer.
@@ -177,6 +199,10 @@ mod system {
 
     pub fn use_all_local_ports(_: &SockRef<'_>) -> io::Result<()> {
         Ok(())
+    }
+
+    pub fn get_in_flight_bytes(_: &SockRef<'_>) -> io::Result<usize> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 
     pub fn get_unsent_bytes(_: &SockRef<'_>) -> io::Result<usize> {

@@ -24,6 +24,7 @@ use self::{
     liveness::Liveness,
 };
 pub use self::{
+    congestion::SocketState,
     receive::Incoming,
     table::{Action, Dial, LinkEvent, LinkTable},
     transmit::Fill,
@@ -303,6 +304,11 @@ impl<T: Copy> Link<T> {
 
     pub fn rtt(&self) -> Duration {
         self.liveness.rtt()
+    }
+
+    /// Whether other TCP traffic holds a queue at the bottleneck, so that the kernel's window decides this link's share.
+    pub fn is_competing(&self) -> bool {
+        self.congestion.is_competing()
     }
 
     pub fn has_bulk_connection(&self) -> bool {

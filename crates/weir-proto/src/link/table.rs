@@ -6,8 +6,8 @@ use slotmap::{Key, KeyData, SlotMap};
 use weir_directory::{Directory, Name, Role, VerifyingKey};
 
 use super::{
-    Attachment, BulkLimit, CircuitControl, Connection, Incoming, Link, LinkId, LinkOptions, Peer, WaitCounts,
-    get_circuit, get_notice_bit, receive::Failure,
+    Attachment, BulkLimit, CircuitControl, Connection, Incoming, Link, LinkId, LinkOptions, Peer, SocketState,
+    WaitCounts, get_circuit, get_notice_bit, receive::Failure,
 };
 use crate::{
     Instant, TokenBucket,
@@ -193,10 +193,10 @@ impl<T: Copy> LinkTable<T> {
         }
     }
 
-    /// The driver reports how many bytes the kernel holds unsent on the connection that carries bulk cells.
-    pub fn record_socket_backlog(&mut self, now: Instant, id: LinkId, byte_count: usize) {
+    /// The driver reports what the kernel holds on the connection that carries bulk cells.
+    pub fn record_socket_state(&mut self, now: Instant, id: LinkId, state: SocketState) {
         if let Some(link) = self.links.get_mut(id) {
-            link.congestion.record_socket_backlog(now, byte_count);
+            link.congestion.record_socket_state(now, state);
         }
     }
 

@@ -172,6 +172,10 @@ impl CongestionController {
         }
     }
 
+    pub fn is_competing(&self) -> bool {
+        self.drain.is_competing()
+    }
+
     fn is_idle(&self, now: Instant) -> bool {
         (now - self.last_active_at).as_secs_f64() > IDLE_THRESHOLD + 2.0 * self.get_round()
     }
@@ -228,10 +232,6 @@ impl CongestionController {
     /// A ping overtakes whatever the kernel still holds, so those bytes must be few and must not count as sent.
     pub fn record_socket_state(&mut self, now: Instant, state: SocketState) {
         (self.socket, self.socket_measured_at) = (state, now);
-    }
-
-    pub fn record_socket_backlog(&mut self, now: Instant, unsent_bytes: usize) {
-        self.record_socket_state(now, SocketState { unsent_bytes, in_flight_bytes: None });
     }
 
     /// Bulk cells have moved to a new connection, whose kernel starts with a small window again.
