@@ -1,0 +1,95 @@
+# What grows faster than the network
+
+The design must have room for 1,000 relays and 400,000 clients. A cost grows faster than the network if one relay's
+share of it rises when relays, sites and clients are added in proportion. `weir-sim growth` and `scripts/growth` were
+written to find such costs, and `docs/performance/growth.md` has the current figures.
+
+"Before" is `0958ca1` in the simulator and `d18c369` for real processes. "After" is `f1d33f6`, which has all the changes
+below. Links and bytes are separate counters, so each change's gain can be read by itself; CPU time cannot. Options
+without a number were rejected by reasoning and not built.
+
+## Circuits linked nearly every pair of relays
+
+An entry relay offered each client a fresh random sample of middle relays, so over many clients it linked to all of
+them. Every link that carries a circuit has a heartbeat every 500 ms.
+
+| Simulator, per relay | Before | After |
+|---|---|---|
+| 60 relays, 4,000 clients: links, mean (maximum) | 60 (66) | 58 (65) |
+| 250 relays, 10,000 clients: links | 154 (196) | 105 (151) |
+| The same: heartbeat bytes/s received | 9,008 | 6,408 |
+| The same: mean RTT from entry to connector | 73 ms | 74 ms |
+
+Only 40 clients per relay had made 154 links of 249 possible, and more clients would have made more.
+
+| Option | Why not, or why |
+|---|---|
+| Slow the heartbeats of links with few circuits | The 5 s deadline holds for every circuit |
+| A fixed set of middle relays for each entry relay | Bounds the first hop only. Every middle relay still links to every last relay |
+| Join relays of equal index in each region | One new relay shifts every index, and so most links |
+| **A full mesh within a region, and six peers in each other region by position on a hash ring** | Chosen |
+
+No design has a constant degree: if any entry reaches any last relay in two hops, a relay needs about √N links. This one
+has about N/R + 7R for R regions, which is of that order while there are about √N regions. With one region it is still a
+full mesh; splitting a large region into groups would fix that, and is not built.
+
+Offering only peers is not enough, because a client picks from all the statuses that it holds, including those that
+another entry relay offered. So path selection charges 8 ms for a hop outside the mesh. That is far above the random
+load cost of an idle relay (1 ms on average) and below that of a relay at 90% load, so overload and real shortcuts still
+open links. The 8 ms were not tuned. With up to six relays per region every pair is adjacent, so the target network's
+paths are unchanged.
+
+## Every status arrived once for each ring finger
+
+A relay subscribed to the relays 1, 2, 4, ... positions after it: log₂ N copies of N statuses.
+
+| Gossip received by an idle relay, bytes/s | Before | After |
+|---|---|---|
+| 60 relays | 2,246 | 1,498 |
+| 250 relays | 12,488 | 6,245 |
+| 1,000 relays | Not run; 10 copies would be 62,500 | 25,011 |
+
+| Option | Why not, or why |
+|---|---|
+| Four fingers at distances N^(k/4) | The diameter is about 20 at 1,000 relays |
+| A de Bruijn graph on ring indexes | Diameter 5, but one new relay changes nearly every subscription |
+| **The ring successor, and three relays by rendezvous hashing** | Chosen. The ring guarantees connectivity, and the hash is stable across restarts. Those were the two objections to random peers in `directory-distribution.md` |
+| Flood only the statuses of relays that have connectors | This was the first plan. But sites grow with the network, and 300 connectors have 900 attachments, so a large share of the statuses would still flood |
+| Fetch a site's statuses on demand | The only option that is constant per relay. It adds a wide-area round trip and a failure mode to a first connection, and a relay with 400 clients wants most sites anyway |
+
+**So this is still linear per relay, and quadratic in total.** It is 0.2 Mbit/s per relay at 1,000 relays, and would
+need the last option at about ten times that size. Load changes add to it: a relay may sign a new status every 3 s, and
+if all 1,000 did so at all times the rate would be 15 times higher. The simulator's relays have steady loads.
+
+## A relay dialed every relay that was down
+
+To measure a region, a relay tried its members in turn until one answered, and kept dialing each that had failed. So
+relays that started before the others linked to all of them, for 300 s. That explains the 38 to 64 links at 60 relays
+that `directory-distribution.md` could not. Now a relay tries three per region and eight for its random subscriptions.
+Only the walk along the ring is unbounded, at one relay per failure, so that a few running relays find each other.
+
+## Scans
+
+These were found by reading. None stood out in a profile at 60 relays, where the largest, `select_for_client`, was 1.1%
+of the simulator's time.
+
+| Scan | Now |
+|---|---|
+| Each tick built a gossip for every link, under the statuses' lock | One comparison per link, and one lock per tick |
+| Each tick looked up every neighbor in the directory, for the relay's own status | Once a second, or when a connector or the drain flag changes |
+| Each push and each client query scanned all statuses, and a query shuffled them | A log of changes, and an index from connector to relays |
+| Each second rebuilt the ring of all relays | Once per directory version |
+| Each link's delta scanned the whole directory | The last delta is kept |
+| A client scans all relays for each dial | Left. It is on the client's own CPU. All of `Client::advance` and all name comparisons together were 15% of the profile at 1,000 relays |
+| A status has an RTT for each region, and a client measures each region | Left. Both grow with the regions, which geography bounds |
+| An answer to a client lists every connector of the site | Left. A session is pinned to its connector, so a sample needs the query to name it. It matters above about 20 connectors at one site |
+
+## The simulator at this size
+
+Three things kept it from starting at all: host lookups and name generation scanned all hosts, the conservation check
+visited every link after every step, and each stream had a 16 KiB histogram.
+
+After that a client with a stream costs 10 to 13 ms and about 100 KB. About 45% of the time is X25519 and Ed25519: eight
+handshakes, and about 46 status signatures. The guess that link-time optimization would take off 30% was wrong; it gave
+43 s against 40 s. 400,000 such clients would need about 45 GB and 100 minutes, so half of the clients in the largest
+run only keep their link.
