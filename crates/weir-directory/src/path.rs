@@ -13,8 +13,9 @@ const LOAD_COST_SCALE: Duration = Duration::from_millis(1);
 /// Above any real RTT, so a standby path shares a relay with the active one only when there is no other way.
 const SHARED_RELAY_COST: Duration = Duration::from_secs(20);
 const SHARED_REGION_COST: Duration = Duration::from_secs(1);
-/// For a hop between relays that the mesh does not join. Without it, every pair of relays ends up with a link.
-const NEW_LINK_COST: Duration = Duration::from_millis(8);
+/// For a hop between relays that the mesh does not join. It is above any shortcut's gain and `SHARED_REGION_COST`,
+/// because even rare exceptions link every pair of relays once there are enough clients.
+const NEW_LINK_COST: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Path {

@@ -45,6 +45,30 @@ fn the_few_running_relays_of_a_large_directory_find_each_other() -> TestResult {
 }
 
 #[test]
+fn paths_stay_in_the_mesh_although_detours_are_shorter() -> TestResult {
+    let mut topology = Topology::default();
+    topology.set_region_rtt(0, 1, millis(100));
+    for index in 0..60 {
+        topology.add_relay(index % 3);
+    }
+    topology.connector_config.relay_count = 1;
+    topology.add_connector(1, 0);
+    let clients: Vec<_> = (0..30).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
+    let mut simulation = Simulation::new(topology, 1);
+    simulation.run_for(seconds(5))?;
+    let plans = clients.into_iter().map(|client| StreamPlan::keystrokes(client, 0, seconds(1), 10));
+    let handles: Vec<_> = plans.map(|plan| simulation.add_stream(plan)).collect();
+    simulation.run_for(seconds(2))?;
+    let mesh = simulation.enrollment().directory.mesh();
+    for handle in handles {
+        let [entry, middle, last, _] =
+            simulation.get_path(handle).unwrap().map(|host| mesh.get_placement(simulation.topology().get_name(host)));
+        assert!([entry, last].iter().all(|end| end.unwrap().is_adjacent(&middle.unwrap())));
+    }
+    Ok(())
+}
+
+#[test]
 fn the_growth_run_reports_every_phase() -> TestResult {
     let (clients, regions) = (100.try_into().unwrap(), 3.try_into().unwrap());
     let options = GrowthOptions { relays: 24, clients, active_percent: 80, regions, steps_per_check: 1, seed: 0 };
