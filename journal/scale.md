@@ -56,6 +56,8 @@ before the fault, with a median round trip of 2 s, and lost 5,470 streams. It wa
 
 ## Open
 
+`credit.md` follows up on the receive buffers, the evictions, idle credit and the peer that never reads.
+
 - With 30,000 backlogged circuits on 2,000 links, a saturated relay forwards only about 80 MB/s. The profile is flat,
   with no function above 7%, and thousands of lanes wait for link credit. So `stalled-service` had not settled after
   83 s and still had up to 71 MiB queued. Between 53 and 97 circuits per relay ended with `buffer_limit`.
