@@ -95,3 +95,24 @@ one CPU:
 - An isolated message costs 18 to 53 µs on eight CPUs, as much as 18 to 53 KiB of relayed bulk, whichever loop
   handles it. A budget of 15% of a core for 10,000 idle links therefore covers only 3,000 to 8,000 such messages per
   second. Heartbeats need long intervals and should be sent in batches from one timer.
+
+## In the relay
+
+A saturated relay spends 0.5% of its time in `epoll_wait` and 0.3% in `do_syscall_64` itself, against 49% inside `sendto`
+and `recvfrom` (Zen 5, 16 downloads). io_uring runs the same TCP code, so it could save about 1%, and the relay was not
+ported to it.
+
+The kernel's congestion control on every link, in Gbit per relay CPU-second
+([series A](forwarding-path.md#method)):
+
+| Algorithm | 16 downloads | 16 uploads | One download |
+|---|---|---|---|
+| Reno, the default until a loss | 4.23 (3.90-4.58) | 4.35 (3.86-4.96) | 4.83 (4.19-5.48) |
+| CUBIC | 4.58 (3.84-5.01) | 4.59 (4.10-4.94) | 5.16 (4.78-5.30) |
+| BBR | 3.98 (3.67-4.04) | 4.05 (3.70-4.48) | 4.30 (4.24-5.36) |
+
+BBR costs about 10%. CUBIC is within the spread of Reno, so [delay](congestion-control.md) decides between them.
+
+`weir-roofline` has changed since the first table. It measures the layer with the negotiated cipher and a hot key, and
+copies one cell at a time: its single 64 KiB copy took 350 ns per KiB on Zen 3 instead of 21, presumably because
+`rep movsb` is slow there at that distance between the buffers.

@@ -1,7 +1,7 @@
 # Layer cipher
 
-**Decision: AEGIS-128L.** It is not the fastest cipher on this CPU, but it is the only one that is at or near the
-front on every CPU with AES instructions. Loading the keys of a batch early gains more than any change of variant.
+**Decision: each hop negotiates AEGIS-128X4, AEGIS-128L or ChaCha20-Poly1305,** whichever is fastest on the weaker of
+its two CPUs. The first design used AEGIS-128L alone; [Negotiation](#negotiation) says why that changed.
 
 ## Problem
 
@@ -80,13 +80,32 @@ OPENSSL_ia32cap='~0x200000200000000:~0x60000000000' target/release/weir-roofline
 
 This is one CPU with features disabled, not older hardware. ARM was not measured.
 
-## Why AEGIS-128L
+## Why AEGIS-128L at first
 
 - AEGIS-128X4 saves about 45 ns per cell with AVX-512, 4% of the roofline, and costs 1.6 to 2.1 times as much as
   128L without it. AEGIS-128X2 saves about 15 ns with VAES and costs 1.5 times as much without it.
 - AES-128-GCM costs 2.4 to 3 times as much with many keys and needs 38 MB for 60,000 of them.
 - **Without AES instructions the choice is wrong:** ChaCha20-Poly1305 is 14 times faster there. By the figures above,
-  a client with four layers would be limited to about 170 Mbit/s per core and a relay to 0.7 Gbit/s. That is enough
-  for a client on a hotel or cellular link, so there is no cipher negotiation. Relays need AES instructions.
+  a client with four layers would be limited to about 170 Mbit/s per core and a relay to 0.7 Gbit/s. That seemed
+  enough for a client on a hotel or cellular link.
 - Never enable the `pure-rust` feature of `aegis`: in a default x86-64 build it uses software AES even on this CPU,
   80 times slower, and Cargo unifies features across the workspace.
+
+## Negotiation
+
+A connector on a Raspberry Pi 4, or in a virtual machine whose CPU model hides AES, would be limited too. The `aegis`
+crate also needs AVX for its AES-NI code, which many Celerons and Atoms lack. So the client offers the fastest cipher of
+its CPU in each handshake, and the hop answers with the lower of that and its own. That costs one authenticated byte in
+each direction and no round trip.
+
+- **Without AES instructions** a layer takes 0.85 µs instead of 11.7, by the table above. With ChaCha20-Poly1305 forced
+  on every layer on Zen 3, one stream reached 2.0 to 2.1 Gbit/s. No CPU that really lacks AES was available.
+- **The relay pays for a weak client.** Gbit per relay CPU-second for 16 downloads, 16 uploads and one download
+  ([series A](forwarding-path.md#method)): 2.92 (2.88-2.95), 2.77 (2.77-3.02), 3.13 (2.98-3.13) with ChaCha20-Poly1305,
+  against 4.23 (3.90-4.58), 4.35 (3.86-4.96), 4.83 (4.19-5.48) with AEGIS-128L. Such a circuit's keys also take 1.2 kB
+  more.
+- **With AVX-512 at both ends** AEGIS-128X4 seals 960 bytes in 97 ns against 139 on Zen 5. Together with the new
+  [cell format](cell-format.md) it raised a relay from 4.09 and 4.66 to 5.25 and 5.16 Gbit per CPU-second in two
+  alternating runs on a busy machine. The cipher's share of the profile fell from 12.7% to 6.6%.
+- AEGIS-128X2 would save about 15 ns with VAES alone, which does not pay for a fourth cipher.
+- The relay does not preload keys. Cells arrive in runs under one key, so a run pays for at most one miss.

@@ -47,3 +47,23 @@ rustls's first choice by default, so the suite order must be set explicitly.
 
 The cost is code that rustls would otherwise supply: framing, padding, alerts, key updates and the limit on records
 per key. The benchmark implements only application data records.
+
+## CPUs with VAES and no AVX-512
+
+**Wrong guess: aws-lc is the fastest AES-GCM everywhere.** On an AMD EPYC Zen 3 the roofline's TLS term was 505 ns per
+KiB instead of about 220, the largest term, and a relay was barely ahead of HAProxy. aws-lc 1.20 has vector AES code only
+for AVX-512. ring 0.17.14 has it only for AVX2. Seal and open on Zen 5, in ns per KiB, as the median of one series each:
+
+| aws-lc, AVX-512 | ring, AVX2 | aws-lc with AVX-512 masked by `OPENSSL_ia32cap` |
+|---|---|---|
+| 225 | 454 | 949 |
+
+Records now use ring if the CPU has VAES and no AVX-512, and aws-lc otherwise. Gbit per relay CPU-second on Zen 3
+([series B](forwarding-path.md#method)):
+
+| Library | 16 downloads | 16 uploads | One download |
+|---|---|---|---|
+| aws-lc | 4.14 (3.56-4.59) | 3.92 (3.61-4.94) | 4.99 (3.83-5.53) |
+| ring | 5.42 (4.27-5.81) | 4.65 (4.20-5.61) | 5.62 (5.31-6.53) |
+
+The cost is a second cryptography library, whose last release was in March 2025. Remove it once aws-lc has AVX2 code.

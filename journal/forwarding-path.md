@@ -1,0 +1,97 @@
+# The forwarding path
+
+**Decision: read and write up to 256 KiB per call, copy each cell into a queue and out again, and keep glibc's
+allocator.** Call size and the speed of AES-GCM decide the throughput. Nothing else that was tried stood out from the
+spread of the runs.
+
+## Problem
+
+A relay reached 1.6 to 1.9 times HAProxy's Gbit per CPU-second against a target of 2, and a keystroke beside bulk that
+saturated the CPU gained 11 to 21 ms at p99 against a target of 5. The profile of 16 downloads on Zen 5 was 39% kernel,
+18% AES-GCM, 13% AEGIS, 8% copies and 12% protocol logic per cell.
+
+## Method
+
+The `bulk-down-16`, `bulk-up-16` and `bulk-down-single` workloads with 2 to 3 s windows, on an otherwise idle virtual
+machine with 32 vCPUs of an AMD EPYC Zen 3 (VAES, no AVX-512). Two networks ran at a time, on 16 vCPUs each. Variants
+were selected by environment variables in a temporary build, and took turns. Values are Gbit of payload per CPU-second,
+the mean of three relays, as median (minimum-maximum). The same variant differs by up to 15% either way between runs.
+
+- **Series A:** AES-GCM from aws-lc, prefetching, no pinning, three runs of each variant and nine of the default.
+  HAProxy in the same series: 3.86 (3.71-4.01), 4.06 (4.00-4.25), 4.21 (4.10-4.82), in the order of the tables' columns.
+- **Series B:** AES-GCM from [ring](tls-records.md#cpus-with-vaes-and-no-avx-512), each node pinned to a CPU, six runs.
+
+## Batch size
+
+Series A. The last column is the median round trip of a keystroke beside eight downloads by other clients.
+
+| Bytes per call | 16 downloads | 16 uploads | One download | Keystroke, ms |
+|---|---|---|---|---|
+| 32 KiB | 2.77 (2.75-2.80) | 2.79 (2.74-2.96) | 3.62 (3.52-3.81) | |
+| 64 KiB | 3.13 (2.88-3.36) | 3.49 (3.35-3.53) | 4.17 (4.02-4.23) | 1.2-1.3 |
+| 128 KiB | 3.79 (3.74-4.03) | 3.92 (3.68-4.03) | 4.90 (4.70-5.60) | 1.9-2.1 |
+| 256 KiB | 4.23 (3.90-4.58) | 4.35 (3.86-4.96) | 4.83 (4.19-5.48) | 2.5-2.6 |
+| 512 KiB | 4.75 (4.56-5.37) | 4.71 (4.21-5.00) | 4.90 (4.86-6.00) | 4.0 |
+| 1 MiB | 5.01 (4.61-5.34) | 4.68 (4.35-4.86) | 5.21 (4.34-5.31) | |
+
+A keystroke waits for part of a round at ten places, so 512 KiB would buy 10% with 1.5 ms. 256 KiB stays.
+
+## The keystroke's tail is the kernel's scheduler
+
+**Wrong guess: the added p99 came from the length of a round.** It was 5 to 12 ms at every call size, and once 25, while
+the median followed the size. With each node pinned to its own CPU, as on separate hosts, the same case adds 2 to 5 ms.
+Unpinned, a process that a loopback packet wakes is presumably queued behind a saturated one for a time slice, although
+other CPUs are idle. Only the effect of pinning was measured, not that mechanism.
+
+## Variants of the round
+
+Series B. The last column is the loaded p99 of a keystroke; unloaded it was about 1.4 ms.
+
+| Variant | 16 downloads | 16 uploads | One download | p99, ms |
+|---|---|---|---|---|
+| With prefetching | 5.42 (4.27-5.81) | 4.65 (4.20-5.61) | 5.62 (5.31-6.53) | 5.2 (4.3-5.8) |
+| Without prefetching (kept) | 5.46 (4.25-5.70) | 4.80 (4.11-5.33) | 5.91 (5.44-6.23) | 5.5 (4.6-6.7) |
+| Writes that hold only credit wait for the end of the round | 5.29 (4.41-6.35) | 5.42 (4.27-6.29) | 6.38 (5.52-6.72) | 4.7 (4.0-5.6) |
+| Phases: read 512 KiB and then write, one large call per round | 5.01 (4.42-6.05) | 5.16 (4.50-5.52) | 5.82 (4.58-6.11) | 4.2 (3.4-5.4) |
+| Both | 5.52 (4.61-5.91) | 4.96 (4.33-6.05) | 5.58 (4.97-6.47) | 4.3 (3.9-5.2) |
+| Both, and pings at most every 3 ms instead of 1 | 5.28 (4.92-5.64) | 4.62 (4.32-5.88) | 6.13 (5.51-7.09) | 3.6 (3.0-4.1) |
+
+The last four rows include prefetching.
+
+- **Prefetching** the next queued cell and the next spare buffer (commit `1f7e27c`) halved the share of `memmove`, from
+  12.7% to 6.0%, and the two functions that prefetch rose by as much. The queue before a bottleneck holds megabytes, so
+  its cells are cold whoever loads them. With 30,000 circuits it gave 3.45 to 3.60 against 3.30 to 3.52. It was removed.
+- **Sealing out of place**, to fuse one copy with the layer, needs the `aegis` crate's incremental API. In a
+  microbenchmark that took 286 ns per cell with AEGIS-128X4, against 99 for a copy and a seal in place.
+- **Deferred credit and phases** lower the p99 by about 1 ms, and deferred credit may add 10% of throughput. Neither was
+  adopted: the ranges overlap, and both delay credit or paced bursts, which was not measured on shaped links. They were
+  prototypes behind environment variables and are not in the history.
+- In series A, windows sized for at least 16 ms instead of 4, which quarters the credit frames, gave
+  4.43 (4.16-4.62), 4.38 (4.15-5.23), 4.66 (4.56-5.08). Pings at most every 4 ms gave 4.34 (4.16-5.07), 4.13
+  (4.06-4.54), 5.39 (5.12-6.04).
+
+## Allocator
+
+Series A, by `LD_PRELOAD` in every node.
+
+| Allocator | 16 downloads | 16 uploads | One download |
+|---|---|---|---|
+| glibc | 4.23 (3.90-4.58) | 4.35 (3.86-4.96) | 4.83 (4.19-5.48) |
+| jemalloc | 4.43 (3.91-4.65) | 4.40 (3.70-4.54) | 5.18 (5.05-5.23) |
+| mimalloc | 4.38 (4.09-5.20) | 4.24 (4.11-4.67) | 4.68 (4.67-4.79) |
+
+Cell buffers are recycled, so `malloc` and `free` are about 1% of the profile, and 3% with deep queues.
+
+## Open: small writes
+
+With realistic traffic a relay is bound by packets, not bytes. With 600 clients and 0.3 Gbit/s of transfers, videos,
+requests and keystrokes on loopback, a relay forwarded 0.7 to 0.8 Gbit per CPU-second. Of 30,000 consecutive writes at each of two relays:
+
+| Content | Share | Mean bytes |
+|---|---|---|
+| Interactive cells | 37% | 1,200 |
+| Only a ping or a pong | 29% | 40 |
+| Bulk cells | 18% | 35,000 |
+| Only credit | 14% | 30 |
+
+Sending credit with the next pong could remove a seventh of the writes, and fewer pacing probes up to a quarter.
