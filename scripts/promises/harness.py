@@ -9,19 +9,26 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from .checks import SETTLE_SECONDS
-from .load import INTERACTIVE, Load
+from .checks import SETTLE_SECONDS, get_directions
+from .load import INTERACTIVE, KEYSTROKES, Load
 from .network import Network, Node, wait_until
-from .record import DEADLINE_SECONDS, Behavior, Bound, Fault, Interface, Outcome, Plan, Record
+from .record import DEADLINE_SECONDS, Behavior, Bound, Fault, Interface, Outcome, Plan, Record, Stream
 from .servers import start_thread
 
 SAMPLE_SECONDS = 0.25
 LOG_FLUSH_SECONDS = 1
+MAX_BACKLOG_BYTES = 10 * KEYSTROKES.chunk_size
 CANARY = Plan("canary", Behavior(size=1), Behavior(size=1))
 
 
 def read_usage(node: Node) -> float:
     return node.read_metrics().get("queued_bytes" if node.role == "relay" else "streams", math.inf)
+
+
+def has_caught_up(stream: Stream) -> bool:
+    directions = get_directions(stream) if stream.service_ends else []
+    backlogs = [sender.sent_bytes - receiver.received_bytes for sender, receiver, _ in directions]
+    return max(backlogs, default=math.inf) <= MAX_BACKLOG_BYTES
 
 
 class Harness:
@@ -68,10 +75,10 @@ class Harness:
         if self.load.run_stream(client, Interface.SOCKS, CANARY).is_failed():
             return False
         streams = [stream for stream in self.record.streams if stream.client == client and stream.plan == INTERACTIVE]
-        return all(stream.service_ends for stream in streams if stream.client_end.closed_at > time.time())
+        return all(has_caught_up(stream) for stream in streams if stream.client_end.closed_at > time.time())
 
     def wait_for_recovery(self) -> None:
-        """Waits until every client opens streams again and those that replace lost ones are established."""
+        """Waits until every client opens streams again and its keystrokes have caught up."""
         for client in self.get_clients():
             wait_until(f"{client} opens streams", functools.partial(self.has_working_streams, client))
         time.sleep(SETTLE_SECONDS + 0.5)
