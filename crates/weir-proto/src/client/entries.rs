@@ -30,6 +30,7 @@ const ACTIVE_HEARTBEAT: Duration = Duration::from_secs(1);
 /// Below the idle timeout of nearly every NAT and proxy.
 const IDLE_HEARTBEAT: Duration = Duration::from_secs(25);
 const MIN_DIAL_STAGGER: Duration = Duration::from_millis(300);
+/// For one relay. Whatever made a new link unnecessary would otherwise do so again, once per handshake.
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 /// Shorter than the time that a standby waits for an entry of its own.
 const REPLACEMENT_SPREAD: Duration = Duration::from_millis(1500);
@@ -45,6 +46,7 @@ pub(super) struct Entries {
     backoffs: BTreeMap<Name, Backoff>,
     region_rtts: BTreeMap<Name, Duration>,
     next_dial_at: Instant,
+    recent_dials: Vec<(Name, Instant)>,
     /// Spreads the TLS handshakes of a failed relay's clients. See [`Client::is_replacement_deferred`].
     replace_at: Instant,
     /// Spaces the dials for a better entry relay, since the new link may turn out to be no better.
@@ -310,9 +312,11 @@ impl Client {
         let working: Vec<_> = working.map(|entry| entry.name.clone()).collect();
         let active_paths = self.sessions.keys().take(16).filter_map(|key| self.get_active_path(key));
         let relays_in_use: BTreeSet<_> = active_paths.flat_map(|path| path.relays.clone()).collect();
+        self.entries.recent_dials.retain(|&(_, dialed_at)| now - dialed_at < MIN_REDIAL_INTERVAL);
         let mut best = None;
         for (name, relay) in directory.enrolled_relays() {
             if working.contains(name)
+                || self.entries.recent_dials.iter().any(|(dialed, _)| dialed == name)
                 || self.entries.backoffs.get(name).is_some_and(|backoff| !backoff.is_due(now))
                 || !is_acceptable(self, name)
             {
@@ -343,6 +347,7 @@ impl Client {
         };
         // TCP and TLS take two round trips. A relay that needs much longer is raced by another.
         self.entries.next_dial_at = now + MIN_DIAL_STAGGER.max(self.entries.last_rtt * 5 / 2).min(2 * ACTIVE_HEARTBEAT);
+        self.entries.recent_dials.push((name.clone(), now));
         self.entries.list.push(Entry {
             link: self.links.dial(now, dial, options),
             name,
@@ -415,11 +420,6 @@ impl Client {
         let name = &link.peer().name;
         self.entries.list.retain(|entry| entry.link != id);
         if reason == CloseReason::Idle && !is_remote {
-            // Whatever made a new link unnecessary would do so again, once per handshake.
-            if link.is_connected() && now - link.created_at() < MIN_REDIAL_INTERVAL {
-                let backoff = self.entries.backoffs.entry(name.clone()).or_default();
-                backoff.postpone(link.created_at(), MIN_REDIAL_INTERVAL, &mut self.rng);
-            }
             return;
         }
         if link.is_connected() {

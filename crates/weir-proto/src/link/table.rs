@@ -482,7 +482,8 @@ impl<T: Copy> LinkTable<T> {
                 }
             }
         }
-        if link.is_silent() && now - link.last_received_at() >= link.silence_grace {
+        // The grace counts from the failure, because an idle link's last byte can be older than the whole grace.
+        if link.is_silent() && now - link.liveness.estimate_failure_time() >= link.silence_grace {
             return self.remove_link(id, CloseReason::Silent, false);
         }
         if now >= link.housekeeping_at {
