@@ -8,6 +8,7 @@ use weir_directory::{Name, path::Path};
 use super::{
     Client, Route,
     builder::{CircuitState, Stage},
+    improvement::PathReview,
 };
 use crate::{
     Instant,
@@ -42,8 +43,7 @@ pub(super) struct SessionState {
     pub needs_activation: bool,
     pub backoff: Backoff,
     pub overlap_backoff: Backoff,
-    /// Spaces the searches for a shorter path.
-    pub review_backoff: Backoff,
+    pub review: PathReview,
     /// When a relay failure last took a ready circuit, and the earliest time for the next standby.
     pub relay_failure: Option<(Instant, Instant)>,
     /// An idle session stays off its standby until then, so that a relay's sessions do not all move at once.
@@ -75,7 +75,7 @@ impl Client {
             needs_activation: false,
             backoff: Backoff::default(),
             overlap_backoff: Backoff::default(),
-            review_backoff: Backoff::default(),
+            review: PathReview::default(),
             relay_failure: None,
             move_at: now,
             silent_circuit: None,
@@ -234,7 +234,9 @@ impl Client {
         }
         let is_better = |&spare: &CircuitKey| {
             let CircuitState { link, path, .. } = &self.circuits[spare];
-            self.is_circuit_draining(active) || path.as_ref().is_some_and(|it| self.is_path_shorter(*link, it, active))
+            self.is_circuit_draining(active)
+                || state.review.replacement == Some(spare)
+                || path.as_ref().is_some_and(|it| self.is_path_shorter(*link, it, active))
         };
         spare.filter(|spare| state.is_activation_stalled || (state.activation_sent_at.is_none() && is_better(spare)))
     }
@@ -248,7 +250,7 @@ impl Client {
         state.spare.take_if(|spare| *spare == circuit);
         state.previous_circuits.retain(|&previous| previous != circuit);
         state.previous_circuits.extend(session.circuit.filter(|&active| active != circuit));
-        (state.backoff, state.review_backoff) = Default::default();
+        (state.backoff, state.review) = (Backoff::default(), PathReview::start(now, &mut self.rng));
         if state.is_established {
             state.backoff.postpone(now, STANDBY_REBUILD_DELAY, &mut self.rng);
         }
