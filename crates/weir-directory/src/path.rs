@@ -12,6 +12,7 @@ const UNKNOWN_RTT: Duration = Duration::from_millis(150);
 const LOAD_COST_SCALE: Duration = Duration::from_millis(1);
 /// Above any real RTT, so a standby path shares a relay with the active one only when there is no other way.
 const SHARED_RELAY_COST: Duration = Duration::from_secs(20);
+/// Counted once for each region, since a second relay there adds no outage that would take both paths.
 const SHARED_REGION_COST: Duration = Duration::from_secs(1);
 /// For a hop between relays that the mesh does not join. It is above any shortcut's gain and `SHARED_REGION_COST`,
 /// because even rare exceptions link every pair of relays once there are enough clients.
@@ -42,6 +43,8 @@ struct Candidate<'a> {
     status: &'a RelayStatus,
     placement: Placement,
     cost: Duration,
+    /// The bit of the first hop of the active path that is in this relay's region, if any.
+    shared_region_bit: u8,
 }
 
 impl Candidate<'_> {
@@ -75,7 +78,9 @@ pub fn select_path(request: &PathRequest<'_>, rng: &mut impl Rng) -> Option<Path
         for middle in candidates.iter().filter(|middle| middle.name != last.name) {
             let rtt =
                 entry.estimate_rtt(middle) + middle.estimate_rtt(last) + Duration::from_micros(connector_rtt.into());
-            let cost = middle.cost + last.cost + rtt + entry.get_link_cost(middle) + middle.get_link_cost(last);
+            let shared_regions = entry.shared_region_bit | middle.shared_region_bit | last.shared_region_bit;
+            let link_cost = entry.get_link_cost(middle) + middle.get_link_cost(last);
+            let cost = middle.cost + last.cost + rtt + link_cost + SHARED_REGION_COST * shared_regions.count_ones();
             if best.is_none_or(|(best_cost, ..)| cost < best_cost) {
                 best = Some((cost, [&entry, middle, last], rtt));
             }
@@ -100,10 +105,16 @@ fn collect_candidates<'a>(request: &PathRequest<'a>, rng: &mut impl Rng) -> Vec<
         if active_relays.contains(&status.name) {
             cost += SHARED_RELAY_COST;
         }
-        if active_regions.iter().any(|active| active.region == relay.region) {
-            cost += SHARED_REGION_COST;
-        }
-        Some(Candidate { name: &status.name, region: &relay.region, status: relay_status, placement, cost })
+        let shared_hop = active_regions.iter().position(|active| active.region == relay.region);
+        let shared_region_bit = shared_hop.map_or(0, |index| 1 << index);
+        Some(Candidate {
+            name: &status.name,
+            region: &relay.region,
+            status: relay_status,
+            placement,
+            cost,
+            shared_region_bit,
+        })
     };
     request.statuses.iter().filter_map(create_candidate).collect()
 }

@@ -116,8 +116,12 @@ impl Connector {
         candidates.sort_unstable();
         let count = self.config.relay_count;
         let nearest_region = candidates.first().map(|(.., region)| *region);
-        let (near, far): (Vec<_>, Vec<_>) =
+        let (near, mut far): (Vec<_>, Vec<_>) =
             candidates.into_iter().partition(|(.., region)| Some(*region) == nearest_region);
+        // With a third region, a standby can end outside both regions of a path that comes from the second.
+        if let Some(index) = far.iter().position(|(.., region)| *region != far[0].2) {
+            far[1..=index].rotate_right(1);
+        }
         let near_count = count - far.len().min(count.div_ceil(3)).min(count.saturating_sub(1));
         near.into_iter().take(near_count).chain(far).take(count).map(|(_, name, _)| name.clone()).collect()
     }
