@@ -29,8 +29,9 @@ const FAILED_RELAY_COST: Duration = Duration::from_secs(60);
 const UNRESPONSIVE_RELAY_COST: Duration = Duration::from_secs(120);
 /// Keeps the other entry relay out of a path, so that a disjoint standby can start there.
 const OTHER_ENTRY_COST: Duration = Duration::from_secs(5);
-/// A failed relay's whole region may be down, and interrupted streams have time for one build only.
-const SUSPECT_REGION_COST: Duration = Duration::from_secs(1);
+/// A failed relay's whole region may be down, and interrupted streams have time for one build only. So this
+/// outweighs the other entry relay and a new link between relays.
+const SUSPECT_REGION_COST: Duration = Duration::from_secs(10);
 /// Keeps one of the connector's last two free relays from the middle, so that a disjoint standby can end there.
 const SCARCE_RELAY_COST: Duration = Duration::from_millis(10);
 
