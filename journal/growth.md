@@ -4,8 +4,8 @@ The design must have room for 1,000 relays and 400,000 clients. A cost grows fas
 share of it rises when relays, sites and clients are added in proportion. `weir-sim growth` and `scripts/growth` were
 written to find such costs, and `docs/performance/growth.md` has the current figures.
 
-"Before" is `0958ca1` in the simulator and `d18c369` for real processes. "After" is `f1d33f6`, which has all the changes
-below. Links and bytes are separate counters, so each change's gain can be read by itself; CPU time cannot. Options
+"Before" is `0958ca1`. "After" is `f1d33f6`, which has all the changes below except the higher cost of a new link.
+Links and bytes are separate counters, so each change's gain can be read by itself; CPU time cannot. Options
 without a number were rejected by reasoning and not built.
 
 ## Circuits linked nearly every pair of relays
@@ -34,10 +34,28 @@ has about N/R + 7R for R regions, which is of that order while there are about â
 full mesh; splitting a large region into groups would fix that, and is not built.
 
 Offering only peers is not enough, because a client picks from all the statuses that it holds, including those that
-another entry relay offered. So path selection charges 8 ms for a hop outside the mesh. That is far above the random
-load cost of an idle relay (1 ms on average) and below that of a relay at 90% load, so overload and real shortcuts still
-open links. The 8 ms were not tuned. With up to six relays per region every pair is adjacent, so the target network's
-paths are unchanged.
+another entry relay offered. So path selection charges for a hop outside the mesh.
+
+The first charge was 8 ms, so that overload and real shortcuts could still open links. With 10,000 clients that looked
+bounded, and the largest run was started. It was not: exceptions accumulate with the number of clients. The simulated
+regions have detours that save about 10 ms, and a standby pays 1 s for a shared region, so it took a middle relay from
+a third region at any price below that. `d1ba95d` raises the charge to 2 s.
+
+| Links per relay, mean (maximum) | 8 ms | 2 s |
+|---|---|---|
+| 250 relays, 10,000 streams | 105 (151) | Not run |
+| 250 relays, 50,000 streams | 146 (199) | 111 (159) |
+| The same: heartbeat bytes/s received | 9,351 | 7,088 |
+| The same: mean RTT from entry to connector | 74 ms | 76 ms |
+| 1,000 relays, 200,000 streams | 284 (557) | Not run |
+
+The second column also has an hour of unrelated changes to the client. The price is that a large network forgoes
+detours, 3% of the RTT here. With up to six relays per region every pair is adjacent, so the target network's paths are
+unchanged.
+
+While streams opened, gossip rose to 73 kB/s at 1,000 relays and 13 kB/s at 250, but not at 60, and only to 2.8 kB/s
+at 250 with the 2 s charge. It follows the number of links. The likely cause is that each link's credit reservation
+raises `load_percent` past the 15 points that trigger a new status; that was not traced.
 
 ## Every status arrived once for each ring finger
 
@@ -67,6 +85,7 @@ To measure a region, a relay tried its members in turn until one answered, and k
 relays that started before the others linked to all of them, for 300 s. That explains the 38 to 64 links at 60 relays
 that `directory-distribution.md` could not. Now a relay tries three per region and eight for its random subscriptions.
 Only the walk along the ring is unbounded, at one relay per failure, so that a few running relays find each other.
+At the target size three of a region's five relays is little gain: real relays that start in turn still have 45 links.
 
 ## Scans
 
@@ -91,5 +110,5 @@ visited every link after every step, and each stream had a 16 KiB histogram.
 
 After that a client with a stream costs 10 to 13 ms and about 100 KB. About 45% of the time is X25519 and Ed25519: eight
 handshakes, and about 46 status signatures. The guess that link-time optimization would take off 30% was wrong; it gave
-43 s against 40 s. 400,000 such clients would need about 45 GB and 100 minutes, so half of the clients in the largest
+43 s against 40 s. 400,000 such clients would need about 50 GB and 100 minutes, so half of the clients in the largest
 run only keep their link.
