@@ -46,6 +46,9 @@ impl Client {
         {
             self.statuses.remove(reporter);
         }
+        if let (Reason::RelayLinkLost | Reason::RelayUnreachable, Some(relay)) = (teardown.reason, &teardown.neighbor) {
+            self.entries.record_failure_report(now, relay);
+        }
         let (suspects, duration): (Vec<&Name>, _) = match teardown.reason {
             Reason::RelayLinkLost | Reason::ConnectorLinkLost if self.has_reported_another(now, teardown) => {
                 (teardown.reporter.iter().collect(), FAILURE_PENALTY)

@@ -65,6 +65,8 @@ struct Entry {
     /// The alternatives have been pinged because this link's reply is late.
     is_overdue: bool,
     build_failed_at: Instant,
+    /// When another relay last said that it cannot reach this one.
+    failure_reported_at: Instant,
     answered_sites: BTreeMap<Name, Instant>,
     /// The sites of the query that awaits its answer, and when it was sent.
     sent_query: Option<(Vec<Name>, Instant)>,
@@ -120,6 +122,14 @@ impl Entries {
         if let Some(entry) = self.find_mut(link) {
             entry.build_failed_at = now;
         }
+    }
+
+    pub fn record_failure_report(&mut self, now: Instant, relay: &Name) {
+        self.list.iter_mut().filter(|entry| entry.name == *relay).for_each(|entry| entry.failure_reported_at = now);
+    }
+
+    pub fn get_failure_report_time(&self, link: LinkId) -> Instant {
+        self.find(link).map_or(Instant::ZERO, |entry| entry.failure_reported_at)
     }
 
     pub fn record_silence(&mut self, now: Instant, relay: &Name) {
@@ -354,6 +364,7 @@ impl Client {
             is_retiring: false,
             is_overdue: false,
             build_failed_at: Instant::ZERO,
+            failure_reported_at: Instant::ZERO,
             answered_sites: BTreeMap::new(),
             sent_query: None,
             next_query: Some(BTreeSet::new()),
@@ -474,6 +485,7 @@ impl Client {
         }
         insert_statuses(&mut self.statuses, &self.directory, &mut gossip, now);
         for name in &gossip.unreachable_relays {
+            self.entries.record_failure_report(now, name);
             // This client has its own evidence about its entry relays.
             if self.directory.get_node(name.as_str()).is_some() && !self.entries.contains_relay(name) {
                 self.penalize(name, now + UNREACHABLE_PENALTY);

@@ -84,16 +84,18 @@ impl Client {
         let teardown = link.create_teardown(now, Reason::ClientLinkSilent, CloseReason::Silent);
         let failed_at = now - teardown.silence();
         // On a congested link, a pong can wait seconds for a retransmission although no relay has failed. The streams
-        // could not resume before the deadline, so they are held as in an outage, and the connector's answer decides.
+        // could then not resume before the deadline.
         let is_congested = teardown.silence() + link.rtt() > RESUME_TIMEOUT
             || link.min_rtt().is_some_and(|min_rtt| link.rtt() > min_rtt + CONGESTED_QUEUE_DELAY);
-        let timeout = if is_congested { self.get_roaming_hold() } else { RESUME_TIMEOUT };
         let circuits: Vec<_> = link.circuits().collect();
         self.defer_replacement(now);
         for circuit in circuits {
-            let Some(key) = self.engine.circuits[circuit].session else { continue };
-            self.sessions[key].silent_circuit.get_or_insert(circuit);
-            self.interrupt_session(now, key, &teardown, failed_at, timeout);
+            // An earlier interruption in this loop may have removed the circuit.
+            let Some(key) = self.engine.circuits.get(circuit).and_then(|it| it.session) else { continue };
+            self.sessions[key].silent_circuit.get_or_insert((circuit, is_congested));
+            // The answer to the next query says whether other relays have lost this one too.
+            self.entries.invalidate_statuses(&self.sessions[key].route.site);
+            self.interrupt_session(now, key, &teardown, failed_at, RESUME_TIMEOUT);
         }
     }
 
@@ -206,18 +208,20 @@ impl Client {
     }
 
     /// Whether congestion may be all that interrupted the session, in which case the connector has no deadline running.
-    /// That is so if the silent link has revived with its circuit, or an `Activate` is on its way around that link's
-    /// relay. The connector's answer then decides.
+    /// That is so if the silent link has revived with its circuit. Until another relay reports that link's relay as
+    /// failed, it is also so if the link was congested or an `Activate` is on its way around that relay.
     fn is_failure_unconfirmed(&self, key: SessionKey) -> bool {
         let (session, state) = (&self.engine.sessions[key], &self.sessions[key]);
-        let Some(circuit) = state.silent_circuit.filter(|&circuit| self.circuits.contains_key(circuit)) else {
+        let Some((circuit, was_congested)) = state.silent_circuit.filter(|it| self.circuits.contains_key(it.0)) else {
             return false;
         };
         let entry = self.circuits[circuit].path.as_ref().map(|path| &path.relays[0]);
         let is_bypassed = state.activation_sent_at.is_some()
             && session.circuit.is_some_and(|active| self.is_circuit_usable(active))
             && entry.is_some_and(|entry| !state.relays.contains(entry));
-        is_bypassed || self.is_circuit_usable(circuit)
+        let reported_at = self.entries.get_failure_report_time(self.circuits[circuit].link);
+        let is_reported = session.interruption.as_ref().is_some_and(|it| reported_at > it.failed_at);
+        self.is_circuit_usable(circuit) || ((is_bypassed || was_congested) && !is_reported)
     }
 
     fn get_roaming_hold(&self) -> Duration {

@@ -48,8 +48,8 @@ pub(super) struct SessionState {
     pub relay_failure: Option<(Instant, Instant)>,
     /// An idle session stays off its standby until then, so that a relay's sessions do not all move at once.
     pub move_at: Instant,
-    /// The circuit whose silent link caused the interruption. No relay has confirmed such a failure.
-    pub silent_circuit: Option<CircuitKey>,
+    /// The circuit whose silent link caused the interruption, and whether that link was congested.
+    pub silent_circuit: Option<(CircuitKey, bool)>,
     pub activated_at: Instant,
     /// The relays of the last activation.
     pub relays: Vec<Name>,
