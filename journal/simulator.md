@@ -75,6 +75,14 @@ dishonest offset, a second connection to a service, a leak, an exceeded limit, a
 | 33677, 42675 | A new stream is refused as `site_offline` | A slow link. The 2 s limit expires as the second entry connects |
 | 8937 | More than 25 dials to one relay in 10 s | The client closes and redials entries after overlapping faults. The cause is not known |
 
+[failure-detection.md](failure-detection.md) has the fixes for the first three rows. The redial loop came from a client
+with eight entries, most of them silent, that closed each new link as surplus. `failure::timing` repeats these cases, but
+only its narrowband, redial, killed-client and congestion tests were seen to fail on the old code.
+
+A second run of the same seeds, at f175fac, failed 10. Nine were one new panic, on a circuit that an earlier iteration of
+a loop had removed, and are fixed. Seed 38178 still fails: at 128 kbit/s the client takes a paused entry for congestion
+and waits past 5 s for the answer to its `Activate`.
+
 ## Misses
 
 Pacing leaves the bottleneck underused, so fairness misses 90% of the max-min share. Forty stalled circuits run beside

@@ -61,9 +61,7 @@ The resets marked * are from after the change to 4.5 s below; everything else is
 - One run reset after 5.71 s, because the shell's SIGHUP killed the paused relay a second after the fault. It is left
   out of the table.
 
-## Open
+## Later
 
-Some streams wait long without any break. At 128 kbit/s, one of two transfers got no data for up to 32 s and the
-keystroke p99 was 6 s, with the uplink 65 to 72% busy. The likely cause is the 160 KiB initial stream window in a
-circuit's FIFO. In the rolling restart, which also overloads a 10 Mbit/s link with requests, the longest pause was 3 to
-5 s, and 36 s when the CPUs were oversubscribed. Neither was traced.
+The pauses that these runs showed, the rise in RTT and the 8.1 s after a client's death are taken up in
+[failure-detection.md](failure-detection.md). Current figures are in `docs/performance/failure.md`.

@@ -1,0 +1,21 @@
+# The first second after a relay fails
+
+## Problem
+
+Circuits that avoid a failed relay may gain 20 ms at p99. On a quiet 32-core machine, a kill of a relay with 20,000
+active circuits added 40 ms over the next 15 s (one run, commit 09d430a). By second it was 281, 7, 8 and then 1 ms, so
+the standby rebuilds, already spread over 10 s, were not the cause. The failover was: all sessions resumed within 0.39 s.
+
+A profile of that burst at 30% scale was flat. A connector spent about 36 µs per session, on two log lines, tables and
+allocation, which is 0.18 s for its 5,000 sessions. Activations share the interactive lane with keystrokes, so no faster
+code would make that fit. They have to arrive more slowly than they are served.
+
+## Design
+
+- A session that has been idle for 2 s moves within 0.9 s, or a third of its remaining time. It moves as soon as its
+  application writes. The cost is that a service's first push after the failure can wait that long.
+- The connector interrupts 32 sessions per round.
+- A lost entry is dialed again within 1.5 s, unless a session needs a build.
+- A drain spreads moves and standbys as a failure does.
+
+Their effect has not been measured.

@@ -1,0 +1,47 @@
+# Detecting and dating a failure
+
+## Problem
+
+Both ends must reset or resume within 5 s of a failure that they notice only later, so each has to date it. Dating it by
+the last byte received failed five of 100,000 seeds at 128 kbit/s: queued data, or a relay that could send but not hear,
+made the date up to 1 s late. On real processes one reset took 4.93 s.
+
+## Options
+
+Seeds fail too rarely to compare designs, so the generator was narrowed for these runs, to slow links or to four relays,
+with only silent relay faults. The changes are cumulative.
+
+| Change | Slow links | Four relays |
+|---|---|---|
+| Before | 8 of 2,000 | 10 of 2,000 |
+| Ping at a fixed rate, date by the last answered ping, race a stalled build | 6 of 6,000 | 0 of 6,000 |
+| Timeout of RTT + minimum RTT, 0.3 s more for an `Activate` in flight, remember a second silent link | 3 of 6,000 | |
+| Date an idle link's failure from its first use | 1 of 6,000 | |
+| Resume on `Activated` and not on each stream's `Ack`; a pong moves the timer | 0 of 5,000 | |
+
+## What failed
+
+- **Wrong guess: the 4.93 s came from a busy machine.** It was a timer. The ping that a new stream triggers armed the
+  1.7 s timeout, and its pong did not bring the next heartbeat forward. A failure in that window was reported at 3.2 s and
+  not 2.7 s.
+- **An honest date lost streams.** At 128 kbit/s a pong can wait 3.5 s for a retransmission while bulk data arrives. A gap
+  in that data then made the link silent with the deadline already past, and the streams were reset in the same
+  millisecond with no relay down: 1 of 3 runs. On congested real machines 216 streams were reset while the connector had
+  noticed nothing. Silence on a client's link is only a suspicion, so the deadline now moves while congestion explains it.
+  After that, 9 of 36 runs were interrupted and none was reset.
+- **Holding a congested link for the roaming timeout** went too far. A busy satellite link looks congested, and with no
+  other path 1 of 3 runs was not reset at all within 60 s. The hold now ends when another relay reports the failure: 0 of 36.
+- **More pings cost a fairness test** its last 0.1% at 1 Mbit/s. Measuring a stable end-to-end RTT every 4 s and not every
+  second gave back 0.4%. Not probing streams whose data is unsent took 400 uploads from 6.21 to 6.85 Mbit/s.
+- A killed process closes its sockets only after its memory is freed. With five scenarios per core, resets took 5.15 and
+  5.45 s, so a closed connection is dated 0.4 s early, and the tests run one scenario per two cores.
+
+Not built: the connector knows of a silent relay within 2.3 s and could tell the client over the standby. That would
+settle the congested case, at the price of a cell per standby to name its session.
+
+## Pauses without a failure
+
+The 3 to 9 s pauses in a rolling restart are not caused by the restart: without it the same load pauses for 2.8 and 2.9 s.
+They are head-of-line blocking in a circuit's bulk lane on an overloaded link. At 128 kbit/s a second download got its
+first byte only after the first one's 160 KiB window, 32 to 44 s in 7 of 8 runs. The first 896 bytes of a reply now use the
+interactive lane. The rest still waits. A smaller first window would cost every fast client a round trip per 100 KB reply.
