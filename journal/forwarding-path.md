@@ -95,3 +95,12 @@ requests and keystrokes on loopback, a relay forwarded 0.7 to 0.8 Gbit per CPU-s
 | Only credit | 14% | 30 |
 
 Sending credit with the next pong could remove a seventh of the writes, and fewer pacing probes up to a quarter.
+
+## Memory after a peak
+
+A slot map never shrinks, so a relay kept the table of its 30,000 circuits. With the circuits boxed, its RSS 15 s after
+the clients were killed is 19 MiB instead of 26 to 27, against 17 to 18 at the start (one run each).
+
+Boxing a connector's sessions and streams showed no gain: 68 MiB against 62 before, and still 69 after 195 s. A connector
+remembers an empty session for three minutes, and the heap is trimmed only when reservations fall, which is earlier. That
+is the likely cause, and it was not confirmed.
