@@ -11,7 +11,7 @@ use weir_directory::{AdmissionError, Credential, Directory, Identity, Name, Role
 use weir_proto::{
     Instant, Node,
     client::{ClientConfig, ClientSnapshot, PingResult},
-    endpoint::{EndpointNode, StreamReport},
+    endpoint::{EndpointNode, ReportKind, StreamReport},
     wire::Reason,
 };
 use weir_runtime::{Clock, Handle, NodeState, StartError, Worker, create_channel, metrics::Snapshot, run_worker};
@@ -61,6 +61,8 @@ pub struct AttachRequest {
 #[error("{reason}")]
 pub struct AttachError {
     pub reason: Reason,
+    /// Present if the stream was cut after data had left, so that the service may have received some.
+    pub report: Option<Box<StreamReport>>,
     /// For an error reply. Its linger time is zero, so dropping it resets the connection.
     pub socket: Option<TcpStream>,
 }
@@ -175,16 +177,20 @@ impl Client {
         let AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter } = request;
         let ((reports, receiver), (open_result, opened)) = (watch::channel(None), oneshot::channel());
         let owner = Owner { open_result: Some(open_result), reports: Some(reports), is_open: false };
-        let socket =
-            self.adopt_socket(socket).map_err(|_| AttachError { reason: Reason::BufferLimit, socket: None })?;
+        let socket = self.adopt_socket(socket).map_err(|_| AttachError {
+            reason: Reason::BufferLimit,
+            report: None,
+            socket: None,
+        })?;
         let socket = ApplicationSocket::from_tcp(socket);
         let attachment = Attachment { initial_data, success_reply, input_filter, ..Attachment::new(socket, owner) };
         self.handle.send(move |worker| worker.open_stream(service, isolation_key, attachment));
-        match opened.await.unwrap_or(Err((Reason::Draining, None))) {
-            Ok(()) => Ok(Attached(Reports(receiver))),
-            Err((reason, Some(ApplicationSocket::Tcp(socket, _)))) => Err(AttachError { reason, socket: Some(socket) }),
-            Err((reason, _)) => Err(AttachError { reason, socket: None }),
-        }
+        let Err((reason, socket)) = opened.await.unwrap_or(Err((Reason::Draining, None))) else {
+            return Ok(Attached(Reports(receiver)));
+        };
+        let report = receiver.borrow().clone().filter(|report| report.kind == ReportKind::Reset);
+        let socket = if let Some(ApplicationSocket::Tcp(socket, _)) = socket { Some(socket) } else { None };
+        Err(AttachError { reason, report, socket })
     }
 
     /// A socket of another runtime would wake that runtime's thread, and then the client's, for each keystroke.

@@ -71,7 +71,10 @@ impl Reports {
     }
 
     pub async fn wait_opened(&mut self) -> Result<(), StreamError> {
-        let is_refused = |report: &StreamReport| report.kind == ReportKind::Refused;
+        // After a reset, only the service's data shows that it had accepted.
+        let is_refused = |report: &StreamReport| {
+            report.kind == ReportKind::Refused || (report.kind == ReportKind::Reset && report.received_offset == 0)
+        };
         let is_open =
             self.0.wait_for(Option::is_some).await.is_ok_and(|report| !report.as_deref().is_some_and(is_refused));
         if is_open { Ok(()) } else { Err(self.get_error()) }

@@ -47,7 +47,7 @@ impl Gateway {
 
     /// Attaches the socket, or sends it the reply for the reason of a refusal.
     pub async fn open_tunnel(&self, tunnel: Tunnel, encode_refusal: impl FnOnce(Reason) -> Vec<u8>) {
-        if let Err(AttachError { reason, socket: Some(socket) }) = self.attach_socket(tunnel).await {
+        if let Err(AttachError { reason, socket: Some(socket), .. }) = self.attach_socket(tunnel).await {
             close_with_reply(socket, &encode_refusal(reason)).await;
         }
     }

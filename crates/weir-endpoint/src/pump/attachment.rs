@@ -56,6 +56,10 @@ impl Owner {
     }
 
     pub(super) fn send_report(&self, report: &StreamReport) {
+        // The owner takes any report but a final one as the sign that the service has accepted.
+        if !self.is_open && matches!(report.kind, ReportKind::Interrupted | ReportKind::Resumed) {
+            return;
+        }
         self.reports.iter().for_each(|reports| drop(reports.send_replace(Some(Box::new(report.clone())))));
     }
 
@@ -67,7 +71,10 @@ impl Owner {
         socket: ApplicationSocket,
     ) -> Option<ApplicationSocket> {
         if !self.is_open {
-            report.kind = ReportKind::Refused;
+            // A refusal promises that the service got nothing, but data follows an `Open` before it is answered.
+            if report.sent_offset == 0 || matches!(outcome, Outcome::Refused(_)) {
+                report.kind = ReportKind::Refused;
+            }
             // Whether the `Open` left just before or just after the connector went away makes no difference to a user.
             if let Outcome::Reset(Reason::ConnectorLinkLost | Reason::ConnectorNotAttached) = outcome {
                 outcome = Outcome::Reset(Reason::SiteOffline);

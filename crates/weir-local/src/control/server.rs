@@ -21,6 +21,7 @@ use tokio::{
     sync::oneshot,
 };
 use weir_directory::Name;
+use weir_endpoint::StreamError;
 
 use super::{
     ControlFile, Diagnosis, Ping, Status,
@@ -71,9 +72,12 @@ impl ControlServer {
         }
         let target = Target::new(service.clone(), b"");
         let tunnel = Tunnel { target, socket, initial_data: unread_data, success_reply: Vec::new() };
-        let report = match self.gateway.attach_socket(tunnel).await.map_err(|error| error.reason) {
+        let report = match self.gateway.attach_socket(tunnel).await.map_err(|error| (error.reason, error.report)) {
             Ok(attached) => Diagnosis::from_stream_end(&service, attached.wait_closed().await),
-            Err(reason) => explain_refusal(&self.gateway.client, &service, reason).await,
+            Err((reason, report @ Some(_))) => {
+                Diagnosis::from_stream_end(&service, Err(StreamError { reason, report }))
+            }
+            Err((reason, None)) => explain_refusal(&self.gateway.client, &service, reason).await,
         };
         // The caller may have exited.
         report_sender.into_iter().for_each(|sender| drop(sender.send(report.clone())));

@@ -119,6 +119,19 @@ fn connect_reports_a_break_and_a_killed_connect_is_a_reset() {
 }
 
 #[test]
+fn connect_reports_offsets_if_its_data_left_with_an_unanswered_open() {
+    let fixture = Fixture::start(&[]);
+    ConnectProcess::start(&fixture).exchange_data();
+    fixture.network.get_node("connector-0").send_signal(Signal::STOP);
+    let mut command = fixture.client.create_command(&["connect", "app"]);
+    let mut connect = Process::spawn(command.stdin(Stdio::piped()).stderr(Stdio::piped()));
+    connect.0.stdin.as_mut().unwrap().write_all(b"request").unwrap();
+    let error = std::io::read_to_string(connect.0.stderr.take().unwrap()).unwrap();
+    fixture.network.get_node("connector-0").kill();
+    assert!(error.contains("was reset") && error.contains(" sent_offset=7 confirmed_offset=0 "), "{error}");
+}
+
+#[test]
 fn connect_fails_when_the_running_client_is_killed() {
     let fixture = Fixture::start(&[]);
     let mut connect = ConnectProcess::start(&fixture);
