@@ -101,7 +101,11 @@ impl Simulation {
             && !self.has_forged_cells
         {
             let is_covered = sender.sent + sender.spendable <= receiver.received + receiver.outstanding;
-            let is_settled = sender.sent == receiver.received && receiver.outstanding <= 2 * receiver.idle_window;
+            // A lost grant is repaired only when the sender needs it.
+            let is_in_agreement =
+                sender.spendable == receiver.outstanding || self.expectation == crate::Expectation::Safety;
+            let is_settled =
+                sender.sent == receiver.received && receiver.outstanding <= 2 * receiver.idle_window && is_in_agreement;
             let peer = self.topology.get_name(self.workers[peer_worker].host);
             ensure!(is_covered && (is_settled || !is_idle), "it has {sender:?} and {peer} has {receiver:?}");
         }

@@ -83,6 +83,7 @@ impl Simulation {
         let is_named = |disturbance: &Disturbance| {
             let name = Some(self.topology.get_name(disturbance.host));
             self.clock.now <= disturbance.ended_at + AFTEREFFECT
+                && disturbance.kind != DisturbanceKind::Drain
                 && (cause.reporter.as_ref() == name || cause.neighbor.as_ref() == name)
         };
         let stream = &mut self.streams[handle.0];

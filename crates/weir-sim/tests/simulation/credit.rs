@@ -94,8 +94,7 @@ fn backlogged_circuits_cause_neither_evictions_nor_refusals() -> TestResult {
     assert_eq!((count_memory_failures(&simulation), count_interruptions(&simulation)), ([0, 0], 0));
     // Headers leave 7 Mbit/s, and streams that wait seconds for their turn spend some of that on probes.
     assert!(bits_per_second > 5_600_000);
-    // The last stream has had about three turns, beyond the 8 KiB that go with its `Open`.
-    assert!(handles.iter().all(|&handle| simulation.get_stream(handle).count_read_bytes() > 8 << 10));
+    assert!(handles.iter().all(|&handle| simulation.get_stream(handle).count_read_bytes() > 16 << 10));
     Ok(())
 }
 

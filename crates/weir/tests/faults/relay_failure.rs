@@ -1,7 +1,6 @@
 //! The failure promise: a relay fails, both ends report it, and within 5 s each stream has resumed or been reset.
 
 use std::{
-    fs,
     io::{BufRead, BufReader},
     process::Stdio,
     thread,
@@ -49,10 +48,6 @@ impl Fault {
 
 /// Starts probes on client 1, and returns them with the relay at `hop_index` of client 0, which their path avoids.
 fn start_bystander(scenario: &mut Scenario<'_>, hop_index: usize) -> (Load, String) {
-    // With a standby, the client could move to a path through the relay at any time.
-    let path = &scenario.clients[1].config;
-    fs::write(path, fs::read_to_string(path).unwrap().replace("[client]\n", "[client]\nstandby_circuits = false\n"))
-        .unwrap();
     wait_for_value("the bystander's path avoids the relay", || {
         scenario.get_client(1).kill();
         scenario.restart_node("client-1");
