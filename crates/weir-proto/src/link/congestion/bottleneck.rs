@@ -46,6 +46,10 @@ impl Bottleneck {
             self.bursts = VecDeque::new();
         }
         self.capacity *= (-interval / CAPACITY_HALF_LIFE).exp2();
+        if probe.ends_drain {
+            // A bound that was too high makes each burst look like a queue. The next bursts find none, and measure anew.
+            self.capacity = self.capacity.min(self.measure_capacity_bound());
+        }
         // A new minimum has no delay by definition.
         if probe.burst_bytes == 0 || delay <= 0.0 {
             return;
@@ -81,5 +85,22 @@ impl Bottleneck {
         // The samples are a round old, and the other traffic may have grown as fast as this link since.
         let weighted_count: f64 = busy_bursts.map(|burst| rate / burst.rate).sum();
         (rate / capacity, weighted_count / self.bursts.len().max(1) as f64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_drain_ends_the_effect_of_pings_that_overtook_their_bursts() {
+        let mut bottleneck = Bottleneck::default();
+        for index in 0..40 {
+            let probe = Probe { sent_at: Instant::from_micros(index * 60_000), burst_bytes: 2000, ..Probe::default() };
+            bottleneck.record_sample(&probe, if index < 2 { 0.0001 } else { 0.008 }, 0.06, 0.7);
+        }
+        assert!(bottleneck.capacity() > 1e7);
+        bottleneck.record_sample(&Probe { ends_drain: true, ..Probe::default() }, 0.0, 0.06, 0.7);
+        assert_eq!(bottleneck.capacity(), 250_000.0);
     }
 }
