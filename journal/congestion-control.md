@@ -4,7 +4,7 @@
 
 The scheduler decides the order in which cells enter the socket. It cannot reorder the modem's queue, and kernel TCP fills that queue: 500 ms on the hotel link. The target is 25 ms there and 5 ms on a 100 Mbit/s link, at 90% utilization, counting the first seconds, without starving beside CUBIC.
 
-## Design
+## The signal
 
 A ping follows each burst of bulk cells, on the *interactive* connection, and the pong gives its arrival time. That one-way delay is exactly what a keystroke sees. Options that lost on paper:
 
@@ -14,9 +14,9 @@ A ping follows each burst of bulk cells, on the *interactive* connection, and th
 
 Slow start normally overshoots by one round trip of queue, which on a 700 ms link is 2% of a minute and so the whole p99. But a ping behind a burst of B bytes waits at least B / capacity, so every ping bounds the capacity from below. The rate doubles each round and stops at 95% of that bound.
 
-## What failed, in order
+## The first controller
 
-Single runs of `weir-bench` on a busy machine, 20 to 40 s each, bulk from the same client. Added p99 in ms.
+It is in `358ef0d`. Single runs of `weir-bench` on a busy machine, 20 to 40 s each, bulk from the same client. Added p99 in ms.
 
 | Version | Hotel | Ship | Jittery Wi-Fi goodput, of 26 Mbit/s |
 |---|---|---|---|
@@ -33,7 +33,7 @@ Single runs of `weir-bench` on a busy machine, 20 to 40 s each, bulk from the sa
 6. **Competition was declared at equilibrium.** The controller settles about 2 ms above its target, and "above the target for seconds" fired. It now needs twice the target.
 7. **Jitter and another link's queue look alike** to an idle link. Learning jitter only under load left a jittery path 31% busy. Learning it while idle let two latecomers starve the first link completely. It is now learned while idle and corrected by the ping after each drain, and a link's target rises as its share falls.
 
-`link/congestion/tests.rs` is a packet-level model of the router and of TCP's slow start. It runs a case in a fraction of a second, and found items 4 to 7. Its limits were set from its results and only guard against regressions.
+A packet-level model of the router and of TCP's slow start found items 4 to 7.
 
 ## The kernel's algorithm underneath
 
@@ -45,4 +45,109 @@ Single runs of `weir-bench` on a busy machine, 20 to 40 s each, bulk from the sa
 
 BBR paces the bursts a second time, which spoils the capacity bound at the start. Reno and CUBIC collapse under random loss. So a connection starts on Reno, which every process may select and which has no early exit from slow start, and a bulk connection moves to BBR after its first loss. On a link with 0.1% loss that raised goodput from 9.1 to 16.5 Mbit/s of 20.
 
-A lost ping or pong stalls the feedback for a round trip. An in-flight limit of 1.1 round trips then stalls the transfer too, and a limit of 2.2 doubles the queue when the capacity drops. The link uses 2.2 only for 10 s after it has seen such a gap with a short queue. With that and with delivery rates that ignore one late sample, cellular goodput rose from 5.9 to 7.9 Mbit/s.
+## Why it was rebuilt
+
+Real sockets showed four failures that the model did not have. I added loss, host stalls, a shaper, a CUBIC flow and churning links to the model (`link/congestion/tests/`), and the first controller then failed there in the same ways.
+
+| First controller | Real | Model |
+|---|---|---|
+| Cellular, p99 | 2,700 to 3,200 ms. It took each drop in capacity for a competitor and stopped pacing | 2,500 ms |
+| Beside a CUBIC flow that was there first | 0.12 of 4.6 Mbit/s | 9% with its keystrokes |
+| Hosts that stall | 23 to 35% busy | 72% busy at 4 ms on and 4 ms off, 40% at 4 and 15 |
+| A relay's own 1.3 Gbit/s port, hundreds of links | Keystroke p99 2.6 s. Links took each other for foreign TCP | 2,500 ms |
+| Two links on the ship | A limit cycle between 20 and 100 ms, because the rate grew whenever the queue was below the target | 94 ms |
+
+The second controller has one model, a FIFO that serves the link at `rate`. It predicts each ping's delay, and the prediction's error corrects the rate. The rate grows only while the queue is empty. Only a queue that outlasts a drain starts competition.
+
+Queueing delay of a keystroke in the model, p99 in ms, median of 8 seeds:
+
+| Case | No pacing | First controller | Second | Its utilization |
+|---|---|---|---|---|
+| Backbone | 100 | 3.8 | 3.2 | 97% |
+| Backbone, three links | | 11.3 | 4.4 | 98% |
+| Hotel | 502 | 11.8 | 7.5 | 97% |
+| Hotel, two links | | 34 | 16 | 96% |
+| Hotel, ten links that start at once | | 324 | 196 | 97% |
+| Ship | 1,006 | 33 | 18 | 95% |
+| Ship, two links | | 94 | 42 | 93% |
+| Cellular | 2,996 | 2,521 | 587 | 92% |
+| 128 kbit/s, 600 ms | | 922 | 541 | 92% |
+| A relay's port, 104 links | | 2,481 | 48 | 98% |
+| Backbone, hosts stalled half of the time | | 17, at 72% | 18 | 87% |
+
+What each part gains by itself, by setting its constant to zero:
+
+| Part | Without | With |
+|---|---|---|
+| Giving up a few cells per round while there is a queue | Two links: hotel 26 ms, ship 68 ms | 16 and 42 ms, for 2.6 points of utilization at the hotel |
+| Slower growth once other traffic is seen | Ship, two links: 51 ms | 42 ms |
+| A higher target on a host that wakes late | Stalling hosts: 82% busy, 9 ms | 87%, 18 ms |
+| A higher target on a path with jitter | Wi-Fi: 8% busy | 98% |
+| A target that rises as the share falls | Backbone, smallest of three shares: 0.71 of equal | 0.84 |
+
+The constants came from three runs of an evolution strategy over about 25 model cases, and were then rounded. I did not take its answer where it had fitted the model's own noise: it wanted a floor of 0.35 ms and 6.75 times the lateness.
+
+### What failed on the way
+
+1. **A lower target did not shorten the ship's queue.** Another client's keystrokes are 4% of the link and arrive at random, which moves the queue by 12 ms per round trip before any feedback. At 100% utilization that is a random walk, whatever the target. The link has to run a few percent below capacity. A fixed backoff of 3% per round did that and cost the backbone 12 points of utilization, so it is sized in cells.
+2. **Counting the burst's own transmission as queue** left the backbone at 87%, because timers make bursts of up to 2 ms.
+3. **Learning jitter while the rate was far below the capacity.** On real sockets one sample at a new minimum had no delay, the capacity became 300 Mbit/s on the hotel link, and the target rose to 20 ms. Jitter is now learned only while idle and in drains.
+4. **Draining in every second period** saved 0.4% and made links take each other for competitors again.
+5. **A slower control loop on short paths**, 25 to 50 ms in place of the RTT, doubled the port's queue and made shares no more even.
+6. **Interactive cells took every token** at the start, so no burst left and nothing measured the capacity. They are now charged for at most half.
+7. **One stall of 50 ms raised the target to 12 ms** for a second, which was the backbone's whole p99.
+8. **The slow client's missing 1.5% was not the pings**, as I had assumed. Every grant of stream credit ended in a half-empty cell. The sender now holds that tail back while much is unacknowledged: 0.891 to 0.906 of the share.
+9. **Uploads ran at a third of the hotel link for 3 s.** The relay's average RTT still remembered the path before the benchmark added its delay, and credit windows are sized by it.
+10. **The ship stayed half idle for a minute** in some real runs and never in the model. The time matched the decay of a capacity that was far too high, which makes every burst look like a queue. Each drain now measures it anew: the lowest utilization of twelve runs went from 71% to 91%.
+
+## Competing
+
+Weir's share of the hotel link beside one CUBIC flow, 60 s on real sockets, on a busy machine:
+
+| Version | Share |
+|---|---|
+| No pacing while competing, CUBIC underneath | 16% in both runs |
+| No pacing, BBR after the first loss | 20 to 40%. Nothing bounds the queue |
+| Paced at a target of RTT + 2.5 × the foreign queue | 15 to 49%. One short queue ended the competition, and the link then starved for 10 s |
+| Two drains to stop, and no drain to start again | 10 to 56%. A loss during the backoff left BBR with six packets for 30 s |
+| The same, and the kernel's slow start is restarted | 34 to 52% in eight runs, and 10 to 67% in twelve later ones |
+
+BBR holds the connection's true minimum RTT for 10 s after it starts, and behind a full queue that limits its window to a fifth of what it needs. That is why the share takes 15 s to build. The target is capped at 850 ms, half of the liveness timeout, so beside a longer queue Weir yields.
+
+## The cellular link
+
+When 20 Mbit/s drops to 2, one bandwidth-delay product is already in flight and takes 600 ms to drain. No sender that fills the link can avoid that. The interactive connection then sees its RTT grow tenfold, runs out of window or times out, and a keystroke waits about twice the peak. Plain CUBIC has a lower delay only because 1% loss holds it to about 8 Mbit/s.
+
+A lost ping or pong stops the feedback for a round trip, which cannot be told from a drop in capacity. The first controller allowed 2.2 round trips in flight for that, and so doubled the peak. After a loss the window now counts the kernel's bytes in flight, whose selective acknowledgements go on.
+
+Two more changes were tried in a few noisy runs each and left out:
+
+| Change | Goodput, Mbit/s | Added p99, ms |
+|---|---|---|
+| Neither | 7.0 to 8.1 | 740 to 4,260 |
+| Restart BBR every 4 s, which avoids its 200 ms pause | 7.4 to 8.1 | 700 to 3,630 |
+| That, and BBR on the interactive connection too | 7.7 to 7.8 | 750 to 1,130 |
+
+Neither reaches 85% of plain BBR's 10.1 Mbit/s: cells carry 9% less payload, so that needs 93% of the capacity, and each step up costs half a second of five. The last row looks worth measuring properly.
+
+## Kernel congestion control alone
+
+`pacing = false` leaves only the scheduler, `TCP_NOTSENT_LOWAT` and the second connection. The model's figures are in the table above. On real sockets, added p99 in ms, median and range of three runs:
+
+| Case | Reno, then BBR after a loss | BBR from the start | Paced |
+|---|---|---|---|
+| Backbone, other clients | 243 (236 to 254), 83.6 Mbit/s | | 13.1 (10.8 to 14.3), 83.6 Mbit/s |
+| Hotel, other clients | 1,034 (937 to 1,602), 4.17 Mbit/s | 792 (480 to 792), 4.10 Mbit/s | 5.1 (2.4 to 13.8), 3.86 Mbit/s |
+| Cellular, same client | 4,296 (3,610 to 6,339), 9.0 Mbit/s | | 992 (712 to 1,077), 7.6 Mbit/s |
+
+The delay exceeds the queue because a full queue drops keystrokes too. Pacing stays: it costs 7% of the hotel's goodput and 16% of the cellular link's. On loopback, at 3.5 Gbit/s, it cost 1 to 5% in two noisy runs.
+
+## Open
+
+- The backbone misses its 5 ms. The median is 2.5 ms and the model's p99 is 3.2, but real runs have a tail of 5 to 20 ms that is not traced. Unloaded runs on the same machine sometimes had one too.
+- A cellular upload beside the same client's keystrokes has a p99 of 3.7 s. I suspect the return path's interactive connection, which carries the credit on Reno's window of about ten packets. BBR on it gave 745 and 1,235 ms in two runs.
+- One run in twelve still gets only 10% beside CUBIC.
+- Shares among long transfers on a fast, noisy port are uneven: the smallest is 0.1 to 0.4 of an equal share in the model, and 0.04 when short transfers alone overload the port. Links are not weighted by their circuits.
+- Ten links that start at once overshoot, because each starts with TCP's initial window.
+- A route that becomes longer during a transfer costs up to 4 s at a low rate and 4 s of competing.
+- A token-bucket shaper hides the capacity, so the first second overshoots: p99 46 ms on the hotel link in the model.

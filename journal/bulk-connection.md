@@ -1,0 +1,38 @@
+# One TCP connection per link, or two
+
+## Problem
+
+TCP delivers in order. On one connection, a lost packet of a download holds up every keystroke behind it for a round trip, and a download sends a hundred packets for each keystroke. At 0.1% loss and 20 Mbit/s that is 1.7 stalls a second, so about a tenth of all keystrokes wait.
+
+## Options
+
+1. **One connection.** `bulk_connection = false`. Pacing keeps the kernel's send queue short, so without loss it should be as good.
+2. **A second connection for bulk cells**, dialed after 32 of them. It costs a TLS handshake, a socket at each end and a second slow start: on the ship, about 3 s below full rate.
+
+## In the model
+
+`link/congestion/tests/`, 20 Mbit/s and 60 ms, median of 8 seeds. The delay is the queue plus the wait behind lost bulk packets. A keystroke's own loss is the same in both designs and is left out.
+
+| Loss | One connection, p99 | Its utilization | Two connections, p99 | Their utilization |
+|---|---|---|---|---|
+| 0.1% | 57 ms | 98% | 4.0 ms | 98% |
+| 1% | 64 ms | 74% | 4.8 ms | 98% |
+| 1%, rate stepping between 2 and 20 Mbit/s | 585 ms | 71% | 587 ms | 92% |
+
+I had expected the delay and not the lost utilization. On one connection the pings wait behind retransmissions too, and the pacer takes that for a queue.
+
+## On real sockets
+
+`weir-bench`, three runs each. The delay is the loaded p99 above the unloaded median, so it includes a keystroke's own loss.
+
+| Case | One connection | Two connections |
+|---|---|---|
+| Hotel, no loss, other clients | 18 to 22 ms, 3.93 Mbit/s | 15 to 16 ms, 3.86 Mbit/s |
+| 20 Mbit/s, 0.1% loss | 60 to 70 ms, 6.2 Mbit/s | 35 to 49 ms, 16.4 Mbit/s |
+| Cellular, 1% loss | 115 to 134 ms, 1.2 Mbit/s | 807 to 1,160 ms, 7.6 Mbit/s |
+
+Without loss they are about equal. Under loss one connection loses most of its goodput, and its short delay on the cellular link only reflects that it never fills the link. Part of that is not inherent: a connection that carries keystrokes stays on Reno, because BBR pauses for 200 ms every 10 s. I did not measure one connection on BBR.
+
+## Decision
+
+Two connections. The switch stays, for a proxy that limits connections per user. The second connection also lets the two use different kernel algorithms: Reno stays on the interactive one, and the bulk one moves to BBR after a loss ([congestion-control.md](congestion-control.md)).
