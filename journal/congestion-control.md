@@ -146,7 +146,7 @@ The delay exceeds the queue because a full queue drops keystrokes too. Pacing st
 
 - The backbone misses its 5 ms. The median is 2.5 ms and the model's p99 is 3.2, but real runs have a tail of 5 to 20 ms that is not traced. Unloaded runs on the same machine sometimes had one too.
 - A cellular upload beside the same client's keystrokes has a p99 of 3.7 s. I suspect the return path's interactive connection, which carries the credit on Reno's window of about ten packets. BBR on it gave 745 and 1,235 ms in two runs.
-- One run in twelve still gets only 10% beside CUBIC.
+- Beside CUBIC, four of 27 runs stayed below 30%, one of them at 10%.
 - Shares among long transfers on a fast, noisy port are uneven: the smallest is 0.1 to 0.4 of an equal share in the model, and 0.04 when short transfers alone overload the port. Links are not weighted by their circuits.
 - Ten links that start at once overshoot, because each starts with TCP's initial window.
 - A route that becomes longer during a transfer costs up to 4 s at a low rate and 4 s of competing.
