@@ -9,11 +9,11 @@ fuzzer cannot guess.
 | Decoders alone | 98,000 | Kept as `record`. It reaches no state machine |
 | Replay recorded traffic into one node | Not built | One mutation changes the node's random draws or counters, and all later cells fail authentication |
 | Disable cryptography under `cfg(fuzzing)` | Not built | Faster, but it puts a switch that disables authentication into the product |
-| **Edit a live simulation's records, or seal the fuzzer's plaintext with real keys** | 30 to 160 | Chosen. Every input starts from valid traffic, and the simulator's checks are the oracle |
+| **Edit a live simulation's records, or seal the fuzzer's plaintext with real keys** | 30 to 440 | Chosen. Every input starts from valid traffic, and the simulator's checks are the oracle |
 
 The price is speed: each input repeats key generation and four handshakes, because no state machine can be cloned. An
-input has up to 64 steps to make up for some of that. `link` was still finding new edges after 14 minutes, so it
-deserves hours, and the stateless targets were nearly flat after 200 s.
+input has up to 64 steps to make up for some of that. `link` was still finding new edges after 19 minutes, so it
+deserves hours, and `record` and `socks` were nearly flat after 200 s.
 
 No target crashed. Seeded random frames and messages had already been run against the same state machines in
 `robustness.rs`, which is the likely reason. That the targets can fail was not checked by planting a bug.

@@ -47,6 +47,7 @@ a third region at any price below that. `d1ba95d` raises the charge to 2 s.
 | 250 relays, 50,000 streams | 146 (199) | 111 (159) |
 | The same: heartbeat bytes/s received | 9,351 | 7,088 |
 | The same: mean RTT from entry to connector | 74 ms | 76 ms |
+| 1,000 relays, 40,000 streams | Not run | 138 (236) |
 | 1,000 relays, 200,000 streams | 284 (557) | Not run |
 
 The second column also has an hour of unrelated changes to the client. The price is that a large network forgoes
@@ -102,6 +103,12 @@ of the simulator's time.
 | A client scans all relays for each dial | Left. It is on the client's own CPU. All of `Client::advance` and all name comparisons together were 15% of the profile at 1,000 relays |
 | A status has an RTT for each region, and a client measures each region | Left. Both grow with the regions, which geography bounds |
 | An answer to a client lists every connector of the site | Left. A session is pinned to its connector, so a sample needs the query to name it. It matters above about 20 connectors at one site |
+
+## 600 real relays
+
+The only run had four cores. At 0.6% of a core each, 600 idle relays saturate them, so
+239 relays gave no samples and the controller did not answer. It says nothing about a healthy network. Since idle CPU
+was already 0.57% with 24 relays, it is mostly a fixed cost: the 100 ms tick and the metrics scrape are the candidates.
 
 ## The simulator at this size
 
