@@ -18,4 +18,9 @@ code would make that fit. They have to arrive more slowly than they are served.
 - A lost entry is dialed again within 1.5 s, unless a session needs a build.
 - A drain spreads moves and standbys as a failure does.
 
-Their effect has not been measured.
+## Result
+
+The changes were measured only together, once, at 30% scale on 6 busy vCPUs. After a kill, the added p99 fell from 202 to
+97 ms and the p99 pause of streams in use from 0.47 to 0.23 s. The last idle stream resumed at 1.2 s and not 0.55 s. The
+two runs were 90 minutes and many other commits apart, and the generator's own send delay had a p99 of 82 and 24 ms. So
+the target is still missed here, and whether it is met with a CPU for each node is not known.

@@ -81,7 +81,7 @@ only its narrowband, redial, killed-client and congestion tests were seen to fai
 
 A second run of the same seeds, at f175fac, failed 10. Nine were one new panic, on a circuit that an earlier iteration of
 a loop had removed, and are fixed. Seed 38178 still fails: at 128 kbit/s the client takes a paused entry for congestion
-and waits past 5 s for the answer to its `Activate`.
+and waits past 5 s for the answer to its `Activate`. With the fix, at 50dc8a7, seeds 0 to 34,999 pass.
 
 ## Misses
 
