@@ -50,9 +50,6 @@ Not built:
 - **Fast heartbeats on the standby's link** would find the dead standby in time, but double the idle traffic of a client
   with an open stream, which is 25 MB a day.
 - **Choosing the second entry per site**, outside the site's region, needs up to one link for each site in use.
-- **Moving sessions off busy relays.** Statuses are refreshed by all clients at once after a failure, which is also when
-  relays are busiest, so the moves would feed the storm. Only new circuits follow load. After a rolling restart the relay
-  that restarted first had 11,000 circuits and the last ones a few hundred.
 
 ## Two more causes, found at full size
 
@@ -67,3 +64,31 @@ Oregon, and none at all for clients in Mumbai. So they came from single connecto
 - **The second entry relay stayed where the first, blind dial had gone.** Traces of lost sessions showed clients in
   London with standbys through Sydney. Only the nearest entry was ever improved. Now a region that is clearly nearer than
   the farther entry is dialed too.
+
+With both, the 99th percentile in the next full run was 1.20 times the best path.
+
+## Standbys that could have avoided the region
+
+That run still lost 79 of 92,143 interrupted streams in a region outage. In each trace that I read, both circuits had
+ended in the failed region, and the rebuild crawled through relays that the storm had saturated. Two rules made that
+more common than it had to be:
+
+- A connector's far relays were the nearest ones, so they were all in one region. A client from that region had no last
+  relay outside the regions of its active path. Now one of them is in a third region.
+- A shared region cost 1 s for each relay in it. Standbys took a 170 ms detour for a middle relay outside a region that
+  their entry was in anyway. Now each region counts once.
+
+The first change made the simulator test fail. With one far relay in each of two regions, both can be the client's own
+entries, which cost 5 s as later hops. The rebuild then preferred the failed region, at 1 s, twice in a row. So the cost
+for a suspect region, which had gained nothing above, is now 10 s and necessary.
+
+## Moving off busy relays
+
+I first left this out. Statuses are refreshed by all clients at once after a failure, which is also when relays are
+busiest, so moves would feed the storm. But 85 s after the outage had ended, the six relays with the longest queues were
+all in the region that had taken over, at 70 to 97% of a core. Their paths were within 20% of the best, so no review
+moved them, and the rolling restart that followed caused 19,477 needless interruptions.
+
+Now a session with bulk traffic is also reviewed every 30 to 60 s, never within 30 s of an activation. Half of the time it
+may move from a middle or last relay at 70% load or more to a path that is 20 points lower and about as short. The entry
+relay does not change, and load is CPU and memory only, so a relay whose network port is full first looks idle.
