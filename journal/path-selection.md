@@ -92,3 +92,6 @@ moved them, and the rolling restart that followed caused 19,477 needless interru
 Now a session with bulk traffic is also reviewed every 30 to 60 s, never within 30 s of an activation. Half of the time it
 may move from a middle or last relay at 70% load or more to a path that is 20 points lower and about as short. The entry
 relay does not change, and load is CPU and memory only, so a relay whose network port is full first looks idle.
+
+In the next run the rolling restart caused 10,968 such interruptions, and the region outage lost 7 streams of 86,939. That
+run had the changes of both sections and other hosts, so neither gain is isolated.

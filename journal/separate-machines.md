@@ -26,6 +26,9 @@ none is isolated, and hosts differ in speed between runs.
 | Streams lost in the whole run, apart from a killed connector's | about 2,250 | about 8,070 | 97 |
 | Path stretch p99 | 15 | 24 | 1.2 |
 
+The fourth run, after the changes to standbys and busy relays, had a p99 of 0.14 s, lost 19 streams, and had no
+interruption in 10 minutes without a fault.
+
 ## What they found
 
 1. **Weir filled the bottleneck's queue by itself.** Hundreds of its links shared one relay's port, and sockets showed an
