@@ -155,5 +155,5 @@ fn link_does_not_fill_a_deep_queue_after_the_competitor_has_left() {
 
 #[test]
 fn pacing_resumes_after_the_competitor_has_left() {
-    check_scenario(Scenario { competitor: 0..15, seconds: 50, warmup_seconds: 35, ..HOTEL }, 20.0, 0.9);
+    check_scenario(Scenario { competitor: 0..15, seconds: 45, warmup_seconds: 30, ..HOTEL }, 20.0, 0.9);
 }
