@@ -29,13 +29,14 @@ fn check_enforcement(network: &DevNetwork, label: &str) {
         let version = make_change();
         assert_reset(&mut stream);
         let reset_time = started_at.elapsed().unwrap();
-        assert_eq!(network.open_stream(client_index, service).err(), Some(NOT_ALLOWED));
-        let refusal_time = started_at.elapsed().unwrap();
-
         let audit_line = network.get_node(CONNECTOR).wait_for_matching_event("stream_reset", |line| {
             line["peer"] == format!("client-{client_index}") && line["service"] == service
         });
         assert_eq!(audit_line["reason"], reason);
+        // The entry relay alone can cause the reset, so only the connector's line shows that it has the change.
+        assert_eq!(network.open_stream(client_index, service).err(), Some(NOT_ALLOWED));
+        let refusal_time = started_at.elapsed().unwrap();
+
         let get_update = |node: &Node| node.wait_for_matching_event("directory_updated", |it| it["version"] == version);
         let lines = network.select_infrastructure().iter().map(get_update).chain([audit_line]).collect::<Vec<_>>();
         let last_node_time = lines.iter().map(get_timestamp).max().unwrap().duration_since(started_at).unwrap();
