@@ -272,6 +272,10 @@ impl Directory {
         self.contents.relays.iter().filter(|(_, relay)| relay.keys.is_some())
     }
 
+    pub fn get_relay_region(&self, name: &Name) -> Option<&Name> {
+        self.contents.relays.get(name.as_str()).map(|relay| &relay.region)
+    }
+
     /// Returns the role and keys of an enrolled relay or connector.
     pub fn get_node(&self, name: &str) -> Option<(Role, PublicKeys)> {
         match self.contents.relays.get(name) {

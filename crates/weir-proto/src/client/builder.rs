@@ -189,7 +189,7 @@ impl Client {
         let unresponsive = self.select_unresponsive_entries(now);
         let attached = self.statuses.iter().filter(|status| has_connector(status, connector));
         let last_relays: Vec<_> = attached.map(|it| &it.name).filter(|it| !self.entries.contains_relay(it)).collect();
-        let get_region = |name: &Name| self.directory.contents().relays.get(name.as_str()).map(|relay| &relay.region);
+        let get_region = |name: &Name| self.directory.get_relay_region(name);
         let failed_relays = self.penalties.iter().filter(|(_, until)| now < **until).map(|(name, _)| name);
         let suspect_regions: Vec<_> =
             failed_relays.chain(&unresponsive).filter(|_| is_interrupted).map(get_region).collect();

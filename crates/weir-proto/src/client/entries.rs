@@ -200,7 +200,7 @@ impl Client {
     }
 
     pub(super) fn get_region(&self, relay: &Name) -> Option<&Name> {
-        self.directory.contents().relays.get(relay.as_str()).map(|relay| &relay.region)
+        self.directory.get_relay_region(relay)
     }
 
     fn get_region_rtt(&self, relay: &Name) -> Duration {

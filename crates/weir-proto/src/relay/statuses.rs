@@ -124,7 +124,7 @@ impl StatusStore {
         rng: &mut impl Rng,
     ) {
         let (mesh, ends) = (directory.mesh(), selected.clone());
-        let get_region = |name: &Name| directory.contents().relays.get(name.as_str()).map(|relay| &relay.region);
+        let get_region = |name: &Name| directory.get_relay_region(name);
         // Returns how many middle relays have been added so far.
         let mut add_sample = |candidates: &mut dyn Iterator<Item = &'a Name>, count| {
             let candidates: BTreeSet<_> = candidates.filter(|name| !selected.contains(name)).collect();
