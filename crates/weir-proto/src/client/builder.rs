@@ -16,7 +16,7 @@ use crate::{
     endpoint::{Circuit, CircuitKey, SessionKey, timeouts::RECONNECT_TIMEOUT},
     handshake::{CONNECTOR_HOP_INDEX, Initiator},
     link::LinkId,
-    wire::{HOP_COUNT, Message, Reason, Teardown, Violation},
+    wire::{HOP_COUNT, Introduction, Message, Reason, Teardown, Violation},
 };
 
 /// Bounds the handshakes that one client has in flight. Standby circuits may use half.
@@ -44,6 +44,8 @@ pub(super) struct CircuitState {
     pub stage_started_at: Instant,
     /// A relay on the path is shutting down.
     pub is_draining: bool,
+    /// The epoch of the last activation on this circuit.
+    pub epoch: Option<u32>,
 }
 
 pub(super) enum Stage {
@@ -74,24 +76,36 @@ impl Client {
         link: LinkId,
     ) -> Result<CircuitKey, Reason> {
         let entry = self.links.get(link).ok_or(Reason::NetworkUnavailable)?.peer().name.clone();
-        let (initiator, request) = self.start_handshake(0, &entry)?;
+        let (initiator, request) = self.start_handshake(session, 0, &entry)?;
         let is_urgent = self.is_build_urgent(session);
         let key = self.engine.circuits.try_insert_with_key(|key| {
             self.links.create_circuit(link, key, 0, is_urgent, &request).map(Circuit::new)
         })?;
         let stage = Stage::Handshaking(initiator);
-        self.circuits
-            .insert(key, CircuitState { session, link, path: None, stage, stage_started_at: now, is_draining: false });
+        self.circuits.insert(
+            key,
+            CircuitState { session, link, path: None, stage, stage_started_at: now, is_draining: false, epoch: None },
+        );
         self.build_count += 1;
         self.entries.request_statuses(now, link, &self.sessions[session].route.site);
         self.links.check_liveness(now, link);
         Ok(key)
     }
 
-    fn start_handshake(&mut self, hop_index: u8, name: &Name) -> Result<(Initiator, Vec<u8>), Reason> {
+    fn start_handshake(
+        &mut self,
+        session: SessionKey,
+        hop_index: u8,
+        name: &Name,
+    ) -> Result<(Initiator, Vec<u8>), Reason> {
         let (_, keys) = self.directory.get_node(name.as_str()).ok_or(Reason::InvalidNextHop)?;
-        let is_connector = hop_index == CONNECTOR_HOP_INDEX;
-        let payload = if is_connector { weir_directory::encode(&self.identity.signed_credential) } else { Vec::new() };
+        let payload = if hop_index == CONNECTOR_HOP_INDEX {
+            let (signed_credential, session) =
+                (self.identity.signed_credential.clone(), self.engine.sessions[session].id);
+            weir_directory::encode(&Introduction { signed_credential, session })
+        } else {
+            Vec::new()
+        };
         Ok(Initiator::start(hop_index, &self.static_key, &keys.agreement, &payload, &mut self.rng)?)
     }
 
@@ -151,7 +165,7 @@ impl Client {
         };
         let hop_index = self.engine.circuits[key].layers.len();
         let next_hop = path.relays.get(hop_index).unwrap_or(&path.connector).clone();
-        let (initiator, handshake) = self.start_handshake(hop_index as u8, &next_hop)?;
+        let (initiator, handshake) = self.start_handshake(session, hop_index as u8, &next_hop)?;
         let message = Message::Extend { next_hop, is_urgent: self.is_build_urgent(session), handshake: &handshake };
         self.engine.send_to_hop(key, hop_index - 1, &message);
         let state = &mut self.circuits[key];

@@ -77,6 +77,20 @@ impl Client {
         }
     }
 
+    /// The connector reports on `circuit` that it has lost the session's circuit of `epoch`. This confirms a failure
+    /// that the client could only suspect, or has not noticed yet.
+    pub(super) fn handle_interrupted(&mut self, now: Instant, circuit: CircuitKey, epoch: u32, cause: &Teardown) {
+        let Some(state) = self.circuits.get(circuit) else { return };
+        let (Some(link), Some(path)) = (self.links.get(state.link), &state.path) else { return };
+        let failed_at = date_teardown(now, link, cause) - path.estimated_rtt / 2;
+        let (active, previous) =
+            (self.engine.sessions[state.session].circuit, &self.sessions[state.session].previous_circuits);
+        let mut candidates = active.into_iter().chain(previous.iter().copied());
+        if let Some(lost) = candidates.find(|&it| it != circuit && self.circuits[it].epoch == Some(epoch)) {
+            self.handle_circuit_lost(now, lost, cause, failed_at);
+        }
+    }
+
     pub(super) fn handle_link_silent(&mut self, now: Instant, id: LinkId) {
         let Some(link) = self.links.get(id) else { return };
         tracing::warn!(event = "link_silent", peer = %link.peer().name);

@@ -191,6 +191,7 @@ impl Client {
                 Message::Activated { epoch, is_known, dropped_below } => {
                     self.handle_activated(now, key, epoch, is_known.then_some(dropped_below))
                 }
+                Message::Interrupted { epoch, cause } => self.handle_interrupted(now, key, epoch, &cause),
                 Message::End { stream, outcome, .. } if self.retry_refused_stream(now, key, stream, outcome) => {}
                 message => self.engine.handle_message(now, key, message, data, true)?,
             }

@@ -267,6 +267,7 @@ impl Client {
         };
         tracing::debug!(event = "circuit_activated", relays = ?path.relays, connector = %path.connector);
         let (link, has_streams) = (circuit_state.link, !session.streams.is_empty());
+        self.circuits[circuit].epoch = Some(session.epoch);
         self.engine.activate_session(now, key, circuit, message);
         if has_streams {
             self.watch_link(now, link);

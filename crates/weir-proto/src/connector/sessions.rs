@@ -8,14 +8,15 @@ use super::Connector;
 use crate::{
     Instant,
     endpoint::{
-        Circuit, CircuitKey, SessionKey,
-        timeouts::{RECONNECT_TIMEOUT, RESUME_TIMEOUT, estimate_failure_time},
+        Circuit, CircuitKey, Interruption, SessionKey,
+        timeouts::{CLOSE_DELAY, RECONNECT_TIMEOUT, RESUME_TIMEOUT, estimate_failure_time},
     },
     handshake::{CONNECTOR_HOP_INDEX, Responder},
     link::LinkId,
     time::to_u32,
     wire::{
-        CircuitId, CloseReason, Lane, Message, Outcome, Payload, Reason, Teardown, Violation, get_body, read_message,
+        CircuitId, CloseReason, Introduction, Lane, Message, Outcome, Payload, Reason, Teardown, Violation, get_body,
+        read_message,
     },
 };
 
@@ -33,6 +34,8 @@ const CLIENT_SILENCE: Duration = Duration::from_secs(2);
 /// A session without streams or a circuit is remembered for this long beyond the roaming timeout, so that a retried
 /// `Open` is recognized. No client retries for that long.
 const SESSION_RETENTION: Duration = Duration::from_secs(120);
+/// The active circuit, a standby and a build that replaces either.
+const RECENT_CIRCUIT_COUNT: usize = 3;
 
 pub(super) enum CircuitState {
     Queued(Box<[u8]>),
@@ -42,6 +45,18 @@ pub(super) enum CircuitState {
 pub(super) struct SessionState {
     pub signed_credential: Arc<SignedCredential>,
     last_used_at: Instant,
+    /// The latest circuits that were built for the session, oldest first. Some may have ended.
+    recent_circuits: [CircuitKey; RECENT_CIRCUIT_COUNT],
+}
+
+impl SessionState {
+    fn record_circuit(&mut self, key: CircuitKey, is_open: impl Fn(CircuitKey) -> bool) {
+        if !self.recent_circuits.contains(&key) {
+            let index = self.recent_circuits.iter().position(|&other| !is_open(other)).unwrap_or(0);
+            self.recent_circuits[index..].rotate_left(1);
+            self.recent_circuits[RECENT_CIRCUIT_COUNT - 1] = key;
+        }
+    }
 }
 
 /// Circuits that their link has released and whose sessions have not been interrupted yet.
@@ -94,7 +109,7 @@ impl Connector {
         for _ in 0..self.handshake_quota.take_count(now, pending_count, HANDSHAKE_COST) {
             let Some(key) = self.handshake_queues.iter_mut().find_map(VecDeque::pop_front) else { return false };
             if let Some(CircuitState::Queued(request)) = self.circuits.remove(key)
-                && let Err(reason) = self.run_handshake(key, &request)
+                && let Err(reason) = self.run_handshake(now, key, &request)
             {
                 self.fail_circuit(now, key, reason);
             }
@@ -102,9 +117,10 @@ impl Connector {
         self.handshake_queues.iter().any(|queue| !queue.is_empty())
     }
 
-    fn run_handshake(&mut self, key: CircuitKey, request: &[u8]) -> Result<(), Reason> {
+    fn run_handshake(&mut self, now: Instant, key: CircuitKey, request: &[u8]) -> Result<(), Reason> {
         let (responder, payload) = Responder::start(CONNECTOR_HOP_INDEX, &self.static_key, request, &mut self.rng)?;
-        let signed: SignedCredential = weir_directory::decode(&payload).ok_or(Violation::HandshakeFailed)?;
+        let Introduction { signed_credential: signed, session } =
+            weir_directory::decode(&payload).ok_or(Violation::HandshakeFailed)?;
         let credential = &signed.credential;
         let verdict = if responder.remote_key() != Some(&credential.keys.agreement) {
             Err(AdmissionError::KeyMismatch)
@@ -123,10 +139,15 @@ impl Connector {
         }
         let (layer, reply) = responder.finish(&weir_directory::encode(&self.incarnation))?;
         client.circuit_count += 1;
+        let session = client.sessions.get(&session).copied();
         let circuit = &mut self.engine.circuits[key];
         circuit.layers = vec![layer];
         self.links.send_created(circuit.attachment, &reply);
         self.circuits.insert(key, CircuitState::Established(Arc::new(signed)));
+        if let Some(session) = session {
+            self.sessions[session].record_circuit(key, |other| self.engine.circuits.contains_key(other));
+            self.report_interruption(now, session, key);
+        }
         Ok(())
     }
 
@@ -182,7 +203,10 @@ impl Connector {
             }
             None => *client.sessions.entry(id).or_insert(self.engine.create_session(id, Some(name.clone()))),
         };
-        self.sessions.insert(key, SessionState { signed_credential: signed.clone(), last_used_at: now });
+        let recent_circuits = self.sessions.get(key).map(|state| state.recent_circuits).unwrap_or_default();
+        let mut state = SessionState { signed_credential: signed.clone(), last_used_at: now, recent_circuits };
+        state.record_circuit(circuit, |other| self.engine.circuits.contains_key(other));
+        self.sessions.insert(key, state);
         Ok(Some(key))
     }
 
@@ -292,6 +316,24 @@ impl Connector {
         }
         if let Some(session) = self.engine.remove_circuit(&mut self.links, key, teardown) {
             self.hold_session(now, session, teardown);
+            for circuit in self.sessions[session].recent_circuits {
+                self.report_interruption(now, session, circuit);
+            }
+        }
+    }
+
+    /// Tells the client on `circuit` that a silent relay has interrupted the session. A closed connection's teardown
+    /// reaches the client by itself, but one for silence is lost if the silent relay or region includes the entry.
+    fn report_interruption(&mut self, now: Instant, key: SessionKey, circuit: CircuitKey) {
+        let session = &self.engine.sessions[key];
+        if let Some(Interruption { cause, failed_at, .. }) = &session.interruption
+            && matches!(cause.reason, Reason::RelayLinkLost | Reason::ConnectorLinkLost)
+            && cause.silence() > CLOSE_DELAY
+            && session.circuit.is_none()
+            && !session.streams.is_empty()
+        {
+            let cause = Box::new(Teardown { silence_ms: to_u32((now - *failed_at).as_millis()), ..cause.clone() });
+            self.engine.send_to_hop(circuit, 0, &Message::Interrupted { epoch: session.epoch, cause });
         }
     }
 

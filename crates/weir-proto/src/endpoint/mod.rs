@@ -24,7 +24,7 @@ use weir_directory::Name;
 pub use self::report::{ReportKind, StreamId, StreamReport};
 pub(crate) use self::{
     circuit::Circuit,
-    session::Session,
+    session::{Interruption, Session},
     stream::{Phase, Stream},
 };
 use crate::{

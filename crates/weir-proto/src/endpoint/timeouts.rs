@@ -13,7 +13,7 @@ pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Assumed for a relay whose region has not been measured.
 pub(crate) const UNKNOWN_RTT: Duration = Duration::from_millis(500);
 /// A killed process closes its sockets only after its memory is freed, which takes this long on a busy host.
-const CLOSE_DELAY: Duration = Duration::from_millis(400);
+pub(crate) const CLOSE_DELAY: Duration = Duration::from_millis(400);
 
 /// Returns the earliest time of the failure that `teardown`, which arrived at `now`, reports.
 pub(crate) fn estimate_failure_time(now: Instant, teardown: &Teardown) -> Instant {

@@ -1,7 +1,7 @@
 //! What a cell's body carries, under all its layers: a sequence of messages, then zero padding.
 
 use serde::{Deserialize, Serialize};
-use weir_directory::Name;
+use weir_directory::{Name, SignedCredential};
 
 use super::{Outcome, Teardown, Violation};
 
@@ -73,6 +73,19 @@ pub enum Message<'a> {
         #[serde(serialize_with = "super::serialize_bytes")]
         handshake: &'a [u8],
     },
+    /// The connector has lost the circuit of `epoch`, and says so on the session's other circuits.
+    Interrupted {
+        epoch: u32,
+        cause: Box<Teardown>,
+    },
+}
+
+/// The payload of the client's handshake with the connector.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Introduction {
+    pub signed_credential: SignedCredential,
+    /// The session that the circuit is built for.
+    pub session: [u8; 16],
 }
 
 /// Removes the first message from `body` and returns it with its raw bytes. Returns `None` at the end.

@@ -6,8 +6,8 @@ use weir_proto::{
     handshake::{CONNECTOR_HOP_INDEX, Initiator, StaticKey},
     onion::Layer,
     wire::{
-        CELL_SIZE, CircuitId, CloseReason, Frame, Hello, Item, Lane, Message, Purpose, Reason, RunHeader, get_body,
-        get_body_mut, read_item, read_message,
+        CELL_SIZE, CircuitId, CloseReason, Frame, Hello, Introduction, Item, Lane, Message, Purpose, Reason, RunHeader,
+        get_body, get_body_mut, read_item, read_message,
     },
 };
 use weir_transport::{Dialer, DialerConfig, LinkTls, SecureConnection};
@@ -81,8 +81,9 @@ impl RawClient {
     /// Sends `Create` for the first hop that this peer adds, and `Extend` for the others.
     pub fn add_hop(&mut self, hop_index: u8, name: &str, keys: PublicKeys, identity: &Identity) -> Result<(), Refusal> {
         let (static_key, circuit, is_urgent) = (StaticKey::new(identity.keys.agreement), self.circuit, true);
-        let credential = weir_directory::encode(&identity.signed_credential);
-        let payload = if hop_index == CONNECTOR_HOP_INDEX { credential.as_slice() } else { &[] };
+        let signed_credential = identity.signed_credential.clone();
+        let introduction = weir_directory::encode(&Introduction { signed_credential, session: [0; 16] });
+        let payload = if hop_index == CONNECTOR_HOP_INDEX { introduction.as_slice() } else { &[] };
         let (initiator, request) =
             Initiator::start(hop_index, &static_key, &keys.agreement, payload, &mut rand::rng()).unwrap();
         let handshake = request.as_slice();

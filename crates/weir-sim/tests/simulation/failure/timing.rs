@@ -68,6 +68,23 @@ fn streams_on_a_busy_narrowband_link_resume_within_5_seconds() -> TestResult {
     Ok(())
 }
 
+/// No other relay watches the entry, and the standby is ready only after the connector's deadline has begun. The
+/// simulator checks that both ends have resumed or reset in time.
+#[test]
+fn a_congested_client_learns_from_the_connector_that_its_entry_has_failed() -> TestResult {
+    for (phase, size) in (0..4 * PHASE_COUNT).flat_map(|phase| [(phase, 500), (phase, 3000), (phase, 8000)]) {
+        let (mut simulation, client) = start_client(create_regions(6, 3), AccessLink::NARROWBAND, phase)?;
+        let source = Source::Periodic { size, interval: millis(500), count: 100 };
+        let plan = StreamPlan::new(client, 0, source, source);
+        let handles = [0, 1].map(|isolation_key| simulation.add_stream(StreamPlan { isolation_key, ..plan.clone() }));
+        run_until(&mut simulation, seconds(10), |it| it.get_stream(handles[0]).service.is_some())?;
+        simulation.run_for(PHASE_STEP * phase)?;
+        fail_relay(&mut simulation, handles[0], 0, Fault::Pause)?;
+        assert!(count_interruptions(&simulation) > 0, "phase {phase}");
+    }
+    Ok(())
+}
+
 /// The failed relay blames its neighbors, and no standby avoids it.
 #[test]
 fn streams_resume_among_four_relays_when_one_cannot_hear() -> TestResult {

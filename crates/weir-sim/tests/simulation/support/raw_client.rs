@@ -8,8 +8,8 @@ use weir_proto::{
     handshake::{CONNECTOR_HOP_INDEX, Initiator, StaticKey},
     onion::{self, Layer},
     wire::{
-        CELL_SIZE, CircuitId, CloseReason, Frame, Hello, Item, Lane, Message, Purpose, Reason, RunHeader, get_body,
-        get_body_mut, read_item, read_message,
+        CELL_SIZE, CircuitId, CloseReason, Frame, Hello, Introduction, Item, Lane, Message, Purpose, Reason, RunHeader,
+        get_body, get_body_mut, read_item, read_message,
     },
 };
 use weir_sim::{HostId, Simulation, SocketId};
@@ -128,11 +128,12 @@ impl RawClient {
         let id = CircuitId(2 * self.circuits.len() as u32 + 1);
         self.circuits.insert(id, Circuit::default());
         let static_key = StaticKey::new(self.identity.keys.agreement);
-        let credential = weir_directory::encode(&self.identity.signed_credential);
+        let signed_credential = self.identity.signed_credential.clone();
+        let introduction = weir_directory::encode(&Introduction { signed_credential, session: [0; 16] });
         for (index, name) in names.iter().enumerate() {
             let hop_index = (index as u8).min(CONNECTOR_HOP_INDEX);
             let key = simulation.enrollment().directory.get_node(name).map_or([9; 32], |(_, keys)| keys.agreement);
-            let payload = if hop_index == CONNECTOR_HOP_INDEX { credential.as_slice() } else { &[] };
+            let payload = if hop_index == CONNECTOR_HOP_INDEX { introduction.as_slice() } else { &[] };
             let (initiator, handshake) = Initiator::start(hop_index, &static_key, &key, payload, &mut self.rng)?;
             let (handshake, is_urgent, next_hop) = (handshake.as_slice(), true, name.parse().unwrap());
             if index == 0 {
