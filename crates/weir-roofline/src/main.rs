@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use weir_proto::{onion::Cipher, wire::CELL_SIZE};
+use weir_transport::RecordCipher;
 
 const RUN_COUNT: usize = 21;
 /// Measured duration of one run of an in-memory term.
@@ -48,10 +49,11 @@ fn main() -> Result<()> {
         eprintln!("warning: this is a debug build; use --release for representative timings");
     }
     let tcp_name = format!("Kernel TCP receive and send, 64 KiB calls, {}", tcp::select_congestion_control());
+    let tls_name = format!("TLS open and seal, {:?} in place, 16 KiB records", RecordCipher::list_preferred()[0]);
     let layer_name = format!("One layer, {:?}", Cipher::detect_fastest());
     let terms: [(&str, Measurement); _] = [
         (&tcp_name, tcp::measure_forwarding),
-        ("TLS open and seal, AES-128-GCM in place, 16 KiB records", tls::measure_records),
+        (&tls_name, tls::measure_records),
         (&layer_name, cipher::measure_layer),
         ("One copy from the receive buffer to the send buffer", measure_copy),
     ];

@@ -1,97 +1,118 @@
-//! The AEAD of a record, from whichever library is faster on this CPU. See `journal/tls-records.md`.
+//! The AEAD of a record. `journal/tls-records.md` compares the ciphers.
 
-use aws_lc_rs::aead as aws_lc;
-use ring::aead as ring_aead;
+use aegis::{aegis128l::Aegis128L, aegis128x2::Aegis128X2, aegis128x4::Aegis128X4};
+use aws_lc_rs::aead::{AES_128_GCM, Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
-pub(super) const TAG_SIZE: usize = 16;
-const KEY_SIZE_INVARIANT: &str = "the key has the algorithm's size";
+pub(crate) const TAG_SIZE: usize = 16;
 
-pub struct RecordKey(Implementation);
-
-enum Implementation {
-    AwsLc(aws_lc::LessSafeKey),
-    Ring(Box<ring_aead::LessSafeKey>),
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RecordCipher {
+    Aegis128X4,
+    Aegis128X2,
+    Aegis128L,
+    Aes128Gcm,
+    ChaCha20Poly1305,
 }
 
-/// aws-lc uses vector AES instructions only with AVX-512, and ring only with AVX2. AMD Zen 3 and Intel's client CPUs
-/// since Alder Lake have just the second, and there ring is about twice as fast.
-fn is_ring_faster() -> bool {
-    cfg_select! {
-        target_arch = "x86_64" => {
-            is_x86_feature_detected!("vaes") && is_x86_feature_detected!("vpclmulqdq") && !is_x86_feature_detected!("avx512f")
+impl RecordCipher {
+    /// From the cipher that needs the widest AES instructions to the one that needs none.
+    pub const ALL: [Self; 5] =
+        [Self::Aegis128X4, Self::Aegis128X2, Self::Aegis128L, Self::Aes128Gcm, Self::ChaCha20Poly1305];
+
+    /// Returns the ciphers that this CPU offers and accepts, fastest first. The last two are always present.
+    pub fn list_preferred() -> &'static [Self] {
+        // The fastest cipher is at the index of the first `true`. These are the `aegis` crate's dispatch conditions.
+        let is_accelerated = cfg_select! {
+            any(target_arch = "x86", target_arch = "x86_64") => {[
+                is_x86_feature_detected!("vaes") && is_x86_feature_detected!("avx512f"),
+                is_x86_feature_detected!("vaes") && is_x86_feature_detected!("avx2"),
+                is_x86_feature_detected!("aes") && is_x86_feature_detected!("avx"),
+                is_x86_feature_detected!("aes") && is_x86_feature_detected!("pclmulqdq"),
+            ]}
+            target_arch = "aarch64" => { [false, false, std::arch::is_aarch64_feature_detected!("aes")] }
+            _ => { [false] }
+        };
+        match is_accelerated.iter().position(|&is_accelerated| is_accelerated) {
+            Some(index) => &Self::ALL[index..],
+            None => &[Self::ChaCha20Poly1305, Self::Aes128Gcm],
         }
-        _ => { false }
     }
+
+    pub fn key_size(self) -> usize {
+        if self == Self::ChaCha20Poly1305 { 32 } else { 16 }
+    }
+
+    pub fn iv_size(self) -> usize {
+        if matches!(self, Self::Aes128Gcm | Self::ChaCha20Poly1305) { 12 } else { 16 }
+    }
+}
+
+/// One direction's key and IV.
+pub struct RecordKey {
+    key: Key,
+    /// The IV as a big-endian number, so that its low bits meet the sequence number (RFC 8446, section 5.3).
+    iv: u128,
+}
+
+enum Key {
+    Aegis128X4([u8; 16]),
+    Aegis128X2([u8; 16]),
+    Aegis128L([u8; 16]),
+    AwsLc(LessSafeKey),
 }
 
 impl RecordKey {
     /// # Panics
-    /// Unless `key` has 16 bytes.
-    pub fn new_aes_128_gcm(key: &[u8]) -> Self {
-        if is_ring_faster() { Self::new_ring(key) } else { Self::new_aws_lc(&aws_lc::AES_128_GCM, key) }
+    /// Unless `key` and `iv` have the sizes of `cipher`.
+    pub fn new(cipher: RecordCipher, key: &[u8], iv: &[u8]) -> Self {
+        const SIZE_INVARIANT: &str = "the key has the cipher's size";
+        assert_eq!(iv.len(), cipher.iv_size(), "IV size of {cipher:?}");
+        let expand_key = |algorithm| LessSafeKey::new(UnboundKey::new(algorithm, key).expect(SIZE_INVARIANT));
+        let key = match cipher {
+            RecordCipher::Aegis128X4 => Key::Aegis128X4(key.try_into().expect(SIZE_INVARIANT)),
+            RecordCipher::Aegis128X2 => Key::Aegis128X2(key.try_into().expect(SIZE_INVARIANT)),
+            RecordCipher::Aegis128L => Key::Aegis128L(key.try_into().expect(SIZE_INVARIANT)),
+            RecordCipher::Aes128Gcm => Key::AwsLc(expand_key(&AES_128_GCM)),
+            RecordCipher::ChaCha20Poly1305 => Key::AwsLc(expand_key(&CHACHA20_POLY1305)),
+        };
+        Self { key, iv: iv.iter().fold(0, |number, &byte| number << 8 | u128::from(byte)) }
     }
 
-    pub(super) fn new_chacha20_poly1305(key: &[u8]) -> Self {
-        Self::new_aws_lc(&aws_lc::CHACHA20_POLY1305, key)
+    pub(crate) fn compute_nonce(&self, sequence: u64) -> [u8; 16] {
+        (self.iv ^ u128::from(sequence)).to_be_bytes()
     }
 
-    fn new_aws_lc(algorithm: &'static aws_lc::Algorithm, key: &[u8]) -> Self {
-        let key = aws_lc::UnboundKey::new(algorithm, key).expect(KEY_SIZE_INVARIANT);
-        Self(Implementation::AwsLc(aws_lc::LessSafeKey::new(key)))
-    }
-
-    fn new_ring(key: &[u8]) -> Self {
-        let key = ring_aead::UnboundKey::new(&ring_aead::AES_128_GCM, key).expect(KEY_SIZE_INVARIANT);
-        Self(Implementation::Ring(Box::new(ring_aead::LessSafeKey::new(key))))
-    }
-
-    /// Encrypts `body` in place, except for its last 16 bytes, which receive the tag.
-    pub fn seal(&self, nonce: [u8; 12], header: &[u8], body: &mut [u8]) {
-        const SIZE_INVARIANT: &str = "a record is within the AEAD's size limit";
-        let (content, tag) = body.split_at_mut(body.len() - TAG_SIZE);
-        match &self.0 {
-            Implementation::AwsLc(key) => {
-                let (nonce, header) = (aws_lc::Nonce::assume_unique_for_key(nonce), aws_lc::Aad::from(header));
-                tag.copy_from_slice(
-                    key.seal_in_place_separate_tag(nonce, header, content).expect(SIZE_INVARIANT).as_ref(),
-                );
+    /// Encrypts `body` in place, except for its last 16 bytes, which receive the tag. `sequence` must not repeat.
+    pub fn seal(&self, sequence: u64, header: &[u8], body: &mut [u8]) {
+        let (content, tag) = body.split_last_chunk_mut::<TAG_SIZE>().expect("the body has space for a tag");
+        let nonce = &self.compute_nonce(sequence);
+        *tag = match &self.key {
+            Key::Aegis128X4(key) => Aegis128X4::new(key, nonce).encrypt_in_place(content, header),
+            Key::Aegis128X2(key) => Aegis128X2::new(key, nonce).encrypt_in_place(content, header),
+            Key::Aegis128L(key) => Aegis128L::new(key, nonce).encrypt_in_place(content, header),
+            Key::AwsLc(key) => {
+                let tag = key.seal_in_place_separate_tag(shorten_nonce(nonce), Aad::from(header), content);
+                tag.expect("a record is within the size limit").as_ref().try_into().expect("the tag has 16 bytes")
             }
-            Implementation::Ring(key) => {
-                let (nonce, header) = (ring_aead::Nonce::assume_unique_for_key(nonce), ring_aead::Aad::from(header));
-                tag.copy_from_slice(
-                    key.seal_in_place_separate_tag(nonce, header, content).expect(SIZE_INVARIANT).as_ref(),
-                );
-            }
-        }
+        };
     }
 
     /// Decrypts `body` in place. Returns the plaintext if the tag at its end is valid.
-    pub fn open<'a>(&self, nonce: [u8; 12], header: &[u8], body: &'a mut [u8]) -> Option<&'a mut [u8]> {
-        match &self.0 {
-            Implementation::AwsLc(key) => {
-                key.open_in_place(aws_lc::Nonce::assume_unique_for_key(nonce), aws_lc::Aad::from(header), body).ok()
+    pub fn open<'a>(&self, sequence: u64, header: &[u8], body: &'a mut [u8]) -> Option<&'a mut [u8]> {
+        let (content, tag) = body.split_last_chunk_mut::<TAG_SIZE>()?;
+        let nonce = &self.compute_nonce(sequence);
+        let is_authentic = match &self.key {
+            Key::Aegis128X4(key) => Aegis128X4::new(key, nonce).decrypt_in_place(content, tag, header).is_ok(),
+            Key::Aegis128X2(key) => Aegis128X2::new(key, nonce).decrypt_in_place(content, tag, header).is_ok(),
+            Key::Aegis128L(key) => Aegis128L::new(key, nonce).decrypt_in_place(content, tag, header).is_ok(),
+            Key::AwsLc(key) => {
+                key.open_in_place_separate_tag(shorten_nonce(nonce), Aad::from(header), tag, content).is_ok()
             }
-            Implementation::Ring(key) => key
-                .open_in_place(ring_aead::Nonce::assume_unique_for_key(nonce), ring_aead::Aad::from(header), body)
-                .ok(),
-        }
+        };
+        is_authentic.then_some(content)
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn each_library_opens_the_records_of_the_other_unless_they_are_altered() {
-        let keys = [RecordKey::new_ring(&[7; 16]), RecordKey::new_aws_lc(&aws_lc::AES_128_GCM, &[7; 16])];
-        for (sender, length) in (0..2).flat_map(|sender| [1, 31, 1030, 16_385].map(|length| (sender, length))) {
-            let (receiver, mut body) = (&keys[1 - sender], vec![3; length + TAG_SIZE]);
-            keys[sender].seal([1; 12], b"header", &mut body);
-            assert_eq!(receiver.open([1; 12], b"header", &mut body.clone()).as_deref(), Some(&*vec![3; length]));
-            assert_eq!(receiver.open([1; 12], b"other", &mut body.clone()), None);
-            body[length / 2] ^= 1;
-            assert_eq!(receiver.open([1; 12], b"header", &mut body), None);
-        }
-    }
+fn shorten_nonce(nonce: &[u8; 16]) -> Nonce {
+    Nonce::assume_unique_for_key(*nonce.last_chunk().expect("12 is less than 16"))
 }

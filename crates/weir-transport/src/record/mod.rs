@@ -11,8 +11,9 @@ use rustls::{
     server::ServerConnectionData,
 };
 
-pub use self::key::RecordKey;
-use self::key::TAG_SIZE;
+pub(crate) use self::key::TAG_SIZE;
+pub use self::key::{RecordCipher, RecordKey};
+use crate::tls::suites::import_key;
 
 /// The bytes of a record before its plaintext.
 pub const RECORD_HEADER_SIZE: usize = 5;
@@ -70,7 +71,7 @@ pub struct RecordLayer {
 
 impl RecordLayer {
     pub(crate) fn new(secrets: ExtractedSecrets, schedule: KeySchedule) -> Self {
-        let (send, receive) = (TrafficKey::new(secrets.tx), TrafficKey::new(secrets.rx));
+        let (send, receive) = (schedule.create_key(secrets.tx), schedule.create_key(secrets.rx));
         Self { send, receive, is_update_requested: false, schedule: Box::new(schedule) }
     }
 
@@ -164,12 +165,20 @@ pub(crate) enum KeySchedule {
 }
 
 impl KeySchedule {
+    fn create_key(&self, (sequence, secrets): (u64, ConnectionTrafficSecrets)) -> TrafficKey {
+        let suite = match self {
+            Self::Client(connection) => connection.negotiated_cipher_suite(),
+            Self::Server(connection) => connection.negotiated_cipher_suite(),
+        };
+        TrafficKey { key: import_key(suite, &secrets), sequence }
+    }
+
     fn derive_send_key(&mut self) -> TrafficKey {
         let secrets = match self {
             Self::Client(connection) => connection.update_tx_secret(),
             Self::Server(connection) => connection.update_tx_secret(),
         };
-        TrafficKey::new(secrets.expect("TLS 1.3 supports key updates"))
+        self.create_key(secrets.expect("TLS 1.3 supports key updates"))
     }
 
     fn derive_receive_key(&mut self) -> TrafficKey {
@@ -177,33 +186,19 @@ impl KeySchedule {
             Self::Client(connection) => connection.update_rx_secret(),
             Self::Server(connection) => connection.update_rx_secret(),
         };
-        TrafficKey::new(secrets.expect("TLS 1.3 supports key updates"))
+        self.create_key(secrets.expect("TLS 1.3 supports key updates"))
     }
 }
 
 struct TrafficKey {
     key: RecordKey,
-    iv: [u8; 12],
     sequence: u64,
 }
 
 impl TrafficKey {
-    fn new((sequence, secrets): (u64, ConnectionTrafficSecrets)) -> Self {
-        let (key, iv) = match secrets {
-            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (RecordKey::new_aes_128_gcm(key.as_ref()), iv),
-            ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv } => {
-                (RecordKey::new_chacha20_poly1305(key.as_ref()), iv)
-            }
-            _ => unreachable!("link TLS enables only AES-128-GCM and ChaCha20-Poly1305"),
-        };
-        Self { key, iv: iv.as_ref().try_into().expect("a TLS 1.3 IV has 12 bytes"), sequence }
-    }
-
-    fn take_nonce(&mut self) -> [u8; 12] {
-        let mut nonce = self.iv;
-        nonce[4..].iter_mut().zip(self.sequence.to_be_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+    fn take_sequence(&mut self) -> u64 {
         self.sequence += 1;
-        nonce
+        self.sequence - 1
     }
 
     fn seal(&mut self, content_type: u8, record: &mut [u8]) {
@@ -213,15 +208,15 @@ impl TrafficKey {
         let [high, low] = (body.len() as u16).to_be_bytes();
         header.copy_from_slice(&[APPLICATION_DATA, 3, 3, high, low]);
         body[body.len() - RECORD_TRAILER_SIZE] = content_type;
-        let nonce = self.take_nonce();
-        self.key.seal(nonce, header, body);
+        let sequence = self.take_sequence();
+        self.key.seal(sequence, header, body);
     }
 
     /// Returns the content type and the content, without padding.
     fn open<'a>(&mut self, record: &'a mut [u8]) -> Result<(u8, &'a [u8]), RecordError> {
         let (header, body) = record.split_at_mut(RECORD_HEADER_SIZE);
-        let nonce = self.take_nonce();
-        let padded = self.key.open(nonce, header, body).ok_or(RecordError::Authentication)?;
+        let sequence = self.take_sequence();
+        let padded = self.key.open(sequence, header, body).ok_or(RecordError::Authentication)?;
         let type_index = padded.iter().rposition(|byte| *byte != 0).ok_or(RecordError::UnexpectedContentType(0))?;
         Ok((padded[type_index], &padded[..type_index]))
     }

@@ -1,4 +1,9 @@
-use proptest::{collection::vec, prelude::*, sample::Index, test_runner::RngSeed};
+use proptest::{
+    collection::vec,
+    prelude::*,
+    sample::{Index, select},
+    test_runner::RngSeed,
+};
 
 use super::*;
 use crate::tls::tests::create_record_layers;
@@ -51,15 +56,24 @@ proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
 
     #[test]
-    fn boundaries_survive_any_chunking(messages in generate_messages(), chunk_size in 1..600usize, prefers_aes: bool) {
-        let (mut sender, mut receiver) = create_record_layers(prefers_aes);
+    fn boundaries_survive_any_chunking(
+        messages in generate_messages(),
+        chunk_size in 1..600usize,
+        cipher in select(&RecordCipher::ALL),
+    ) {
+        let (mut sender, mut receiver) = create_record_layers(cipher);
         let opened = open_records(&mut receiver, &seal_messages(&mut sender, &messages), chunk_size);
         prop_assert_eq!(opened, (messages.into_iter().map(|(_, plaintext)| plaintext).collect(), None));
     }
 
     #[test]
-    fn a_modified_byte_ends_delivery(messages in generate_messages(), index: Index, mask in 1..=255u8, prefers_aes: bool) {
-        let (mut sender, mut receiver) = create_record_layers(prefers_aes);
+    fn a_modified_byte_ends_delivery(
+        messages in generate_messages(),
+        index: Index,
+        mask in 1..=255u8,
+        cipher in select(&RecordCipher::ALL),
+    ) {
+        let (mut sender, mut receiver) = create_record_layers(cipher);
         let mut wire = seal_messages(&mut sender, &messages);
         *index.get_mut(&mut wire) ^= mask;
         let (plaintexts, _) = open_records(&mut receiver, &wire, usize::MAX);
@@ -68,9 +82,9 @@ proptest! {
     }
 
     #[test]
-    fn forged_records_are_rejected(body in vec(any::<u8>(), 0..40)) {
+    fn forged_records_are_rejected(body in vec(any::<u8>(), 0..40), cipher in select(&RecordCipher::ALL)) {
         let wire = [&[APPLICATION_DATA, 3, 3, 0, body.len() as u8], &body[..]].concat();
-        let opened = open_records(&mut create_record_layers(true).1, &wire, 3);
+        let opened = open_records(&mut create_record_layers(cipher).1, &wire, 3);
         prop_assert_eq!(opened, (Vec::new(), Some(RecordError::Authentication)));
     }
 
@@ -79,7 +93,7 @@ proptest! {
         content_type in ALERT..=HANDSHAKE,
         content in vec(prop_oneof![0..3u8, Just(NEW_SESSION_TICKET), Just(KEY_UPDATE)], 0..12),
     ) {
-        let (mut client, mut server) = create_record_layers(true);
+        let (mut client, mut server) = create_record_layers(RecordCipher::Aegis128L);
         let wire = seal_record(&mut server, content_type, &content);
         prop_assert!(open_records(&mut client, &wire, usize::MAX).0.is_empty());
     }
@@ -97,14 +111,14 @@ fn invalid_content_has_a_specific_error() {
         (HANDSHAKE, &[NEW_SESSION_TICKET, 0, 0, 0], RecordError::UnexpectedMessage),
     ];
     for (content_type, content, expected) in cases {
-        let (mut client, mut server) = create_record_layers(true);
+        let (mut client, mut server) = create_record_layers(RecordCipher::Aegis128L);
         assert_eq!(server.open(&mut seal_record(&mut client, content_type, content)), Err(expected));
     }
 }
 
 #[test]
 fn an_invalid_header_fails_before_the_body_arrives() {
-    let (_, mut server) = create_record_layers(true);
+    let (_, mut server) = create_record_layers(RecordCipher::Aegis128L);
     assert_eq!(server.open(&mut [APPLICATION_DATA, 3, 3, 0x40, 17]), Ok(None));
     assert_eq!(server.open(&mut [APPLICATION_DATA, 3, 3, 0x40, 18]), Err(RecordError::Oversize(MAX_RECORD_SIZE + 1)));
     assert_eq!(server.open(&mut [ALERT, 3, 3, 0, 2]), Err(RecordError::UnexpectedContentType(ALERT)));
@@ -112,7 +126,7 @@ fn an_invalid_header_fails_before_the_body_arrives() {
 
 #[test]
 fn padding_is_removed_and_a_replay_is_rejected() {
-    let (mut client, mut server) = create_record_layers(true);
+    let (mut client, mut server) = create_record_layers(RecordCipher::Aegis128L);
     let record = seal_record(&mut client, 0, &[b'a', 0, APPLICATION_DATA, 0, 0]);
     let opened = open_records(&mut server, &record.repeat(2), usize::MAX);
     assert_eq!(opened, (vec![vec![b'a', 0]], Some(RecordError::Authentication)));
@@ -120,7 +134,7 @@ fn padding_is_removed_and_a_replay_is_rejected() {
 
 #[test]
 fn a_key_update_is_due_at_the_record_limit() {
-    let (mut client, mut server) = create_record_layers(true);
+    let (mut client, mut server) = create_record_layers(RecordCipher::Aegis128L);
     (client.send.sequence, server.receive.sequence) = (RECORDS_PER_KEY - 1, RECORDS_PER_KEY - 1);
     let mut update = [0; KEY_UPDATE_RECORD_SIZE];
     assert_eq!(client.write_key_update(&mut update), 0);

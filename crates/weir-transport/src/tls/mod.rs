@@ -1,5 +1,6 @@
 //! Link TLS: the mutual TLS 1.3 handshake with raw public keys.
 
+pub(crate) mod suites;
 #[cfg(test)]
 pub(crate) mod tests;
 pub(crate) mod verifier;
@@ -23,7 +24,7 @@ use weir_directory::{SigningKey, VerifyingKey};
 use self::verifier::{AnyKey, PinnedKey, WRONG_KEY, decode_key, encode_key};
 use crate::{
     Incoming, KEY_UPDATE_RECORD_SIZE, MAX_RECORD_PLAINTEXT, MAX_RECORD_SIZE, RECORD_HEADER_SIZE, RECORD_TRAILER_SIZE,
-    RecordLayer, Socket,
+    RecordCipher, RecordLayer, Socket,
     listener::Stage,
     record::{KeySchedule, get_record_size},
     socket::read_more,
@@ -69,14 +70,13 @@ pub struct LinkTls {
 
 impl LinkTls {
     pub fn new(key: &SigningKey) -> Self {
-        Self::with_cipher_preference(key, has_aes_hardware())
+        Self::with_ciphers(key, RecordCipher::list_preferred())
     }
 
-    fn with_cipher_preference(key: &SigningKey, prefers_aes: bool) -> Self {
-        use provider::cipher_suite::{TLS13_AES_128_GCM_SHA256 as AES, TLS13_CHACHA20_POLY1305_SHA256 as CHACHA};
+    fn with_ciphers(key: &SigningKey, ciphers: &[RecordCipher]) -> Self {
         let provider = Arc::new(CryptoProvider {
             // The server follows the client's order.
-            cipher_suites: if prefers_aes { vec![AES, CHACHA] } else { vec![CHACHA, AES] },
+            cipher_suites: ciphers.iter().copied().map(suites::get_suite).collect(),
             kx_groups: vec![provider::kx_group::X25519],
             ..provider::default_provider()
         });
@@ -274,15 +274,5 @@ struct FixedTime;
 impl TimeProvider for FixedTime {
     fn current_time(&self) -> Option<UnixTime> {
         Some(UnixTime::since_unix_epoch(Duration::ZERO))
-    }
-}
-
-fn has_aes_hardware() -> bool {
-    cfg_select! {
-        any(target_arch = "x86", target_arch = "x86_64") => {
-            is_x86_feature_detected!("aes") && is_x86_feature_detected!("pclmulqdq")
-        }
-        target_arch = "aarch64" => { std::arch::is_aarch64_feature_detected!("aes") }
-        _ => { false }
     }
 }

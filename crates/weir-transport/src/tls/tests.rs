@@ -27,10 +27,15 @@ async fn run_handshakes(client: &LinkTls, server: &LinkTls) -> (HandshakeResult,
     tokio::join!(client.connect(Socket::Tcp(near), get_key(1).verifying_key()), server.accept(Socket::Tcp(far).into()))
 }
 
+/// Has key 1, and accepts every cipher on any CPU.
+fn create_universal_server() -> LinkTls {
+    LinkTls::with_ciphers(&get_key(1), &RecordCipher::ALL)
+}
+
 /// Returns the record layers of a client and of its server.
-pub(crate) fn create_record_layers(prefers_aes: bool) -> (RecordLayer, RecordLayer) {
+pub(crate) fn create_record_layers(cipher: RecordCipher) -> (RecordLayer, RecordLayer) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
-    let (client, server) = (LinkTls::with_cipher_preference(&get_key(2), prefers_aes), LinkTls::new(&get_key(1)));
+    let (client, server) = (LinkTls::with_ciphers(&get_key(2), &[cipher]), create_universal_server());
     let (client, server) = runtime.block_on(run_handshakes(&client, &server));
     (client.unwrap().records, server.unwrap().records)
 }
@@ -129,23 +134,39 @@ async fn assert_interoperation(mut connection: SecureConnection, mut peer: TlsSt
     assert_eq!(error.downcast::<crate::RecordError>().unwrap(), crate::RecordError::Alert(0));
 }
 
-/// The client's preference, the expected suite, and the peer's record size limit, which fragments its handshake.
-const INTEROPERATION_CASES: [(bool, CipherSuite, Option<usize>); 3] = [
-    (true, CipherSuite::TLS13_AES_128_GCM_SHA256, None),
-    (false, CipherSuite::TLS13_CHACHA20_POLY1305_SHA256, None),
-    (true, CipherSuite::TLS13_AES_128_GCM_SHA256, Some(40)),
+/// The client's cipher, the expected suite, and the peer's record size limit, which fragments its handshake.
+const INTEROPERATION_CASES: [(RecordCipher, CipherSuite, Option<usize>); 7] = [
+    (RecordCipher::Aegis128X4, CipherSuite::Unknown(0xff03), None),
+    (RecordCipher::Aegis128X2, CipherSuite::Unknown(0xff01), None),
+    (RecordCipher::Aegis128L, CipherSuite::Unknown(0x1307), None),
+    (RecordCipher::Aegis128L, CipherSuite::Unknown(0x1307), Some(40)),
+    (RecordCipher::Aes128Gcm, CipherSuite::TLS13_AES_128_GCM_SHA256, None),
+    (RecordCipher::Aes128Gcm, CipherSuite::TLS13_AES_128_GCM_SHA256, Some(40)),
+    (RecordCipher::ChaCha20Poly1305, CipherSuite::TLS13_CHACHA20_POLY1305_SHA256, None),
 ];
 
 #[tokio::test]
+async fn the_less_capable_cpu_decides_the_cipher() {
+    let all = &RecordCipher::ALL;
+    for (client_index, server_index) in (0..all.len()).flat_map(|client| (0..all.len()).map(move |it| (client, it))) {
+        let client = LinkTls::with_ciphers(&get_key(2), &all[client_index..]);
+        let server = TlsAcceptor::from(LinkTls::with_ciphers(&get_key(1), &all[server_index..]).server);
+        let (near, far) = create_stream_pair().await;
+        let (_, peer) = tokio::join!(client.connect(Socket::Tcp(near), get_key(1).verifying_key()), server.accept(far));
+        let expected = suites::get_suite(all[client_index.max(server_index)]);
+        assert_eq!(peer.unwrap().get_ref().1.negotiated_cipher_suite(), Some(expected));
+    }
+}
+
+#[tokio::test]
 async fn a_client_interoperates_with_buffered_rustls() {
-    for (prefers_aes, suite, max_fragment_size) in INTEROPERATION_CASES {
-        let mut config = ServerConfig::clone(&LinkTls::new(&get_key(1)).server);
+    for (cipher, suite, max_fragment_size) in INTEROPERATION_CASES {
+        let mut config = ServerConfig::clone(&create_universal_server().server);
         config.max_fragment_size = max_fragment_size;
         // Tickets are ignored, unless one spans records.
         config.session_storage = rustls::server::ServerSessionMemoryCache::new(8);
         config.send_tls13_tickets = if max_fragment_size.is_none() { 2 } else { 0 };
-        let (client, (near, far)) =
-            (LinkTls::with_cipher_preference(&get_key(2), prefers_aes), create_stream_pair().await);
+        let (client, (near, far)) = (LinkTls::with_ciphers(&get_key(2), &[cipher]), create_stream_pair().await);
         let (connection, peer) = tokio::join!(
             client.connect(Socket::Tcp(near), get_key(1).verifying_key()),
             TlsAcceptor::from(Arc::new(config)).accept(far)
@@ -156,11 +177,11 @@ async fn a_client_interoperates_with_buffered_rustls() {
 
 #[tokio::test]
 async fn a_server_interoperates_with_buffered_rustls() {
-    for (prefers_aes, suite, max_fragment_size) in INTEROPERATION_CASES {
-        let mut config = ClientConfig::clone(&LinkTls::with_cipher_preference(&get_key(2), prefers_aes).client);
+    for (cipher, suite, max_fragment_size) in INTEROPERATION_CASES {
+        let mut config = ClientConfig::clone(&LinkTls::with_ciphers(&get_key(2), &[cipher]).client);
         config.max_fragment_size = max_fragment_size;
         config.dangerous().set_certificate_verifier(Arc::new(PinnedKey(get_key(1).verifying_key())));
-        let (server, (near, far)) = (LinkTls::new(&get_key(1)), create_stream_pair().await);
+        let (server, (near, far)) = (create_universal_server(), create_stream_pair().await);
         let (connection, peer) = tokio::join!(
             server.accept(Socket::Tcp(far).into()),
             TlsConnector::from(Arc::new(config)).connect(Ipv4Addr::LOCALHOST.into(), near)
