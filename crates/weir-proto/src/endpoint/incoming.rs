@@ -1,10 +1,16 @@
 //! Handles the stream messages that the far endpoint sends.
 
+use std::time::Duration;
+
 use super::{CircuitKey, Engine, Phase, SessionKey, StreamKey};
 use crate::{
     Instant,
-    wire::{Message, Outcome, Reason, Violation},
+    time::to_u32,
+    wire::{BODY_SIZE, Lane, Message, Outcome, Reason, Violation},
 };
+
+/// What a full cell carries at least, beside its `Data` header and an `AckRequest`.
+const MIN_FULL_DATA_SIZE: usize = BODY_SIZE - 48;
 
 impl Engine {
     /// Handles a message from the far endpoint's layer that both roles treat alike. An error ends the circuit.
@@ -23,7 +29,18 @@ impl Engine {
             | Message::Fin { stream, .. }
             | Message::Probe { stream }
             | Message::End { stream, .. }
-            | Message::EndAck { stream } => stream,
+            | Message::EndAck { stream }
+            | Message::AckRequest { stream, .. } => stream,
+            Message::BulkAck { cell_count, rtt_us } => {
+                if let Some(session_key) = circuit.session {
+                    let session = &mut self.sessions[session_key];
+                    session.bulk_window.apply_ack(now, cell_count, Duration::from_micros(rtt_us.into()));
+                    if !session.bulk_scheduler.is_empty() {
+                        self.wake_session(session_key, Lane::Bulk);
+                    }
+                }
+                return Ok(());
+            }
             Message::Ping { sent_at } => {
                 self.send_to_hop(circuit_key, circuit.layers.len() - 1, &Message::Pong { sent_at });
                 return Ok(());
@@ -46,6 +63,15 @@ impl Engine {
             (key, Message::End { outcome, confirmed, .. }) => {
                 self.send_reply(session_key, Message::EndAck { stream: index });
                 key.into_iter().for_each(|key| self.handle_end(now, key, outcome, confirmed, is_client));
+            }
+            (key, Message::AckRequest { cell_count, .. }) => {
+                session.ack_request_count = session.ack_request_count.saturating_add(1);
+                let rtt_us = to_u32(session.rtt.as_micros());
+                self.send_reply(session_key, Message::BulkAck { cell_count, rtt_us });
+                if let Some(key) = key.filter(|&key| self.streams[key].phase == Phase::Open) {
+                    self.streams[key].pending.ack = true;
+                    self.enqueue_stream(key);
+                }
             }
             (None, Message::Ack { .. } | Message::Probe { .. }) => self.reply_unknown_stream(session_key, index),
             (None, _) => {}
@@ -90,6 +116,7 @@ impl Engine {
             Message::Data { .. } | Message::Fin { .. } if stream.is_aborting => {}
             Message::Data { offset, .. } => {
                 stream.receive.insert(offset, data)?;
+                stream.is_in_transfer = offset > 0 && data.len() >= MIN_FULL_DATA_SIZE;
                 // The driver's response to the event schedules the stream, once for a whole batch of cells.
                 self.signal_ready(key);
             }

@@ -4,6 +4,7 @@
 //! data has offsets and the sender keeps it until the far end has it, a session can move to another circuit without
 //! its applications noticing.
 
+mod bulk_window;
 mod circuit;
 mod incoming;
 mod outgoing;

@@ -14,6 +14,8 @@ use crate::{
 const RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Each answer takes a cell, so once a second would cost 0.8% of 1 Mbit/s.
 const STABLE_RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(4);
+/// Bounds the share of those answers in a transfer that gets only a few cells per second.
+const ACK_REQUESTS_PER_PING: u8 = 3;
 
 impl Stream {
     fn has_output(&self, lane: Lane) -> bool {
@@ -106,13 +108,14 @@ impl Engine {
                 continue;
             };
             let rtt_interval = if session.is_rtt_stable { STABLE_RTT_REFRESH_INTERVAL } else { RTT_REFRESH_INTERVAL };
-            let is_rtt_due = now - session.ping_sent_at > rtt_interval && stream.is_live() && stream.is_ack_urgent();
+            let needs_rtt = session.ack_request_count >= ACK_REQUESTS_PER_PING || stream.is_ack_urgent();
+            let is_rtt_due = now - session.ping_sent_at > rtt_interval && stream.is_live() && needs_rtt;
             if !stream.write_control(now, session.rtt, writer) {
                 return true;
             }
             if is_rtt_due && stream.phase == Phase::Open && stream.receive.delivered() > 0 {
                 writer.write_message(&Message::Ping { sent_at: now.as_micros() });
-                session.ping_sent_at = now;
+                (session.ping_sent_at, session.ack_request_count) = (now, 0);
             }
             stream.write_data(Lane::Interactive, writer);
             let (is_cell_full, has_room) = (stream.has_output(Lane::Interactive), stream.take_read_wakeup());
@@ -130,7 +133,16 @@ impl Engine {
     }
 
     /// Returns whether more is waiting.
-    fn write_bulk_messages(&mut self, session_key: SessionKey, writer: &mut BodyWriter<'_>) -> bool {
+    fn write_bulk_messages(&mut self, now: Instant, session_key: SessionKey, writer: &mut BodyWriter<'_>) -> bool {
+        let session = &mut self.sessions[session_key];
+        let window_probe = session.window_probe.take();
+        if session.bulk_window.is_full() {
+            if let Some((stream, cell_count)) = window_probe {
+                writer.write_message(&Message::AckRequest { stream, cell_count });
+            }
+            return false;
+        }
+        let mut is_counted = false;
         while let session = &mut self.sessions[session_key]
             && let Some(key) = session.bulk_scheduler.current().filter(|_| session.is_bulk_allowed)
         {
@@ -141,6 +153,11 @@ impl Engine {
             if !stream.has_output(Lane::Bulk) {
                 stream.is_queued[Lane::Bulk as usize] = !session.bulk_scheduler.retire_current(false);
                 continue;
+            }
+            if !std::mem::replace(&mut is_counted, true)
+                && let Some(cell_count) = session.bulk_window.record_cell(now)
+            {
+                writer.write_message(&Message::AckRequest { stream: stream.id.index, cell_count });
             }
             let probe = Message::Probe { stream: stream.id.index };
             stream.pending.bulk_probe = stream.pending.bulk_probe && !writer.write_message(&probe);
@@ -175,7 +192,7 @@ impl CellSource<CircuitKey> for Engine {
         let mut writer = BodyWriter::new(body);
         let has_more = match lane {
             Lane::Interactive => self.write_interactive_messages(now, session, &mut writer),
-            Lane::Bulk => self.write_bulk_messages(session, &mut writer),
+            Lane::Bulk => self.write_bulk_messages(now, session, &mut writer),
         };
         if !writer.finish() {
             return Fill::Nothing;

@@ -47,6 +47,11 @@ impl SendHalf {
         (self.end() - self.next) as usize
     }
 
+    /// A held tail does not count, because it waits for the far end and not for the link.
+    pub fn has_sendable_data(&self) -> bool {
+        self.unsent() > 0 && self.get_pending_lane().is_some()
+    }
+
     pub fn credit(&self) -> usize {
         (self.limit - self.end()).try_into().unwrap_or(usize::MAX)
     }

@@ -7,7 +7,10 @@ use std::{
 
 use weir_directory::Name;
 
-use super::{CircuitKey, Engine, Phase, SessionKey, StreamEvent, StreamId, StreamKey, stream::INTERACTIVE_BURST};
+use super::{
+    CircuitKey, Engine, Phase, SessionKey, StreamEvent, StreamId, StreamKey, bulk_window::BulkWindow,
+    stream::INTERACTIVE_BURST,
+};
 use crate::{
     Instant, TokenBucket,
     scheduler::Scheduler,
@@ -45,6 +48,11 @@ pub(crate) struct Session {
     /// In order of first arrival, which keeps `Open`s in the order of their indexes.
     pub(super) interactive_queue: VecDeque<StreamKey>,
     pub(super) bulk_scheduler: Scheduler<StreamKey>,
+    pub(super) bulk_window: BulkWindow,
+    /// The `stream` and `cell_count` of an `AckRequest` to send although `bulk_window` is full.
+    pub(super) window_probe: Option<(u64, u64)>,
+    /// `AckRequest`s received since the last ping.
+    pub(super) ack_request_count: u8,
 }
 
 #[derive(Debug)]
@@ -80,6 +88,9 @@ impl Engine {
             replies: VecDeque::new(),
             interactive_queue: VecDeque::new(),
             bulk_scheduler: Scheduler::default(),
+            bulk_window: BulkWindow::default(),
+            window_probe: None,
+            ack_request_count: 0,
         }))
     }
 
@@ -152,6 +163,7 @@ impl Engine {
         }
         self.circuits[circuit].session = Some(key);
         session.is_rtt_stable = false;
+        session.bulk_window.restart(now);
         session.is_bulk_allowed = matches!(first_message, Message::Activated { .. });
         (session.replies, session.interactive_queue, session.bulk_scheduler) = Default::default();
         self.send_reply(key, first_message);

@@ -26,6 +26,9 @@ const STREAM_OVERHEAD: usize = 1 << 10;
 const MIN_RTT: Duration = Duration::from_millis(10);
 /// An `Ack` costs a whole cell, so it waits for data to travel with.
 const ACK_DELAY: Duration = Duration::from_millis(500);
+/// The delay in mid-transfer, where the sender asks for the `Ack`s that it needs. It is below `CHECK_INTERVAL`, after
+/// which the sender would probe.
+const TRANSFER_ACK_DELAY: Duration = Duration::from_millis(1800);
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_PROBE_BACKOFF_EXPONENT: u8 = 4;
 /// How long data that an application wrote before it reset its connection may take to reach the far application.
@@ -87,6 +90,8 @@ pub(crate) struct Stream {
     interactive_allowance: TokenBucket,
     /// The values in the last `Ack`.
     pub(super) acknowledged: (u64, u64),
+    /// The last `Data` filled its cell, so more is likely to follow.
+    pub(super) is_in_transfer: bool,
 
     pub(super) is_queued: [bool; 2],
     pub(super) is_ready_queued: bool,
@@ -212,6 +217,7 @@ impl Engine {
             estimator: WindowEstimator::default(),
             interactive_allowance: TokenBucket::new(INTERACTIVE_RATE, INTERACTIVE_BURST as f64),
             acknowledged: (0, 0),
+            is_in_transfer: false,
             is_queued: [false; 2],
             is_ready_queued: false,
             is_read_blocked: false,
@@ -344,7 +350,8 @@ impl Engine {
         }
         if stream.receive.get_ack() != stream.acknowledged {
             stream.pending.ack |= is_closing && stream.receive.is_confirmed();
-            stream.ack_at = stream.ack_at.min(now + ACK_DELAY);
+            let delay = if stream.is_in_transfer && !is_closing { TRANSFER_ACK_DELAY } else { ACK_DELAY };
+            stream.ack_at = stream.ack_at.min(now + delay);
         }
         self.advance_stream(now, key);
     }
@@ -433,6 +440,12 @@ impl Engine {
             stream.check_at =
                 if is_unwatched || stream.is_awaiting_peer() { now + CHECK_INTERVAL } else { Instant::NEVER };
             stream.run_check();
+            if let Some(session) = stream.session.and_then(|session| self.sessions.get_mut(session))
+                && stream.send.get_pending_lane() == Some(Lane::Bulk)
+                && let Some(cell_count) = session.bulk_window.take_probe(now)
+            {
+                session.window_probe = Some((stream.id.index, cell_count));
+            }
         }
         if needs_check {
             self.events.push_back(StreamEvent::Check(key));
@@ -453,7 +466,7 @@ impl Stream {
             self.receive.trim_buffer();
         }
         // Unsent data waits for a busy link and not for the far end, and a probe would only add to the load.
-        if !is_stalled || !self.is_awaiting_peer() || (self.is_live() && self.send.unsent() > 0) {
+        if !is_stalled || !self.is_awaiting_peer() || (self.is_live() && self.send.has_sendable_data()) {
             self.stalled_check_count = 0;
             return;
         }

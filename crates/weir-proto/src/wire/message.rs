@@ -78,6 +78,16 @@ pub enum Message<'a> {
         epoch: u32,
         cause: Box<Teardown>,
     },
+    /// Asks for a `BulkAck`, and for the `Ack` of `stream` to share its cell. `cell_count` is the sender's own total.
+    AckRequest {
+        stream: u64,
+        cell_count: u64,
+    },
+    /// Echoes `cell_count`, with the RTT of the interactive lane.
+    BulkAck {
+        cell_count: u64,
+        rtt_us: u32,
+    },
 }
 
 /// The payload of the client's handshake with the connector.

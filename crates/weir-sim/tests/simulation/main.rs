@@ -1,6 +1,7 @@
 //! Scenario tests, one module for each promise and for each kind of bad input.
 
 mod admission;
+mod bulk_window;
 mod credit;
 mod credit_measurements;
 mod delivery;

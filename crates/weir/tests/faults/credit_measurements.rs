@@ -280,10 +280,11 @@ fn measure_peers_that_never_read() {
                     let session = rand::random();
                     let activate = Message::Activate { session, epoch: 1, is_new: true, rtt_us: 0, cause: None };
                     let open = Message::Open { stream: 0, service: service.parse().unwrap(), limit: u64::MAX };
+                    let bulk_ack = Message::BulkAck { cell_count: u64::MAX, rtt_us: 0 };
                     peer.send_record(&encode_floor_cell(
                         circuit,
                         &mut layers,
-                        &weir_directory::encode(&(activate, open)),
+                        &weir_directory::encode(&(activate, bulk_ack, open)),
                     ));
                     thread::sleep(Duration::from_millis(15));
                 }

@@ -93,7 +93,7 @@ pub fn draw_body(rng: &mut StdRng) -> Vec<u8> {
         let [stream, first, second, third] = [(); 4].map(|()| draw_integer(rng));
         let (bytes, flag, reason) = (draw_bytes(rng), rng.random(), draw_reason(rng));
         let outcome = *[Outcome::Complete, Outcome::Refused(reason), Outcome::Reset(reason)].choose(rng).unwrap();
-        let message = match rng.random_range(0..33) {
+        let message = match rng.random_range(0..35) {
             0..5 => {
                 writer.write_data(stream, first, bytes.len());
                 continue;
@@ -115,6 +115,8 @@ pub fn draw_body(rng: &mut StdRng) -> Vec<u8> {
             29 => Message::Extend { next_hop: draw_name(rng), is_urgent: flag, handshake: &bytes },
             30 => Message::Extended { handshake: &bytes },
             31 => Message::Interrupted { epoch: first as u32, cause: Box::new(Teardown::new(reason)) },
+            32 => Message::AckRequest { stream, cell_count: first },
+            33 => Message::BulkAck { cell_count: first, rtt_us: second as u32 },
             _ => Message::Data { stream, offset: first, length: second as u16 },
         };
         writer.write_message(&message);

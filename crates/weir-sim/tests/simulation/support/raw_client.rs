@@ -158,7 +158,8 @@ impl RawClient {
         let activate =
             Message::Activate { session: [session_byte; 16], epoch: 1, is_new: true, rtt_us: 0, cause: None };
         let open = Message::Open { stream: 0, service: weir_sim::get_service_name(0), limit: u64::MAX };
-        self.send_body(simulation, id, 3, Lane::Interactive, &weir_directory::encode(&(activate, open)));
+        let bulk_ack = Message::BulkAck { cell_count: u64::MAX, rtt_us: 0 };
+        self.send_body(simulation, id, 3, Lane::Interactive, &weir_directory::encode(&(activate, bulk_ack, open)));
     }
 
     /// Returns whether the hop at `hop_index` answers a ping.

@@ -1,0 +1,78 @@
+//! A stream must not wait long for the other transfers of its session, whose cells queue before a slow link.
+
+use std::time::Duration;
+
+use weir_directory::Role;
+use weir_proto::relay::Relay;
+use weir_sim::{AccessLink, Failure, StreamPlan};
+
+use crate::{credit::count_read_bytes, support::*};
+
+const REPLY_SIZE: u64 = 10_000;
+
+#[derive(Debug)]
+struct Outcome {
+    /// The goodput of the transfers over the slow link's rate.
+    goodput_ratio: f64,
+    /// The bytes in the opposite direction over those in the transfers' direction.
+    reverse_ratio: f64,
+    peak_queued_cell_count: usize,
+    longest_reply_time: Duration,
+}
+
+/// Runs four transfers in one session across a slow link before the receiver, and times short transfers beside them.
+fn measure_replies(slow_link: AccessLink, is_download: bool) -> Result<Outcome, Failure> {
+    let mut topology = create_topology(3);
+    let receiver = topology.select_hosts(if is_download { Role::Client } else { Role::Connector })[0];
+    topology.set_access_link(receiver, slow_link);
+    (topology.client_config.standby_circuits, topology.connector_config.relay_count) = (false, 1);
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    simulation.run_for(seconds(8))?;
+    let create_plan = if is_download { StreamPlan::download } else { StreamPlan::upload };
+    let handles = [(); 4].map(|()| simulation.add_stream(create_plan(client, 0, 1 << 40)));
+    simulation.run_for(seconds(25))?;
+    let (start_bytes, (start_sent, start_received)) =
+        (count_read_bytes(&simulation, &handles), simulation.get_byte_counts(receiver));
+    let mut peak_queued_cell_count = 0;
+    for _ in 0..200 {
+        simulation.run_for(millis(100))?;
+        peak_queued_cell_count = peak_queued_cell_count.max(sum_over_relays(&simulation, Relay::queued_cell_count));
+    }
+    let (sent, received) = simulation.get_byte_counts(receiver);
+    let goodput = (count_read_bytes(&simulation, &handles) - start_bytes) as f64 * 8.0 / 20.0;
+    let mut longest_reply_time = Duration::ZERO;
+    for _ in 0..3 {
+        let (started_at, handle) = (simulation.now(), simulation.add_stream(create_plan(client, 0, REPLY_SIZE)));
+        run_until(&mut simulation, seconds(120), |it| it.get_stream(handle).count_read_bytes() == REPLY_SIZE)?;
+        longest_reply_time = longest_reply_time.max(simulation.now() - started_at);
+    }
+    Ok(Outcome {
+        goodput_ratio: goodput / slow_link.downlink_bits_per_second as f64,
+        reverse_ratio: (sent - start_sent) as f64 / (received - start_received) as f64,
+        peak_queued_cell_count,
+        longest_reply_time,
+    })
+}
+
+#[test]
+fn a_short_transfer_passes_its_sessions_backlog() -> TestResult {
+    for is_download in [true, false] {
+        let outcome = measure_replies(AccessLink::new(1_000_000, millis(40)), is_download)?;
+        // The hops' windows alone would queue 480 cells, which take 4 s.
+        assert!(outcome.longest_reply_time < seconds(1) && outcome.peak_queued_cell_count < 64, "{outcome:?}");
+        assert!(outcome.goodput_ratio > 0.82 && outcome.reverse_ratio < 0.1, "{outcome:?}");
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_replies_beside_a_backlog() -> TestResult {
+    for (bits_per_second, rtt_ms) in
+        [(128_000, 600), (1_000_000, 40), (2_000_000, 700), (5_000_000, 80), (10_000_000, 20)]
+    {
+        let outcome = measure_replies(AccessLink::new(bits_per_second, millis(rtt_ms)), true)?;
+        println!("measured {bits_per_second} bit/s, {rtt_ms} ms: {outcome:.3?}");
+    }
+    Ok(())
+}
