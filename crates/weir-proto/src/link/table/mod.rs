@@ -1,30 +1,25 @@
-//! All links of one node or worker, with their timers and the actions that the driver owes them.
+//! All links of one node or worker, and the actions that the driver owes them.
+
+mod circuits;
+mod timers;
 
 use std::{collections::VecDeque, time::Duration};
 
 use slotmap::{Key, KeyData, SlotMap};
 use weir_directory::{Directory, Name, Role, VerifyingKey};
 
+use self::timers::COARSE_TIMER_STEP;
 use super::{
-    Attachment, BulkLimit, CircuitControl, Connection, Incoming, Link, LinkId, LinkOptions, Peer, SocketState,
-    WaitCounts, get_circuit, get_notice_bit, receive::Failure,
+    BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, Peer, SocketState, WaitCounts, receive::Failure,
 };
 use crate::{
     Instant, TokenBucket,
     node::CellSource,
     time::{TimerQueue, to_u32},
-    wire::{
-        CELL_SIZE, CircuitId, CloseReason, Frame, Gossip, Lane, Notice, Purpose, Reason, RecordWriter, Teardown,
-        read_item,
-    },
+    wire::{CELL_SIZE, CloseReason, Frame, Gossip, Purpose, Reason, RecordWriter, Teardown, read_item},
 };
 
-const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
-const IDLE_HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(5);
-const COARSE_TIMER_STEP: Duration = Duration::from_millis(20);
 const BLOCKED_PING_INTERVAL: Duration = Duration::from_millis(5);
-/// A timer this late means that this process was not running. Its peers get this long again to be heard.
-const STALL_THRESHOLD: Duration = Duration::from_millis(400);
 
 /// A connection for the driver to open. It must report the result with `handle_connected` or `handle_failure`.
 #[derive(Debug, Clone)]
@@ -81,15 +76,6 @@ impl<T: Copy> Link<T> {
         };
         let neighbor = (self.peer.role != Role::Client).then(|| self.peer.name.clone());
         Teardown { neighbor, silence_ms: to_u32(silence.as_millis()), ..Teardown::new(reason) }
-    }
-
-    fn next_deadline(&self) -> Instant {
-        if !self.is_connected {
-            return Instant::NEVER;
-        }
-        let coarse_deadline = self.liveness.next_deadline().min(self.housekeeping_at).round_up(COARSE_TIMER_STEP);
-        let is_paced = self.bulk_limit == BulkLimit::Pacing;
-        coarse_deadline.min(if is_paced { self.congestion.get_retry_time() } else { Instant::NEVER })
     }
 }
 
@@ -276,88 +262,6 @@ impl<T: Copy> LinkTable<T> {
         });
     }
 
-    pub(crate) fn create_circuit(
-        &mut self,
-        id: LinkId,
-        owner: T,
-        hop_index: u8,
-        is_urgent: bool,
-        handshake: &[u8],
-    ) -> Result<Attachment, Reason> {
-        let circuit = CircuitId(self.links.get(id).ok_or(Reason::RelayUnreachable)?.next_circuit_id);
-        if circuit > CircuitId::MAX {
-            // Ids are never reused, so the link is replaced and its streams resume.
-            self.remove_link(id, CloseReason::Idle, false);
-            return Err(Reason::RelayUnreachable);
-        }
-        let create_slot = |link: &mut Link<T>| {
-            let slot = link.insert_circuit(circuit, owner)?;
-            link.next_circuit_id += 2;
-            link.queue_handshake(slot, &Frame::Create { circuit, hop_index, is_urgent, handshake });
-            Some(Attachment { link: id, slot })
-        };
-        self.update_link(id, create_slot).flatten().ok_or(Reason::BufferLimit)
-    }
-
-    /// Returns `None` if the circuit's floors cannot be reserved.
-    pub(crate) fn accept_circuit(&mut self, id: LinkId, circuit: CircuitId, owner: T) -> Option<Attachment> {
-        Some(Attachment { link: id, slot: self.links.get_mut(id)?.insert_circuit(circuit, owner)? })
-    }
-
-    pub(crate) fn refuse_circuit(&mut self, id: LinkId, circuit: CircuitId, teardown: &Teardown) {
-        self.update_link(id, |link| link.queue_destroy(circuit, teardown));
-    }
-
-    pub(crate) fn send_created(&mut self, Attachment { link, slot }: Attachment, handshake: &[u8]) {
-        self.update_link(link, |link| link.queue_handshake(slot, &Frame::Created { circuit: slot.id, handshake }));
-    }
-
-    pub(crate) fn destroy_circuit(&mut self, Attachment { link, slot }: Attachment, teardown: &Teardown) {
-        self.update_link(link, |link| {
-            // A peer that never got the `Create` needs no `Destroy`.
-            if link.remove_circuit(slot).is_some_and(|it| it.handshake_frame.is_none() || !link.is_local_id(it.id)) {
-                link.queue_destroy(slot.id, teardown);
-            }
-        });
-    }
-
-    pub(crate) fn send_notice(&mut self, Attachment { link, slot }: Attachment, notice: Notice) {
-        self.update_link(link, |link| {
-            if let Some(circuit) = get_circuit(&mut link.circuits, slot)
-                && circuit.queued_notices & get_notice_bit(notice) == 0
-            {
-                circuit.queued_notices |= get_notice_bit(notice);
-                link.circuit_control.push_back((slot, CircuitControl::Notice(notice)));
-            }
-        });
-    }
-
-    /// Tells the link that the circuit has a cell to send on `lane`.
-    pub(crate) fn wake_lane(&mut self, Attachment { link: id, slot }: Attachment, lane: Lane) {
-        let Some(link) = self.links.get_mut(id) else { return };
-        let Some(circuit) = get_circuit(&mut link.circuits, slot) else { return };
-        let state = &mut circuit.lanes[lane as usize];
-        if std::mem::replace(&mut state.has_cells, true) {
-            return;
-        }
-        if !std::mem::replace(&mut state.is_scheduled, true) {
-            link.schedulers[lane as usize].push_sparse(slot);
-        }
-        if lane == Lane::Interactive || link.bulk_limit == BulkLimit::None {
-            queue_transmit(&mut self.actions, id, link);
-        }
-    }
-
-    /// Returns credit for cells that have left this node's memory.
-    pub(crate) fn free_cells(&mut self, Attachment { link: id, slot }: Attachment, lane: Lane, cell_count: u64) {
-        let Some(link) = self.links.get_mut(id) else { return };
-        let Some(circuit) = get_circuit(&mut link.circuits, slot) else { return };
-        if circuit.lanes[lane as usize].receiver.free_cells(&mut link.receiver, lane, cell_count) {
-            link.queue_report(slot, lane);
-            queue_transmit(&mut self.actions, id, link);
-        }
-    }
-
     /// Consumes items from `record` until one concerns the node.
     pub(crate) fn read_incoming<'a>(
         &mut self,
@@ -424,90 +328,6 @@ impl<T: Copy> LinkTable<T> {
         start_bulk_dial(&mut self.actions, now, id, link);
         writer.len()
     }
-
-    pub(crate) fn next_deadline(&self) -> Instant {
-        self.timers.next_deadline().min(self.bandwidth_retry_at)
-    }
-
-    pub(crate) fn handle_timeout(&mut self, now: Instant) {
-        // A deadline that was already past when it was scheduled is no sign of a stall. Counting it would let one
-        // overdue link postpone the detection of silence on all links for as long as it is used.
-        let due_at = self.timers.next_deadline().max(std::mem::replace(&mut self.timers_handled_at, now));
-        if now - due_at > STALL_THRESHOLD {
-            self.silence_suppressed_until = now + STALL_THRESHOLD;
-        }
-        while let Some((deadline, id)) = self.timers.pop_expired(now) {
-            if self.links.get(id).is_some_and(|link| link.queued_deadline == deadline) {
-                self.handle_link_timeout(now, id);
-            }
-        }
-        if now >= self.bandwidth_retry_at {
-            self.pass_bandwidth_turn(now);
-        }
-    }
-
-    fn pass_bandwidth_turn(&mut self, now: Instant) {
-        self.bandwidth_queue.rotate_left(usize::from(!self.bandwidth_queue.is_empty()));
-        self.bandwidth_retry_at = Instant::NEVER;
-        while let Some(&id) = self.bandwidth_queue.front() {
-            match self.links.get_mut(id) {
-                Some(link) if link.bulk_limit == BulkLimit::Bandwidth => {
-                    queue_transmit(&mut self.actions, id, link);
-                    // Long enough for a few cells, so that every link gets a similar amount per turn.
-                    let ready_at = self.bandwidth.as_ref().map_or(now, |bucket| bucket.get_ready_time(2 * CELL_SIZE));
-                    self.bandwidth_retry_at = ready_at.max(now + Duration::from_micros(500));
-                    return;
-                }
-                Some(link) => link.is_bandwidth_queued = false,
-                None => {}
-            }
-            self.bandwidth_queue.pop_front();
-        }
-    }
-
-    fn handle_link_timeout(&mut self, now: Instant, id: LinkId) {
-        let link = &mut self.links[id];
-        link.queued_deadline = Instant::NEVER;
-        let mut earliest_deadline = now + Duration::from_micros(1);
-        if now >= link.liveness.next_deadline() {
-            if !link.liveness.is_awaiting_reply() {
-                link.liveness.expect_reply(now);
-                link.control.ping = true;
-            } else if now < self.silence_suppressed_until {
-                earliest_deadline = self.silence_suppressed_until;
-            } else {
-                link.liveness.is_silent = true;
-                if !link.silence_grace.is_zero() {
-                    self.events.push_back((id, LinkEvent::Silent));
-                }
-            }
-        }
-        // The grace counts from the failure, because an idle link's last byte can be older than the whole grace.
-        if link.is_silent() && now - link.liveness.estimate_failure_time() >= link.silence_grace {
-            return self.remove_link(id, CloseReason::Silent, false);
-        }
-        if now >= link.housekeeping_at {
-            link.do_housekeeping(now);
-            if link.is_dialer() {
-                link.bulk_connection.schedule_keepalive(now);
-            }
-            // Only a pong shows whether the bulk connection still works.
-            link.control.ping |= link.bulk_connection.has_unacknowledged_bytes() && !link.is_silent();
-            let is_idle = link.liveness.heartbeat_interval > IDLE_HOUSEKEEPING_INTERVAL;
-            link.housekeeping_at = now + if is_idle { IDLE_HOUSEKEEPING_INTERVAL } else { HOUSEKEEPING_INTERVAL };
-        }
-        if link.bulk_limit == BulkLimit::Pacing && now >= link.congestion.get_retry_time() {
-            // The next transmission sets this again. If the socket is full, no timer is needed until it has room.
-            link.bulk_limit = BulkLimit::None;
-            queue_transmit(&mut self.actions, id, link);
-        } else if link.has_pending_output() {
-            queue_transmit(&mut self.actions, id, link);
-        }
-        // Expecting the usual pong saves a second entry in the timer queue.
-        let next_heartbeat = (now + link.liveness.heartbeat_interval).round_up(COARSE_TIMER_STEP);
-        let deadline = link.next_deadline().min(next_heartbeat).max(earliest_deadline);
-        self.timers.schedule(id, &mut link.queued_deadline, deadline);
-    }
 }
 
 fn queue_transmit<T>(actions: &mut VecDeque<Action>, id: LinkId, link: &mut Link<T>) {
@@ -521,35 +341,5 @@ fn start_bulk_dial<T>(actions: &mut VecDeque<Action>, now: Instant, id: LinkId, 
         && let Some(purpose) = link.bulk_connection.start_dial(now)
     {
         actions.push_back(Action::Dial(id, Connection::Bulk, Box::new(Dial { purpose, ..Dial::clone(dial) })));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::{
-        super::{Tuning, credit::CreditPolicy},
-        *,
-    };
-
-    #[test]
-    fn silence_is_detected_after_a_stall_while_the_link_is_in_use() {
-        let mut table = LinkTable::<()>::new(None);
-        let peer = Peer { name: "peer".parse().unwrap(), role: Role::Relay, signed_credential: None };
-        let options = LinkOptions {
-            credit: CreditPolicy::for_endpoint(),
-            heartbeat_interval: Duration::from_millis(500),
-            silence_grace: Duration::ZERO,
-            max_gossip_size: 0,
-            tuning: Tuning::default(),
-        };
-        let get_time = |milliseconds| Instant::ZERO + Duration::from_millis(milliseconds);
-        let id = table.accept(get_time(0), peer, options, (0, 1));
-        table.handle_timeout(get_time(1000));
-        let closed_at = (5000..10_000).step_by(100).find(|&milliseconds| {
-            table.send_gossip(id, &Gossip::default());
-            table.handle_timeout(get_time(milliseconds));
-            table.get(id).is_none()
-        });
-        assert_eq!(closed_at, Some(5000 + STALL_THRESHOLD.as_millis() as u64));
     }
 }

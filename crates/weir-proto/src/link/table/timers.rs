@@ -1,0 +1,146 @@
+//! The links' deadlines: heartbeats, silence, housekeeping, pacing and turns at the bandwidth limit.
+
+use std::time::Duration;
+
+use super::{LinkEvent, LinkTable, queue_transmit};
+use crate::{
+    Instant,
+    link::{BulkLimit, Link, LinkId},
+    wire::{CELL_SIZE, CloseReason},
+};
+
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(5);
+pub(super) const COARSE_TIMER_STEP: Duration = Duration::from_millis(20);
+/// A timer this late means that this process was not running. Its peers get this long again to be heard.
+const STALL_THRESHOLD: Duration = Duration::from_millis(400);
+
+impl<T: Copy> Link<T> {
+    pub(super) fn next_deadline(&self) -> Instant {
+        if !self.is_connected {
+            return Instant::NEVER;
+        }
+        let coarse_deadline = self.liveness.next_deadline().min(self.housekeeping_at).round_up(COARSE_TIMER_STEP);
+        let is_paced = self.bulk_limit == BulkLimit::Pacing;
+        coarse_deadline.min(if is_paced { self.congestion.get_retry_time() } else { Instant::NEVER })
+    }
+}
+
+impl<T: Copy> LinkTable<T> {
+    pub(crate) fn next_deadline(&self) -> Instant {
+        self.timers.next_deadline().min(self.bandwidth_retry_at)
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Instant) {
+        // A deadline that was already past when it was scheduled is no sign of a stall. Counting it would let one
+        // overdue link postpone the detection of silence on all links for as long as it is used.
+        let due_at = self.timers.next_deadline().max(std::mem::replace(&mut self.timers_handled_at, now));
+        if now - due_at > STALL_THRESHOLD {
+            self.silence_suppressed_until = now + STALL_THRESHOLD;
+        }
+        while let Some((deadline, id)) = self.timers.pop_expired(now) {
+            if self.links.get(id).is_some_and(|link| link.queued_deadline == deadline) {
+                self.handle_link_timeout(now, id);
+            }
+        }
+        if now >= self.bandwidth_retry_at {
+            self.pass_bandwidth_turn(now);
+        }
+    }
+
+    fn pass_bandwidth_turn(&mut self, now: Instant) {
+        self.bandwidth_queue.rotate_left(usize::from(!self.bandwidth_queue.is_empty()));
+        self.bandwidth_retry_at = Instant::NEVER;
+        while let Some(&id) = self.bandwidth_queue.front() {
+            match self.links.get_mut(id) {
+                Some(link) if link.bulk_limit == BulkLimit::Bandwidth => {
+                    queue_transmit(&mut self.actions, id, link);
+                    // Long enough for a few cells, so that every link gets a similar amount per turn.
+                    let ready_at = self.bandwidth.as_ref().map_or(now, |bucket| bucket.get_ready_time(2 * CELL_SIZE));
+                    self.bandwidth_retry_at = ready_at.max(now + Duration::from_micros(500));
+                    return;
+                }
+                Some(link) => link.is_bandwidth_queued = false,
+                None => {}
+            }
+            self.bandwidth_queue.pop_front();
+        }
+    }
+
+    fn handle_link_timeout(&mut self, now: Instant, id: LinkId) {
+        let link = &mut self.links[id];
+        link.queued_deadline = Instant::NEVER;
+        let mut earliest_deadline = now + Duration::from_micros(1);
+        if now >= link.liveness.next_deadline() {
+            if !link.liveness.is_awaiting_reply() {
+                link.liveness.expect_reply(now);
+                link.control.ping = true;
+            } else if now < self.silence_suppressed_until {
+                earliest_deadline = self.silence_suppressed_until;
+            } else {
+                link.liveness.is_silent = true;
+                if !link.silence_grace.is_zero() {
+                    self.events.push_back((id, LinkEvent::Silent));
+                }
+            }
+        }
+        // The grace counts from the failure, because an idle link's last byte can be older than the whole grace.
+        if link.is_silent() && now - link.liveness.estimate_failure_time() >= link.silence_grace {
+            return self.remove_link(id, CloseReason::Silent, false);
+        }
+        if now >= link.housekeeping_at {
+            link.do_housekeeping(now);
+            if link.is_dialer() {
+                link.bulk_connection.schedule_keepalive(now);
+            }
+            // Only a pong shows whether the bulk connection still works.
+            link.control.ping |= link.bulk_connection.has_unacknowledged_bytes() && !link.is_silent();
+            let is_idle = link.liveness.heartbeat_interval > IDLE_HOUSEKEEPING_INTERVAL;
+            link.housekeeping_at = now + if is_idle { IDLE_HOUSEKEEPING_INTERVAL } else { HOUSEKEEPING_INTERVAL };
+        }
+        if link.bulk_limit == BulkLimit::Pacing && now >= link.congestion.get_retry_time() {
+            // The next transmission sets this again. If the socket is full, no timer is needed until it has room.
+            link.bulk_limit = BulkLimit::None;
+            queue_transmit(&mut self.actions, id, link);
+        } else if link.has_pending_output() {
+            queue_transmit(&mut self.actions, id, link);
+        }
+        // Expecting the usual pong saves a second entry in the timer queue.
+        let next_heartbeat = (now + link.liveness.heartbeat_interval).round_up(COARSE_TIMER_STEP);
+        let deadline = link.next_deadline().min(next_heartbeat).max(earliest_deadline);
+        self.timers.schedule(id, &mut link.queued_deadline, deadline);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_directory::Role;
+
+    use super::*;
+    use crate::{
+        link::{LinkOptions, Peer, Tuning, credit::CreditPolicy},
+        wire::Gossip,
+    };
+
+    #[test]
+    fn silence_is_detected_after_a_stall_while_the_link_is_in_use() {
+        let mut table = LinkTable::<()>::new(None);
+        let peer = Peer { name: "peer".parse().unwrap(), role: Role::Relay, signed_credential: None };
+        let options = LinkOptions {
+            credit: CreditPolicy::for_endpoint(),
+            heartbeat_interval: Duration::from_millis(500),
+            silence_grace: Duration::ZERO,
+            max_gossip_size: 0,
+            tuning: Tuning::default(),
+        };
+        let get_time = |milliseconds| Instant::ZERO + Duration::from_millis(milliseconds);
+        let id = table.accept(get_time(0), peer, options, (0, 1));
+        table.handle_timeout(get_time(1000));
+        let closed_at = (5000..10_000).step_by(100).find(|&milliseconds| {
+            table.send_gossip(id, &Gossip::default());
+            table.handle_timeout(get_time(milliseconds));
+            table.get(id).is_none()
+        });
+        assert_eq!(closed_at, Some(5000 + STALL_THRESHOLD.as_millis() as u64));
+    }
+}
