@@ -96,6 +96,12 @@ impl<N: EndpointNode> Endpoint<N> {
             "Streams that wait for stream credit",
             statistics.credit_blocked_count,
         );
+        metrics.add_gauge("unconfirmed_streams", "Streams with no confirmed byte", statistics.unconfirmed_count);
+        metrics.add_gauge(
+            "window_blocked_sessions",
+            "Sessions with a full bulk window",
+            statistics.window_blocked_count,
+        );
         metrics.add_gauge("circuits", "Open circuits", engine.circuit_count());
         metrics.add_gauge("buffer_bytes", "Bytes in stream buffers", statistics.buffered_bytes);
         metrics.add_gauge(

@@ -32,6 +32,7 @@ pub(crate) async fn collect_metrics(relay: &Relay) -> Registry {
     );
     metrics.add_gauge("buffer_limit_bytes", "The value of relay.total_buffer_limit", budget.limit());
     metrics.add_gauge("reserved_bytes", "Bytes in buffers or promised as credit", budget.reserved());
+    metrics.add_gauge("link_reserved_bytes", "Reserved bytes that no circuit holds", sum(|it| it.link_reserved_bytes));
     metrics.add_gauge("queued_bytes", "Bytes in cell queues", queued_bytes);
     metrics.add_gauge("largest_circuit_bytes", "The most bytes that one circuit has queued", largest_circuit);
     let forwarded_cells: u64 = workers.iter().map(|it| it.forwarded_cell_count).sum();

@@ -114,7 +114,9 @@ impl Engine {
             statistics.buffered_bytes += stream.send.retained() + stream.receive.buffered();
             statistics.interrupted_count += usize::from(stream.interruption.is_some());
             statistics.credit_blocked_count += usize::from(stream.send.is_at_limit());
+            statistics.unconfirmed_count += usize::from(stream.send.confirmed_offset() == 0);
         }
+        statistics.window_blocked_count = self.sessions.values().filter(|it| it.bulk_window.is_full()).count();
         statistics
     }
 
@@ -157,6 +159,10 @@ pub struct EngineStatistics {
     pub interrupted_count: usize,
     /// Streams that have used all their stream credit.
     pub credit_blocked_count: usize,
+    /// Streams of which the far application has confirmed no byte.
+    pub unconfirmed_count: usize,
+    /// Sessions whose bulk window is full.
+    pub window_blocked_count: usize,
     pub buffered_bytes: usize,
 }
 

@@ -104,6 +104,8 @@ pub struct RelayStatistics {
     pub queued_cell_count: usize,
     /// The most cells that any one circuit holds now.
     pub largest_circuit_cell_count: usize,
+    /// What links reserve with or without circuits: unspent link credit and their smallest writes.
+    pub link_reserved_bytes: usize,
     pub pending_handshake_count: usize,
     pub forwarded_cell_count: u64,
     pub created_circuit_count: u64,
@@ -183,8 +185,11 @@ impl Relay {
             StatusBody::Connector(_) => 0,
         };
         let known_attachment_count = self.shared.statuses.lock().iter().map(count_attachments).sum();
+        let unspent_cells: u64 = self.links.iter().map(|(_, link)| link.get_credit_balance().outstanding).sum();
         RelayStatistics {
             known_attachment_count,
+            link_reserved_bytes: unspent_cells as usize * crate::link::credit::CELL_COST
+                + self.count_link_overhead_bytes(),
             unreachable_relay_count: self
                 .directory
                 .as_ref()

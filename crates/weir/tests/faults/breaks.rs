@@ -80,12 +80,12 @@ pub fn assert_reported_breaks(client: &Node, connector: &Node, stream_count: usi
     let mut breaks = Vec::new();
     for (stream_id, client_break) in &client_breaks {
         let connector_break = &connector_breaks[stream_id];
-        // `wait_for_streams` has seen this offset above 0.
-        assert!(client_break.interruption.confirmed_offset > 0, "{client_break:?}");
         for (near, far) in [(client_break, connector_break), (connector_break, client_break)] {
             let Break { interruption, outcome } = near;
             assert_eq!(outcome.event, expected, "{near:?}");
             assert!(interruption.reason.is_some(), "{near:?}");
+            // `wait_for_confirmed_streams` has seen this offset above 0.
+            assert!(interruption.confirmed_offset > 0, "{near:?}");
             assert!(interruption.confirmed_offset <= interruption.sent_offset, "{near:?}");
             assert!(interruption.confirmed_offset <= far.outcome.received_offset, "{near:?} {far:?}");
             assert!(far.interruption.received_offset <= outcome.sent_offset, "{near:?} {far:?}");

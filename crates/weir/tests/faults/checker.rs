@@ -95,7 +95,7 @@ fn the_checker_finds_faults_planted_in_the_logs_of_a_break() {
     run_scenario("--relays 3", |mut scenario| {
         scenario.add_access_link(0, create_link_config(10.0, 20));
         let load = scenario.start_load(0, BUSY.0);
-        scenario.wait_for_streams(0, BUSY.1);
+        scenario.wait_for_confirmed_streams(0, BUSY.1);
         scenario.get_node("relay-0").kill();
         assert_reported_breaks(scenario.get_client(0), scenario.get_node("connector-0"), BUSY.1, RESET);
         load.finish();

@@ -132,7 +132,12 @@ fn streams_aborted_while_stalled_leak_no_credit_memory_or_descriptors() {
             wait_until("no cell is queued", || nodes[..3].iter().all(|node| read_gauge(node, "queued_bytes") == 0.0));
         };
         wait_until_idle();
-        let get_usage = |node: &Node| (read_gauge(node, "reserved_bytes"), count_descriptors(node));
+        // Both gauges come from one scrape. Only a relay reserves anything for its links.
+        let get_usage = |node: &Node| {
+            let metrics = node.read_metrics();
+            let link_bytes = metrics.get("weir_relay_link_reserved_bytes").copied().unwrap_or(0.0);
+            (metrics[&format!("weir_{}_reserved_bytes", node.role)] - link_bytes, link_bytes, count_descriptors(node))
+        };
         let idle_usage: Vec<_> = nodes.iter().map(get_usage).collect();
 
         // A generator that is filling 2,000 windows at once can be too late for the SOCKS5 handshake timeout.
@@ -144,16 +149,15 @@ fn streams_aborted_while_stalled_leak_no_credit_memory_or_descriptors() {
         let loads: Vec<_> = (1..=STREAM_COUNT / BATCH_SIZE).map(start_batch).collect();
         loads.into_iter().for_each(Load::abort);
         wait_until_idle();
-        for (node, (idle_bytes, idle_descriptor_count)) in nodes.iter().zip(idle_usage) {
+        for (node, (_, idle_link_bytes, idle_descriptor_count)) in nodes.iter().zip(idle_usage) {
+            wait_until(&format!("{} reserves nothing for circuits or streams", node.name), || get_usage(node).0 == 0.0);
             let description =
-                format!("{} is back at {idle_bytes} bytes, {idle_descriptor_count} descriptors", node.name);
-            // A relay's reservation includes up to 540 kB of idle credit for each link, which comes and goes. The
-            // allowance covers two links, and is about half of what a leak of one cell for each stream would hold.
-            let allowance = if node.role == "relay" { 1.1e6 } else { 0.0 };
+                format!("{} is back at {idle_link_bytes} bytes, {idle_descriptor_count} descriptors", node.name);
             wait_until(&description, || {
-                let (reserved_bytes, descriptor_count) = get_usage(node);
-                // A node has at most four neighbors, with two connections each.
-                reserved_bytes <= idle_bytes + allowance && descriptor_count <= idle_descriptor_count + 8
+                let (_, link_bytes, descriptor_count) = get_usage(node);
+                // Two links between relays may have opened, with 540 kB of unspent credit each. A node has at most
+                // four neighbors, with two connections each.
+                link_bytes <= idle_link_bytes + 1.1e6 && descriptor_count <= idle_descriptor_count + 8
             });
         }
 

@@ -72,7 +72,7 @@ fn check_resumption(fault: Fault, hop_index: usize, (options, stream_count): Tra
     run_scenario("--clients 2", |mut scenario| {
         scenario.add_access_link(0, create_link_config(10.0, access_rtt_ms));
         let load = scenario.start_load(0, options);
-        scenario.wait_for_streams(0, stream_count);
+        scenario.wait_for_confirmed_streams(0, stream_count);
         let (bystander_load, relay_name) = start_bystander(&mut scenario, hop_index);
         let relay = scenario.get_node(&relay_name);
         let black_hole = fault.inject(&scenario, relay);
@@ -107,7 +107,7 @@ fn check_reset(fault: Fault, hop_index: usize, (options, stream_count): Traffic,
     run_scenario("--relays 3", |mut scenario| {
         scenario.add_access_link(0, create_link_config(10.0, access_rtt_ms));
         let load = scenario.start_load(0, options);
-        scenario.wait_for_streams(0, stream_count);
+        scenario.wait_for_confirmed_streams(0, stream_count);
         fault.inject(&scenario, scenario.get_node(&scenario.wait_for_path(0)[hop_index]));
         let failed_at = SystemTime::now();
         let breaks =
@@ -129,7 +129,7 @@ fn check_resumption_after_rtt_rise(fault: Fault, hop_index: usize, (options, str
     run_scenario("", |mut scenario| {
         let link = scenario.add_access_link(0, create_link_config(10.0, 4));
         let load = scenario.start_load(0, options);
-        scenario.wait_for_streams(0, stream_count);
+        scenario.wait_for_confirmed_streams(0, stream_count);
         let relay = scenario.get_node(&scenario.wait_for_path(0)[hop_index]);
         [link.forward, link.reverse].iter().for_each(|it| it.set_config(create_link_config(10.0, rtt_ms)).unwrap());
         fault.inject(&scenario, relay);
@@ -284,7 +284,7 @@ fn streams_resume_after_a_kill_of_a_relay_with_several_workers() {
             scenario.add_access_link(client_index, create_link_config(5.0, 20));
             scenario.start_load(client_index, BUSY.0)
         });
-        (0..3).for_each(|client_index| scenario.wait_for_streams(client_index, BUSY.1));
+        (0..3).for_each(|client_index| scenario.wait_for_confirmed_streams(client_index, BUSY.1));
         scenario.get_node(&scenario.wait_for_path(0)[2]).send_signal(Signal::KILL);
         let failed_at = SystemTime::now();
         let breaks = assert_reported_breaks(scenario.get_client(0), scenario.get_node("connector-0"), BUSY.1, RESUMED);

@@ -23,7 +23,7 @@ fn check_access_outage((options, stream_count): Traffic) {
     run_scenario("", |mut scenario| {
         scenario.add_access_link(0, create_link_config(10.0, 20));
         let load = scenario.start_load(0, options);
-        scenario.wait_for_streams(0, stream_count);
+        scenario.wait_for_confirmed_streams(0, stream_count);
         scenario.wait_for_path(0);
         let (client, connector) = (scenario.get_client(0), scenario.get_node("connector-0"));
         let outage = scenario.lab.add_partition(select_process(client), scenario.select_relay_ports()).unwrap();
@@ -52,7 +52,7 @@ fn streams_survive_a_client_that_sleeps() {
     run_scenario("", |mut scenario| {
         scenario.add_access_link(0, create_link_config(10.0, 20));
         let load = scenario.start_load(0, BUSY.0);
-        scenario.wait_for_streams(0, BUSY.1);
+        scenario.wait_for_confirmed_streams(0, BUSY.1);
         let (client, connector) = (scenario.get_client(0), scenario.get_node("connector-0"));
         client.pause();
         thread::sleep(OUTAGE_DURATION);
@@ -69,7 +69,7 @@ fn an_outage_longer_than_the_roaming_timeout_resets_both_applications() {
     run_scenario("--set client.roaming_timeout=6s --set connector.roaming_timeout=6s", |mut scenario| {
         scenario.add_access_link(0, create_link_config(10.0, 20));
         let load = scenario.start_load(0, BUSY.0);
-        scenario.wait_for_streams(0, BUSY.1);
+        scenario.wait_for_confirmed_streams(0, BUSY.1);
         scenario.wait_for_path(0);
         let (client, connector) = (scenario.get_client(0), scenario.get_node("connector-0"));
         let outage = scenario.lab.add_partition(select_process(client), scenario.select_relay_ports()).unwrap();
@@ -81,7 +81,7 @@ fn an_outage_longer_than_the_roaming_timeout_resets_both_applications() {
 
         scenario.lab.remove_black_hole(outage);
         let new_load = scenario.start_load(0, IDLE.0);
-        scenario.wait_for_streams(0, IDLE.1);
+        scenario.wait_for_confirmed_streams(0, IDLE.1);
         new_load.assert_success();
         assert_eq!(scenario.assert_valid_history().reset_stream_count, BUSY.1);
     });
@@ -129,7 +129,7 @@ fn check_roaming(case: &str, roam: impl FnOnce(&Host, &Nat) + Send) {
         laptop.run(|| {
             scenario.restart_node("client-0");
             let load = scenario.start_load(0, BUSY.0);
-            scenario.wait_for_streams(0, BUSY.1);
+            scenario.wait_for_confirmed_streams(0, BUSY.1);
             scenario.wait_for_path(0);
             roam(laptop, &nat);
             let failed_at = SystemTime::now();

@@ -191,6 +191,15 @@ impl Scenario<'_> {
         });
     }
 
+    /// Like [`Self::wait_for_streams`], and waits until `connector-0` also has a confirmation for each of its streams.
+    #[track_caller]
+    pub fn wait_for_confirmed_streams(&self, client_index: usize, count: usize) {
+        self.wait_for_streams(client_index, count);
+        wait_until("each of the connector's streams has a confirmed byte", || {
+            self.get_node("connector-0").read_metric("weir_connector_unconfirmed_streams") == 0.0
+        });
+    }
+
     /// Waits until the client's first session has an active path and a standby that shares no relay with it, or
     /// only an active one if there are too few relays. Returns the active path's relays.
     #[track_caller]
