@@ -196,7 +196,8 @@ fn deserialize_table<T: DeserializeOwned>(key: &str, table: Table) -> Result<T, 
 fn describe_syntax_error(text: &str, error: &toml::de::Error) -> anyhow::Error {
     let offset = error.span().map_or(0, |span| span.start);
     let line_index = text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-    let line = text.lines().nth(line_index).unwrap_or_default().trim();
+    // A file with bare carriage returns is a single line, which may hold any key.
+    let line = text.lines().nth(line_index).and_then(|line| line.split('\r').next()).unwrap_or_default().trim();
     // A URL's password is followed by `@`.
     let line = if line.contains('@') { line.split('=').next().unwrap_or_default().trim_end() } else { line };
     anyhow!("line {}: {line}: {}", line_index + 1, error.message().trim_end())

@@ -61,6 +61,12 @@ fn errors_do_not_quote_passwords() {
 }
 
 #[test]
+fn a_syntax_error_quotes_one_line_of_a_file_with_carriage_returns() {
+    let error = get_error("[relay]\rworkers = 2\r");
+    assert!(error.starts_with("line 1: [relay]: ") && !error.contains("workers"), "{error}");
+}
+
+#[test]
 fn parses_units_and_both_forms_of_a_service() {
     for (rate, bytes_per_second) in
         [("100Mbit", 12_500_000), ("100 Mbps", 12_500_000), ("1.5gbit/s", 187_500_000), ("2MiB/s", 2 << 20)]
