@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, task::Context, time::Duration};
 
 use prometheus_client::registry::Registry;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use weir_directory::{AdmissionError, DirectoryError, Name, Role, StateDirectory, Update};
 use weir_proto::{
     Instant,
@@ -60,6 +60,7 @@ impl Connector {
             endpoint,
             targets: Targets::default(),
             measured_at: Instant::ZERO,
+            measurement: None,
             heap_trimmer: HeapTrimmer::default(),
         };
         worker.endpoint.pump.reporter.is_auditing = true;
@@ -121,6 +122,7 @@ struct ConnectorWorker {
     endpoint: Endpoint<weir_proto::connector::Connector>,
     targets: Targets,
     measured_at: Instant,
+    measurement: Option<AbortHandle>,
     heap_trimmer: HeapTrimmer,
 }
 
@@ -148,7 +150,9 @@ impl ConnectorWorker {
             self.measured_at = now;
             let (dialer, report) = (endpoint.dialer.clone(), endpoint.create_rtt_reporter());
             while endpoint.state.tasks.try_join_next().is_some() {}
-            endpoint.state.tasks.spawn(async move { measure_regions(&dialer, &directory, report).await });
+            let task = endpoint.state.tasks.spawn(async move { measure_regions(&dialer, &directory, report).await });
+            // The previous one may still be repeating its rounds.
+            self.measurement.replace(task).iter().for_each(AbortHandle::abort);
         }
     }
 }
