@@ -12,7 +12,9 @@ use crate::{
     wire::{Reason, Teardown},
 };
 
-/// After a relay failure, standbys are also spread over this long. All at once, they would saturate the other relays.
+/// After a relay failure, standbys leave the relays and connectors to the interrupted sessions for this long.
+const STANDBY_REBUILD_HOLD: Duration = Duration::from_secs(2);
+/// They are then spread over this long. All at once, they would saturate the other relays.
 const STANDBY_REBUILD_SPREAD: Duration = Duration::from_secs(10);
 /// While a relay is down there may be no disjoint path, so looking for one early only prolongs the storm.
 const OVERLAP_RETRY_HOLD: Duration = Duration::from_secs(60);
@@ -139,7 +141,8 @@ impl Client {
     }
 
     pub(super) fn defer_standby(&mut self, now: Instant, key: SessionKey) {
-        self.sessions[key].relay_failure = Some((now, now + STANDBY_REBUILD_SPREAD.mul_f64(self.rng.random())));
+        let delay = STANDBY_REBUILD_HOLD + STANDBY_REBUILD_SPREAD.mul_f64(self.rng.random());
+        self.sessions[key].relay_failure = Some((now, now + delay));
     }
 
     pub(super) fn get_next_standby_time(&self, now: Instant) -> Instant {

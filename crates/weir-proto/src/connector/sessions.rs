@@ -34,6 +34,8 @@ const CLIENT_SILENCE: Duration = Duration::from_secs(2);
 /// A session without streams or a circuit is remembered for this long beyond the roaming timeout, so that a retried
 /// `Open` is recognized. No client retries for that long.
 const SESSION_RETENTION: Duration = Duration::from_secs(120);
+/// `Interrupted` leaves this long, and two round trips, before the deadline.
+const REPORT_MARGIN: Duration = Duration::from_millis(500);
 /// The active circuit, a standby and a build that replaces either.
 const RECENT_CIRCUIT_COUNT: usize = 3;
 
@@ -47,6 +49,8 @@ pub(super) struct SessionState {
     last_used_at: Instant,
     /// The latest circuits that were built for the session, oldest first. Some may have ended.
     recent_circuits: [CircuitKey; RECENT_CIRCUIT_COUNT],
+    /// `Interrupted` has been sent on all of `recent_circuits`.
+    is_interruption_reported: bool,
 }
 
 impl SessionState {
@@ -55,6 +59,7 @@ impl SessionState {
             let index = self.recent_circuits.iter().position(|&other| !is_open(other)).unwrap_or(0);
             self.recent_circuits[index..].rotate_left(1);
             self.recent_circuits[RECENT_CIRCUIT_COUNT - 1] = key;
+            self.is_interruption_reported = false;
         }
     }
 }
@@ -146,7 +151,7 @@ impl Connector {
         self.circuits.insert(key, CircuitState::Established(Arc::new(signed)));
         if let Some(session) = session {
             self.sessions[session].record_circuit(key, |other| self.engine.circuits.contains_key(other));
-            self.report_interruption(now, session, key);
+            self.report_interruption(now, session);
         }
         Ok(())
     }
@@ -204,7 +209,12 @@ impl Connector {
             None => *client.sessions.entry(id).or_insert(self.engine.create_session(id, Some(name.clone()))),
         };
         let recent_circuits = self.sessions.get(key).map(|state| state.recent_circuits).unwrap_or_default();
-        let mut state = SessionState { signed_credential: signed.clone(), last_used_at: now, recent_circuits };
+        let mut state = SessionState {
+            signed_credential: signed.clone(),
+            last_used_at: now,
+            recent_circuits,
+            is_interruption_reported: false,
+        };
         state.record_circuit(circuit, |other| self.engine.circuits.contains_key(other));
         self.sessions.insert(key, state);
         Ok(Some(key))
@@ -271,6 +281,9 @@ impl Connector {
     }
 
     pub(super) fn expire_interruptions(&mut self, now: Instant) {
+        for index in 0..self.interrupted_sessions.len() {
+            self.report_interruption(now, self.interrupted_sessions[index]);
+        }
         self.interrupted_sessions.retain(|&key| {
             let Some(interruption) = self.engine.sessions.get(key).and_then(|it| it.interruption.as_ref()) else {
                 return false;
@@ -316,24 +329,27 @@ impl Connector {
         }
         if let Some(session) = self.engine.remove_circuit(&mut self.links, key, teardown) {
             self.hold_session(now, session, teardown);
-            for circuit in self.sessions[session].recent_circuits {
-                self.report_interruption(now, session, circuit);
-            }
         }
     }
 
-    /// Tells the client on `circuit` that a silent relay has interrupted the session. A closed connection's teardown
-    /// reaches the client by itself, but one for silence is lost if the silent relay or region includes the entry.
-    fn report_interruption(&mut self, now: Instant, key: SessionKey, circuit: CircuitKey) {
-        let session = &self.engine.sessions[key];
-        if let Some(Interruption { cause, failed_at, .. }) = &session.interruption
+    /// Tells the client, on the session's other circuits, that a silent relay has interrupted the session. A closed
+    /// connection's teardown reaches the client by itself, but one for silence is lost if the entry is silent too.
+    ///
+    /// It is sent as late as the deadline allows. Most sessions have resumed by then, and a cell for each of a failed
+    /// relay's sessions would delay their activations. See `journal/failover-storm.md`.
+    fn report_interruption(&mut self, now: Instant, key: SessionKey) {
+        let (Some(session), Some(state)) = (self.engine.sessions.get(key), self.sessions.get_mut(key)) else { return };
+        if let Some(interruption @ Interruption { cause, failed_at, .. }) = &session.interruption
+            && now + 2 * session.rtt + REPORT_MARGIN >= interruption.deadline()
             && matches!(cause.reason, Reason::RelayLinkLost | Reason::ConnectorLinkLost)
             && cause.silence() > CLOSE_DELAY
             && session.circuit.is_none()
             && !session.streams.is_empty()
+            && !std::mem::replace(&mut state.is_interruption_reported, true)
         {
             let cause = Box::new(Teardown { silence_ms: to_u32((now - *failed_at).as_millis()), ..cause.clone() });
-            self.engine.send_to_hop(circuit, 0, &Message::Interrupted { epoch: session.epoch, cause });
+            let message = Message::Interrupted { epoch: session.epoch, cause };
+            state.recent_circuits.into_iter().for_each(|circuit| self.engine.send_to_hop(circuit, 0, &message));
         }
     }
 
