@@ -47,6 +47,15 @@ impl<K: Copy> Scheduler<K> {
         if self.is_sparse_turn() { self.sparse.front() } else { self.backlogged.front() }.copied()
     }
 
+    /// Returns how many cells the current flow may send before another can be current. It is at least 1.
+    pub fn count_turn_cells(&self) -> u8 {
+        match (self.is_sparse_turn(), self.backlogged.is_empty()) {
+            (false, _) => QUANTUM - self.backlogged_spent,
+            (true, true) => QUANTUM - self.sparse_spent,
+            (true, false) => QUANTUM - self.sparse_spent.max(self.burst_spent),
+        }
+    }
+
     /// Charges one cell to the current flow.
     pub fn charge_current(&mut self, is_in_burst: bool) {
         let is_sparse_turn = self.is_sparse_turn();

@@ -230,14 +230,30 @@ impl<T: Copy> Link<T> {
             let circuit = &mut self.circuits[slot.index as usize];
             let state = &mut circuit.lanes[lane as usize];
             let header = RunHeader { circuit: slot.id, lane, uses_floor };
-            let fill = source.write_cell(now, circuit.owner, lane, writer.get_cell_space(header));
-            state.has_cells = fill == Fill::More;
-            if fill != Fill::Nothing {
-                state.sender.spend(&mut self.sender, uses_floor);
-                writer.commit_cell(header);
-                state.recent_cell_count = state.recent_cell_count.saturating_add(1);
-                self.schedulers[lane as usize].charge_current(state.is_in_burst(lane));
-                cell_count += 1;
+            let scheduler = &mut self.schedulers[lane as usize];
+            // Parked lanes rejoin one per selection, and must not wait longer because this lane sends a run.
+            let run_limit = if uses_floor || !self.parked[lane as usize].is_empty() {
+                1
+            } else {
+                state.sender.count_link_permits(&self.sender, lane).min(scheduler.count_turn_cells().into()) as usize
+            };
+            let mut run_length = 0;
+            for payload in writer.get_cell_space(header).iter_mut().take(run_limit.min(max_count - cell_count)) {
+                let fill = source.write_cell(now, circuit.owner, lane, payload);
+                state.has_cells = fill == Fill::More;
+                if fill != Fill::Nothing {
+                    state.sender.spend(&mut self.sender, uses_floor);
+                    state.recent_cell_count = state.recent_cell_count.saturating_add(1);
+                    scheduler.charge_current(state.is_in_burst(lane));
+                    run_length += 1;
+                }
+                if !state.has_cells {
+                    break;
+                }
+            }
+            if run_length > 0 {
+                writer.commit_cells(header, run_length);
+                cell_count += run_length;
             }
         }
         cell_count

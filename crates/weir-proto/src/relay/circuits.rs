@@ -4,13 +4,13 @@ use std::{collections::VecDeque, time::Duration};
 
 use weir_directory::{Name, Role};
 
-use super::{CircuitKey, CircuitSide, Relay, Side};
+use super::{CircuitKey, CircuitSide, Relay, Side, queue::CellQueue};
 use crate::{
     Instant,
     handshake::{CONNECTOR_HOP_INDEX, MAX_REQUEST_SIZE, Responder},
     link::{Attachment, LinkId},
     onion::Layer,
-    wire::{CircuitId, CloseReason, Lane, Message, Notice, Payload, Reason, Teardown, Violation, read_message},
+    wire::{CircuitId, CloseReason, Lane, Message, Notice, Reason, Teardown, Violation, read_message},
 };
 
 const HANDSHAKE_COST: Duration = Duration::from_micros(125);
@@ -31,7 +31,7 @@ pub(super) struct Circuit {
     request: Option<Box<[u8]>>,
     pub layer: Option<Layer>,
     /// Cells by the side that they leave through, then by lane.
-    pub queues: [[VecDeque<Box<Payload>>; 2]; 2],
+    pub queues: [[CellQueue; 2]; 2],
     pub has_grown_queue: bool,
     /// This relay's own encoded message to the client. A newer one replaces it.
     pub reply: Option<Box<[u8]>>,
@@ -44,7 +44,7 @@ impl Circuit {
     }
 
     pub fn count_queued_cells(&self) -> usize {
-        self.queues.as_flattened().iter().map(VecDeque::len).sum()
+        self.queues.as_flattened().iter().map(CellQueue::len).sum()
     }
 
     /// A lower bound, since one cell of each queue may be on its floor.

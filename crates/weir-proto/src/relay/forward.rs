@@ -2,7 +2,7 @@
 
 use slotmap::SlotMap;
 
-use super::{Circuit, CircuitKey, CircuitSide, Relay, Side};
+use super::{Circuit, CircuitKey, CircuitSide, Relay, Side, queue::BlockPool};
 use crate::{
     Instant,
     link::{Attachment, Connection, Fill, LinkId, LinkTable},
@@ -11,16 +11,12 @@ use crate::{
     wire::{Lane, Payload, Reason, Violation, get_body, get_body_mut},
 };
 
-/// Enough spare buffers for a few batches. More would keep memory after a peak.
-const MAX_SPARE_BUFFERS: usize = 2048;
 /// An empty queue keeps this much capacity, so that a busy circuit does not allocate.
 const RETAINED_QUEUE_CAPACITY: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Forwarder {
-    /// Used last in, first out, so that the next cell goes to a buffer that is still in the cache.
-    #[expect(clippy::vec_box, reason = "the boxes move between this list and the queues without a copy")]
-    spare_buffers: Vec<Box<Payload>>,
+    pool: BlockPool,
     /// Runs of cells that left during one record, by the lane that must return their credit.
     freed_runs: Vec<(Attachment, Lane, u64)>,
     /// Circuits whose queues have grown and may be trimmed once they are idle.
@@ -47,21 +43,11 @@ impl Forwarder {
         length
     }
 
-    fn copy_to_buffer(&mut self, payload: &Payload) -> Box<Payload> {
-        self.queued_cell_count += 1;
-        match self.spare_buffers.pop() {
-            Some(mut buffer) => {
-                buffer.copy_from_slice(payload);
-                buffer
-            }
-            None => Box::new(*payload),
-        }
-    }
-
-    fn recycle_buffer(&mut self, buffer: Box<Payload>) {
-        self.queued_cell_count -= 1;
-        if self.spare_buffers.len() < MAX_SPARE_BUFFERS {
-            self.spare_buffers.push(buffer);
+    fn record_freed_cells(&mut self, source: Attachment, lane: Lane, count: usize) {
+        self.queued_cell_count -= count;
+        match self.freed_runs.last_mut() {
+            Some((last, last_lane, total)) if (*last, *last_lane) == (source, lane) => *total += count as u64,
+            _ => self.freed_runs.push((source, lane, count as u64)),
         }
     }
 
@@ -69,12 +55,12 @@ impl Forwarder {
         if std::mem::replace(&mut self.forwarded_at_last_release, self.forwarded_cell_count)
             == self.forwarded_cell_count
         {
-            self.spare_buffers = Vec::new();
+            self.pool = BlockPool::default();
         }
         self.grown_circuits.retain(|&key| {
             let Some(circuit) = circuits.get_mut(key) else { return false };
             let queues = circuit.queues.as_flattened_mut();
-            queues.iter_mut().for_each(|queue| queue.shrink_to(2 * queue.len()));
+            queues.iter_mut().for_each(|queue| queue.release_unused_capacity());
             circuit.has_grown_queue = queues.iter().any(|queue| queue.capacity() > RETAINED_QUEUE_CAPACITY);
             circuit.has_grown_queue
         });
@@ -100,14 +86,11 @@ impl CellSource<CircuitSide> for Source<'_> {
         if let Some(reply) = circuit.reply.take_if(|_| (side, lane) == (Side::Previous, Lane::Interactive)) {
             payload.fill(0);
             get_body_mut(payload)[..reply.len()].copy_from_slice(&reply);
-        } else if let (Some(buffer), Some(source)) = (queue.pop_front(), source) {
-            payload.copy_from_slice(&*buffer);
-            self.forwarder.recycle_buffer(buffer);
+        } else if let (Some(freed_count), Some(source)) = (queue.pop_cell(payload, &mut self.forwarder.pool), source) {
             self.forwarder.forwarded_cell_count += 1;
             circuit.last_progress_at = now;
-            match self.forwarder.freed_runs.last_mut() {
-                Some((last, last_lane, cell_count)) if (*last, *last_lane) == (source, lane) => *cell_count += 1,
-                _ => self.forwarder.freed_runs.push((source, lane, 1)),
+            if freed_count > 0 {
+                self.forwarder.record_freed_cells(source, lane, freed_count);
             }
         } else {
             return Fill::Nothing;
@@ -127,33 +110,51 @@ impl Relay {
         now: Instant,
         CircuitSide { key, side }: CircuitSide,
         lane: Lane,
-        payloads: &mut [Payload],
+        mut payloads: &mut [Payload],
     ) -> Result<(), Reason> {
-        for payload in payloads {
-            // A cell for this relay may have ended the circuit.
-            let Some(circuit) = self.circuits.get_mut(key) else { break };
-            if side == Side::Previous {
-                let layer = circuit.layer.as_mut().ok_or(Violation::UnexpectedMessage)?;
-                layer.open(lane, payload).map_err(|_| Reason::IntegrityFailure)?;
-                if onion::is_innermost(payload) {
-                    self.links.free_cells(circuit.previous, lane, 1);
-                    self.handle_own_cell(now, key, get_body(payload))?;
-                    continue;
+        // A cell for this relay may end the circuit.
+        while !payloads.is_empty()
+            && let Some(circuit) = self.circuits.get_mut(key)
+        {
+            let own_index = check_cells(circuit, side, lane, payloads)?;
+            let (passing, rest) = payloads.split_at_mut(own_index);
+            if !passing.is_empty() {
+                let destination = circuit.get_attachment(side.opposite()).filter(|_| circuit.is_extended);
+                let destination = destination.ok_or(Violation::UnexpectedMessage)?;
+                let queue = &mut circuit.queues[side.opposite() as usize][lane as usize];
+                if queue.is_empty() {
+                    circuit.last_progress_at = now;
+                    self.links.wake_lane(destination, lane);
                 }
-            } else if !onion::are_slots_unused(payload, circuit.hop_index) || onion::is_innermost(payload) {
-                return Err(Reason::IntegrityFailure);
+                queue.push_cells(passing, &mut self.forwarder.pool);
+                self.forwarder.queued_cell_count += passing.len();
+                if queue.capacity() > RETAINED_QUEUE_CAPACITY && !std::mem::replace(&mut circuit.has_grown_queue, true)
+                {
+                    self.forwarder.grown_circuits.push(key);
+                }
             }
-            let destination = circuit.get_attachment(side.opposite()).filter(|_| circuit.is_extended);
-            let destination = destination.ok_or(Violation::UnexpectedMessage)?;
-            let queue = &mut circuit.queues[side.opposite() as usize][lane as usize];
-            queue.push_back(self.forwarder.copy_to_buffer(payload));
-            if queue.len() == 1 {
-                circuit.last_progress_at = now;
-                self.links.wake_lane(destination, lane);
-            } else if queue.len() > RETAINED_QUEUE_CAPACITY && !std::mem::replace(&mut circuit.has_grown_queue, true) {
-                self.forwarder.grown_circuits.push(key);
-            }
+            let Some((own_cell, rest)) = rest.split_first_mut() else { break };
+            self.links.free_cells(circuit.previous, lane, 1);
+            self.handle_own_cell(now, key, get_body(own_cell))?;
+            payloads = rest;
         }
         Ok(())
     }
+}
+
+/// Checks cells from `side` and opens forward ones, up to and including the first that is addressed to this relay.
+/// Returns that cell's index, or the number of cells if there is none.
+fn check_cells(circuit: &mut Circuit, side: Side, lane: Lane, payloads: &mut [Payload]) -> Result<usize, Reason> {
+    if side == Side::Next {
+        let is_valid = |payload| onion::are_slots_unused(payload, circuit.hop_index) && !onion::is_innermost(payload);
+        return if payloads.iter().all(is_valid) { Ok(payloads.len()) } else { Err(Reason::IntegrityFailure) };
+    }
+    let layer = circuit.layer.as_mut().ok_or(Violation::UnexpectedMessage)?;
+    for (index, payload) in payloads.iter_mut().enumerate() {
+        layer.open(lane, payload).map_err(|_| Reason::IntegrityFailure)?;
+        if onion::is_innermost(payload) {
+            return Ok(index);
+        }
+    }
+    Ok(payloads.len())
 }

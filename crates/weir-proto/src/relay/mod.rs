@@ -4,6 +4,7 @@ mod circuits;
 mod forward;
 mod gossip;
 mod neighbors;
+mod queue;
 mod shared;
 mod statuses;
 

@@ -225,20 +225,22 @@ impl<'a> RecordWriter<'a> {
         }
     }
 
-    /// Returns the space for the next cell, which counts only after [`Self::commit_cell`] with the same `header`.
+    /// Returns the space for further cells, which count only after [`Self::commit_cells`] with the same `header`.
     ///
     /// # Panics
     /// Unless [`Self::has_room_for_cell`].
-    pub fn get_cell_space(&mut self, header: RunHeader) -> &mut Payload {
+    pub fn get_cell_space(&mut self, header: RunHeader) -> &mut [Payload] {
         let (offset, _) = self.locate_cell(header);
-        self.buffer[offset..].first_chunk_mut().expect("the caller checks has_room_for_cell")
+        self.buffer[offset..].as_chunks_mut().0
     }
 
-    pub fn commit_cell(&mut self, header: RunHeader) {
+    /// `cell_count` must be at least 1, and exactly 1 on the floor.
+    pub fn commit_cells(&mut self, header: RunHeader, cell_count: usize) {
         let (offset, earlier_count) = self.locate_cell(header);
-        let header_offset = offset - earlier_count * CELL_SIZE - RUN_HEADER_SIZE;
-        self.buffer[header_offset..][..RUN_HEADER_SIZE].copy_from_slice(&header.encode(earlier_count + 1));
-        self.length = offset + CELL_SIZE;
-        self.open_run = (!header.uses_floor).then_some((header, earlier_count + 1));
+        let (header_offset, total_count) =
+            (offset - earlier_count * CELL_SIZE - RUN_HEADER_SIZE, earlier_count + cell_count);
+        self.buffer[header_offset..][..RUN_HEADER_SIZE].copy_from_slice(&header.encode(total_count));
+        self.length = offset + cell_count * CELL_SIZE;
+        self.open_run = (!header.uses_floor).then_some((header, total_count));
     }
 }

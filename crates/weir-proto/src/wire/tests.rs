@@ -72,8 +72,8 @@ proptest! {
                 Some((id, kind)) if writer.has_room_for_cell() => {
                     let lane = Lane::ALL[usize::from(kind == 0)];
                     let header = RunHeader { circuit: CircuitId(id), lane, uses_floor: kind == 1 };
-                    writer.get_cell_space(header).fill(byte);
-                    writer.commit_cell(header);
+                    writer.get_cell_space(header)[0].fill(byte);
+                    writer.commit_cells(header, 1);
                     expected.push(Some((header, [byte; CELL_SIZE])));
                 }
                 _ => expected.extend(writer.write_frame(&Frame::Padding).then_some(None)),

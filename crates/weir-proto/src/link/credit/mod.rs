@@ -138,8 +138,7 @@ pub(super) enum Permit {
 impl LaneSender {
     /// Link credit is preferred, because a cell on the floor is reported at once and that costs a packet.
     pub fn get_permit(&self, link: &LinkSender, lane: Lane) -> Permit {
-        let has_lane_credit =
-            self.sent < self.limit.max(self.freed + get_lane_initial_window(link.initial_window, lane));
+        let has_lane_credit = self.count_lane_credit(link, lane) > 0;
         if has_lane_credit && link.has_credit() {
             Permit::LinkCredit
         } else if self.freed >= self.floor_end {
@@ -149,6 +148,15 @@ impl LaneSender {
         } else {
             Permit::WaitForLaneCredit
         }
+    }
+
+    fn count_lane_credit(&self, link: &LinkSender, lane: Lane) -> u64 {
+        self.limit.max(self.freed + get_lane_initial_window(link.initial_window, lane)).saturating_sub(self.sent)
+    }
+
+    /// Returns how many cells in a row would get [`Permit::LinkCredit`].
+    pub fn count_link_permits(&self, link: &LinkSender, lane: Lane) -> u64 {
+        self.count_lane_credit(link, lane).min(link.limit - link.spent)
     }
 
     pub fn spend(&mut self, link: &mut LinkSender, uses_floor: bool) {
