@@ -20,7 +20,7 @@ use weir_directory::{Name, Role, SignedCredential};
 use self::{
     bulk_connection::BulkConnection,
     congestion::CongestionController,
-    credit::{CreditPolicy, LaneReceiver, LaneSender, LinkReceiver, LinkSender, Permit},
+    credit::{CreditPolicy, LaneReceiver, LaneSender, LinkReceiver, LinkSender, Permit, Urgency},
     liveness::Liveness,
 };
 pub use self::{
@@ -162,6 +162,8 @@ struct PendingControl {
     /// The latest ping's `sent_at`, and when it arrived.
     pong: Option<(u64, Instant)>,
     link_credit: bool,
+    /// A `Credit` frame in `circuit_control` is urgent.
+    circuit_credit: bool,
     link_blocked: bool,
     reclaim: Option<u32>,
     returned: bool,
@@ -427,7 +429,8 @@ impl<T: Copy> Link<T> {
         }
     }
 
-    fn queue_report(&mut self, slot: Slot, lane: Lane) {
+    fn queue_report(&mut self, slot: Slot, lane: Lane, urgency: Urgency) {
+        self.control.circuit_credit |= urgency == Urgency::Immediate;
         if let Some(circuit) = get_circuit(&mut self.circuits, slot)
             && !std::mem::replace(&mut circuit.lanes[lane as usize].is_report_queued, true)
         {
@@ -442,7 +445,7 @@ impl<T: Copy> Link<T> {
         // A sender cannot return a grant that it never heard of.
         self.control.link_credit |= self.control.reclaim.is_some();
         // Probes are skipped while earlier control is unsent, which bounds the queue when the peer does not read.
-        if self.circuit_control.is_empty() {
+        if self.circuit_control.iter().all(|(_, control)| matches!(control, CircuitControl::Credit(_))) {
             self.probe_blocked_lanes();
         }
         for state in self.circuits.iter_mut().map(|(_, circuit)| &mut circuit.lanes[Lane::Bulk as usize]) {

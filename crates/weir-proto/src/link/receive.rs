@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Connection, Link, Slot, get_circuit};
+use super::{Connection, Link, Slot, credit::Urgency, get_circuit};
 use crate::{
     Instant,
     handshake::{MAX_REPLY_SIZE, MAX_REQUEST_SIZE},
@@ -107,8 +107,9 @@ impl<T: Copy> Link<T> {
             }
         });
         if self.receiver.is_refill_due() {
-            self.control.link_credit |= self.receiver.refill(now, self.liveness.rtt());
+            let _ = self.receiver.refill(now, self.liveness.rtt());
         }
+        self.control.link_credit |= self.receiver.get_report_urgency() == Some(Urgency::Immediate);
         Ok(incoming)
     }
 
@@ -153,7 +154,7 @@ impl<T: Copy> Link<T> {
             }
             Frame::Blocked(Some((circuit, lane))) => {
                 if let Some(slot) = self.find_slot(circuit) {
-                    self.queue_report(slot, lane);
+                    self.queue_report(slot, lane, Urgency::Immediate);
                 }
             }
             Frame::Create { circuit: id, hop_index, is_urgent, handshake } => {

@@ -66,6 +66,11 @@ impl<T: Copy> Link<T> {
 
     /// Whether `write_record` may have something for the interactive connection or, if not paced, for either.
     pub(super) fn has_pending_output(&self) -> bool {
+        self.has_urgent_output() || !self.circuit_control.is_empty() || self.receiver.get_report_urgency().is_some()
+    }
+
+    /// Whether a received record has left something that must not wait for another write.
+    pub(super) fn has_urgent_output(&self) -> bool {
         let control = &self.control;
         control.ping
             || control.pong.is_some()
@@ -75,13 +80,15 @@ impl<T: Copy> Link<T> {
             || control.reclaim.is_some()
             || self.bulk_connection.is_keepalive_due
             || self.bulk_connection.is_move_pending()
-            || !self.circuit_control.is_empty()
+            || control.circuit_credit
     }
 
     fn write_control(&mut self, now: Instant, writer: &mut RecordWriter<'_>) {
         // The writer starts with room for a cell, so these fixed-size frames fit.
         let control = &mut self.control;
-        let (limit, initial_window) = self.receiver.get_report();
+        control.link_credit |= self.receiver.get_report_urgency().is_some();
+        control.circuit_credit = false;
+        let (limit, initial_window) = self.receiver.create_report();
         let bulk_connection_bytes = self.bulk_connection.received_bytes;
         let frames = [
             control.welcome.take(),

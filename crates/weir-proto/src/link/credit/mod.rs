@@ -210,6 +210,14 @@ impl LinkSender {
     }
 }
 
+/// When credit must be sent. A write that holds only credit costs each side as much CPU time as ten cells.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Urgency {
+    /// The sender knows of at least half of its window. A busy link has several pongs per round trip to join.
+    NextWrite,
+    Immediate,
+}
+
 /// The receiving side of one lane.
 #[derive(Debug, Default)]
 pub(super) struct LaneReceiver {
@@ -220,6 +228,8 @@ pub(super) struct LaneReceiver {
     limit: u64,
     /// The value of `freed` at which the next report is due.
     report_at: u64,
+    /// How far `freed` may pass `report_at` while the report waits for another write.
+    report_slack: u32,
     estimator: WindowEstimator,
 }
 
@@ -259,16 +269,21 @@ impl LaneReceiver {
         Ok(())
     }
 
-    /// Returns whether a report is due.
+    /// Returns the urgency of a report, if one is due.
     #[must_use]
-    pub fn free_cells(&mut self, link: &mut LinkReceiver, lane: Lane, cell_count: u64) -> bool {
+    pub fn free_cells(&mut self, link: &mut LinkReceiver, lane: Lane, cell_count: u64) -> Option<Urgency> {
         let (held_before, was_floor_occupied) = (self.held_on_link_credit(), self.floor_end > self.freed);
         self.freed += cell_count.min(self.held());
         link.held -= held_before - self.held_on_link_credit();
         if self.report_at == 0 {
             self.report_at = get_lane_initial_window(link.initial_window, lane) / 4;
         }
-        self.freed >= self.report_at || (was_floor_occupied && self.floor_end <= self.freed)
+        let is_floor_freed = was_floor_occupied && self.floor_end <= self.freed;
+        if is_floor_freed || self.freed >= self.report_at + u64::from(self.report_slack) {
+            Some(Urgency::Immediate)
+        } else {
+            (self.freed >= self.report_at).then_some(Urgency::NextWrite)
+        }
     }
 
     /// Returns `freed` and `limit` for a `Credit` frame.
@@ -280,7 +295,8 @@ impl LaneReceiver {
             // The floor comes on top of the window.
             .min(link.policy.get_max_window(lane) - 1);
         self.limit = self.limit.max(self.freed + window);
-        self.report_at = self.freed + (window.max(get_lane_initial_window(link.initial_window, lane)) / 4).max(1);
+        let quarter_window = window.max(get_lane_initial_window(link.initial_window, lane)) / 4;
+        (self.report_at, self.report_slack) = (self.freed + quarter_window.max(1), quarter_window as u32);
         (self.freed, self.limit)
     }
 }
@@ -302,6 +318,8 @@ pub(super) struct LinkReceiver {
     estimator: WindowEstimator,
     initial_window: u64,
     full_initial_window: u64,
+    /// The values of the last `LinkCredit` frame.
+    last_report: (u64, u32),
 }
 
 impl LinkReceiver {
@@ -327,6 +345,7 @@ impl LinkReceiver {
             estimator: WindowEstimator::default(),
             initial_window: 0,
             full_initial_window,
+            last_report: (0, 0),
         }
     }
 
@@ -416,9 +435,19 @@ impl LinkReceiver {
         std::mem::replace(&mut self.initial_window, initial_window) != initial_window || has_grown
     }
 
+    /// Returns the urgency of a `LinkCredit` frame, if the peer does not have the current values.
+    pub fn get_report_urgency(&self) -> Option<Urgency> {
+        let (limit, initial_window) = self.last_report;
+        let has_window_changed = u64::from(initial_window) != self.initial_window;
+        let is_sender_short = limit.saturating_sub(self.received + self.returned) * 2 <= self.window;
+        let urgency = if has_window_changed || is_sender_short { Urgency::Immediate } else { Urgency::NextWrite };
+        (has_window_changed || limit < self.limit).then_some(urgency)
+    }
+
     /// Returns `limit` and `initial_window` for a `LinkCredit` frame.
-    pub fn get_report(&self) -> (u64, u32) {
-        (self.limit, self.initial_window as u32)
+    pub fn create_report(&mut self) -> (u64, u32) {
+        self.last_report = (self.limit, self.initial_window as u32);
+        self.last_report
     }
 
     /// Returns how much the sender should keep, if it holds far more credit than it uses.

@@ -2,7 +2,7 @@
 
 use super::{LinkTable, queue_transmit};
 use crate::{
-    link::{Attachment, BulkLimit, CircuitControl, Link, LinkId, get_circuit, get_notice_bit},
+    link::{Attachment, BulkLimit, CircuitControl, Link, LinkId, credit::Urgency, get_circuit, get_notice_bit},
     wire::{CircuitId, CloseReason, Frame, Lane, Notice, Reason, Teardown},
 };
 
@@ -83,9 +83,11 @@ impl<T: Copy> LinkTable<T> {
     pub(crate) fn free_cells(&mut self, Attachment { link: id, slot }: Attachment, lane: Lane, cell_count: u64) {
         let Some(link) = self.links.get_mut(id) else { return };
         let Some(circuit) = get_circuit(&mut link.circuits, slot) else { return };
-        if circuit.lanes[lane as usize].receiver.free_cells(&mut link.receiver, lane, cell_count) {
-            link.queue_report(slot, lane);
-            queue_transmit(&mut self.actions, id, link);
+        if let Some(urgency) = circuit.lanes[lane as usize].receiver.free_cells(&mut link.receiver, lane, cell_count) {
+            link.queue_report(slot, lane, urgency);
+            if urgency == Urgency::Immediate {
+                queue_transmit(&mut self.actions, id, link);
+            }
         }
     }
 }

@@ -289,7 +289,7 @@ impl<T: Copy> LinkTable<T> {
         self.timers.schedule(id, &mut link.queued_deadline, heartbeat_at);
         // A frame may have brought credit or opened the congestion window.
         let has_cells = link.schedulers.iter().any(|it| !it.is_empty()) || link.parked.iter().any(|it| !it.is_empty());
-        if link.has_pending_output() || (has_cells && connection == Connection::Interactive) {
+        if link.has_urgent_output() || (has_cells && connection == Connection::Interactive) {
             queue_transmit(&mut self.actions, id, link);
         }
         start_bulk_dial(&mut self.actions, now, id, link);
