@@ -281,6 +281,7 @@ impl Client {
         circuit: CircuitKey,
         epoch: u32,
         dropped_below: Option<u64>,
+        cause: Option<Box<Teardown>>,
     ) {
         let Some(key) = self.engine.circuits.get(circuit).and_then(|circuit| circuit.session) else { return };
         if epoch != self.engine.sessions[key].epoch || self.sessions[key].needs_activation {
@@ -290,6 +291,9 @@ impl Client {
             self.reroute_streams(now, key, true);
             return self.remove_session(now, key, Reason::StreamUnknown);
         };
+        if let Some(cause) = cause {
+            self.engine.interrupt_session(now, key, &cause, now, RESUME_TIMEOUT);
+        }
         self.engine.confirm_session(now, key, dropped_below);
         let state = &mut self.sessions[key];
         (state.is_established, state.activation_sent_at, state.is_activation_stalled) = (true, None, false);

@@ -174,7 +174,7 @@ impl Connector {
                         None => self.engine.send_to_hop(
                             key,
                             0,
-                            &Message::Activated { epoch, is_known: false, dropped_below: 0 },
+                            &Message::Activated { epoch, is_known: false, dropped_below: 0, cause: None },
                         ),
                     }
                 }
@@ -236,13 +236,14 @@ impl Connector {
         if epoch <= self.engine.sessions[key].epoch {
             return Ok(());
         }
-        // The client may notice a break first. Both ends report it all the same.
-        if let Some(cause) = cause {
-            self.engine.interrupt_session(now, key, &cause, now, RESUME_TIMEOUT);
+        // Either end may be the only one to notice a break. Both report it all the same.
+        if let Some(cause) = &cause {
+            self.engine.interrupt_session(now, key, cause, now, RESUME_TIMEOUT);
         }
         let session = &mut self.engine.sessions[key];
-        (session.epoch, session.rtt, session.interruption) = (epoch, Duration::from_micros(rtt_us.into()), None);
-        let answer = Message::Activated { epoch, is_known: true, dropped_below: session.dropped_below };
+        (session.epoch, session.rtt) = (epoch, Duration::from_micros(rtt_us.into()));
+        let cause = session.interruption.take().filter(|_| cause.is_none()).map(|it| Box::new(it.cause));
+        let answer = Message::Activated { epoch, is_known: true, dropped_below: session.dropped_below, cause };
         self.engine.activate_session(now, key, circuit, answer);
         for stream in self.engine.get_stream_keys(key) {
             self.engine.resume_stream(now, stream);

@@ -51,11 +51,13 @@ pub enum Message<'a> {
         rtt_us: u32,
         cause: Option<Box<Teardown>>,
     },
-    /// The connector gave up the streams with an index below `dropped_below`. All others have resumed.
+    /// The connector gave up the streams with an index below `dropped_below`. All others have resumed. `cause` is a
+    /// break that the connector has reported and the `Activate` did not name.
     Activated {
         epoch: u32,
         is_known: bool,
         dropped_below: u64,
+        cause: Option<Box<Teardown>>,
     },
     Ping {
         sent_at: u64,

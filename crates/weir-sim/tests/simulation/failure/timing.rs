@@ -152,6 +152,27 @@ fn a_client_with_many_silent_links_does_not_flood_relays_with_dials() -> TestRes
     Ok(())
 }
 
+/// The connector sees the old circuit break while the client's `Activate` for a new one is still on its way.
+#[test]
+fn a_break_during_a_move_is_reported_at_both_ends_or_at_neither() -> TestResult {
+    let mut reported_count = 0;
+    for phase in 0..4 * PHASE_COUNT {
+        let (mut simulation, client) = start_client(create_topology(6), AccessLink::SATELLITE, phase)?;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(500), 60));
+        simulation.run_for(seconds(15))?;
+        let middle = simulation.get_path(handle).unwrap()[1];
+        simulation.inject_fault(Fault::Drain(middle))?;
+        simulation.schedule_fault(millis(25) * phase, Fault::Crash(middle));
+        simulation.run_for(seconds(8))?;
+        let counts: Vec<_> =
+            simulation.get_stream(handle).ends().map(|end| count_reports(end, ReportKind::Interrupted)).collect();
+        assert_eq!(counts[0], counts[1], "phase {phase}");
+        reported_count += counts[0];
+    }
+    assert!(reported_count > 0);
+    Ok(())
+}
+
 #[test]
 fn a_killed_client_on_a_fast_link_resets_the_service_within_5_seconds() -> TestResult {
     let (mut simulation, client) = start_client(create_topology(6), AccessLink::BROADBAND, 1)?;

@@ -109,7 +109,10 @@ pub fn draw_body(rng: &mut StdRng) -> Vec<u8> {
                     ([stream as u8 / 4; 16], rng.random_bool(0.5).then(|| Box::new(Teardown::new(reason))));
                 Message::Activate { session, epoch: first as u32, is_new: flag, rtt_us: second as u32, cause }
             }
-            25 => Message::Activated { epoch: first as u32, is_known: flag, dropped_below: second },
+            25 => {
+                let cause = rng.random_bool(0.5).then(|| Box::new(Teardown::new(reason)));
+                Message::Activated { epoch: first as u32, is_known: flag, dropped_below: second, cause }
+            }
             26 | 27 => Message::Ping { sent_at: first },
             28 => Message::Pong { sent_at: first },
             29 => Message::Extend { next_hop: draw_name(rng), is_urgent: flag, handshake: &bytes },

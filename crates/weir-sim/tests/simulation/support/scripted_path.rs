@@ -145,7 +145,7 @@ impl ScriptedPath {
                 self.send_message(hop_index, &Message::Extended { handshake });
             }
             Message::Activate { epoch, .. } => {
-                self.send_message(3, &Message::Activated { epoch, is_known: true, dropped_below: 0 })
+                self.send_message(3, &Message::Activated { epoch, is_known: true, dropped_below: 0, cause: None })
             }
             Message::Open { stream: 0, .. } => {
                 self.send_message(3, &Message::Ack { stream: 0, received: 0, confirmed: 0, limit: 1 << 20 });
