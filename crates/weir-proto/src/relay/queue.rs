@@ -57,6 +57,9 @@ impl CellQueue {
         let block = self.blocks.front()?;
         let (index, length) = (usize::from(self.sent_count), block.len());
         *payload = block[index];
+        if let Some(next) = block.get(index + 1).or_else(|| self.blocks.get(1)?.first()) {
+            prefetch_cell(next);
+        }
         if index + 1 < length {
             self.sent_count += 1;
             return Some(0);
@@ -85,6 +88,9 @@ impl BlockPool {
             return payloads.into();
         };
         self.cell_count -= block.len();
+        if let Some(next) = self.blocks[payloads.len() - 1].last() {
+            prefetch_cell(&next[0]);
+        }
         // One large copy would use `rep movsb`, which some CPUs run 15 times slower at some alignments.
         for (destination, source) in block.iter_mut().zip(payloads) {
             *std::hint::black_box(destination) = *source;
@@ -98,6 +104,18 @@ impl BlockPool {
             self.blocks[block.len() - 1].push(block);
         }
     }
+}
+
+/// Starts loading `payload`, so that its cache misses overlap the work on the previous cell.
+fn prefetch_cell(payload: &Payload) {
+    #[cfg(target_arch = "x86_64")]
+    for line in payload.chunks(64) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: a prefetch has no effect on the program's state, and every x86-64 CPU has it.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = payload;
 }
 
 #[cfg(test)]
