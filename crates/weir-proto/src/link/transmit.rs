@@ -12,6 +12,8 @@ use crate::{
 
 /// A link that is sending anyway adds a ping this often, to keep its RTT estimate current.
 const RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(4);
+/// The same for a record without cells, such as the answer to a heartbeat. Each ping costs this side a wakeup.
+const IDLE_RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(20);
 /// Room for any frame that has no variable-length field.
 const SMALL_FRAME_SIZE: usize = 48;
 const MAX_IDS_PER_DESTROY: usize = 128;
@@ -176,7 +178,8 @@ impl<T: Copy> Link<T> {
     fn write_ping(&mut self, now: Instant, writer: &mut RecordWriter<'_>) {
         let is_probe_due =
             self.tuning.pacing && self.congestion.is_probe_due(now, self.bulk_limit == BulkLimit::Pacing);
-        let is_refresh_due = !writer.is_empty() && now - self.last_ping_at >= RTT_REFRESH_INTERVAL;
+        let refresh_interval = if writer.len() < CELL_SIZE { IDLE_RTT_REFRESH_INTERVAL } else { RTT_REFRESH_INTERVAL };
+        let is_refresh_due = !writer.is_empty() && now - self.last_ping_at >= refresh_interval;
         let heartbeat_ms = to_u32(self.liveness.heartbeat_interval.as_millis());
         if (self.control.ping || is_probe_due || is_refresh_due)
             && writer.write_frame(&Frame::Ping { sent_at: now.as_micros(), heartbeat_ms })
