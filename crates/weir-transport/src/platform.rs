@@ -105,6 +105,26 @@ pub fn trim_heap() {
     }
 }
 
+/// Asks for a time slice of about one round of a worker, instead of milliseconds. Linux often queues a thread that a
+/// local packet wakes behind the busy sender, until that one's slice ends. The share of the CPU does not change. It
+/// needs Linux 6.12, and leaves a thread with a scheduling policy other than the default alone.
+pub fn shorten_time_slice() {
+    #[cfg(target_os = "linux")]
+    {
+        const TIME_SLICE_NANOSECONDS: u64 = 300_000;
+        // SAFETY: zero is valid for every field, and each call accesses at most `size_of::<sched_attr>()` bytes.
+        unsafe {
+            let mut attributes: libc::sched_attr = std::mem::zeroed();
+            let status =
+                libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_of::<libc::sched_attr>(), 0);
+            if status == 0 && attributes.sched_policy == libc::SCHED_OTHER as u32 {
+                attributes.sched_runtime = TIME_SLICE_NANOSECONDS;
+                libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+            }
+        }
+    }
+}
+
 /// Raises the soft limit on file descriptors as far as allowed and returns it. Windows has none: `u64::MAX`.
 pub fn raise_descriptor_limit() -> io::Result<u64> {
     #[cfg(unix)]

@@ -140,6 +140,8 @@ fn run_multi_threaded<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
 }
 
 fn run_task<T>(builder: &mut tokio::runtime::Builder, task: impl Future<Output = Result<T>>) -> Result<T> {
+    // The threads that start later inherit it.
+    weir_transport::platform::shorten_time_slice();
     let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(task);
     // Dropping the runtime would wait for blocking calls, such as a DNS lookup or a read of standard input.
