@@ -287,6 +287,11 @@ impl Directory {
     /// Decides whether the holder of `signed` may use the network. The caller checks possession of the keys.
     pub fn admit(&self, signed: &SignedCredential, now: UnixSeconds) -> Result<(), AdmissionError> {
         signed.verify(&self.head.chain)?;
+        self.admit_verified(signed, now)
+    }
+
+    /// Like [`Self::admit`], for a credential whose signature this directory has already accepted.
+    pub fn admit_verified(&self, signed: &SignedCredential, now: UnixSeconds) -> Result<(), AdmissionError> {
         if now >= signed.credential.expires_at {
             return Err(AdmissionError::Expired);
         }

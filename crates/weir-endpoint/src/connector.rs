@@ -194,7 +194,8 @@ impl Worker for ConnectorWorker {
     fn record_load(&mut self, cpu_percent: u8) {
         let Endpoint { node, state, clock, .. } = &mut self.endpoint;
         node.set_cpu_percent(cpu_percent);
-        self.heap_trimmer.record_usage(clock.now(), node.engine().budget().reserved());
+        let object_count = node.session_count() + node.engine().circuit_count();
+        self.heap_trimmer.record_usage(clock.now(), node.engine().budget().reserved(), object_count);
         node.set_unix_time(weir_runtime::get_unix_seconds());
         node.directory().iter().for_each(|directory| weir_runtime::publish_directory(&state.directory, directory));
         if let Some(CloseReason::Refused(AdmissionError::Expired | AdmissionError::RetiredKey)) = node.take_refusal() {

@@ -119,7 +119,8 @@ async fn run_housekeeping(
     let (clock, mut heap_trimmer) = (Clock::default(), HeapTrimmer::default());
     loop {
         tokio::time::sleep(HOUSEKEEPING_INTERVAL).await;
-        heap_trimmer.record_usage(clock.now(), shared.budget().reserved());
+        let object_count = workers.iter().map(WorkerHandle::get_object_count).sum();
+        heap_trimmer.record_usage(clock.now(), shared.budget().reserved(), object_count);
         shared.set_unix_time(weir_runtime::get_unix_seconds());
         shared.set_cpu_percent(workers.iter().map(WorkerHandle::get_cpu_percent).max().unwrap_or(0));
         shared.get_directory().iter().for_each(|directory| weir_runtime::publish_directory(&directories, directory));

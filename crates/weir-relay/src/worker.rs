@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicU8, Ordering::Relaxed},
+        atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed},
     },
     task::Context,
 };
@@ -22,12 +22,20 @@ pub(crate) struct RelayWorker {
     pub relay: Relay,
     pub driver: LinkDriver,
     pub clock: Clock,
-    cpu_percent: Arc<AtomicU8>,
+    load: Arc<Load>,
+}
+
+/// What a worker reports about once a second.
+#[derive(Default)]
+struct Load {
+    cpu_percent: AtomicU8,
+    /// Links and circuits.
+    object_count: AtomicUsize,
 }
 
 pub(crate) struct WorkerHandle {
     pub handle: Handle<RelayWorker>,
-    cpu_percent: Arc<AtomicU8>,
+    load: Arc<Load>,
 }
 
 impl WorkerHandle {
@@ -46,17 +54,21 @@ impl WorkerHandle {
             dial_runtime: tokio::runtime::Handle::current(),
             reservation: (shared.budget().create_reservation(), handshake_bytes),
         });
-        let (relay, cpu_percent) = (Relay::new(shared.clone(), index, rand::random()), Arc::<AtomicU8>::default());
-        let worker = RelayWorker { relay, driver, clock: clock.clone(), cpu_percent: cpu_percent.clone() };
+        let (relay, load) = (Relay::new(shared.clone(), index, rand::random()), Arc::<Load>::default());
+        let worker = RelayWorker { relay, driver, clock: clock.clone(), load: load.clone() };
         let (handle, commands) = create_channel();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let thread = std::thread::Builder::new().name(format!("weir-worker-{index}"));
         thread.spawn(move || runtime.block_on(run_worker(worker, commands)))?;
-        Ok(Self { handle, cpu_percent })
+        Ok(Self { handle, load })
     }
 
     pub fn get_cpu_percent(&self) -> u8 {
-        self.cpu_percent.load(Relaxed)
+        self.load.cpu_percent.load(Relaxed)
+    }
+
+    pub fn get_object_count(&self) -> usize {
+        self.load.object_count.load(Relaxed)
     }
 }
 
@@ -84,6 +96,7 @@ impl Worker for RelayWorker {
     }
 
     fn record_load(&mut self, cpu_percent: u8) {
-        self.cpu_percent.store(cpu_percent, Relaxed);
+        self.load.cpu_percent.store(cpu_percent, Relaxed);
+        self.load.object_count.store(self.driver.link_count() + self.relay.circuit_count(), Relaxed);
     }
 }

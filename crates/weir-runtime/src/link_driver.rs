@@ -108,6 +108,10 @@ impl LinkDriver {
         self.deferred_until
     }
 
+    pub fn link_count(&self) -> usize {
+        self.links.len()
+    }
+
     /// Why the last dial failed, unless one has succeeded since.
     pub fn last_dial_error(&self) -> Option<&DialError> {
         self.last_dial_error.as_ref()

@@ -1,6 +1,7 @@
 //! The connector: the last hop of every circuit, and the endpoint that faces the services.
 
 mod attachments;
+mod retired;
 mod services;
 mod sessions;
 
@@ -17,6 +18,7 @@ use weir_directory::{Directory, DirectoryError, Identity, Name, Scope, UnixSecon
 pub use self::services::ServiceLimits;
 use self::{
     attachments::Attachments,
+    retired::RetiredSessions,
     services::Services,
     sessions::{CircuitState, ClientState, LostCircuits, SessionState},
 };
@@ -80,6 +82,7 @@ pub struct Connector {
     services: Services,
     circuits: SecondaryMap<CircuitKey, CircuitState>,
     sessions: SecondaryMap<SessionKey, SessionState>,
+    retired_sessions: RetiredSessions,
     clients: BTreeMap<Name, ClientState>,
     /// Circuits that wait for their handshake: first those that streams are waiting on, then standbys.
     handshake_queues: [VecDeque<CircuitKey>; 2],
@@ -115,6 +118,7 @@ impl Connector {
             services: Services::default(),
             circuits: SecondaryMap::new(),
             sessions: SecondaryMap::new(),
+            retired_sessions: RetiredSessions::default(),
             clients: BTreeMap::new(),
             handshake_queues: Default::default(),
             handshake_quota: HandshakeQuota::default(),
@@ -147,6 +151,10 @@ impl Connector {
 
     pub fn is_synchronized(&self) -> bool {
         self.is_synchronized
+    }
+
+    pub fn session_count(&self) -> usize {
+        self.sessions.len()
     }
 
     pub fn set_unix_time(&mut self, unix_time: UnixSeconds) {

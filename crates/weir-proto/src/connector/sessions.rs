@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, collections::VecDeque, sync::Arc, time::Duratio
 
 use weir_directory::{AdmissionError, Name, Role, SignedCredential};
 
-use super::Connector;
+use super::{Connector, retired::RetiredSession};
 use crate::{
     Instant,
     endpoint::{
@@ -74,6 +74,8 @@ pub(super) struct LostCircuits {
 #[derive(Default)]
 pub(super) struct ClientState {
     sessions: BTreeMap<[u8; 16], SessionKey>,
+    /// The last credential whose signature was checked, and the version of the directory that it was checked with.
+    verified_credential: Option<(Arc<SignedCredential>, u64)>,
     circuit_count: usize,
     pub stream_count: usize,
 }
@@ -126,19 +128,26 @@ impl Connector {
         let (responder, payload) = Responder::start(CONNECTOR_HOP_INDEX, &self.static_key, request, &mut self.rng)?;
         let Introduction { signed_credential: signed, session } =
             weir_directory::decode(&payload).ok_or(Violation::HandshakeFailed)?;
+        let directory = self.directory.as_ref().ok_or(Reason::Busy)?;
+        let verified = self.clients.get(&signed.credential.name).and_then(|it| it.verified_credential.clone());
+        let verified = verified.filter(|(known, version)| **known == signed && *version == directory.version());
+        let (is_verified, signed) = (verified.is_some(), verified.map_or_else(|| Arc::new(signed), |(known, _)| known));
         let credential = &signed.credential;
         let verdict = if responder.remote_key() != Some(&credential.keys.agreement) {
             Err(AdmissionError::KeyMismatch)
         } else if credential.role != Role::Client {
             Err(AdmissionError::WrongRole)
+        } else if is_verified {
+            directory.admit_verified(&signed, self.unix_time)
         } else {
-            self.directory.as_ref().ok_or(Reason::Busy)?.admit(&signed, self.unix_time)
+            directory.admit(&signed, self.unix_time)
         };
         if let Err(error) = verdict {
             tracing::warn!(event = "client_refused", peer = %credential.name, reason = %error);
             return Err(Reason::Refused(error));
         }
         let client = self.clients.entry(credential.name.clone()).or_default();
+        client.verified_credential = Some((signed.clone(), directory.version()));
         if client.circuit_count >= self.config.max_circuits_per_identity {
             return Err(Reason::IdentityLimit);
         }
@@ -148,7 +157,7 @@ impl Connector {
         let circuit = &mut self.engine.circuits[key];
         circuit.layers = vec![layer];
         self.links.send_created(circuit.attachment, &reply);
-        self.circuits.insert(key, CircuitState::Established(Arc::new(signed)));
+        self.circuits.insert(key, CircuitState::Established(signed));
         if let Some(session) = session {
             self.sessions[session].record_circuit(key, |other| self.engine.circuits.contains_key(other));
             self.report_interruption(now, session);
@@ -202,11 +211,20 @@ impl Connector {
         let client = self.clients.entry(name.clone()).or_default();
         let key = match client.sessions.get(&id) {
             Some(&key) => key,
-            None if !is_new => return Ok(None),
-            None if client.sessions.len() >= 4 * self.config.max_circuits_per_identity => {
-                return Err(Reason::IdentityLimit);
+            None => {
+                let retired = self.retired_sessions.take(name, id);
+                if retired.is_none() && !is_new {
+                    return Ok(None);
+                }
+                let session_count = client.sessions.len() + self.retired_sessions.count_sessions(name);
+                if session_count >= 4 * self.config.max_circuits_per_identity {
+                    return Err(Reason::IdentityLimit);
+                }
+                let key = self.engine.create_session(id, Some(name.clone()));
+                retired.into_iter().for_each(|retired| retired.restore(&mut self.engine.sessions[key]));
+                client.sessions.insert(id, key);
+                key
             }
-            None => *client.sessions.entry(id).or_insert(self.engine.create_session(id, Some(name.clone()))),
         };
         let recent_circuits = self.sessions.get(key).map(|state| state.recent_circuits).unwrap_or_default();
         let mut state = SessionState {
@@ -390,18 +408,21 @@ impl Connector {
             false => is_directory_expired.then_some(AdmissionError::DirectoryExpired),
         });
         let retention = self.config.roaming_timeout + SESSION_RETENTION;
-        self.clients.retain(|_, client| {
+        let mut retired = Vec::new();
+        self.clients.retain(|name, client| {
             client.sessions.retain(|_, &mut key| {
                 let session = &self.engine.sessions[key];
-                let is_unused = session.circuit.is_none() && session.streams.is_empty();
-                let is_expired = is_unused && now - self.sessions[key].last_used_at > retention;
-                if is_expired {
+                let is_unused =
+                    session.circuit.is_none() && session.streams.is_empty() && session.interruption.is_none();
+                if is_unused {
+                    retired.push(RetiredSession::new(name, session, self.sessions[key].last_used_at + retention));
                     self.engine.sessions.remove(key);
                     self.sessions.remove(key);
                 }
-                !is_expired
+                !is_unused
             });
             !client.sessions.is_empty() || client.circuit_count > 0 || client.stream_count > 0
         });
+        self.retired_sessions.update(now, retired);
     }
 }
