@@ -33,7 +33,7 @@ const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(600);
 /// other sessions' keystrokes at the connector. See `journal/failover-storm.md`.
 const IDLE_MOVE_SPREAD: Duration = Duration::from_millis(900);
 /// A session is idle if it received nothing for this long before the failure, and has nothing to deliver.
-const IDLE_THRESHOLD: Duration = Duration::from_secs(2);
+const IDLE_THRESHOLD: Duration = Duration::from_millis(250);
 
 /// Returns the earliest time of the failure behind a teardown that has just crossed `link`, through any queue on it.
 pub(super) fn date_teardown(now: Instant, link: &Link<CircuitKey>, teardown: &Teardown) -> Instant {
@@ -183,7 +183,8 @@ impl Client {
         let is_disjoint = standby.is_some_and(|path| path.relays.iter().all(|it| !state.relays.contains(it)));
         if is_disjoint && failed_at - session.received_at > IDLE_THRESHOLD {
             let slack = (failed_at + RESUME_TIMEOUT) - (now + 3 * session.rtt);
-            state.move_at = now + IDLE_MOVE_SPREAD.min(slack / 3).mul_f64(self.rng.random());
+            // The rate of moves rises from zero, as the TCP windows of lightly used links have to.
+            state.move_at = now + IDLE_MOVE_SPREAD.min(slack / 3).mul_f64(self.rng.random::<f64>().sqrt());
         }
     }
 

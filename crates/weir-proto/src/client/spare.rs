@@ -71,8 +71,9 @@ impl Client {
             && now - state.stage_started_at > expected_time + STALL_MARGIN.max(link.rtt())
     }
 
-    /// A standby cannot always avoid the regions of the active path. If it has failed with one of them, its idle links
-    /// would show that too late, so an unanswered `Activate` starts a build.
+    /// A standby cannot always avoid the relays and regions of the active path. If it has failed with one of them, its
+    /// idle links would show that too late. So a build races an `Activate` through the silent relay at once, and one
+    /// through its region when the answer is late.
     pub(super) fn check_activation(&mut self, now: Instant, key: SessionKey) {
         let (session, state) = (&self.engine.sessions[key], &self.sessions[key]);
         let (Some(interruption), Some(sent_at), Some(path)) =
@@ -80,13 +81,16 @@ impl Client {
         else {
             return;
         };
-        let failed_region = interruption.cause.neighbor.as_ref().and_then(|relay| self.get_region(relay));
-        if !state.is_activation_stalled
-            && now - sent_at > session.rtt + ACTIVATION_MARGIN
-            && !interruption.cause.silence().is_zero()
-            && path.relays.iter().any(|relay| self.get_region(relay) == failed_region)
-            && self.directory.contents().regions.iter().nth(1).is_some()
-        {
+        let Some(silent_relay) = interruption.cause.neighbor.as_ref().filter(|_| interruption.cause.silence_ms > 0)
+        else {
+            return;
+        };
+        // A circuit that is activated again has revived, and nothing suggests that a build would be faster.
+        let has_revived = state.silent_circuit.is_some_and(|(circuit, _)| Some(circuit) == session.circuit);
+        let is_region_suspect = now - sent_at > session.rtt + ACTIVATION_MARGIN
+            && path.relays.iter().any(|relay| self.get_region(relay) == self.get_region(silent_relay))
+            && self.directory.contents().regions.iter().nth(1).is_some();
+        if !state.is_activation_stalled && (is_region_suspect || (path.relays.contains(silent_relay) && !has_revived)) {
             let state = &mut self.sessions[key];
             (state.is_activation_stalled, state.backoff) = (true, Backoff::default());
         }

@@ -100,6 +100,45 @@ fn streams_resume_among_four_relays_when_one_cannot_hear() -> TestResult {
     Ok(())
 }
 
+/// A second entry that replaces a failed one can be on the active paths already. Its idle link would show its failure
+/// too late for a build over a 150 ms path.
+#[test]
+fn streams_resume_within_3600_ms_when_their_standby_starts_at_the_failed_relay() -> TestResult {
+    let mut exposed_count = 0;
+    for seed in 0..2 * PHASE_COUNT {
+        let mut topology = create_topology(5);
+        for (index, relay) in (0..).zip(topology.select_hosts(Role::Relay)) {
+            topology.set_access_link(relay, AccessLink::new(1 << 30, millis(1) * index / 4));
+        }
+        topology.set_access_link(topology.select_hosts(Role::Connector)[0], AccessLink::new(1 << 30, millis(50)));
+        let (mut simulation, client) = start_client(topology, AccessLink::new(1 << 26, millis(90)), seed)?;
+        let plan = StreamPlan { start_delay: seconds(2), ..StreamPlan::keystrokes(client, 0, seconds(60), 2) };
+        let add_stream = |isolation_key| simulation.add_stream(StreamPlan { isolation_key, ..plan.clone() });
+        let handles: Vec<_> = (0..10).map(add_stream).collect();
+        simulation.run_for(seconds(6))?;
+        simulation.inject_fault(Fault::Crash(find_second_entry(&simulation, handles[0])))?;
+        simulation.run_for(seconds(16) + PHASE_STEP * seed)?;
+        let relay = find_second_entry(&simulation, handles[0]);
+        let exposed: Vec<_> = handles.iter().filter(|&&it| simulation.get_path(it).unwrap().contains(&relay)).collect();
+        simulation.inject_fault(Fault::Pause(relay))?;
+        simulation.run_for(millis(3600))?;
+        exposed_count += exposed.len();
+        for &handle in exposed {
+            let end = simulation.get_stream(handle).client.as_ref().unwrap();
+            assert_eq!(count_reports(end, ReportKind::Resumed), 1, "seed {seed}");
+        }
+    }
+    assert!(exposed_count > 0);
+    Ok(())
+}
+
+fn find_second_entry(simulation: &Simulation, handle: StreamHandle) -> HostId {
+    let has_client =
+        |relay| simulation.get_relay_workers(relay).any(|it| it.collect_statistics().client_link_count > 0);
+    let relays = simulation.topology().select_hosts(Role::Relay);
+    relays.into_iter().find(|&relay| has_client(relay) && relay != simulation.get_path(handle).unwrap()[0]).unwrap()
+}
+
 #[test]
 fn an_entry_that_fails_just_after_the_first_open_is_reported_within_2800_ms() -> TestResult {
     for phase in 1..=PHASE_COUNT {
