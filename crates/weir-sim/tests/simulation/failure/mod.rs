@@ -3,6 +3,7 @@
 //! The simulator itself checks the deadlines, and that no stream off the failed relay is interrupted.
 
 mod timing;
+mod worldwide;
 
 use weir_directory::Role;
 use weir_proto::{endpoint::ReportKind, relay::Relay, wire::Outcome};
