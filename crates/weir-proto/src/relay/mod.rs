@@ -32,7 +32,7 @@ use crate::{
     Instant, Node,
     handshake_quota::HandshakeQuota,
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning, WaitCounts},
-    wire::{CloseReason, Notice, Teardown},
+    wire::{CELL_SIZE, CloseReason, Notice, Teardown},
 };
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -140,6 +140,8 @@ pub struct Relay {
     is_draining: bool,
     tick_at: Instant,
     sweep_at: Instant,
+    /// The forwarder's count at the last sweep.
+    swept_cell_count: u64,
 }
 
 impl Relay {
@@ -163,6 +165,7 @@ impl Relay {
             is_draining: false,
             tick_at: Instant::ZERO,
             sweep_at: Instant::ZERO,
+            swept_cell_count: 0,
             shared,
         }
     }
@@ -219,7 +222,10 @@ impl Relay {
         }
         self.evict_stalled_circuits(now);
         if now >= self.sweep_at {
-            self.sweep_at = now + SWEEP_INTERVAL;
+            let cell_count = self.forwarder.forwarded_cell_count - self.swept_cell_count;
+            let interval = now - self.sweep_at + SWEEP_INTERVAL;
+            self.shared.record_forwarding(self.worker_index, cell_count * CELL_SIZE as u64, interval);
+            (self.sweep_at, self.swept_cell_count) = (now + SWEEP_INTERVAL, self.forwarder.forwarded_cell_count);
             self.sweep_links(now);
             self.forwarder.release_idle_memory(&mut self.circuits);
         }

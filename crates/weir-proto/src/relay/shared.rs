@@ -42,11 +42,14 @@ pub struct RelayShared {
     is_draining: AtomicBool,
     unix_time: AtomicU64,
     cpu_percent: AtomicU8,
+    /// By worker: the share of its part of `bandwidth_limit` that it has lately used.
+    bandwidth_percents: Box<[AtomicU8]>,
 }
 
 impl RelayShared {
     pub fn new(now: Instant, identity: Arc<Identity>, directory: Option<Directory>, config: RelayConfig) -> Arc<Self> {
         Arc::new(Self {
+            bandwidth_percents: (0..config.worker_count).map(|_| AtomicU8::new(0)).collect(),
             name: identity.name().clone(),
             static_key: StaticKey::new(identity.keys.agreement),
             identity,
@@ -146,10 +149,20 @@ impl RelayShared {
         self.cpu_percent.store(percent, Relaxed);
     }
 
-    pub(super) fn get_load_percent(&self) -> u8 {
+    /// A worker has forwarded `byte_count` bytes in the last `interval`.
+    pub(super) fn record_forwarding(&self, worker_index: u8, byte_count: u64, interval: Duration) {
+        let Some(limit) = self.config.bandwidth_limit else { return };
+        let capacity = limit as f64 / f64::from(self.config.worker_count) * interval.as_secs_f64();
+        let percent = (100.0 * byte_count as f64 / capacity).min(100.0) as u8;
+        self.bandwidth_percents[usize::from(worker_index)].store(percent, Relaxed);
+    }
+
+    /// The use of the scarcest resource, which clients weigh when they choose a path.
+    pub fn get_load_percent(&self) -> u8 {
         // Admission stops at three quarters of the budget.
         let memory_percent = (u32::from(self.budget().used_percent()) * 4 / 3).min(100) as u8;
-        memory_percent.max(self.cpu_percent.load(Relaxed))
+        let percents = self.bandwidth_percents.iter().chain([&self.cpu_percent]);
+        percents.map(|percent| percent.load(Relaxed)).fold(memory_percent, u8::max)
     }
 
     /// Decides whether a dialer that proved `tls_key` may have a link. It verifies a signature, so a driver calls it

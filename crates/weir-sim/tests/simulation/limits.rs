@@ -6,7 +6,9 @@ use weir_proto::{
     link::WaitCounts,
     wire::{CloseReason, Outcome, Reason},
 };
-use weir_sim::{AccessLink, Expectation, Failure, Fault, HostId, Simulation, StreamPlan, Topology, get_service_name};
+use weir_sim::{
+    AccessLink, Expectation, Failure, Fault, HostId, Simulation, Source, StreamPlan, Topology, get_service_name,
+};
 
 use crate::{
     credit::disable_pacing,
@@ -92,6 +94,21 @@ fn a_link_beyond_an_identitys_limit_replaces_its_quietest_one() -> TestResult {
     let mut peers = [(); 3].map(|()| RawClient::connect_as_host(&mut simulation, host));
     peers.iter_mut().for_each(|peer| peer.await_replies(&mut simulation));
     assert_eq!(peers.map(|peer| peer.close_reason), [Some(CloseReason::Replaced), None, None]);
+    Ok(())
+}
+
+#[test]
+fn a_relays_load_includes_its_use_of_the_bandwidth_limit() -> TestResult {
+    let mut topology = create_topology(3);
+    topology.relay_config.bandwidth_limit = Some(1_000_000);
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    let source = Source::Periodic { size: 47_000, interval: millis(100), count: 50 };
+    simulation.add_stream(StreamPlan::new(client, 0, Source::Bytes(0), source));
+    let get_mean_load = |it: &Simulation| sum_over_relays(it, |relay| relay.shared().get_load_percent().into()) / 3;
+    simulation.run_for(seconds(4))?;
+    assert!((45..60).contains(&get_mean_load(&simulation)), "{}", get_mean_load(&simulation));
+    simulation.run_for(seconds(4))?;
+    assert!(get_mean_load(&simulation) < 5);
     Ok(())
 }
 
