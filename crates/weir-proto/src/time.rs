@@ -1,8 +1,7 @@
 //! Protocol time, deadline queues and retry backoff.
 
 use std::{
-    cmp::Reverse,
-    collections::BinaryHeap,
+    collections::BTreeSet,
     ops::{Add, Sub},
     time::Duration,
 };
@@ -71,12 +70,13 @@ impl Sub for Instant {
 /// so an owner that fires must compute and schedule its next deadline again.
 #[derive(Debug)]
 pub(crate) struct TimerQueue<K> {
-    heap: BinaryHeap<Reverse<(Instant, K)>>,
+    /// Unlike a binary heap, a B-tree removes consecutive entries from the same cache lines.
+    entries: BTreeSet<(Instant, K)>,
 }
 
 impl<K: Ord + Copy> Default for TimerQueue<K> {
     fn default() -> Self {
-        Self { heap: BinaryHeap::new() }
+        Self { entries: BTreeSet::new() }
     }
 }
 
@@ -84,12 +84,12 @@ impl<K: Ord + Copy> TimerQueue<K> {
     pub fn schedule(&mut self, key: K, queued_deadline: &mut Instant, deadline: Instant) {
         if deadline < *queued_deadline {
             *queued_deadline = deadline;
-            self.heap.push(Reverse((deadline, key)));
+            self.entries.insert((deadline, key));
         }
     }
 
     pub fn next_deadline(&self) -> Instant {
-        self.heap.peek().map_or(Instant::NEVER, |Reverse((deadline, _))| *deadline)
+        self.entries.first().map_or(Instant::NEVER, |&(deadline, _)| deadline)
     }
 
     /// The entry is stale unless its deadline equals the one that its owner stores.
@@ -97,7 +97,7 @@ impl<K: Ord + Copy> TimerQueue<K> {
         if self.next_deadline() > now {
             return None;
         }
-        self.heap.pop().map(|Reverse(entry)| entry)
+        self.entries.pop_first()
     }
 }
 

@@ -200,6 +200,8 @@ pub struct Link<T> {
     schedulers: [Scheduler<Slot>; 2],
     /// Lanes that wait for link credit, in order of arrival.
     parked: [VecDeque<Slot>; 2],
+    /// False only if no lane has cells or has sent any recently. Periodic work then leaves the circuits uncached.
+    has_active_lanes: bool,
     congestion: CongestionController,
     bulk_limit: BulkLimit,
     bulk_connection: BulkConnection,
@@ -243,6 +245,7 @@ impl<T: Copy> Link<T> {
             receiver: LinkReceiver::new(options.credit),
             schedulers: Default::default(),
             parked: Default::default(),
+            has_active_lanes: false,
             congestion: CongestionController::new(),
             bulk_limit: BulkLimit::None,
             bulk_connection: BulkConnection::default(),
@@ -444,14 +447,8 @@ impl<T: Copy> Link<T> {
         self.control.reclaim = self.receiver.get_reclaim_target();
         // A sender cannot return a grant that it never heard of.
         self.control.link_credit |= self.control.reclaim.is_some();
-        // Probes are skipped while earlier control is unsent, which bounds the queue when the peer does not read.
-        if self.circuit_control.iter().all(|(_, control)| matches!(control, CircuitControl::Credit(_))) {
-            self.probe_blocked_lanes();
-        }
-        for state in self.circuits.iter_mut().map(|(_, circuit)| &mut circuit.lanes[Lane::Bulk as usize]) {
-            if !state.has_cells {
-                state.recent_cell_count = state.recent_cell_count.saturating_sub(BURST_SIZE);
-            }
+        if self.has_active_lanes {
+            self.review_lanes();
         }
         let circuits = &self.circuits;
         let is_live = |slot: &Slot| circuits.get(slot.index as usize).is_some_and(|circuit| circuit.id == slot.id);
@@ -463,6 +460,20 @@ impl<T: Copy> Link<T> {
         if self.circuits.is_empty() && self.circuits.capacity() > 4 {
             (self.circuits, self.indexes_by_id) = Default::default();
             (self.schedulers, self.parked, self.circuit_control) = Default::default();
+        }
+    }
+
+    fn review_lanes(&mut self) {
+        // Probes are skipped while earlier control is unsent, which bounds the queue when the peer does not read.
+        if self.circuit_control.iter().all(|(_, control)| matches!(control, CircuitControl::Credit(_))) {
+            self.probe_blocked_lanes();
+        }
+        self.has_active_lanes = false;
+        for [interactive, bulk] in self.circuits.iter_mut().map(|(_, circuit)| &mut circuit.lanes) {
+            if !bulk.has_cells {
+                bulk.recent_cell_count = bulk.recent_cell_count.saturating_sub(BURST_SIZE);
+            }
+            self.has_active_lanes |= interactive.has_cells || bulk.has_cells || bulk.recent_cell_count > 0;
         }
     }
 

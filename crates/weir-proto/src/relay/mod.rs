@@ -190,6 +190,7 @@ impl Relay {
         };
         let known_attachment_count = self.shared.statuses.lock().iter().map(count_attachments).sum();
         let unspent_cells: u64 = self.links.iter().map(|(_, link)| link.get_credit_balance().outstanding).sum();
+        let circuits = self.circuits.values().take_while(|_| self.forwarder.queued_cell_count > 0);
         RelayStatistics {
             known_attachment_count,
             link_reserved_bytes: unspent_cells as usize * crate::link::credit::CELL_COST
@@ -202,7 +203,7 @@ impl Relay {
             client_link_count: self.link_states.len() - self.infrastructure_links.len(),
             other_link_count: self.infrastructure_links.len(),
             queued_cell_count: self.forwarder.queued_cell_count,
-            largest_circuit_cell_count: self.circuits.values().map(|it| it.count_queued_cells()).max().unwrap_or(0),
+            largest_circuit_cell_count: circuits.map(|it| it.count_queued_cells()).max().unwrap_or(0),
             pending_handshake_count: self.handshake_queues.iter().map(VecDeque::len).sum(),
             forwarded_cell_count: self.forwarder.forwarded_cell_count,
             waiting: self.links.count_waiting(),

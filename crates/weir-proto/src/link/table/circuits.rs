@@ -71,6 +71,7 @@ impl<T: Copy> LinkTable<T> {
         if std::mem::replace(&mut state.has_cells, true) {
             return;
         }
+        link.has_active_lanes = true;
         if !std::mem::replace(&mut state.is_scheduled, true) {
             link.schedulers[lane as usize].push_sparse(slot);
         }
