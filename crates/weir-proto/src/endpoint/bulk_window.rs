@@ -81,9 +81,6 @@ impl BulkWindow {
         if self.size < INITIAL_SIZE && now - self.limited_at > self.get_target_delay() + RESTART_DELAY {
             self.size = INITIAL_SIZE;
         }
-        if cfg!(feature = "drain-rate-windows") {
-            return None;
-        }
         self.sent += 1;
         let (unrequested, in_flight) = (self.sent - self.requested, self.count_in_flight());
         if in_flight >= self.size {

@@ -151,9 +151,7 @@ impl LaneSender {
     }
 
     fn count_lane_credit(&self, link: &LinkSender, lane: Lane) -> u64 {
-        let is_explicit = cfg!(feature = "drain-rate-windows") && lane == Lane::Bulk && self.limit > 0;
-        let implied_window = if is_explicit { 0 } else { get_lane_initial_window(link.initial_window, lane) };
-        self.limit.max(self.freed + implied_window).saturating_sub(self.sent)
+        self.limit.max(self.freed + get_lane_initial_window(link.initial_window, lane)).saturating_sub(self.sent)
     }
 
     /// Returns how many cells in a row would get [`Permit::LinkCredit`].
@@ -296,13 +294,6 @@ impl LaneReceiver {
             .min(link.policy.pool.count_spare_cells(Use::EarnedWindow) / 8)
             // The floor comes on top of the window.
             .min(link.policy.get_max_window(lane) - 1);
-        if cfg!(feature = "drain-rate-windows") && lane == Lane::Bulk {
-            // A lane with a standing queue gets two turns of the scheduler, and any other the initial window.
-            let window = window.max(link.initial_window.min(if self.held() > 0 { 16 } else { u64::MAX }));
-            self.limit = self.limit.max(self.freed + window);
-            (self.report_at, self.report_slack) = (self.freed + (window / 4).max(1), 0);
-            return (self.freed, self.limit);
-        }
         self.limit = self.limit.max(self.freed + window);
         let quarter_window = window.max(get_lane_initial_window(link.initial_window, lane)) / 4;
         (self.report_at, self.report_slack) = (self.freed + quarter_window.max(1), quarter_window as u32);
