@@ -138,6 +138,12 @@ fn measure_shares(direction: &'static str) {
         let format_lowest = |streams: &Vec<weir_load::report::StreamReport>| {
             format!("{:.3}", streams.iter().map(|it| it.goodput_mbit_s / share_mbit).fold(f64::MAX, f64::min))
         };
+        let rates: Vec<_> = streams.iter().flatten().map(|it| it.goodput_mbit_s).collect();
+        let (lowest_rate, total_rate) = (rates.iter().copied().fold(f64::MAX, f64::min), rates.iter().sum::<f64>());
+        println!(
+            "measured goodput {direction}: {total_rate:.1} Mbit/s in all, the lowest has {:.3} of an equal part",
+            lowest_rate * rates.len() as f64 / total_rate
+        );
         println!(
             "measured shares {direction}: lowest at each RTT [{}], mean {:.3}, busy {:.3}, longest pause {:.0} ms, \
              added p99 {:.1?} ms, relay CPU {:.1}%, {}",
@@ -163,6 +169,39 @@ fn measure_download_shares() {
 #[ignore = "a measurement"]
 fn measure_upload_shares() {
     measure_shares("up");
+}
+
+/// Times 10 KB replies beside four downloads of the same session, once those have run for 30 s.
+fn measure_replies_beside_a_backlog(rate_mbit: f64, rtt_ms: u64, request_rate: f64) {
+    run_scenario(&get_one_link_arguments(), |mut scenario| {
+        let config = create_link_config(rate_mbit, rtt_ms).with_queue_time(Duration::from_secs(1));
+        let link = scenario.add_access_link(0, config);
+        let downloads = scenario.start_load(0, "--bulk 4 --direction down --timeout 120s");
+        thread::sleep(Duration::from_secs(30));
+        link.reverse.reset_statistics();
+        let options = format!("--request-rate {request_rate} --reply-size 10kB --skew 0 --timeout 120s");
+        let requests = scenario.start_load(0, &options);
+        let peaks = sample_relay_peaks(&scenario, Duration::from_secs(40));
+        println!(
+            "measured replies beside a backlog at {rate_mbit} Mbit/s: {}; busy {:.2}, {} bytes in one circuit",
+            format_requests(&requests.assert_success()),
+            link.reverse.get_statistics().get_utilization(),
+            peaks["largest_circuit_bytes"],
+        );
+        downloads.abort();
+    });
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_replies_beside_a_backlog_at_128_kbit() {
+    measure_replies_beside_a_backlog(0.128, 600, 0.2);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_replies_beside_a_backlog_at_1_mbit() {
+    measure_replies_beside_a_backlog(1.0, 40, 1.0);
 }
 
 #[test]
