@@ -16,6 +16,8 @@ use crate::{
 pub(crate) const MIN_WINDOW: usize = 8 << 10;
 /// Covers a 100 KB reply while a quarter of the window is unreported.
 const INITIAL_WINDOW: usize = 160 << 10;
+/// For transfers once half of the budget is spent. At `MIN_WINDOW` every third cell needs an `Ack`.
+const REDUCED_WINDOW: usize = 32 << 10;
 const MAX_WINDOW: usize = 32 << 20;
 const MIN_SEND_BUFFER: usize = 4 << 10;
 /// Read ahead of the link by this much, so that reads are large.
@@ -135,7 +137,11 @@ impl Stream {
     /// Raises the receive limit as far as the drain rate justifies and the budget allows, and returns it.
     pub(super) fn grant_credit(&mut self, now: Instant, rtt: Duration) -> u64 {
         let budget = self.reservation.budget();
-        let idle_window = if budget.available() > budget.limit() / 2 { INITIAL_WINDOW } else { MIN_WINDOW };
+        let idle_window = match budget.available() {
+            available if available > budget.limit() / 2 => INITIAL_WINDOW,
+            available if available > budget.limit() / 4 && self.is_in_transfer => REDUCED_WINDOW,
+            _ => MIN_WINDOW,
+        };
         let affordable = (budget.available() + self.get_receive_commitment()) / 8;
         let estimate = self.estimator.update(now, self.receive.delivered(), rtt.max(MIN_RTT)) as usize;
         self.window = estimate.max(idle_window).min(affordable).clamp(MIN_WINDOW, MAX_WINDOW);
@@ -148,7 +154,9 @@ impl Stream {
 
     /// Whether the sender needs an `Ack` soon, for credit or to release its buffer.
     pub(super) fn is_ack_urgent(&self) -> bool {
-        let threshold = (self.window as u64 / 4).min(1 << 20);
+        // A window is this small only for lack of memory, where the cost of each `Ack` matters more than a full pipe.
+        let threshold =
+            if self.window <= REDUCED_WINDOW { self.window / 2 } else { (self.window / 4).min(1 << 20) } as u64;
         let new_credit = (self.receive.delivered() + self.window as u64).saturating_sub(self.receive.limit());
         (new_credit >= threshold && !self.receive.has_final_offset())
             || self.receive.get_ack().0.saturating_sub(self.acknowledged.0) >= 2 * threshold
