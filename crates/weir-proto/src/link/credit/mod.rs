@@ -26,10 +26,6 @@ const INITIAL_BULK_WINDOW: u64 = 160;
 const INITIAL_INTERACTIVE_WINDOW: u64 = 64;
 /// Windows are sized for at least this RTT, which covers batching and scheduling delay on a fast link.
 const MIN_RTT: Duration = Duration::from_millis(4);
-/// A window below this many cells costs more in system calls than in forwarding.
-const BATCH_SIZE: u64 = 16;
-const MIN_REPORT_DELAY: Duration = Duration::from_millis(10);
-const MAX_REPORT_DELAY: Duration = Duration::from_millis(250);
 
 /// One side's view of link credit, in cells.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -234,8 +230,6 @@ pub(super) struct LaneReceiver {
     report_at: u64,
     /// How far `freed` may pass `report_at` while the report waits for another write.
     report_slack: u32,
-    /// When a cell last arrived in the empty lane.
-    filled_at: Instant,
     estimator: WindowEstimator,
 }
 
@@ -252,7 +246,6 @@ impl LaneReceiver {
     /// Counting it would keep a small window small whenever credit takes longer to return than a ping does.
     pub fn skip_idle_time(&mut self, now: Instant, rtt: Duration) {
         if self.held() == 0 {
-            self.filled_at = now;
             self.estimator.finish_epoch(now, self.freed, rtt.max(MIN_RTT));
         }
     }
@@ -291,14 +284,6 @@ impl LaneReceiver {
         } else {
             (self.freed >= self.report_at).then_some(Urgency::NextWrite)
         }
-    }
-
-    /// Returns how long a bulk lane's report may wait for others. With windows of a few cells, a client's link would
-    /// otherwise need a write in each direction for each cell. A lane that drains at once is never delayed.
-    pub fn get_report_delay(&self, link: &LinkReceiver, now: Instant) -> Option<Duration> {
-        let window = link.initial_window.max(self.limit.saturating_sub(self.freed));
-        let is_starved = link.policy.is_capped && window < BATCH_SIZE.min(link.full_initial_window);
-        Some((now - self.filled_at).min(MAX_REPORT_DELAY)).filter(|&wait| is_starved && wait >= MIN_REPORT_DELAY)
     }
 
     /// Returns `freed` and `limit` for a `Credit` frame.
