@@ -36,6 +36,11 @@ impl TokenBucket {
         self.tokens -= byte_count as f64;
     }
 
+    /// Takes back bytes that were spent and not used.
+    pub fn refund(&mut self, byte_count: usize) {
+        self.tokens += byte_count as f64;
+    }
+
     pub fn clear(&mut self) {
         self.tokens = self.tokens.min(0.0);
     }

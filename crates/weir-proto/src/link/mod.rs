@@ -222,7 +222,6 @@ pub struct Link<T> {
     housekeeping_at: Instant,
     queued_deadline: Instant,
     is_transmit_queued: bool,
-    is_bandwidth_queued: bool,
 }
 
 impl<T: Copy> Link<T> {
@@ -262,7 +261,6 @@ impl<T: Copy> Link<T> {
             housekeeping_at: now,
             queued_deadline: Instant::NEVER,
             is_transmit_queued: false,
-            is_bandwidth_queued: false,
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{BulkLimit, CircuitControl, Connection, Link, Slot, credit::Permit, get_circuit, get_notice_bit};
 use crate::{
-    Instant, TokenBucket,
+    Instant,
     node::CellSource,
     time::to_u32,
     wire::{CELL_SIZE, Frame, Lane, RecordWriter, RunHeader},
@@ -28,41 +28,40 @@ pub enum Fill {
 }
 
 impl<T: Copy> Link<T> {
+    /// Returns the number of cells written. `allowance` is what the bandwidth limit leaves for bulk cells.
     pub(super) fn write_record(
         &mut self,
         now: Instant,
         connection: Connection,
         writer: &mut RecordWriter<'_>,
-        bandwidth: Option<&mut TokenBucket>,
+        allowance: usize,
         source: &mut impl CellSource<T>,
-    ) {
+    ) -> usize {
         match connection {
             Connection::Interactive => {
                 self.write_control(now, writer);
-                let cell_count = self.write_cells(now, Lane::Interactive, usize::MAX, writer, source);
+                let mut cell_count = self.write_cells(now, Lane::Interactive, usize::MAX, writer, source);
                 if cell_count > 0 {
                     self.congestion.record_interactive(cell_count * CELL_SIZE);
                 }
                 self.write_gossip(writer);
-                let mut bandwidth = bandwidth;
-                if let Some(bucket) = &mut bandwidth {
-                    bucket.spend(cell_count * CELL_SIZE);
-                }
                 if !self.bulk_connection.has_moved() {
-                    self.write_bulk_cells(now, writer, bandwidth, source);
+                    cell_count += self.write_bulk_cells(now, writer, allowance, source);
                 }
                 self.write_ping(now, writer);
+                cell_count
             }
             Connection::Bulk if self.bulk_connection.has_moved() => {
-                self.write_bulk_cells(now, writer, bandwidth, source);
+                let cell_count = self.write_bulk_cells(now, writer, allowance, source);
                 if std::mem::take(&mut self.bulk_connection.is_keepalive_due) && writer.is_empty() {
                     writer.write_frame(&Frame::Padding);
                 }
                 if !writer.is_empty() {
                     self.bulk_connection.record_sent(now, writer.len());
                 }
+                cell_count
             }
-            Connection::Bulk => {}
+            Connection::Bulk => 0,
         }
     }
 
@@ -194,22 +193,18 @@ impl<T: Copy> Link<T> {
         &mut self,
         now: Instant,
         writer: &mut RecordWriter<'_>,
-        mut bandwidth: Option<&mut TokenBucket>,
+        allowance: usize,
         source: &mut impl CellSource<T>,
-    ) {
+    ) -> usize {
         if self.select_lane(Lane::Bulk).is_none() {
             self.bulk_limit = BulkLimit::None;
-            return;
+            return 0;
         }
         let paced_count = if self.tuning.pacing { self.congestion.get_allowance(now) / CELL_SIZE } else { usize::MAX };
-        let limited_count = bandwidth.as_mut().map_or(usize::MAX, |bucket| bucket.refill(now) / CELL_SIZE);
-        let cell_count = self.write_cells(now, Lane::Bulk, paced_count.min(limited_count), writer, source);
+        let cell_count = self.write_cells(now, Lane::Bulk, paced_count.min(allowance), writer, source);
         if cell_count > 0 {
             self.congestion.record_bulk(now, cell_count * CELL_SIZE);
             self.bulk_connection.count_cells(cell_count as u32);
-            if let Some(bucket) = bandwidth {
-                bucket.spend(cell_count * CELL_SIZE);
-            }
         }
         self.bulk_limit = BulkLimit::None;
         if self.select_lane(Lane::Bulk).is_none() {
@@ -217,10 +212,11 @@ impl<T: Copy> Link<T> {
         } else if cell_count == paced_count {
             self.bulk_limit = BulkLimit::Pacing;
             self.congestion.record_limit(now, true);
-        } else if cell_count == limited_count {
+        } else if cell_count == allowance {
             self.bulk_limit = BulkLimit::Bandwidth;
             self.congestion.record_limit(now, false);
         }
+        cell_count
     }
 
     /// Returns the number of cells written.

@@ -97,6 +97,29 @@ fn a_link_beyond_an_identitys_limit_replaces_its_quietest_one() -> TestResult {
     Ok(())
 }
 
+/// No client can take more than a small part of the limit at once.
+#[test]
+fn many_slow_links_share_all_of_a_bandwidth_limit() -> TestResult {
+    const LIMIT: u64 = 20_000_000;
+    let mut topology = create_topology(3);
+    topology.relay_config.bandwidth_limit = Some(LIMIT);
+    let clients: Vec<_> = (0..150).map(|_| topology.add_client(0, AccessLink::new(4_000_000, millis(20)))).collect();
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    simulation.steps_per_conservation_check = 100;
+    clients.iter().for_each(|&client| _ = simulation.add_stream(StreamPlan::download(client, 0, 1 << 40)));
+    let mut read_counts = |duration| {
+        simulation.run_for(duration)?;
+        Ok(simulation.streams().iter().map(|stream| stream.count_read_bytes()).collect::<Vec<_>>())
+    };
+    let (first_counts, last_counts) = (read_counts(seconds(3))?, read_counts(seconds(2))?);
+    let rates: Vec<_> = last_counts.iter().zip(first_counts).map(|(last, first)| (last - first) / 2).collect();
+    let (total, lowest) = (rates.iter().sum::<u64>(), *rates.iter().min().unwrap());
+    // Cells carry 92% payload.
+    assert!((LIMIT * 85 / 100..LIMIT).contains(&total), "{total}");
+    assert!(lowest > total / 150 / 2, "{lowest} of {total}");
+    Ok(())
+}
+
 #[test]
 fn a_relays_load_includes_its_use_of_the_bandwidth_limit() -> TestResult {
     let mut topology = create_topology(3);

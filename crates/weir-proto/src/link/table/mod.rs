@@ -1,5 +1,6 @@
 //! All links of one node or worker, and the actions that the driver owes them.
 
+mod bandwidth;
 mod circuits;
 mod timers;
 
@@ -8,15 +9,15 @@ use std::{collections::VecDeque, time::Duration};
 use slotmap::{Key, KeyData, SlotMap};
 use weir_directory::{Directory, Name, Role, VerifyingKey};
 
-use self::timers::COARSE_TIMER_STEP;
+use self::{bandwidth::BandwidthLimiter, timers::COARSE_TIMER_STEP};
 use super::{
     BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, Peer, SocketState, WaitCounts, receive::Failure,
 };
 use crate::{
-    Instant, TokenBucket,
+    Instant,
     node::CellSource,
     time::{TimerQueue, to_u32},
-    wire::{CELL_SIZE, CloseReason, Frame, Gossip, Purpose, Reason, RecordWriter, Teardown, read_item},
+    wire::{CloseReason, Frame, Gossip, Lane, Purpose, Reason, RecordWriter, Teardown, read_item},
 };
 
 const BLOCKED_PING_INTERVAL: Duration = Duration::from_millis(5);
@@ -89,16 +90,12 @@ pub struct LinkTable<T> {
     timers: TimerQueue<LinkId>,
     silence_suppressed_until: Instant,
     timers_handled_at: Instant,
-    bandwidth: Option<TokenBucket>,
-    /// Links that wait for `bandwidth`, served in turn.
-    bandwidth_queue: VecDeque<LinkId>,
-    bandwidth_retry_at: Instant,
+    bandwidth: Option<BandwidthLimiter>,
 }
 
 impl<T: Copy> LinkTable<T> {
     /// `bandwidth_limit`, in bytes per second, covers the cells of all links together.
     pub fn new(bandwidth_limit: Option<u64>) -> Self {
-        let create_bucket = |rate| TokenBucket::new(rate as f64, (rate as f64 * 0.01).max(16.0 * CELL_SIZE as f64));
         Self {
             links: SlotMap::with_key(),
             actions: VecDeque::new(),
@@ -106,9 +103,7 @@ impl<T: Copy> LinkTable<T> {
             timers: TimerQueue::default(),
             silence_suppressed_until: Instant::ZERO,
             timers_handled_at: Instant::ZERO,
-            bandwidth: bandwidth_limit.map(create_bucket),
-            bandwidth_queue: VecDeque::new(),
-            bandwidth_retry_at: Instant::NEVER,
+            bandwidth: bandwidth_limit.map(BandwidthLimiter::new),
         }
     }
 
@@ -306,12 +301,11 @@ impl<T: Copy> LinkTable<T> {
     ) -> usize {
         let Some(link) = self.links.get_mut(id).filter(|link| link.is_connected) else { return 0 };
         let mut writer = RecordWriter::new(buffer);
-        // While other links wait for bandwidth, only the link whose turn it is may spend it.
-        let mut empty_bucket = TokenBucket::new(0.0, 0.0);
-        let is_out_of_turn = self.bandwidth_queue.front().is_some_and(|&first| first != id);
-        let carries_bulk = link.carries_bulk(connection);
-        let bandwidth = if is_out_of_turn && carries_bulk { Some(&mut empty_bucket) } else { self.bandwidth.as_mut() };
-        link.write_record(now, connection, &mut writer, bandwidth, source);
+        let allowance = self.bandwidth.as_mut().map_or(usize::MAX, |limiter| limiter.get_allowance(now, id));
+        let cell_count = link.write_record(now, connection, &mut writer, allowance, source);
+        if let Some(limiter) = &mut self.bandwidth {
+            limiter.record_cells(id, cell_count, !link.schedulers[Lane::Bulk as usize].is_empty());
+        }
         match link.bulk_limit {
             BulkLimit::Pacing => {
                 // A retry time in the past is a ping that waits for room on the interactive connection.
@@ -319,10 +313,7 @@ impl<T: Copy> LinkTable<T> {
                 let deadline = if retry_at > now { retry_at } else { now + BLOCKED_PING_INTERVAL };
                 self.timers.schedule(id, &mut link.queued_deadline, deadline);
             }
-            BulkLimit::Bandwidth if !std::mem::replace(&mut link.is_bandwidth_queued, true) => {
-                self.bandwidth_queue.push_back(id);
-                self.bandwidth_retry_at = self.bandwidth_retry_at.min(now + Duration::from_millis(1));
-            }
+            BulkLimit::Bandwidth => self.bandwidth.iter_mut().for_each(|limiter| limiter.enqueue_link(now, id)),
             _ => {}
         }
         start_bulk_dial(&mut self.actions, now, id, link);

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use super::{LinkEvent, LinkTable, queue_transmit};
+use super::{BandwidthLimiter, LinkEvent, LinkTable, queue_transmit};
 use crate::{
     Instant,
     link::{BulkLimit, Link, LinkId},
-    wire::{CELL_SIZE, CloseReason},
+    wire::{CloseReason, Lane},
 };
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,7 +28,7 @@ impl<T: Copy> Link<T> {
 
 impl<T: Copy> LinkTable<T> {
     pub(crate) fn next_deadline(&self) -> Instant {
-        self.timers.next_deadline().min(self.bandwidth_retry_at)
+        self.timers.next_deadline().min(self.bandwidth.as_ref().map_or(Instant::NEVER, BandwidthLimiter::next_deadline))
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Instant) {
@@ -43,27 +43,16 @@ impl<T: Copy> LinkTable<T> {
                 self.handle_link_timeout(now, id);
             }
         }
-        if now >= self.bandwidth_retry_at {
-            self.pass_bandwidth_turn(now);
-        }
+        self.grant_bandwidth(now);
     }
 
-    fn pass_bandwidth_turn(&mut self, now: Instant) {
-        self.bandwidth_queue.rotate_left(usize::from(!self.bandwidth_queue.is_empty()));
-        self.bandwidth_retry_at = Instant::NEVER;
-        while let Some(&id) = self.bandwidth_queue.front() {
-            match self.links.get_mut(id) {
-                Some(link) if link.bulk_limit == BulkLimit::Bandwidth => {
-                    queue_transmit(&mut self.actions, id, link);
-                    // Long enough for a few cells, so that every link gets a similar amount per turn.
-                    let ready_at = self.bandwidth.as_ref().map_or(now, |bucket| bucket.get_ready_time(2 * CELL_SIZE));
-                    self.bandwidth_retry_at = ready_at.max(now + Duration::from_micros(500));
-                    return;
-                }
-                Some(link) => link.is_bandwidth_queued = false,
-                None => {}
+    fn grant_bandwidth(&mut self, now: Instant) {
+        let Some(limiter) = &mut self.bandwidth else { return };
+        let count_circuits = |link: &Link<T>| link.schedulers[Lane::Bulk as usize].len();
+        while let Some(id) = limiter.grant_turn(now, |id| self.links.get(id).map_or(0, |link| count_circuits(link))) {
+            if let Some(link) = self.links.get_mut(id) {
+                queue_transmit(&mut self.actions, id, link);
             }
-            self.bandwidth_queue.pop_front();
         }
     }
 
