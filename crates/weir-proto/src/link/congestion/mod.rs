@@ -65,6 +65,9 @@ const MAX_JITTER_DELAY: f64 = 0.04;
 const LATENESS_MEMORY: f64 = 0.5;
 const LATENESS_STEP: f64 = 0.005;
 const MAX_LATENESS: f64 = 0.05;
+/// A socket that has been full for longer than a retransmission timeout is polled less and less often.
+const POLL_BACKOFF_DELAY: Duration = Duration::from_millis(250);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What the sender knew when it sent a ping.
 #[derive(Debug, Clone, Copy, Default)]
@@ -345,7 +348,9 @@ impl CongestionController {
         if self.is_socket_full() {
             // The kernel wakes a writer only by whole segments of up to 64 KiB, which is too coarse here.
             let poll_interval = Duration::from_secs_f64((CELL / self.estimator.rate()).clamp(0.0005, 0.02));
-            send_time = send_time.max(self.socket_measured_at + poll_interval);
+            // A thousand peers that have stopped reading would otherwise take a whole CPU.
+            let stall = (self.socket_measured_at - self.last_burst.sent_at).saturating_sub(POLL_BACKOFF_DELAY);
+            send_time = send_time.max(self.socket_measured_at + poll_interval.max((stall / 8).min(MAX_POLL_INTERVAL)));
         }
         send_time.min(self.get_held_probe_time())
     }

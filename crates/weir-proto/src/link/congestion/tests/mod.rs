@@ -57,6 +57,19 @@ fn hotel_queue_stays_short() {
 }
 
 #[test]
+fn socket_that_stays_full_is_polled_with_backoff() {
+    let (mut controller, start) = (super::CongestionController::new(), crate::Instant::ZERO);
+    controller.record_bulk(start, 1024);
+    (0..super::MAX_PROBE_COUNT).for_each(|_| controller.record_probe(start));
+    let intervals_ms = [200, 1050, 60_000].map(|stall_ms| {
+        let now = start + std::time::Duration::from_millis(stall_ms);
+        controller.record_socket_state(now, super::SocketState { unsent_bytes: 1 << 20, in_flight_bytes: None });
+        (controller.get_retry_time() - now).as_millis()
+    });
+    assert!(intervals_ms[0] <= 20 && intervals_ms[1..] == [100, 250], "{intervals_ms:?}");
+}
+
+#[test]
 fn hotel_queue_fills_without_pacing() {
     assert!(run_scenario(&Scenario { is_paced: false, ..HOTEL }, 1).p99_delay_ms > 450.0);
 }
