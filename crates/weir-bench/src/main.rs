@@ -44,6 +44,9 @@ struct Arguments {
     /// Adds `trace` to each JSON line: [seconds, busy percentage, longest queueing delay in ms] for every 100 ms.
     #[arg(long)]
     trace: bool,
+    /// Adds `control_p99_ms`, from keystrokes on a plain TCP connection through the same bottleneck.
+    #[arg(long)]
+    control: bool,
     /// Keeps each trial's node state and logs under this directory.
     #[arg(long)]
     output_directory: Option<PathBuf>,
@@ -69,6 +72,7 @@ fn main() -> anyhow::Result<()> {
                         duration: arguments.seconds.map_or(case.duration, Duration::from_secs),
                         congestion_control: &arguments.congestion_control,
                         is_traced: arguments.trace,
+                        has_control: arguments.control,
                         output_directory: arguments.output_directory.as_deref(),
                     };
                     let result = trial.run().with_context(|| format!("{} {variant} on {}", case.name, system.name))?;

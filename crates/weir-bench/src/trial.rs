@@ -18,7 +18,7 @@ use crate::{
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A spinning emulator occupies three cores. With fewer than this, it would delay the nodes.
-const MIN_SPIN_CPU_COUNT: usize = 8;
+const MIN_SPIN_CPU_COUNT: usize = 7;
 const CONCURRENT_OPENS: usize = 200;
 
 pub struct Trial<'a> {
@@ -29,6 +29,7 @@ pub struct Trial<'a> {
     pub duration: Duration,
     pub congestion_control: &'a str,
     pub is_traced: bool,
+    pub has_control: bool,
     /// Where to keep the nodes' state and logs. Without it they are deleted.
     pub output_directory: Option<&'a Path>,
 }
@@ -49,6 +50,9 @@ pub struct TrialResult {
     pub goodput_mbit_s: f64,
     competitor_mbit_s: Option<f64>,
     pub error_count: u64,
+    /// What the path and the machine add by themselves: the loaded p99, above the unloaded median, of keystrokes that
+    /// cross the same bottleneck at the same time on a plain TCP connection.
+    control_p99_ms: Option<f64>,
     /// How late the emulator itself delivered packets.
     lateness_p99_ms: f64,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -58,6 +62,12 @@ pub struct TrialResult {
 /// Seconds since the transfers started, the bottleneck's busy percentage, and its longest queueing delay in ms.
 #[derive(Debug, Serialize)]
 struct TracePoint(f32, f32, f32);
+
+struct Reports {
+    system: Report,
+    control: Option<Report>,
+    competitor_mbit_s: Option<f64>,
+}
 
 /// The bottleneck during one sample interval.
 struct Sample {
@@ -75,9 +85,10 @@ impl Trial<'_> {
         if !self.system.is_weir() {
             host.set_congestion_control(self.congestion_control)?;
         }
-        let service = host.run(|| Service::start(([127, 0, 0, 1], 0).into(), 1, History::disabled()))?;
+        let start_service = || host.run(|| Service::start(([127, 0, 0, 1], 0).into(), 1, History::disabled()));
+        let (service, control_service) = (start_service()?, start_service()?);
         let competitor = host.run(Competitor::bind)?;
-        let (address, competitor_address) = (service.local_address(), competitor.get_address()?);
+        let (address, control_address) = (service.local_address(), control_service.local_address());
         let directory = self.create_directory()?;
         let settings: &[_] = match case.position {
             Position::Access => &[],
@@ -85,16 +96,16 @@ impl Trial<'_> {
         };
         let launched = self.system.launch(&host, directory.path(), address, settings)?;
         let network_path = launched.as_ref().map(|(_, path)| path.as_path());
-        let link = self.add_bottleneck(&lab, network_path, address, competitor_address)?;
+        let link = self.add_bottleneck(&lab, network_path, address, [competitor.get_address()?, control_address])?;
         let target = match network_path {
             Some(path) => Network::load(path)?.create_target(Access::Auto)?,
             None => Target::direct(address, CLIENT_COUNT),
         };
         let mut samples = Vec::new();
-        let (report, competitor_mbit_s) = host.run(|| {
+        let reports = host.run(|| {
             tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
                 tokio::select! {
-                    reports = self.run_traffic(&target, &competitor) => reports,
+                    reports = self.run_traffic(&target, &competitor, control_address) => reports,
                     error = self.drive_link(&link, &mut samples) => Err(error),
                 }
             })
@@ -104,7 +115,7 @@ impl Trial<'_> {
         if let Some((mut launcher, _)) = launched {
             launcher.wait()?;
         }
-        Ok(self.summarize(&report, competitor_mbit_s, &samples, lateness))
+        Ok(self.summarize(&reports, &samples, lateness))
     }
 
     fn create_directory(&self) -> std::io::Result<tempfile::TempDir> {
@@ -131,7 +142,7 @@ impl Trial<'_> {
         lab: &Lab,
         network: Option<&Path>,
         service: SocketAddr,
-        competitor: SocketAddr,
+        plain_servers: [SocketAddr; 2],
     ) -> anyhow::Result<DuplexLink> {
         let select_port = |address: SocketAddr| Selector::from_ports([address.port()]);
         let (near, far) = match (network.map(Nodes::load).transpose()?, self.case.position) {
@@ -143,27 +154,35 @@ impl Trial<'_> {
             }
         };
         let link = lab.connect("bottleneck", near, far, self.create_link_config(self.case.rates_mbit[0]))?;
-        lab.add_route(!select_port(competitor), select_port(competitor), &link.forward)?;
-        lab.add_route(select_port(competitor), !select_port(competitor), &link.reverse)?;
+        for server in plain_servers {
+            lab.add_route(!select_port(server), select_port(server), &link.forward)?;
+            lab.add_route(select_port(server), !select_port(server), &link.reverse)?;
+        }
         Ok(link)
     }
 
-    async fn run_traffic(&self, target: &Target, competitor: &Competitor) -> anyhow::Result<(Report, Option<f64>)> {
+    async fn run_traffic(
+        &self,
+        target: &Target,
+        competitor: &Competitor,
+        control: SocketAddr,
+    ) -> anyhow::Result<Reports> {
         let case = self.case;
         let _idle_streams = open_idle_circuits(target, case.idle_circuit_count).await?;
         let unloaded = (case.probe_interval * 600 / case.probe_count as u32).min(self.duration / 3);
         let common_options = format!(
-            "--seed {} --unloaded {}ms --loaded {}ms --warmup {}ms --timeout 60s --threads 1 --direction {}",
+            "--seed {} --unloaded {}ms --loaded {}ms --warmup {}ms --timeout 60s --threads 1 --direction {} \
+             --probes {} --probe-clients 0 --probe-interval {}ms",
             self.seed,
             unloaded.as_millis(),
             self.duration.as_millis(),
             case.warmup.as_millis(),
             if self.variant.is_upload() { "up" } else { "down" },
-        );
-        let workload = Workload::parse_arguments(&format!(
-            "{common_options} --probes {} --probe-clients 0 --probe-interval {}ms --bulk {} --bulk-clients {}",
             case.probe_count,
             case.probe_interval.as_millis(),
+        );
+        let workload = Workload::parse_arguments(&format!(
+            "{common_options} --bulk {} --bulk-clients {}",
             case.bulk_count,
             self.variant.bulk_clients(),
         ))?;
@@ -174,8 +193,16 @@ impl Trial<'_> {
             tokio::time::sleep(lead_time - warmup).await;
             anyhow::Ok(Some(competitor.run_transfer(self.variant.is_upload(), warmup, self.duration).await?))
         };
-        let run_workload = async { Ok(run_workload(target, &workload, History::disabled()).await?) };
-        tokio::try_join!(run_workload, run_competitor)
+        let run_control = async {
+            if !self.has_control {
+                return Ok(None);
+            }
+            let workload = Workload::parse_arguments(&common_options)?;
+            Ok(Some(run_workload(&Target::direct(control, 1), &workload, History::disabled()).await?))
+        };
+        let run_system = async { Ok(run_workload(target, &workload, History::disabled()).await?) };
+        let (system, control, competitor_mbit_s) = tokio::try_join!(run_system, run_control, run_competitor)?;
+        Ok(Reports { system, control, competitor_mbit_s })
     }
 
     /// Steps the rate and samples the loaded direction, until it is cancelled or fails.
@@ -199,8 +226,7 @@ impl Trial<'_> {
 
     fn summarize(
         &self,
-        report: &Report,
-        competitor_mbit_s: Option<f64>,
+        Reports { system: report, control, competitor_mbit_s }: &Reports,
         samples: &[Sample],
         lateness: Duration,
     ) -> TrialResult {
@@ -235,7 +261,10 @@ impl Trial<'_> {
             loaded_p99_ms: get_figure("loaded_p99_ms"),
             busy_percent: 100.0 * busy_time.div_duration_f64(elapsed_time),
             goodput_mbit_s: get_figure("goodput_gbit_s").map_or(0.0, |gbit| gbit * 1000.0),
-            competitor_mbit_s,
+            competitor_mbit_s: *competitor_mbit_s,
+            control_p99_ms: control.as_ref().and_then(|Report { summary, .. }| {
+                Some(summary.get("loaded_p99_ms")? - summary.get("unloaded_p50_ms")?)
+            }),
             error_count: report.count_errors(),
             lateness_p99_ms: lateness.as_secs_f64() * 1000.0,
             trace,

@@ -50,13 +50,16 @@ struct WorkerShared {
 }
 
 impl DeliveryPool {
-    pub fn start(thread_count: usize, spin: bool) -> Result<Self> {
-        let start_worker = |_| {
+    pub fn start(thread_count: usize, spin_cpus: &[usize]) -> Result<Self> {
+        let start_worker = |index: usize| {
+            let spin_cpu = spin_cpus.get(index).copied();
             let (queue, receiver) = mpsc::sync_channel(QUEUE_LENGTH);
             let shared = Arc::new(WorkerShared::default());
             let thread_shared = shared.clone();
-            spawn_priority_thread("lab-delivery", move || run_worker(&receiver, &thread_shared, spin))
-                .with_operation("start a delivery thread")?;
+            spawn_priority_thread("lab-delivery", spin_cpu, move || {
+                run_worker(&receiver, &thread_shared, spin_cpu.is_some())
+            })
+            .with_operation("start a delivery thread")?;
             Ok(Worker { queue, submitted_count: 0, shared })
         };
         Ok(Self { workers: (0..thread_count).map(start_worker).collect::<Result<_>>()?, assignments: HashMap::new() })

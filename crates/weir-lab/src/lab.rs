@@ -3,6 +3,7 @@
 use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use crate::affinity::ReservedCpus;
 use crate::error::{Error, Result};
 use crate::host::{AddressAllocator, AddressFamilies, Host};
 use crate::link::{LinkConfig, LinkModel, LinkStatistics};
@@ -18,6 +19,7 @@ pub struct LabOptions {
     pub seed: u64,
     /// Makes the router poll instead of sleeping, which removes its wake-up latency from every packet. It is off
     /// because it occupies a core; turn it on for benchmarks that have one to spare (journal/network-emulator.md).
+    /// The thread that creates the lab, and whatever it starts, stays off the polling threads' CPUs until the drop.
     pub spin: bool,
     /// Threads that write packets to hosts, which otherwise the router does. They also poll if `spin` is set. The
     /// default is 0 because they need cores; set 2, with `spin`, when several links are saturated at 100 Mbit/s, to
@@ -32,6 +34,7 @@ pub struct Lab {
     router: RouterHandle,
     allocator: Arc<AddressAllocator>,
     registry: Mutex<Registry>,
+    _reserved_cpus: Option<ReservedCpus>,
 }
 
 #[derive(Default)]
@@ -76,8 +79,10 @@ impl Lab {
 
     pub fn with_options(LabOptions { seed, spin, delivery_thread_count }: LabOptions) -> Result<Self> {
         crate::support::require_root()?;
-        let router = RouterHandle::start(delivery_thread_count, spin)?;
-        Ok(Self { seed, router, allocator: Arc::default(), registry: Mutex::default() })
+        let reserved_cpus = spin.then(|| ReservedCpus::reserve(1 + delivery_thread_count)).transpose()?;
+        let spin_cpus = reserved_cpus.as_ref().map_or(&[][..], |cpus| &cpus.indexes);
+        let router = RouterHandle::start(delivery_thread_count, spin_cpus)?;
+        Ok(Self { seed, router, allocator: Arc::default(), registry: Mutex::default(), _reserved_cpus: reserved_cpus })
     }
 
     /// Adds a host with an IPv4 address.

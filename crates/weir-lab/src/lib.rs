@@ -18,6 +18,7 @@
 //! ```
 #![cfg(target_os = "linux")]
 
+mod affinity;
 mod delivery;
 mod error;
 mod firewall;

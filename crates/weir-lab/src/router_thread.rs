@@ -10,6 +10,7 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTime
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 
+use crate::affinity::set_thread_cpus;
 use crate::delivery::DeliveryPool;
 use crate::error::{IoContext, Result};
 use crate::router::{Attachment, Router};
@@ -41,12 +42,14 @@ struct Poller {
 }
 
 impl RouterHandle {
-    pub fn start(delivery_thread_count: usize, spin: bool) -> Result<Self> {
-        let router = Router::new(DeliveryPool::start(delivery_thread_count, spin)?);
+    /// `spin_cpus` has a CPU for the router and for each delivery thread, or is empty if they sleep.
+    pub fn start(delivery_thread_count: usize, spin_cpus: &[usize]) -> Result<Self> {
+        let (spin_cpu, spin) = (spin_cpus.get(delivery_thread_count).copied(), !spin_cpus.is_empty());
+        let router = Router::new(DeliveryPool::start(delivery_thread_count, spin_cpus)?);
         let poller = Arc::new(Poller::new().with_operation("create the router's descriptors")?);
         let (sender, receiver) = mpsc::channel();
         let thread_poller = poller.clone();
-        spawn_priority_thread("lab-router", move || {
+        spawn_priority_thread("lab-router", spin_cpu, move || {
             run_event_loop(router, &thread_poller, &receiver, spin).expect("the router's event loop failed");
         })
         .with_operation("start the router thread")?;
@@ -120,8 +123,15 @@ impl Poller {
 }
 
 /// Starts a detached thread at nice -20, so that the processes under test do not delay the network.
-pub(crate) fn spawn_priority_thread(name: &str, function: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    let run = || {
+pub(crate) fn spawn_priority_thread(
+    name: &str,
+    cpu: Option<usize>,
+    function: impl FnOnce() + Send + 'static,
+) -> io::Result<()> {
+    let run = move || {
+        if let Some(cpu) = cpu {
+            set_thread_cpus(&[cpu]).expect("the CPU was in the creating thread's affinity mask");
+        }
         // On Linux this applies to the calling thread only. A refusal is not an error: it costs only accuracy,
         // which `RouterStatistics::lateness` shows.
         // SAFETY: `setpriority` takes no pointers.
