@@ -82,9 +82,8 @@ impl Trial<'_> {
         let spin = is_fast && std::thread::available_parallelism()?.get() >= MIN_SPIN_CPU_COUNT;
         let lab = Lab::with_options(LabOptions { seed: self.seed, spin, delivery_thread_count: 2 })?;
         let host = lab.add_loopback_host("network")?;
-        if !self.system.is_weir() {
-            host.set_congestion_control(self.congestion_control)?;
-        }
+        // Weir chooses the algorithm of its links. BBR would pace the control's keystrokes and pause them every 10 s.
+        host.set_congestion_control(if self.system.is_weir() { "reno" } else { self.congestion_control })?;
         let start_service = || host.run(|| Service::start(([127, 0, 0, 1], 0).into(), 1, History::disabled()));
         let (service, control_service) = (start_service()?, start_service()?);
         let competitor = host.run(Competitor::bind)?;
