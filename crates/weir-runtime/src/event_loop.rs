@@ -2,7 +2,6 @@
 
 use std::{
     future::poll_fn,
-    pin::pin,
     task::{Context, Poll},
     time::Duration,
 };
@@ -10,7 +9,7 @@ use std::{
 use tokio::sync::{mpsc, oneshot};
 use weir_proto::Instant;
 
-use crate::Clock;
+use crate::{Clock, timer::Timer};
 
 const COMMANDS_PER_ROUND: usize = 64;
 const LOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -70,7 +69,7 @@ impl<W: 'static> Handle<W> {
 
 /// Runs until every [`Handle`] has been dropped and the worker is finished.
 pub async fn run_worker<W: Worker>(mut worker: W, Commands(mut commands): Commands<W>) {
-    let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+    let mut timer = Timer::new();
     let (mut load_measured_at, mut idle_time) = (std::time::Instant::now(), Duration::ZERO);
     let mut is_orphaned = false;
     let run_loop = async move {
@@ -87,13 +86,13 @@ pub async fn run_worker<W: Worker>(mut worker: W, Commands(mut commands): Comman
                 (load_measured_at, idle_time) = (round_ended_at, Duration::ZERO);
             }
             let deadline = worker.clock().to_deadline(worker.next_deadline());
-            // A timer that fires early costs one empty round, which is cheaper than moving it after every round.
-            if deadline < timer.deadline() || timer.is_elapsed() {
-                timer.as_mut().reset(deadline);
+            let must_continue = has_more || deadline.into_std() <= round_ended_at;
+            if !must_continue {
+                timer.fire_by(round_ended_at.into(), deadline);
             }
             let mut has_waited = false;
             let wait = poll_fn(|context| {
-                if has_more || deadline.into_std() <= round_ended_at {
+                if must_continue {
                     return Poll::Ready(());
                 }
                 match commands.poll_recv(context) {
@@ -104,7 +103,7 @@ pub async fn run_worker<W: Worker>(mut worker: W, Commands(mut commands): Comman
                     Poll::Ready(None) if !std::mem::replace(&mut is_orphaned, true) => return Poll::Ready(()),
                     _ => {}
                 }
-                if worker.poll_ready(context) || timer.as_mut().poll(context).is_ready() {
+                if worker.poll_ready(context) || timer.poll_fired(context) {
                     return Poll::Ready(());
                 }
                 has_waited = true;

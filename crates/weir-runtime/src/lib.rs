@@ -11,6 +11,7 @@ mod link_driver;
 pub mod metrics;
 mod ready;
 mod scratch;
+mod timer;
 
 pub use clock::Clock;
 pub use control_plane::{NodeState, StartError, follow_controller, publish_directory};
