@@ -1,12 +1,12 @@
 //! One TLS connection of a link. Records are opened and sealed in place in the thread's scratch buffer, so an idle
 //! connection holds no buffer at all.
 
-use std::{io, pin::Pin, task::Poll, time::Duration};
+use std::{io, pin::Pin, task::Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use weir_proto::{
     Instant,
-    link::{Connection, LinkId, SocketState},
+    link::{Competition, Connection, LinkId, SocketState},
     wire::CELL_SIZE,
 };
 use weir_transport::{
@@ -14,13 +14,14 @@ use weir_transport::{
     RecordLayer, Socket, platform,
 };
 
-use crate::TokenWaker;
+use crate::{
+    TokenWaker,
+    kernel_window::{Adjustment, KernelWindow},
+};
 
 pub(crate) const RECORD_OVERHEAD: usize = RECORD_HEADER_SIZE + RECORD_TRAILER_SIZE;
 /// Holds any one cell or frame.
 pub(crate) const MIN_BATCH_SIZE: usize = CELL_SIZE + 256 + RECORD_OVERHEAD;
-
-const CONGESTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) type Token = (LinkId, Connection);
 
@@ -37,8 +38,7 @@ pub(crate) struct ConnectionIo {
     unsent_offset: usize,
     needs_flush: bool,
     may_have_backlog: bool,
-    congestion_check_at: Instant,
-    was_competing: bool,
+    kernel_window: KernelWindow,
     unsent_limit: usize,
     /// The kernel may hold more than a heartbeat for this socket.
     was_busy: bool,
@@ -66,8 +66,7 @@ impl ConnectionIo {
             unsent_offset: 0,
             needs_flush: false,
             may_have_backlog: false,
-            congestion_check_at: Instant::ZERO,
-            was_competing: false,
+            kernel_window: KernelWindow::default(),
             unsent_limit: platform::UNSENT_LIMIT,
             was_busy: false,
             is_read_queued: false,
@@ -181,23 +180,35 @@ impl ConnectionIo {
     pub fn measure_socket_state(&mut self) -> SocketState {
         let backlog = if self.may_have_backlog { platform::get_unsent_bytes(&self.socket) } else { 0 };
         self.may_have_backlog = backlog > 0 || self.is_write_blocked();
-        let has_lost_packet = self.congestion_check_at == Instant::NEVER;
         SocketState {
             unsent_bytes: backlog + self.unsent.len() - self.unsent_offset,
-            in_flight_bytes: has_lost_packet.then(|| platform::get_in_flight_bytes(&self.socket).ok()).flatten(),
+            in_flight_bytes: self
+                .kernel_window
+                .has_lost_packet()
+                .then(|| self.measure_in_flight_bytes(backlog))
+                .flatten(),
+            is_write_blocked: self.is_write_blocked(),
+            loss_rate: self.kernel_window.get_loss_rate(),
         }
     }
 
-    /// Called while the kernel is holding bytes back, which may be because of loss.
-    pub fn check_congestion_control(&mut self, now: Instant, is_competing: bool) {
-        // A loss while the link was backing off has left a window of a few packets, which would take a minute to grow.
-        if !std::mem::replace(&mut self.was_competing, is_competing) && is_competing {
-            platform::restart_slow_start(&self.socket);
-            self.congestion_check_at = now;
-        }
-        if now >= self.congestion_check_at {
-            let is_final = platform::upgrade_congestion_control(&self.socket);
-            self.congestion_check_at = if is_final { Instant::NEVER } else { now + CONGESTION_CHECK_INTERVAL };
+    fn measure_in_flight_bytes(&self, backlog: usize) -> Option<usize> {
+        let sent_bytes = platform::get_unacknowledged_bytes(self.socket.tcp_stream()).ok()?.saturating_sub(backlog);
+        Some((sent_bytes as f64 * platform::get_tcp_state(&self.socket).ok()?.in_flight_fraction) as usize)
+    }
+
+    /// Keeps the kernel's congestion window from limiting the link where the pacer should.
+    pub fn adjust_kernel_window(&mut self, now: Instant, connection: Connection, competition: Competition) {
+        let window = &mut self.kernel_window;
+        let Some(Ok(state)) = window.take_due_check(now).then(|| platform::get_tcp_state(&self.socket)) else { return };
+        let adjustment = match connection {
+            Connection::Interactive => window.check_interactive(state),
+            Connection::Bulk => window.check_bulk(now, state, competition),
+        };
+        match adjustment {
+            Some(Adjustment::RestartSlowStart) => platform::restart_slow_start(&self.socket),
+            Some(Adjustment::RestartBbr) => platform::restart_bbr(&self.socket),
+            None => {}
         }
     }
 

@@ -7,6 +7,7 @@ mod connection;
 mod control_plane;
 mod event_loop;
 mod heap;
+mod kernel_window;
 mod link_driver;
 pub mod metrics;
 mod ready;

@@ -328,17 +328,12 @@ impl LinkDriver {
             // Each link has reserved this much for itself.
             batch_size = MIN_BATCH_SIZE;
         }
-        // BBR's periodic probes would hold up keystrokes on the interactive connection.
-        let may_upgrade = connection == Connection::Bulk && self.options.dialer.congestion_control().is_none();
+        let may_adjust_window = self.options.dialer.congestion_control().is_none();
         let send_batch = |io: &mut ConnectionIo| -> io::Result<(usize, bool)> {
             let carries_bulk = node.links().get(link).is_some_and(|link| link.carries_bulk(connection));
             let is_writable = io.flush()?;
             if carries_bulk {
-                let state = io.measure_socket_state();
-                node.links().record_socket_state(now, link, state);
-                if state.unsent_bytes > 0 && may_upgrade {
-                    io.check_congestion_control(now, node.links().get(link).is_some_and(|link| link.is_competing()));
-                }
+                node.links().record_socket_state(now, link, io.measure_socket_state());
             }
             if !is_writable {
                 return Ok((0, false));
@@ -350,6 +345,13 @@ impl LinkDriver {
             let (size, is_full) = with_scratch(|scratch| io.write_records(&mut scratch[..batch_size], write_record))?;
             if carries_bulk && size > 0 {
                 node.links().record_socket_state(now, link, io.measure_socket_state());
+            }
+            if may_adjust_window && size > 0 {
+                io.adjust_kernel_window(
+                    now,
+                    connection,
+                    node.links().get(link).map(|link| link.get_competition()).unwrap_or_default(),
+                );
             }
             Ok((size, is_full && !io.is_write_blocked()))
         };

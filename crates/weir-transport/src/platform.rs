@@ -1,6 +1,6 @@
 //! Every system call that is specific to an operating system, each with a portable fallback.
 
-use std::io;
+use std::{io, time::Duration};
 
 use socket2::SockRef;
 use tokio::net::TcpStream;
@@ -19,6 +19,23 @@ pub struct SocketMemory {
     pub send_limit: usize,
 }
 
+/// The state of a connection's congestion control.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct TcpState {
+    /// It is recovering from a retransmission timeout.
+    pub has_timed_out: bool,
+    /// A loss has set the slow start threshold.
+    pub has_threshold: bool,
+    pub window_packets: u32,
+    /// The part of the unacknowledged packets that is still in the network: neither selectively acknowledged nor lost.
+    pub in_flight_fraction: f64,
+    pub rtt: Duration,
+    pub min_rtt: Duration,
+    /// Running totals, which wrap.
+    pub sent_packet_count: u32,
+    pub resent_packet_count: u32,
+}
+
 /// Sets `TCP_NODELAY`, [`UNSENT_LIMIT`] and the congestion control. Call it before `connect` or `listen`.
 ///
 /// Only Linux can choose the algorithm. Without `congestion_control` it is Reno, which stays out of the way of Weir's
@@ -32,10 +49,11 @@ pub fn configure_link_socket(socket: SockRef<'_>, congestion_control: Option<&st
     system::set_congestion_control(&socket, congestion_control)
 }
 
-/// Once a connection has lost a packet, moves it from Reno to BBR, or else CUBIC, because Reno's window would now limit
-/// it. Returns `false` if it should be asked again later.
-pub fn upgrade_congestion_control(socket: &Socket) -> bool {
-    system::upgrade_congestion_control(&SockRef::from(socket.tcp_stream())).unwrap_or(true)
+/// Starts BBR afresh, in the mode in which it follows a growing rate, or else moves the connection to CUBIC.
+pub fn restart_bbr(socket: &Socket) {
+    let set_algorithm = |name| system::set_congestion_control(&SockRef::from(socket.tcp_stream()), Some(name));
+    // Selecting the current algorithm does nothing.
+    let _ = set_algorithm("reno").and_then(|()| set_algorithm("bbr")).or_else(|_| set_algorithm("cubic"));
 }
 
 /// Returns a connection to Reno's slow start, as if it had lost no packet. Does nothing where BBR is unavailable.
@@ -85,10 +103,9 @@ pub fn get_unsent_bytes(socket: &Socket) -> usize {
     system::get_unsent_bytes(&SockRef::from(socket.tcp_stream())).unwrap_or(0)
 }
 
-/// Returns how many sent bytes are still in the network: neither acknowledged, even selectively, nor lost.
 /// Outside Linux it returns [`io::ErrorKind::Unsupported`].
-pub fn get_in_flight_bytes(socket: &Socket) -> io::Result<usize> {
-    system::get_in_flight_bytes(&SockRef::from(socket.tcp_stream()))
+pub fn get_tcp_state(socket: &Socket) -> io::Result<TcpState> {
+    system::get_tcp_state(&SockRef::from(socket.tcp_stream()))
 }
 
 /// Returns the socket's kernel memory. Outside Linux, both buffers are reported as full.
@@ -147,18 +164,6 @@ mod system {
         }
     }
 
-    pub fn upgrade_congestion_control(socket: &SockRef<'_>) -> io::Result<bool> {
-        /// The position of `tcpi_snd_ssthresh` in `struct tcp_info`, and its value before the first loss.
-        const THRESHOLD_INDEX: usize = 19;
-        const INFINITE_THRESHOLD: u32 = 0x7fff_ffff;
-        let info: [u32; THRESHOLD_INDEX + 1] = unix::get_option(socket, libc::IPPROTO_TCP, libc::TCP_INFO)?;
-        let has_lost_packet = info[THRESHOLD_INDEX] < INFINITE_THRESHOLD;
-        if has_lost_packet {
-            socket.set_tcp_congestion(b"bbr").or_else(|_| socket.set_tcp_congestion(b"cubic"))?;
-        }
-        Ok(has_lost_packet)
-    }
-
     pub fn set_unsent_limit(socket: &SockRef<'_>, bytes: usize) -> io::Result<()> {
         socket.set_tcp_notsent_lowat(bytes.min(i32::MAX as usize) as u32)
     }
@@ -178,12 +183,22 @@ mod system {
         query_queue(socket, libc::SIOCOUTQNSD as _)
     }
 
-    pub fn get_in_flight_bytes(socket: &SockRef<'_>) -> io::Result<usize> {
-        // These are `tcpi_unacked` to `tcpi_retrans` of `struct tcp_info`. They count packets, which may not be full.
-        let [.., sent, acknowledged, lost, resent] =
-            unix::get_option::<10>(socket, libc::IPPROTO_TCP, libc::TCP_INFO)?.map(u64::from);
-        let sent_bytes = get_unacknowledged_bytes(socket)?.saturating_sub(get_unsent_bytes(socket)?) as u64;
-        Ok((sent_bytes * (sent + resent).saturating_sub(acknowledged + lost) / sent.max(1)) as usize)
+    pub fn get_tcp_state(socket: &SockRef<'_>) -> io::Result<TcpState> {
+        const INFINITE_THRESHOLD: u32 = 0x7fff_ffff;
+        const TCP_CA_LOSS: u8 = 4;
+        // The indexes are those of the 32-bit words of `struct tcp_info`.
+        let info = unix::get_option::<40>(socket, libc::IPPROTO_TCP, libc::TCP_INFO)?;
+        let [sent, acknowledged, lost, resent] = [6, 7, 8, 9].map(|index| info[index]);
+        Ok(TcpState {
+            has_timed_out: info[0].to_ne_bytes()[1] == TCP_CA_LOSS,
+            has_threshold: info[19] < INFINITE_THRESHOLD,
+            window_packets: info[20],
+            in_flight_fraction: f64::from((sent + resent).saturating_sub(acknowledged + lost)) / f64::from(sent.max(1)),
+            rtt: Duration::from_micros(info[17].into()),
+            min_rtt: Duration::from_micros(info[37].into()),
+            sent_packet_count: info[39],
+            resent_packet_count: info[25],
+        })
     }
 
     fn query_queue(socket: &SockRef<'_>, request: libc::Ioctl) -> io::Result<usize> {
@@ -213,15 +228,11 @@ mod system {
         Ok(())
     }
 
-    pub fn upgrade_congestion_control(_: &SockRef<'_>) -> io::Result<bool> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
     pub fn use_all_local_ports(_: &SockRef<'_>) -> io::Result<()> {
         Ok(())
     }
 
-    pub fn get_in_flight_bytes(_: &SockRef<'_>) -> io::Result<usize> {
+    pub fn get_tcp_state(_: &SockRef<'_>) -> io::Result<TcpState> {
         Err(io::ErrorKind::Unsupported.into())
     }
 

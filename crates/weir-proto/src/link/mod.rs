@@ -24,7 +24,7 @@ use self::{
     liveness::Liveness,
 };
 pub use self::{
-    congestion::SocketState,
+    congestion::{Competition, SocketState},
     receive::Incoming,
     table::{Action, Dial, LinkEvent, LinkTable},
     transmit::Fill,
@@ -309,9 +309,8 @@ impl<T: Copy> Link<T> {
         self.liveness.rtt()
     }
 
-    /// Whether other TCP traffic holds a queue at the bottleneck, so that the kernel's window decides this link's share.
-    pub fn is_competing(&self) -> bool {
-        self.congestion.is_competing()
+    pub fn get_competition(&self) -> Competition {
+        self.congestion.get_competition()
     }
 
     pub fn has_bulk_connection(&self) -> bool {

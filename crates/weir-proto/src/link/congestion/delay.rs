@@ -9,6 +9,9 @@ const BASE_DELAY_WINDOW: Duration = Duration::from_secs(9);
 const JITTER_GAIN: f64 = 0.16;
 /// The least by which one sample may exceed three times the estimate.
 const JITTER_STEP: f64 = 0.003;
+/// Two pings without a queue are rarely both below this fraction of the true jitter.
+const REFUTING_FRACTION: f64 = 0.7;
+const MAX_JITTER_GAIN: f64 = 0.85;
 const MAX_JITTER: f64 = 0.005;
 
 /// The delay of the path without a queue.
@@ -20,6 +23,8 @@ pub(super) struct BaseDelay {
     /// How much the delay varies, in seconds, when no link has a queue.
     jitter: f64,
     jitter_sample_count: f64,
+    /// Samples from drains since the link was last idle.
+    drain_count: f64,
 }
 
 impl BaseDelay {
@@ -45,9 +50,23 @@ impl BaseDelay {
         self.get_excess(one_way)
     }
 
-    pub fn record_jitter(&mut self, seconds: f64) {
+    /// Takes the difference between the delays of two pings on an idle link.
+    pub fn record_idle_variation(&mut self, seconds: f64) {
+        self.drain_count = 0.0;
+        self.record_jitter(seconds, 0.0);
+    }
+
+    /// Takes the delays of a drain's last two pings.
+    pub fn record_drain(&mut self, [first, second]: [f64; 2]) {
+        self.drain_count += 1.0;
+        // Then what the idle link took for jitter was the queue of other links, which have paused too.
+        let is_refuted = first.max(second) < REFUTING_FRACTION * self.jitter;
+        self.record_jitter(first.min(second), if is_refuted { MAX_JITTER_GAIN / self.drain_count } else { 0.0 });
+    }
+
+    fn record_jitter(&mut self, seconds: f64, min_weight: f64) {
         self.jitter_sample_count += 1.0;
-        let weight = JITTER_GAIN.max(1.0 / (self.jitter_sample_count + 1.0));
+        let weight = JITTER_GAIN.max(1.0 / (self.jitter_sample_count + 1.0)).max(min_weight);
         // A single stall or retransmission is not jitter.
         self.jitter += (seconds.min(3.0 * self.jitter + JITTER_STEP).min(MAX_JITTER) - self.jitter) * weight;
     }

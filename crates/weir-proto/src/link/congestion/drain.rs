@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::Probe;
+use super::{Probe, Setpoint};
 use crate::Instant;
 
 const PERIOD_MICROS: u64 = 4_000_000;
@@ -17,6 +17,13 @@ const PINGS_PER_DRAIN: u32 = 4;
 const MIN_CONGESTION_TIME: f64 = 0.7;
 /// Another flow's queue changes by more than this from one drain to the next, and a longer path does not.
 const MAX_PATH_VARIATION: f64 = 0.003;
+/// A drain of many rounds sends a ping in each, and ends early once one of them has found the queue empty.
+const MIN_EXTRA_PING_INTERVAL: f64 = 0.06;
+/// A queue that stays above the target for this many rounds, although the link backs off, is other traffic's.
+const MAX_BACKOFF_ROUNDS: f64 = 2.0;
+const MIN_MEASURABLE_SHARE: f64 = 0.12;
+/// Per drain.
+const CAPACITY_DECAY: f64 = 0.8;
 const COMPETITOR_MEMORY: Duration = Duration::from_secs(32);
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -35,10 +42,22 @@ struct PendingPings {
     count: u32,
     next_at: Instant,
     interval: Duration,
+    started_at: Instant,
+}
+
+/// What the link was sending when a drain started, and the queueing delay then.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Load {
+    pub rate: f64,
+    pub delay: f64,
+    pub round: f64,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Drain {
+    load: Load,
+    /// The rate of a bottleneck that is shared with other traffic, once this link has had enough of it to tell.
+    capacity: Option<f64>,
     state: State,
     next_period_at: Instant,
     pending_pings: Option<PendingPings>,
@@ -46,6 +65,8 @@ pub(super) struct Drain {
     previous_one_way: i64,
     /// Until then, a lasting queue is taken for the same competitor without a drain.
     suspect_until: Instant,
+    /// When the newest probe that met the target was sent, and the link's rate then.
+    last_on_target: (Instant, f64),
 }
 
 impl Drain {
@@ -58,6 +79,19 @@ impl Drain {
         if let State::Competing { foreign_delay, .. } = self.state { Some(foreign_delay) } else { None }
     }
 
+    pub fn capacity(&self) -> f64 {
+        self.capacity.unwrap_or(f64::MAX)
+    }
+
+    /// A drain takes this link's bytes out of the path, so the fall of the RTT is its share of all bytes in flight.
+    fn measure_capacity(&mut self, remaining_delay: f64) {
+        let Load { rate, delay, round } = self.load;
+        let share = ((delay - remaining_delay) / (round + delay)).min(1.0);
+        // A loss that shortens the other traffic's window during the drain makes the share look larger.
+        let floor = self.capacity.map_or(0.0, |capacity| CAPACITY_DECAY * capacity);
+        self.capacity = (share > MIN_MEASURABLE_SHARE).then(|| floor.max(rate / share));
+    }
+
     /// Returns when the next ping is due, if bulk cells must wait for a drain.
     pub fn get_ping_time(&self) -> Option<Instant> {
         self.pending_pings.map(|pings| pings.next_at)
@@ -68,10 +102,10 @@ impl Drain {
     }
 
     /// Starts a drain of `length`, if this period has one.
-    pub fn start_period(&mut self, now: Instant, length: f64) {
+    pub fn start_period(&mut self, now: Instant, length: f64, load: Load) {
         self.next_period_at = Instant::from_micros((now.as_micros() + 1).next_multiple_of(PERIOD_MICROS));
         // A competing link's drain takes longer than the full queue, so it is less frequent.
-        let is_confirmed = matches!(self.state, State::Competing { is_confirmed: true, .. });
+        let is_confirmed = matches!(self.state, State::Competing { is_confirmed: true, .. }) && self.capacity.is_some();
         let period = if is_confirmed { 3 * PERIOD_MICROS } else { PERIOD_MICROS };
         let start = Instant::from_micros(now.as_micros() / period * period);
         // A drain that decides whether to compete must leave no doubt.
@@ -83,8 +117,10 @@ impl Drain {
         let length = Duration::from_secs_f64(length.min(MAX_DRAIN_TIME));
         // A link that had nothing to send while the others paused would measure their new queue.
         if now < start + length {
-            let interval = length / PINGS_PER_DRAIN;
-            self.pending_pings = Some(PendingPings { count: PINGS_PER_DRAIN, next_at: now + interval, interval });
+            self.load = load;
+            let count = PINGS_PER_DRAIN.max((length.as_secs_f64() / load.round.max(MIN_EXTRA_PING_INTERVAL)) as u32);
+            let interval = length / count;
+            self.pending_pings = Some(PendingPings { count, next_at: now + interval, interval, started_at: now });
         }
     }
 
@@ -96,10 +132,27 @@ impl Drain {
     }
 
     /// `has_queue` says whether the probe's `delay` is more than noise.
-    pub fn record_sample(&mut self, probe: &Probe, delay: f64, has_queue: bool, round: f64) {
+    pub fn record_sample(&mut self, probe: &Probe, delay: f64, has_queue: bool, setpoint: Setpoint) {
+        let Setpoint { round, target, .. } = setpoint;
+        if delay <= target || !self.is_competing() {
+            self.last_on_target = (probe.sent_at, probe.rate);
+        }
         match &mut self.state {
-            State::Competing { .. } => {}
-            _ if !has_queue => self.state = State::Clear,
+            State::Competing { foreign_delay, .. } => {
+                // The other traffic has grown since the last drain, and the link would starve until the next.
+                let (since, previous_rate) = self.last_on_target;
+                let has_backed_off = (probe.sent_at - since).as_secs_f64() > MAX_BACKOFF_ROUNDS * round
+                    && probe.rate < 0.5 * previous_rate;
+                if has_backed_off {
+                    *foreign_delay = foreign_delay.max(delay / 2.0);
+                }
+            }
+            _ if !has_queue => {
+                self.state = State::Clear;
+                if let Some(pings) = self.pending_pings.as_mut().filter(|pings| probe.sent_at > pings.started_at) {
+                    pings.count = pings.count.min(PINGS_PER_DRAIN);
+                }
+            }
             State::Clear => self.state = State::Congested { since: probe.sent_at, peak_delay: delay },
             State::Congested { since, peak_delay } => {
                 *peak_delay = peak_delay.max(delay);
@@ -107,6 +160,7 @@ impl Drain {
                 let min_duration = 2.0 * *peak_delay + round + MIN_CONGESTION_TIME;
                 let is_foreign = probe.ends_drain || probe.sent_at < self.suspect_until;
                 if is_foreign && (probe.sent_at - *since).as_secs_f64() > min_duration {
+                    self.capacity = None;
                     self.state = State::Competing { foreign_delay: delay, is_confirmed: false };
                 }
             }
@@ -117,6 +171,7 @@ impl Drain {
     pub fn record_result(&mut self, now: Instant, one_way: i64, excess: f64, threshold: f64) -> bool {
         let change = one_way.abs_diff(std::mem::replace(&mut self.previous_one_way, one_way)) as f64 * 1e-6;
         let State::Competing { foreign_delay, is_confirmed } = self.state else { return false };
+        self.measure_capacity(excess.max(0.0));
         // Far below the base, the base itself included part of the other traffic's queue.
         let is_queue_gone = excess.abs() < threshold || change < MAX_PATH_VARIATION;
         if is_queue_gone && !is_confirmed {

@@ -16,6 +16,12 @@ const MAX_SLOWDOWN: f64 = 10.0;
 /// A burst that waited less than this is not evidence of other traffic.
 const MIN_BUSY_WAIT: f64 = 0.0004;
 const PEAK_RATE_HALF_LIFE: f64 = 30.0;
+/// A dip in capacity is over if the rate is below this fraction of its recent peak, and neither this link nor other
+/// traffic uses `MAX_RECOVERY_SHARE` of the bottleneck.
+const RECOVERY_FRACTION: f64 = 0.2;
+const MAX_RECOVERY_SHARE: f64 = 0.3;
+/// While the kernel or the application is the limit, the rate grows to at most this many times what is sent.
+const MAX_UNTESTED_GAIN: f64 = 2.0;
 const NOISE_GAIN: f64 = 0.05;
 /// A queue below this fraction of the tolerance counts as empty.
 const EMPTY_FRACTION: f64 = 0.4;
@@ -30,6 +36,8 @@ pub(super) struct Estimator {
     rate: f64,
     /// The highest recent rate. A starved link's bursts are too small to measure the capacity.
     peak_rate: f64,
+    /// What has left this machine in about the last half round.
+    sending_rate: f64,
     /// How long the newest probe's burst waited. Scheduling noise and retransmissions delay single pings and a queue
     /// delays them all, so this is the lowest of three samples.
     queue_delay: f64,
@@ -48,6 +56,7 @@ impl Estimator {
         Self {
             rate,
             peak_rate: rate,
+            sending_rate: rate,
             queue_delay: 0.0,
             recent_waits: [0.0; 2],
             noise: 0.0,
@@ -59,6 +68,10 @@ impl Estimator {
 
     pub fn rate(&self) -> f64 {
         self.rate
+    }
+
+    pub fn sending_rate(&self) -> f64 {
+        self.sending_rate
     }
 
     pub fn queue_delay(&self) -> f64 {
@@ -109,13 +122,15 @@ impl Estimator {
             self.noise += ((wait - self.queue_delay).min(3.0 * self.noise + 0.002) - self.noise) * NOISE_GAIN;
         }
         let round_fraction = (interval / setpoint.round).min(1.0);
+        let sending_rate = service_time * self.rate / interval.max(1e-6);
+        self.sending_rate += (sending_rate - self.sending_rate) * (2.0 * round_fraction).min(1.0);
         if probe.was_competing {
-            self.compete(probe, wait, service_time * self.rate / interval.max(1e-6), round_fraction, setpoint.target);
+            self.compete(probe, wait, sending_rate, round_fraction, setpoint.target);
             return wait;
         }
         // A ping with no bytes ahead of it says little about the rate, however late it is.
         let error = (self.queue_delay - predicted_delay).min(interval.max(MAX_SLOWDOWN * service_time));
-        if error > 0.0 || probe.was_paced {
+        if error > 0.0 || probe.was_paced && (!probe.was_underused || self.rate < self.sending_rate) {
             self.correct_rate(error, service_time, setpoint.round);
         }
         self.probe_capacity(probe, round_fraction, setpoint);
@@ -157,8 +172,12 @@ impl Estimator {
         }
         if self.queue_delay > EMPTY_FRACTION * tolerance {
             self.growth.record_queue(round_fraction, self.queue_delay / tolerance);
-        } else if probe.was_paced {
+        } else if probe.was_paced && (!probe.was_underused || self.rate < MAX_UNTESTED_GAIN * self.sending_rate) {
             let shares = self.bottleneck.estimate_shares(self.rate, MIN_BUSY_WAIT + 0.5 * self.noise + 0.1 * tolerance);
+            let is_recovering = self.rate < RECOVERY_FRACTION * self.peak_rate;
+            if is_recovering && shares.0.max(shares.1) < MAX_RECOVERY_SHARE {
+                self.growth.skip_caution();
+            }
             self.rate *= self.growth.record_empty_queue(round_fraction, shares, probe.was_underused, setpoint);
         }
     }

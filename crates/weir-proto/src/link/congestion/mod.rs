@@ -12,53 +12,48 @@ mod delay;
 mod drain;
 mod estimator;
 mod growth;
+mod probe;
+mod setpoint;
 #[cfg(test)]
 mod tests;
 
 use std::{collections::VecDeque, time::Duration};
 
-use self::{delay::BaseDelay, drain::Drain, estimator::Estimator};
+use self::{
+    delay::BaseDelay,
+    drain::{Drain, Load},
+    estimator::Estimator,
+    probe::{BYTES_PER_PROBE, Probe},
+    setpoint::{MIN_TOLERANCE, Setpoint},
+};
 use crate::{Instant, TokenBucket, wire::CELL_SIZE};
 
 const CELL: f64 = CELL_SIZE as f64;
 const MAX_BURST: f64 = 256.0 * CELL;
 /// Below this rate a burst is one cell, because two would hold a keystroke up for too long.
 const SINGLE_CELL_RATE: f64 = 32.0 * CELL;
+/// Seven cells fill five packets of an Ethernet path, and four nearly fill three. Other counts leave more of a packet empty.
+const FULL_PACKETS_BURST: f64 = 7.0 * CELL;
+const SHORT_BURST: f64 = 4.0 * CELL;
 /// About TCP's initial window.
 const INITIAL_WINDOW: f64 = 14.0 * CELL;
+/// An idle link whose pings are delayed by more than this shares a busy bottleneck, and starts with this part of the window.
+const BUSY_DELAY_PER_RTT: f64 = 0.02;
+const BUSY_INITIAL_FRACTION: f64 = 0.35;
 const MIN_ROUND: f64 = 0.004;
 const MAX_SLOW_ROUND: f64 = 0.16;
 const UNKNOWN_ROUND: f64 = 0.2;
 const IDLE_THRESHOLD: f64 = 1.0;
+/// Even a queue of seconds lets pongs through more often than this.
+const MIN_OUTAGE: f64 = 2.0;
 
-const PROBES_PER_ROUND: f64 = 8.0;
-const LOSSY_PROBES_PER_ROUND: f64 = 4.0;
-/// A ping takes about 110 bytes of the link, so this keeps their share near 1%.
-const BYTES_PER_PROBE: f64 = 10.0 * CELL;
-const MAX_PROBE_COUNT: usize = 64;
-
-/// The tolerance is a floor, which grows with the path's RTT and this host's lateness, combined with the variation of
-/// the delay: the path's jitter, or the noise in the samples.
-const MIN_TOLERANCE: f64 = 0.0007;
-const TOLERANCE_PER_RTT: f64 = 0.003;
-const TOLERANCE_PER_JITTER: f64 = 5.5;
-const TOLERANCE_PER_NOISE: f64 = 0.25;
-const TOLERANCE_PER_LATENESS: f64 = 3.5;
-/// Each link keeps this many of its shortest bursts queued. A slower link thereby has a higher target, so that shares
-/// converge.
-const QUEUED_BURSTS: f64 = 0.55;
-/// On a fast bottleneck that would be lost in the noise, so a link keeps this much of the bottleneck's time queued.
-const QUEUED_TIME: f64 = 0.0004;
-/// Caps that at 20 ms for a starved link.
-const MIN_SHARE: f64 = 0.02;
 /// A queue that exceeds the tolerance by this much throughout a drain is other traffic's.
 const MIN_FOREIGN_QUEUE: f64 = 0.006;
 /// The pacer's rate is set to reach the target within this many rounds.
 const CORRECTION_ROUNDS: f64 = 0.45;
 const MAX_PACING_GAIN: f64 = 1.25;
 const MAX_COMPETING_GAIN: f64 = 2.0;
-/// Half of the shortest liveness timeout. Beside a longer foreign queue, a link yields.
-const MAX_COMPETING_DELAY: f64 = 0.85;
+const MIN_COMPETING_SHARE: f64 = 0.35;
 /// A drain that leaves more than this has found a queue and says nothing about jitter.
 const MAX_JITTER_DELAY: f64 = 0.04;
 /// The time over which lateness is averaged, and the least by which one sample may exceed five times the average.
@@ -69,49 +64,27 @@ const MAX_LATENESS: f64 = 0.05;
 const POLL_BACKOFF_DELAY: Duration = Duration::from_millis(250);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// What the sender knew when it sent a ping.
-#[derive(Debug, Clone, Copy, Default)]
-struct Probe {
-    sent_at: Instant,
-    /// The running total of bytes that had left this machine.
-    wire_bytes: u64,
-    /// Those of them that left directly before the ping.
-    burst_bytes: u64,
-    rate: f64,
-    /// Since the previous probe, cells waited for the pacer.
-    was_paced: bool,
-    /// Since the previous probe, the pacer allowed more than the application or the kernel could send.
-    was_underused: bool,
-    /// The link had no transfer in progress, so it has no queue of its own.
-    was_idle: bool,
-    was_competing: bool,
-    ends_drain: bool,
-}
-
-impl Probe {
-    /// The time of this probe's burst, and the running total of bytes before it.
-    fn get_position(&self) -> (Instant, u64) {
-        (self.sent_at, self.wire_bytes - self.burst_bytes)
-    }
-}
-
-/// The controller's parameters at one time.
-#[derive(Debug, Clone, Copy)]
-struct Setpoint {
-    round: f64,
-    /// How long a burst should wait in the queue.
-    target: f64,
-    /// How much a ping can be delayed without a queue.
-    tolerance: f64,
-}
-
 /// What the kernel holds on the connection that carries bulk cells.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct SocketState {
     /// Bytes that it has taken and not sent, because its own congestion window is the limit.
     pub unsent_bytes: usize,
+    /// It takes no more, so the link will not be asked for cells.
+    pub is_write_blocked: bool,
     /// Bytes that it has sent and that are neither acknowledged nor lost. Measured only after a packet loss.
     pub in_flight_bytes: Option<usize>,
+    /// The fraction of recent packets that it had to send again while the path had no long queue.
+    pub loss_rate: f32,
+}
+
+/// Whether other TCP traffic holds a queue at the bottleneck, so that the kernel's window decides a link's share.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Competition {
+    #[default]
+    Absent,
+    Even,
+    /// The link has less than `MIN_COMPETING_SHARE` of the bottleneck.
+    Losing,
 }
 
 #[derive(Debug)]
@@ -143,9 +116,12 @@ pub(super) struct CongestionController {
     /// The fields of the next probe, as they accumulate.
     next_probe: Probe,
     last_probe: Probe,
-    /// When the last burst started, and the wire bytes before it.
+    /// When the last burst started, the wire bytes before it, and its size.
     last_burst: Probe,
     last_active_at: Instant,
+    last_paced_at: Instant,
+    last_pong_at: Instant,
+    outage_ended_at: Instant,
 }
 
 impl CongestionController {
@@ -172,11 +148,18 @@ impl CongestionController {
             last_probe: Probe::default(),
             last_burst: Probe::default(),
             last_active_at: Instant::ZERO,
+            last_paced_at: Instant::ZERO,
+            last_pong_at: Instant::ZERO,
+            outage_ended_at: Instant::ZERO,
         }
     }
 
-    pub fn is_competing(&self) -> bool {
-        self.drain.is_competing()
+    pub fn get_competition(&self) -> Competition {
+        match self.drain.is_competing() {
+            false => Competition::Absent,
+            true if self.estimator.sending_rate() < MIN_COMPETING_SHARE * self.drain.capacity() => Competition::Losing,
+            true => Competition::Even,
+        }
     }
 
     fn is_idle(&self, now: Instant) -> bool {
@@ -192,52 +175,36 @@ impl CongestionController {
         self.base_delay.min_rtt().map_or(UNKNOWN_ROUND, |rtt| rtt.as_secs_f64().max(MIN_ROUND))
     }
 
+    /// A link that joins a busy bottleneck starts slower, because all that it sends in its first round is queued.
+    fn get_initial_rate(&self) -> f64 {
+        let is_busy = self.latest_delay.max(self.base_delay.jitter())
+            > (BUSY_DELAY_PER_RTT * self.get_path_rtt()).max(2.0 * MIN_TOLERANCE);
+        INITIAL_WINDOW / self.get_path_rtt() * if is_busy { BUSY_INITIAL_FRACTION } else { 1.0 }
+    }
+
     fn get_min_burst(&self) -> f64 {
         if self.estimator.rate() < SINGLE_CELL_RATE { CELL } else { 2.0 * CELL }
     }
 
-    /// One millisecond of data, which is the resolution of the timers.
+    /// Half a millisecond of data, which is the resolution of the timers. A slow link takes longer, to fill its packets.
     pub fn get_burst_size(&self) -> usize {
-        (self.estimator.rate() * 0.001).clamp(self.get_min_burst(), MAX_BURST) as usize
-    }
-
-    fn get_probe_interval(&self) -> f64 {
-        let round = self.get_round() + self.estimator.queue_delay();
-        let probe_count = if self.socket.in_flight_bytes.is_some() {
-            // Under loss the interactive connection's own congestion window is about ten packets.
-            LOSSY_PROBES_PER_ROUND
-        } else if self.estimator.is_growing() && self.next_probe.was_paced {
-            // The bottleneck has room for more pings, and they measure how much.
-            return (round / (2.0 * PROBES_PER_ROUND)).max(0.001);
-        } else {
-            PROBES_PER_ROUND
+        let (rate, max_time) = (self.estimator.rate(), (self.get_lossy_queue() / 4.0).max(0.001));
+        let size = match rate * max_time {
+            FULL_PACKETS_BURST.. => (rate * 0.0005).clamp(FULL_PACKETS_BURST, MAX_BURST),
+            size if 2.0 * size >= SHORT_BURST => SHORT_BURST,
+            _ => self.get_min_burst(),
         };
-        (round / probe_count).clamp(0.001, 0.06).max((BYTES_PER_PROBE / self.estimator.rate()).min(round / 2.0))
-    }
-
-    fn get_setpoint(&self) -> Setpoint {
-        let variation =
-            (TOLERANCE_PER_JITTER * self.base_delay.jitter()).max(TOLERANCE_PER_NOISE * self.estimator.noise());
-        let floor = MIN_TOLERANCE.max(TOLERANCE_PER_RTT * self.get_path_rtt());
-        let tolerance = (floor + TOLERANCE_PER_LATENESS * self.lateness).hypot(variation);
-        let share_term = (QUEUED_BURSTS * self.get_min_burst() / self.estimator.rate())
-            .max(QUEUED_TIME / self.estimator.get_share().max(MIN_SHARE));
-        // This lets all links together have about as much in flight as the other traffic. A link that has
-        // mistaken other links for foreign traffic therefore cannot fill a deep queue.
-        let competing_term = self
-            .drain
-            .get_foreign_delay()
-            .map_or(0.0, |delay| (self.get_path_rtt() + 2.5 * delay).min(MAX_COMPETING_DELAY));
-        let target = tolerance + share_term + competing_term;
-        Setpoint { round: self.get_round() + competing_term, target, tolerance }
+        size as usize
     }
 
     /// A ping overtakes whatever the kernel still holds, so those bytes must be few and must not count as sent.
     pub fn record_socket_state(&mut self, now: Instant, state: SocketState) {
         (self.socket, self.socket_measured_at) = (state, now);
+        self.was_socket_full |= self.is_socket_full();
+        self.next_probe.was_underused |= state.is_write_blocked;
     }
 
-    /// Bulk cells have moved to a new connection, whose kernel starts with a small window again.
+    /// The kernel starts with a small window again, because bulk cells have moved to a new connection or it has timed out.
     pub fn record_connection_change(&mut self, now: Instant) {
         self.estimator.limit_rate(INITIAL_WINDOW / self.get_path_rtt());
         self.set_pacer_rate(now, self.estimator.rate());
@@ -245,12 +212,16 @@ impl CongestionController {
 
     /// How many bytes one wake-up may send. A process that is often late must catch up, or the link would be idle.
     fn get_bucket_size(&self) -> f64 {
-        (self.estimator.rate() * (0.003 + 2.0 * self.lateness)).max(self.get_burst_size() as f64 + CELL)
+        (self.estimator.rate() * (0.003 + 2.0 * self.lateness))
+            .max(1.5 * self.get_burst_size() as f64)
+            .max(self.get_min_burst() + CELL)
     }
 
     fn is_socket_full(&self) -> bool {
         let kernel_bytes = self.socket.in_flight_bytes.map_or(0, |in_flight| in_flight + self.socket.unsent_bytes);
-        self.socket.unsent_bytes as f64 > self.get_bucket_size() - CELL || kernel_bytes as f64 > self.in_flight_limit
+        self.socket.is_write_blocked
+            || self.socket.unsent_bytes as f64 > self.get_bucket_size() - CELL
+            || kernel_bytes as f64 > self.in_flight_limit
     }
 
     /// The bytes that have left this machine.
@@ -285,13 +256,20 @@ impl CongestionController {
         let tokens = self.pacer.refill(now);
         // Waiting for a whole burst fills packets. A burst that has started is finished.
         let must_wait = now != self.last_burst.sent_at && (tokens < self.get_burst_size() || self.is_socket_full());
-        if must_wait { 0 } else { tokens.min(self.get_window() as usize) }
+        if must_wait {
+            return 0;
+        }
+        let spent = if now == self.last_burst.sent_at { self.last_burst.burst_bytes as usize } else { 0 };
+        let total = spent + tokens.min(self.get_window() as usize);
+        let remainder = if total > FULL_PACKETS_BURST as usize { total % FULL_PACKETS_BURST as usize } else { 0 };
+        (total - remainder).saturating_sub(spent)
     }
 
     fn start_period(&mut self, now: Instant) {
         let (Setpoint { target, .. }, queue_delay) = (self.get_setpoint(), self.estimator.queue_delay());
         let length = queue_delay.max(self.latest_delay) + queue_delay / 2.0 + target.min(0.03) + 0.002;
-        self.drain.start_period(now, length);
+        let load = Load { rate: self.estimator.sending_rate(), delay: self.latest_delay, round: self.get_round() };
+        self.drain.start_period(now, length, load);
     }
 
     fn record_lateness(&mut self, now: Instant) {
@@ -311,6 +289,7 @@ impl CongestionController {
         self.next_probe.was_idle |= self.is_idle(now);
         self.last_active_at = now;
         self.sent_bytes += byte_count as u64;
+        self.last_burst.burst_bytes += byte_count as u64;
         self.pacer.spend(byte_count);
     }
 
@@ -330,7 +309,7 @@ impl CongestionController {
         (self.has_waiting_cells, self.was_socket_full) = (has_cells, self.is_socket_full());
         if has_cells {
             self.next_probe.was_idle |= self.is_idle(now);
-            self.last_active_at = now;
+            (self.last_active_at, self.last_paced_at) = (now, now);
         }
         // A kernel that paces by itself often holds a burst. It is the limit only once tokens go unspent.
         let is_paced = has_cells && (!self.is_socket_full() || self.pacer.refill(now) <= self.get_burst_size());
@@ -355,50 +334,10 @@ impl CongestionController {
         send_time.min(self.get_held_probe_time())
     }
 
-    /// Probing goes on while sending is held back, or nothing would show that the queue has drained.
-    fn get_held_probe_time(&self) -> Instant {
-        if self.probes.len() >= MAX_PROBE_COUNT {
-            return Instant::NEVER;
-        }
-        let burst_interval = self.get_min_burst() / self.estimator.rate();
-        let timeout = (2.0 * self.get_probe_interval().max(burst_interval)).max(self.get_round() / 4.0);
-        self.last_probe.sent_at + Duration::from_secs_f64(timeout)
-    }
-
-    pub fn is_probe_due(&self, now: Instant, is_paced: bool) -> bool {
-        if let Some(ping_time) = self.drain.get_ping_time() {
-            return now >= ping_time;
-        }
-        let unprobed_bytes = (self.get_wire_bytes() - self.last_probe.wire_bytes) as f64;
-        let is_worthwhile = unprobed_bytes >= if is_paced { CELL } else { 4.0 * CELL }
-            && (now - self.last_probe.sent_at).as_secs_f64() >= self.get_probe_interval();
-        let follows_burst = now == self.last_burst.sent_at && (is_worthwhile || self.next_probe.was_idle);
-        (follows_burst && self.probes.len() < MAX_PROBE_COUNT) || (is_paced && now >= self.get_held_probe_time())
-    }
-
-    /// Every ping is a probe.
-    pub fn record_probe(&mut self, now: Instant) {
-        let wire_bytes = self.get_wire_bytes();
-        let follows_burst = now == self.last_burst.sent_at;
-        self.last_probe = Probe {
-            sent_at: now,
-            wire_bytes,
-            burst_bytes: if follows_burst { wire_bytes.saturating_sub(self.last_burst.wire_bytes) } else { 0 },
-            rate: self.estimator.rate(),
-            was_idle: self.next_probe.was_idle || self.is_idle(now),
-            was_competing: self.drain.is_competing(),
-            ends_drain: self.drain.record_ping(now),
-            ..std::mem::take(&mut self.next_probe)
-        };
-        if self.probes.len() > MAX_PROBE_COUNT {
-            self.probes.pop_back();
-        }
-        self.probes.push_back(self.last_probe);
-    }
-
     /// Returns the RTT, unless the pong answers no probe. A pong also acknowledges all earlier probes.
     pub fn handle_pong(&mut self, now: Instant, sent_at: Instant, received_at: u64) -> Option<Duration> {
         let index = self.probes.iter().rposition(|probe| probe.sent_at == sent_at)?;
+        self.detect_outage(now);
         let merge_flags = |earlier: Probe, later: Probe| Probe {
             was_paced: earlier.was_paced | later.was_paced,
             was_underused: earlier.was_underused | later.was_underused,
@@ -407,20 +346,33 @@ impl CongestionController {
         let probe = self.probes.drain(..=index).reduce(merge_flags)?;
         let (rtt, previous_rtt) = (now - sent_at, self.get_path_rtt());
         self.acknowledged_bytes = probe.wire_bytes;
+        if sent_at < self.outage_ended_at {
+            return Some(rtt);
+        }
         self.measure_delay(now, &probe, received_at.wrapping_sub(sent_at.as_micros()) as i64);
         if self.sent_bytes == 0 || self.get_path_rtt() > 2.0 * previous_rtt + 0.01 {
-            self.estimator = Estimator::new(INITIAL_WINDOW / self.get_path_rtt());
+            self.estimator = Estimator::new(self.get_initial_rate());
         }
         let setpoint = self.get_setpoint();
         let wait = self.estimator.record_sample(&probe, self.latest_delay, setpoint);
-        let has_queue = !probe.was_idle && wait > setpoint.tolerance + MIN_FOREIGN_QUEUE;
+        let has_queue = !probe.was_idle && wait > setpoint.tolerance + MIN_FOREIGN_QUEUE + self.get_lossy_queue();
         let was_competing = self.drain.is_competing();
-        self.drain.record_sample(&probe, self.latest_delay, has_queue, setpoint.round);
+        self.drain.record_sample(&probe, self.latest_delay, has_queue, setpoint);
         if self.drain.is_competing() && !was_competing {
             self.estimator.restore_rate();
         }
         self.update_pacer(now, rtt.as_secs_f64(), wait);
         Some(rtt)
+    }
+
+    /// Called at each pong. Pings that waited out an outage would pass for a long queue and stop the pacer.
+    fn detect_outage(&mut self, now: Instant) {
+        let quiet_since = std::mem::replace(&mut self.last_pong_at, now).max(self.probes[0].sent_at);
+        let expected_gap = self.get_round() + self.latest_delay;
+        if self.base_delay.min_rtt().is_some() && (now - quiet_since).as_secs_f64() > MIN_OUTAGE + 2.0 * expected_gap {
+            self.outage_ended_at = now;
+            self.record_connection_change(now);
+        }
     }
 
     /// Updates `latest_delay` and the base that it is measured from.
@@ -439,9 +391,9 @@ impl CongestionController {
         let delay = self.base_delay.record_sample(now, rtt, one_way, may_expire);
         // While this link is idle, another link's queue looks like jitter too. The drains correct that.
         if probe.ends_drain && may_expire && delay < MAX_JITTER_DELAY {
-            self.base_delay.record_jitter(delay.min(self.latest_delay));
+            self.base_delay.record_drain([self.latest_delay, delay]);
         } else if probe.was_idle && probe.burst_bytes == 0 {
-            self.base_delay.record_jitter((delay - self.latest_delay).abs());
+            self.base_delay.record_idle_variation((delay - self.latest_delay).abs());
         }
         self.latest_delay = delay;
     }

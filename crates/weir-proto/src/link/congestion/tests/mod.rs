@@ -60,10 +60,10 @@ fn hotel_queue_stays_short() {
 fn socket_that_stays_full_is_polled_with_backoff() {
     let (mut controller, start) = (super::CongestionController::new(), crate::Instant::ZERO);
     controller.record_bulk(start, 1024);
-    (0..super::MAX_PROBE_COUNT).for_each(|_| controller.record_probe(start));
+    (0..super::probe::MAX_PROBE_COUNT).for_each(|_| controller.record_probe(start));
     let intervals_ms = [200, 1050, 60_000].map(|stall_ms| {
         let now = start + std::time::Duration::from_millis(stall_ms);
-        controller.record_socket_state(now, super::SocketState { unsent_bytes: 1 << 20, in_flight_bytes: None });
+        controller.record_socket_state(now, super::SocketState { unsent_bytes: 1 << 20, ..Default::default() });
         (controller.get_retry_time() - now).as_millis()
     });
     assert!(intervals_ms[0] <= 20 && intervals_ms[1..] == [100, 250], "{intervals_ms:?}");
@@ -81,7 +81,7 @@ fn hotel_is_shared_by_links_that_start_together() {
 
 #[test]
 fn hotel_is_shared_with_late_links() {
-    check_scenario(Scenario { start_times: &[0, 5, 11], seconds: 45, ..HOTEL }, 45.0, 0.9);
+    check_scenario(Scenario { start_times: &[0, 5, 11], seconds: 45, ..HOTEL }, 35.0, 0.9);
 }
 
 #[test]
@@ -98,7 +98,7 @@ fn ship_is_shared_by_links_that_start_together() {
 #[test]
 fn port_with_a_hundred_links_keeps_a_bounded_queue() {
     let port = Scenario { rates_mbit: &[1300.0], rtt_ms: 3, queue_ms: 3000, scheduling_ms: (30.0, 5.0), ..BACKBONE };
-    check_scenario(Scenario { short_link_count: 100, ..port }, 100.0, 0.85);
+    check_scenario(Scenario { short_link_count: 100, ..port }, 100.0, 0.9);
 }
 
 /// One cell takes 70 ms.
@@ -115,7 +115,7 @@ fn long_path_is_filled() {
 
 #[test]
 fn multi_gigabit_path_is_filled() {
-    check_scenario(Scenario { rates_mbit: &[5000.0], rtt_ms: 250, warmup_seconds: 10, ..BACKBONE }, 30.0, 0.95);
+    check_scenario(Scenario { rates_mbit: &[5000.0], rtt_ms: 250, warmup_seconds: 10, ..BACKBONE }, 20.0, 0.95);
 }
 
 #[test]
@@ -140,6 +140,12 @@ fn rate_steps_are_followed_under_loss() {
     check_scenario(CELLULAR, 750.0, 0.88);
 }
 
+/// The link carries nothing for 5 s of every 10.
+#[test]
+fn outage_is_not_taken_for_a_queue() {
+    check_scenario(Scenario { rates_mbit: &[10.0, 0.0], rtt_ms: 20, seconds: 35, ..HOTEL }, 5100.0, 0.955);
+}
+
 #[test]
 fn bulk_connection_keeps_losses_away_from_keystrokes() {
     let lossy = Scenario { rates_mbit: &[20.0], loss: 0.001, ..CELLULAR };
@@ -156,7 +162,7 @@ fn longer_route_becomes_the_base_delay() {
 #[test]
 fn link_competes_with_cubic_whichever_starts_first() {
     for competitor in [-20..60, 0..60, 10..60] {
-        check_scenario(Scenario { competitor, seconds: 60, warmup_seconds: 20, ..HOTEL }, 550.0, 0.12);
+        check_scenario(Scenario { competitor, seconds: 60, warmup_seconds: 20, ..HOTEL }, 550.0, 0.15);
     }
 }
 

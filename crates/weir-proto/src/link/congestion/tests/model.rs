@@ -181,7 +181,13 @@ impl Model {
     fn report_socket_state(&mut self, now: u64, flow: usize) {
         let tcp = &self.connections[flow];
         let in_flight_bytes = tcp.has_lost_packet.then_some(tcp.in_flight_bytes as usize);
-        let state = SocketState { unsent_bytes: tcp.unsent_bytes as usize, in_flight_bytes };
+        let loss_rate = if tcp.has_lost_packet { self.scenario.loss as f32 } else { 0.0 };
+        let state = SocketState {
+            unsent_bytes: tcp.unsent_bytes as usize,
+            is_write_blocked: false,
+            in_flight_bytes,
+            loss_rate,
+        };
         self.links[flow].controller.record_socket_state(Instant::from_micros(now), state);
     }
 
@@ -318,7 +324,6 @@ pub fn run_scenario(scenario: &Scenario, seed: u64) -> Outcome {
             model.send_keystroke(now);
         }
         capacity += model.run_step(now);
-        //TRACE
     }
     model.keystroke_delays.sort_unstable();
     let competitor_bytes = model.connections[model.links.len()].delivered_bytes - competitor_start_bytes;
