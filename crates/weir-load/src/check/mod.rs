@@ -80,7 +80,7 @@ pub fn check_history(records: &[StreamRecord], logs: &[NodeLog], report_timeout:
 
 impl CheckReport {
     /// A connector that was killed at `killed_at` logs nothing. Its streams are excused from the far node's report if
-    /// the service read a reset within `report_timeout`.
+    /// the service read a reset within `report_timeout`, or if they never opened and so have no record.
     pub fn excuse_killed_connector(
         &mut self,
         records: &[StreamRecord],
@@ -94,7 +94,7 @@ impl CheckReport {
             records.iter().filter(is_reset).filter(|it| is_timely(it.closed_at)).filter_map(|it| it.id).collect();
         self.violations.retain(|violation| {
             violation.kind != ViolationKind::OneSidedInterruption
-                || !violation.id.is_some_and(|id| reset_ids.contains(&id))
+                || violation.id.is_some_and(|id| !reset_ids.contains(&id))
                 || !is_timely(violation.timestamp)
         });
     }

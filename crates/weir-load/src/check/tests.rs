@@ -117,6 +117,19 @@ fn interrupted_open_needs_no_far_report_only_if_it_is_refused() {
 }
 
 #[test]
+fn open_that_races_a_connectors_death_needs_no_far_report() {
+    for (killed_second, expected_count) in [(30, 0), (20, 1)] {
+        let mut scenario = Scenario::new();
+        scenario.records.clear();
+        scenario.logs[0].events.drain(..2);
+        scenario.logs.truncate(1);
+        let mut report = scenario.check();
+        report.excuse_killed_connector(&scenario.records, create_time(killed_second), Duration::from_secs(5));
+        assert_eq!(report.violations.len(), expected_count, "{report:?}");
+    }
+}
+
+#[test]
 fn second_service_connection_is_flagged() {
     let violations = find_violations(|scenario| {
         scenario.records.push(StreamRecord { peer_address: None, ..scenario.records[1].clone() });
