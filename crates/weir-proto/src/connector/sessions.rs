@@ -183,7 +183,7 @@ impl Connector {
                         None => self.engine.send_to_hop(
                             key,
                             0,
-                            &Message::Activated { epoch, is_known: false, dropped_below: 0, cause: None },
+                            &Message::Activated { epoch, is_known: false, dropped_below: 0, interruption: None },
                         ),
                     }
                 }
@@ -260,8 +260,9 @@ impl Connector {
         }
         let session = &mut self.engine.sessions[key];
         (session.epoch, session.rtt) = (epoch, Duration::from_micros(rtt_us.into()));
-        let cause = session.interruption.take().filter(|_| cause.is_none()).map(|it| Box::new(it.cause));
-        let answer = Message::Activated { epoch, is_known: true, dropped_below: session.dropped_below, cause };
+        let interruption = session.interruption.take().filter(|_| cause.is_none());
+        let interruption = interruption.map(|it| Box::new((it.cause, session.next_stream_index)));
+        let answer = Message::Activated { epoch, is_known: true, dropped_below: session.dropped_below, interruption };
         self.engine.activate_session(now, key, circuit, answer);
         for stream in self.engine.get_stream_keys(key) {
             self.engine.resume_stream(now, stream);

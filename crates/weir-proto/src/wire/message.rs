@@ -51,13 +51,13 @@ pub enum Message<'a> {
         rtt_us: u32,
         cause: Option<Box<Teardown>>,
     },
-    /// The connector gave up the streams with an index below `dropped_below`. All others have resumed. `cause` is a
-    /// break that the connector has reported and the `Activate` did not name.
+    /// The connector gave up the streams with an index below `dropped_below`. All others have resumed. `interruption`
+    /// is a break that the `Activate` did not name, and the index below which the connector's streams reported it.
     Activated {
         epoch: u32,
         is_known: bool,
         dropped_below: u64,
-        cause: Option<Box<Teardown>>,
+        interruption: Option<Box<(Teardown, u64)>>,
     },
     Ping {
         sent_at: u64,

@@ -110,8 +110,8 @@ pub fn draw_body(rng: &mut StdRng) -> Vec<u8> {
                 Message::Activate { session, epoch: first as u32, is_new: flag, rtt_us: second as u32, cause }
             }
             25 => {
-                let cause = rng.random_bool(0.5).then(|| Box::new(Teardown::new(reason)));
-                Message::Activated { epoch: first as u32, is_known: flag, dropped_below: second, cause }
+                let interruption = rng.random_bool(0.5).then(|| Box::new((Teardown::new(reason), third)));
+                Message::Activated { epoch: first as u32, is_known: flag, dropped_below: second, interruption }
             }
             26 | 27 => Message::Ping { sent_at: first },
             28 => Message::Pong { sent_at: first },
