@@ -13,7 +13,7 @@ use crate::{
     Instant,
     endpoint::{
         CircuitKey, SessionKey,
-        timeouts::{RECONNECT_TIMEOUT, RESUME_TIMEOUT, estimate_failure_time},
+        timeouts::{CLOSE_DELAY, RECONNECT_TIMEOUT, RESUME_TIMEOUT, estimate_failure_time},
     },
     handshake::CONNECTOR_HOP_INDEX,
     link::{Link, LinkId},
@@ -175,20 +175,21 @@ impl Client {
         self.changed_sessions.push(key);
     }
 
-    /// Uses a third of the time that would be left after the move, and only with a standby that shares no relay with
-    /// the path in use, since any other may have failed too.
+    /// Uses a third of the time that would be left after the move. Without a standby that shares no relay with the path
+    /// in use, the move may take two builds, for which only a failure that was noticed at once leaves time to spare.
     fn defer_move(&mut self, now: Instant, key: SessionKey, failed_at: Instant) {
         let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
         let standby = state.spare.and_then(|spare| self.circuits[spare].path.as_ref());
         let is_disjoint = standby.is_some_and(|path| path.relays.iter().all(|it| !state.relays.contains(it)));
-        if is_disjoint && failed_at - session.received_at > IDLE_THRESHOLD {
-            let slack = (failed_at + RESUME_TIMEOUT) - (now + 3 * session.rtt);
+        if (is_disjoint || now - failed_at < 2 * CLOSE_DELAY) && failed_at - session.received_at > IDLE_THRESHOLD {
+            let round_trip_count = if is_disjoint { 3 } else { 10 };
+            let slack = (failed_at + RESUME_TIMEOUT) - (now + round_trip_count * session.rtt);
             // The rate of moves rises from zero, as the TCP windows of lightly used links have to.
             state.move_at = now + IDLE_MOVE_SPREAD.min(slack / 3).mul_f64(self.rng.random::<f64>().sqrt());
         }
     }
 
-    /// Whether the session is still idle and waits for its turn to move to its standby.
+    /// Whether the session is still idle and waits for its turn to move.
     pub(super) fn is_move_deferred(&self, now: Instant, key: SessionKey) -> bool {
         now < self.sessions[key].move_at && !self.engine.has_undelivered_data(key)
     }

@@ -158,9 +158,10 @@ impl Client {
                 state.previous_circuits.extend(state.spare.take());
             }
         }
-        if !self.is_move_deferred(now, key)
-            && let Some(circuit) = self.select_next_circuit(key)
-        {
+        if self.is_move_deferred(now, key) {
+            return false;
+        }
+        if let Some(circuit) = self.select_next_circuit(key) {
             self.activate_circuit(now, key, circuit);
         }
         let needs_spare =
