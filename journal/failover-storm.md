@@ -1,4 +1,7 @@
-# The first second after a relay fails
+# The first seconds after a relay fails
+
+**Decision: sessions in use move first, idle ones at a rising rate within 0.9 s, and standbys are rebuilt after 2 to 12 s.**
+Nothing else is sent per session unless its deadline is near.
 
 ## Problem
 
@@ -10,7 +13,7 @@ A profile of that burst at 30% scale was flat. A connector spent about 36 µs pe
 allocation, which is 0.18 s for its 5,000 sessions. Activations share the interactive lane with keystrokes, so no faster
 code would make that fit. They have to arrive more slowly than they are served.
 
-## Design
+## First design
 
 - A session that has been idle for 2 s moves within 0.9 s, or a third of its remaining time. It moves as soon as its
   application writes. The cost is that a service's first push after the failure can wait that long.
@@ -18,9 +21,43 @@ code would make that fit. They have to arrive more slowly than they are served.
 - A lost entry is dialed again within 1.5 s, unless a session needs a build.
 - A drain spreads moves and standbys as a failure does.
 
-## Result
+These were measured only together, once, at 30% scale on 6 busy vCPUs. After a kill, the added p99 fell from 202 to 97 ms.
 
-The changes were measured only together, once, at 30% scale on 6 busy vCPUs. After a kill, the added p99 fell from 202 to
-97 ms and the p99 pause of streams in use from 0.47 to 0.23 s. The last idle stream resumed at 1.2 s and not 0.55 s. The
-two runs were 90 minutes and many other commits apart, and the generator's own send delay had a p99 of 82 and 24 ms. So
-the target is still missed here, and whether it is met with a CPU for each node is not known.
+## With path delay
+
+On loopback the bottleneck is the CPU. On 15 machines with a 150 ms path it was not: relays were 14 to 40% busy while
+other circuits' keystrokes took 300 to 500 ms longer, and their lanes waited for the socket. A connector's link carries
+about 0.2 MB/s before the failure, so its TCP windows are small, and a wave of 1 MB takes several round trips to open them.
+I inferred that from the wait counts and the sizes, and did not trace the windows.
+
+Each run had three faults, 35 s apart, among six relays. Only the first finds disjoint standbys: those rebuilt while a
+relay is down share one with their active path, so in the later faults thousands of sessions need a new circuit.
+Each column is one run. Cells are the p99 excess of other circuits' keystrokes in the worst second and over 15 s, in ms,
+and the streams lost. `ping` over the same hops had a p99 excess of 18 to 39 ms.
+
+| Fault | A | B | C | D |
+|---|---|---|---|---|
+| First | Kill: 86, 38 | Pause: 406, 61 | Black hole: 75, 20 | @D1@ |
+| Second | Pause: 516, 299, **103 lost** | Kill: 393, 115 | Kill: 418, 126 | @D2@ |
+| Third | Black hole: 565, 207, **1 lost** | Black hole: 319, 57, **14 lost** | Pause: 328, 68 | @D3@ |
+
+- **A** (`302d22c`). The connector sent [`Interrupted`](failure-detection.md#the-connector-tells-the-client) for every
+  session at once, which was half as many cells again, in the worst 100 ms. Standby rebuilds began in the same second as
+  the urgent builds, and took the relays to 100%.
+- **B** (`3c972ae`). `Interrupted` waits until 0.5 s and two round trips before the deadline, and standbys wait 2 s.
+- **C** (`0398025`). "Idle" means 0.25 s instead of 2, which shrinks the first wave, and the idle sessions' times are the
+  square root of a uniform draw, so that their rate rises as TCP's windows do. It also has the fix below.
+- **D**. After a crash, idle sessions without a disjoint standby wait for their turn too.
+
+**B's 14 lost streams were a bug that no load had caused.** Two clients had replaced a failed second entry by a relay that
+their active paths already crossed. When that relay hung, they were told so by name, and still activated the standbys that
+started at it. That idle link took 1.7 s more to go silent, and the build ended 60 ms after the connector's deadline. A
+build now races such an activation at once. 1,600 simulated double faults had not found it: it needs the new entry to be
+slightly nearer than the old, and the simulator's relays were all equally near.
+
+## Not built
+
+- **Activations in the bulk lane** would let keystrokes overtake them at every hop. They would then wait for the pacer and
+  for other users' downloads, and a stream's next interactive cell could overtake its own activation.
+- **No exchange for idle sessions:** each end would move to the standby by itself. Both would then report a resumption
+  that nothing has confirmed.

@@ -36,8 +36,23 @@ with only silent relay faults. The changes are cumulative.
 - A killed process closes its sockets only after its memory is freed. With five scenarios per core, resets took 5.15 and
   5.45 s, so a closed connection is dated 0.4 s early, and the tests run one scenario per two cores.
 
-Not built: the connector knows of a silent relay within 2.3 s and could tell the client over the standby. That would
-settle the congested case, at the price of a cell per standby to name its session.
+## The connector tells the client
+
+The hold for congestion broke the promise in one of 100,000 seeds. At 128 kbit/s a paused entry looked like congestion, no
+other relay was watching it, and the client waited for an answer while the connector had already reset the streams.
+
+| Option | Cost | |
+|---|---|---|
+| The client asks its other entry to probe the suspect | That relay's own 1.7 s timeout starts only then, so the answer can come after 4.8 s | Not built |
+| A cell on each standby names its session, and the connector reports on it | One more cell per circuit | Not built |
+| The connector's handshake names the session, and the connector reports at once | 16 bytes. In a storm, a cell for every session at the worst time | `302d22c` |
+| The same, reported only shortly before the deadline | Nearly every session has resumed by then | Kept |
+
+A narrowed scenario of 144 cases fails without it and passes with it, as does the seed.
+
+The opposite case was 161 breaks that only the connector logged, on 104 machines: the old circuit broke or went silent at
+the connector while the client was already moving. `Activated` now carries such a break. My first version reported it for
+all of the client's streams, and so gave five streams that the connector had never seen a one-sided report of their own.
 
 ## Pauses without a failure
 

@@ -2,7 +2,7 @@
 //!
 //! While tokens are plentiful, any link spends them. Otherwise links queue, and each is granted a quantum for every
 //! circuit that waits on it. A link keeps its grant while its pacer or socket holds it back, so that no other link
-//! waits for it. See `journal/scheduler.md`.
+//! waits for it. See `journal/bandwidth-limit.md`.
 
 use std::{collections::VecDeque, time::Duration};
 
