@@ -51,8 +51,9 @@ other relay was watching it, and the client waited for an answer while the conne
 A narrowed scenario of 144 cases fails without it and passes with it, as does the seed.
 
 The opposite case was 161 breaks that only the connector logged, on 104 machines: the old circuit broke or went silent at
-the connector while the client was already moving. `Activated` now carries such a break. My first version reported it for
-all of the client's streams, and so gave five streams that the connector had never seen a one-sided report of their own.
+the connector while the client was already moving. The connector now names such a break for each stream. Two versions that
+named it once per session gave the client one-sided reports of its own: for streams that the connector had never seen (five
+on real machines), and then for streams that had already ended there (three of 100,000 seeds).
 
 ## Pauses without a failure
 

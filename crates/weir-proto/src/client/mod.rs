@@ -188,8 +188,8 @@ impl Client {
                 }
                 // Only the connector's layer may speak about streams.
                 _ if !is_from_connector => return Err(Violation::UnexpectedMessage.into()),
-                Message::Activated { epoch, is_known, dropped_below, interruption } => {
-                    self.handle_activated(now, key, epoch, is_known.then_some(dropped_below), interruption)
+                Message::Activated { epoch, is_known, dropped_below } => {
+                    self.handle_activated(now, key, epoch, is_known.then_some(dropped_below))
                 }
                 Message::Interrupted { epoch, cause } => self.handle_interrupted(now, key, epoch, &cause),
                 Message::End { stream, outcome, .. } if self.retry_refused_stream(now, key, stream, outcome) => {}

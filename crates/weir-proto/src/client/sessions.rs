@@ -282,7 +282,6 @@ impl Client {
         circuit: CircuitKey,
         epoch: u32,
         dropped_below: Option<u64>,
-        interruption: Option<Box<(Teardown, u64)>>,
     ) {
         let Some(key) = self.engine.circuits.get(circuit).and_then(|circuit| circuit.session) else { return };
         if epoch != self.engine.sessions[key].epoch || self.sessions[key].needs_activation {
@@ -292,10 +291,6 @@ impl Client {
             self.reroute_streams(now, key, true);
             return self.remove_session(now, key, Reason::StreamUnknown);
         };
-        if let Some((cause, end_index)) = interruption.as_deref() {
-            let streams = self.engine.sessions[key].streams.range(..end_index).map(|(_, &stream)| stream);
-            streams.collect::<Vec<_>>().into_iter().for_each(|it| self.engine.interrupt_stream(now, it, cause));
-        }
         self.engine.confirm_session(now, key, dropped_below);
         let state = &mut self.sessions[key];
         (state.is_established, state.activation_sent_at, state.is_activation_stalled) = (true, None, false);

@@ -183,7 +183,7 @@ impl Connector {
                         None => self.engine.send_to_hop(
                             key,
                             0,
-                            &Message::Activated { epoch, is_known: false, dropped_below: 0, interruption: None },
+                            &Message::Activated { epoch, is_known: false, dropped_below: 0 },
                         ),
                     }
                 }
@@ -259,12 +259,14 @@ impl Connector {
             self.engine.interrupt_session(now, key, cause, now, RESUME_TIMEOUT);
         }
         let session = &mut self.engine.sessions[key];
-        (session.epoch, session.rtt) = (epoch, Duration::from_micros(rtt_us.into()));
-        let interruption = session.interruption.take().filter(|_| cause.is_none());
-        let interruption = interruption.map(|it| Box::new((it.cause, session.next_stream_index)));
-        let answer = Message::Activated { epoch, is_known: true, dropped_below: session.dropped_below, interruption };
+        (session.epoch, session.rtt, session.interruption) = (epoch, Duration::from_micros(rtt_us.into()), None);
+        let answer = Message::Activated { epoch, is_known: true, dropped_below: session.dropped_below };
         self.engine.activate_session(now, key, circuit, answer);
         for stream in self.engine.get_stream_keys(key) {
+            let state = &self.engine.streams[stream];
+            if let Some(unnamed_cause) = state.interruption.clone().filter(|_| cause.is_none()) {
+                self.engine.send_reply(key, Message::Resumed { stream: state.id.index, cause: unnamed_cause });
+            }
             self.engine.resume_stream(now, stream);
         }
         Ok(())

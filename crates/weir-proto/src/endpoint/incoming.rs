@@ -31,6 +31,7 @@ impl Engine {
             | Message::End { stream, .. }
             | Message::EndAck { stream }
             | Message::AckRequest { stream, .. } => stream,
+            Message::Resumed { stream, .. } if is_client => stream,
             Message::BulkAck { cell_count, rtt_us } => {
                 if let Some(session_key) = circuit.session {
                     let session = &mut self.sessions[session_key];
@@ -132,6 +133,10 @@ impl Engine {
                     self.signal_ready(key);
                 }
                 self.advance_stream(now, key);
+            }
+            Message::Resumed { cause, .. } if stream.interruption.is_none() => {
+                self.interrupt_stream(now, key, &cause);
+                self.resume_stream(now, key);
             }
             Message::Probe { .. } => {
                 stream.pending.ack = true;

@@ -108,7 +108,7 @@ impl Engine {
         self.events.push_back(StreamEvent::Closed(key, outcome, report));
     }
 
-    pub(crate) fn interrupt_stream(&mut self, now: Instant, key: StreamKey, cause: &Teardown) {
+    pub(super) fn interrupt_stream(&mut self, now: Instant, key: StreamKey, cause: &Teardown) {
         let stream = &mut self.streams[key];
         if matches!(stream.phase, Phase::Opening | Phase::Open) && stream.interruption.is_none() {
             stream.interruption = Some(Box::new(cause.clone()));

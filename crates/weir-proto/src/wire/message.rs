@@ -51,13 +51,11 @@ pub enum Message<'a> {
         rtt_us: u32,
         cause: Option<Box<Teardown>>,
     },
-    /// The connector gave up the streams with an index below `dropped_below`. All others have resumed. `interruption`
-    /// is a break that the `Activate` did not name, and the index below which the connector's streams reported it.
+    /// The connector gave up the streams with an index below `dropped_below`. All others have resumed.
     Activated {
         epoch: u32,
         is_known: bool,
         dropped_below: u64,
-        interruption: Option<Box<(Teardown, u64)>>,
     },
     Ping {
         sent_at: u64,
@@ -89,6 +87,11 @@ pub enum Message<'a> {
     BulkAck {
         cell_count: u64,
         rtt_us: u32,
+    },
+    /// The connector has reported a break of `stream` that the client's `Activate` did not name.
+    Resumed {
+        stream: u64,
+        cause: Box<Teardown>,
     },
 }
 

@@ -197,7 +197,7 @@ fn only_the_connectors_layer_may_speak_about_streams() {
         Message::Fin { stream: 0, offset: 0 },
         Message::Ack { stream: 0, received: 0, confirmed: 0, limit: 1 },
         Message::End { stream: 0, outcome: Outcome::Reset(Reason::Denied), confirmed: 0 },
-        Message::Activated { epoch: 1, is_known: false, dropped_below: 0, interruption: None },
+        Message::Activated { epoch: 1, is_known: false, dropped_below: 0 },
     ];
     for (message, hop_index) in messages.iter().flat_map(|message| (0..4).map(move |index| (message, index))) {
         let mut path = ScriptedPath::establish(1);

@@ -93,7 +93,7 @@ pub fn draw_body(rng: &mut StdRng) -> Vec<u8> {
         let [stream, first, second, third] = [(); 4].map(|()| draw_integer(rng));
         let (bytes, flag, reason) = (draw_bytes(rng), rng.random(), draw_reason(rng));
         let outcome = *[Outcome::Complete, Outcome::Refused(reason), Outcome::Reset(reason)].choose(rng).unwrap();
-        let message = match rng.random_range(0..35) {
+        let message = match rng.random_range(0..36) {
             0..5 => {
                 writer.write_data(stream, first, bytes.len());
                 continue;
@@ -109,10 +109,7 @@ pub fn draw_body(rng: &mut StdRng) -> Vec<u8> {
                     ([stream as u8 / 4; 16], rng.random_bool(0.5).then(|| Box::new(Teardown::new(reason))));
                 Message::Activate { session, epoch: first as u32, is_new: flag, rtt_us: second as u32, cause }
             }
-            25 => {
-                let interruption = rng.random_bool(0.5).then(|| Box::new((Teardown::new(reason), third)));
-                Message::Activated { epoch: first as u32, is_known: flag, dropped_below: second, interruption }
-            }
+            25 => Message::Activated { epoch: first as u32, is_known: flag, dropped_below: second },
             26 | 27 => Message::Ping { sent_at: first },
             28 => Message::Pong { sent_at: first },
             29 => Message::Extend { next_hop: draw_name(rng), is_urgent: flag, handshake: &bytes },
@@ -120,6 +117,7 @@ pub fn draw_body(rng: &mut StdRng) -> Vec<u8> {
             31 => Message::Interrupted { epoch: first as u32, cause: Box::new(Teardown::new(reason)) },
             32 => Message::AckRequest { stream, cell_count: first },
             33 => Message::BulkAck { cell_count: first, rtt_us: second as u32 },
+            34 => Message::Resumed { stream, cause: Box::new(Teardown::new(reason)) },
             _ => Message::Data { stream, offset: first, length: second as u16 },
         };
         writer.write_message(&message);

@@ -144,8 +144,9 @@ impl ScriptedPath {
                 let handshake = &self.add_hop(&next_hop, handshake);
                 self.send_message(hop_index, &Message::Extended { handshake });
             }
-            Message::Activate { epoch, .. } => self
-                .send_message(3, &Message::Activated { epoch, is_known: true, dropped_below: 0, interruption: None }),
+            Message::Activate { epoch, .. } => {
+                self.send_message(3, &Message::Activated { epoch, is_known: true, dropped_below: 0 })
+            }
             Message::Open { stream: 0, .. } => {
                 self.send_message(3, &Message::Ack { stream: 0, received: 0, confirmed: 0, limit: 1 << 20 });
             }
