@@ -51,9 +51,12 @@ other relay was watching it, and the client waited for an answer while the conne
 A narrowed scenario of 144 cases fails without it and passes with it, as does the seed.
 
 The opposite case was 161 breaks that only the connector logged, on 104 machines: the old circuit broke or went silent at
-the connector while the client was already moving. The connector now names such a break for each stream. Two versions that
-named it once per session gave the client one-sided reports of its own: for streams that the connector had never seen (five
-on real machines), and then for streams that had already ended there (three of 100,000 seeds).
+the connector while the client was already moving. The connector now names such a break for each stream. My first version named
+it once per session, which gave five streams that the connector had never seen a one-sided report at the client.
+
+Three of 100,000 seeds then failed with "interrupted although no fault touched its path". **Wrong guess: those streams had
+already ended at the connector.** Their service had not accepted yet, both ends had reported a real break, and the
+simulator learned of the connector's path only from reports after the accept.
 
 ## Pauses without a failure
 

@@ -79,7 +79,7 @@ impl Simulation {
     }
 
     /// The connector can still be on a circuit that the client has left, or hold a stream that the client has closed.
-    fn record_late_exposure(&mut self, handle: StreamHandle, cause: &Teardown) {
+    pub(crate) fn record_late_exposure(&mut self, handle: StreamHandle, cause: &Teardown) {
         let is_named = |disturbance: &Disturbance| {
             let name = Some(self.topology.get_name(disturbance.host));
             self.clock.now <= disturbance.ended_at + AFTEREFFECT

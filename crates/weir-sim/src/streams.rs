@@ -124,7 +124,11 @@ impl Simulation {
             }
             StreamEvent::Report(key, report) => match state.streams.get(&key) {
                 Some(&handle) => self.record_report(handle, side, *report, None)?,
-                None => state.early_reports.entry(key).or_default().push((now, *report)),
+                None => {
+                    let exposure = self.handles_by_id.get(&report.stream_id).copied().zip(report.cause.clone());
+                    state.early_reports.entry(key).or_default().push((now, *report));
+                    exposure.into_iter().for_each(|(handle, cause)| self.record_late_exposure(handle, &cause));
+                }
             },
             StreamEvent::Closed(key, outcome, report) => {
                 state.unopened_streams.remove(&key);
