@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use crate::Instant;
 
-/// A quarter of a window can be unreported, so a window of one bandwidth-delay product would stall. A gain of 3 lets
-/// a window-limited sender more than double its rate every round trip, and rides out one TCP retransmission.
-const GAIN: f64 = 3.0;
+/// A quarter of a window can be unreported, so a window of one bandwidth-delay product would stall. A gain of 4 lets
+/// a window-limited sender triple its rate every round trip, and covers a TCP retransmission, which takes 1.3 more.
+const GAIN: f64 = 4.0;
 /// Epochs per halving of a window that is larger than needed.
 const DECAY_EPOCHS: u32 = 8;
 
