@@ -38,7 +38,8 @@ pub(crate) struct ConnectionIo {
     unsent_offset: usize,
     needs_flush: bool,
     may_have_backlog: bool,
-    kernel_window: KernelWindow,
+    /// Absent if the operator has chosen the congestion control.
+    kernel_window: Option<KernelWindow>,
     unsent_limit: usize,
     /// The kernel may hold more than a heartbeat for this socket.
     was_busy: bool,
@@ -57,6 +58,7 @@ impl ConnectionIo {
     pub fn new(socket: Socket, records: RecordLayer, received: Vec<u8>, waker: TokenWaker<Token>) -> Self {
         waker.wake();
         Self {
+            kernel_window: platform::has_default_congestion_control(&socket).then(KernelWindow::default),
             socket,
             records,
             waker,
@@ -66,7 +68,6 @@ impl ConnectionIo {
             unsent_offset: 0,
             needs_flush: false,
             may_have_backlog: false,
-            kernel_window: KernelWindow::default(),
             unsent_limit: platform::UNSENT_LIMIT,
             was_busy: false,
             is_read_queued: false,
@@ -180,15 +181,12 @@ impl ConnectionIo {
     pub fn measure_socket_state(&mut self) -> SocketState {
         let backlog = if self.may_have_backlog { platform::get_unsent_bytes(&self.socket) } else { 0 };
         self.may_have_backlog = backlog > 0 || self.is_write_blocked();
+        let has_lost_packet = self.kernel_window.as_ref().is_some_and(KernelWindow::has_lost_packet);
         SocketState {
             unsent_bytes: backlog + self.unsent.len() - self.unsent_offset,
-            in_flight_bytes: self
-                .kernel_window
-                .has_lost_packet()
-                .then(|| self.measure_in_flight_bytes(backlog))
-                .flatten(),
+            in_flight_bytes: has_lost_packet.then(|| self.measure_in_flight_bytes(backlog)).flatten(),
             is_write_blocked: self.is_write_blocked(),
-            loss_rate: self.kernel_window.get_loss_rate(),
+            loss_rate: self.kernel_window.as_ref().map_or(0.0, KernelWindow::get_loss_rate),
         }
     }
 
@@ -199,7 +197,7 @@ impl ConnectionIo {
 
     /// Keeps the kernel's congestion window from limiting the link where the pacer should.
     pub fn adjust_kernel_window(&mut self, now: Instant, connection: Connection, competition: Competition) {
-        let window = &mut self.kernel_window;
+        let Some(window) = &mut self.kernel_window else { return };
         let Some(Ok(state)) = window.take_due_check(now).then(|| platform::get_tcp_state(&self.socket)) else { return };
         let adjustment = match connection {
             Connection::Interactive => window.check_interactive(state),

@@ -328,7 +328,6 @@ impl LinkDriver {
             // Each link has reserved this much for itself.
             batch_size = MIN_BATCH_SIZE;
         }
-        let may_adjust_window = self.options.dialer.congestion_control().is_none();
         let send_batch = |io: &mut ConnectionIo| -> io::Result<(usize, bool)> {
             let carries_bulk = node.links().get(link).is_some_and(|link| link.carries_bulk(connection));
             let is_writable = io.flush()?;
@@ -346,7 +345,7 @@ impl LinkDriver {
             if carries_bulk && size > 0 {
                 node.links().record_socket_state(now, link, io.measure_socket_state());
             }
-            if may_adjust_window && size > 0 {
+            if size > 0 {
                 io.adjust_kernel_window(
                     now,
                     connection,

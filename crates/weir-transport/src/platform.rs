@@ -49,6 +49,11 @@ pub fn configure_link_socket(socket: SockRef<'_>, congestion_control: Option<&st
     system::set_congestion_control(&socket, congestion_control)
 }
 
+/// Whether the socket has Reno, which [`configure_link_socket`] selects unless another algorithm is configured.
+pub fn has_default_congestion_control(socket: &Socket) -> bool {
+    system::is_reno(&SockRef::from(socket.tcp_stream()))
+}
+
 /// Starts BBR afresh, in the mode in which it follows a growing rate, or else moves the connection to CUBIC.
 pub fn restart_bbr(socket: &Socket) {
     let set_algorithm = |name| system::set_congestion_control(&SockRef::from(socket.tcp_stream()), Some(name));
@@ -164,6 +169,10 @@ mod system {
         }
     }
 
+    pub fn is_reno(socket: &SockRef<'_>) -> bool {
+        socket.tcp_congestion().is_ok_and(|name| name.split(|&byte| byte == 0).next() == Some(b"reno"))
+    }
+
     pub fn set_unsent_limit(socket: &SockRef<'_>, bytes: usize) -> io::Result<()> {
         socket.set_tcp_notsent_lowat(bytes.min(i32::MAX as usize) as u32)
     }
@@ -226,6 +235,10 @@ mod system {
 
     pub fn set_congestion_control(_: &SockRef<'_>, _: Option<&str>) -> io::Result<()> {
         Ok(())
+    }
+
+    pub fn is_reno(_: &SockRef<'_>) -> bool {
+        false
     }
 
     pub fn use_all_local_ports(_: &SockRef<'_>) -> io::Result<()> {

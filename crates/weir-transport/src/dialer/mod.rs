@@ -83,11 +83,6 @@ impl Dialer {
         Self { step_timeout, ..self }
     }
 
-    /// The kernel's algorithm for links, if one is configured.
-    pub fn congestion_control(&self) -> Option<&str> {
-        self.congestion_control.as_deref()
-    }
-
     /// Returns the mode that worked last.
     pub fn get_mode(&self) -> Option<Mode> {
         self.lock_history().mode.map(|(mode, _)| mode)
