@@ -211,6 +211,13 @@ impl Client {
         self.call(ClientWorker::get_status).await
     }
 
+    /// Starts to build the circuit that a stream to `service` would take, so that its open needs one round trip.
+    pub fn prepare_circuit(&self, service: Name, isolation_key: u64) {
+        self.handle.send(move |worker| {
+            worker.endpoint.node.prepare_circuit(worker.endpoint.clock.now(), &service, isolation_key);
+        });
+    }
+
     /// Returns the path that a new stream to `service` would take, if its circuit is ready.
     pub async fn get_ready_path(&self, service: Name, isolation_key: u64) -> Option<Path> {
         self.call(move |worker| worker.endpoint.node.get_ready_path(&service, isolation_key).cloned()).await

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use weir_load::bench::{BenchOptions, run_bench};
+use weir_load::bench::{BenchOptions, BuildOptions, measure_builds, run_bench};
 use weir_load::check::{NodeLog, ViolationKind, check_history};
 use weir_load::deploy::write_deployment;
 use weir_load::fleet::{FleetOptions, run_fleet};
@@ -38,6 +38,8 @@ enum Command {
     Check(CheckOptions),
     /// Launch several systems in turn and compare them on the same cases
     Bench(BenchOptions),
+    /// Build circuits that carry no stream, and report the CPU time of each node
+    Builds(BuildOptions),
     /// Write the state, configuration and script for a network on several hosts
     Deploy {
         /// TOML list of hosts
@@ -161,6 +163,7 @@ async fn run_command(command: Command) -> Result<bool> {
         }
         Command::Check(options) => check_files(options),
         Command::Bench(options) => run_until_signal(compare_systems(options)).await,
+        Command::Builds(options) => print_json(&measure_builds(&options).await?).map(|()| true),
         Command::Deploy { specification, output_directory } => {
             let context = || format!("cannot deploy {}", specification.display());
             let text = std::fs::read_to_string(&specification).with_context(context)?;

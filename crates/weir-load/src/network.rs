@@ -101,7 +101,7 @@ impl Network {
             Access::Forward => (forward, "forwards"),
             Access::Http => (client.http.map(TcpDialer::HttpConnect), "http"),
             Access::HttpRequest => (client.http.map(TcpDialer::HttpRequest), "http"),
-            Access::Library => return Ok(Arc::new(LibraryDialer::start(&get_config_path()?)?)),
+            Access::Library => return Ok(Arc::new(LibraryDialer::start(&get_config_path()?, Default::default())?)),
             Access::Stdio => {
                 let node = self.nodes.iter().filter(|node| node.role == "client").nth(client_index);
                 let executable =

@@ -1,5 +1,6 @@
 //! Runs the same cases against several systems alternately and compares them.
 
+mod builds;
 mod cases;
 mod launcher;
 
@@ -11,6 +12,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use serde::Serialize;
 
+pub use self::builds::{BuildOptions, BuildReport, measure_builds};
 use self::cases::Case;
 use self::launcher::Launcher;
 use crate::{Access, Error, History, Report, Service, Target, Workload, get_default_thread_count, run_workload};

@@ -15,24 +15,24 @@ use crate::executor::Executor;
 
 /// A client inside this process, on a thread of its own.
 pub(crate) struct LibraryDialer {
-    client: Client,
+    pub client: Client,
     _executor: Executor,
 }
 
 impl LibraryDialer {
-    pub fn start(config_path: &Path) -> Result<Self, Error> {
+    pub fn start(config_path: &Path, client_config: ClientConfig) -> Result<Self, Error> {
         let executor = Executor::start("library-client", 1)?;
         let client = {
             let _context = executor.handle.enter();
             let describe_error = |error| format!("cannot start a client from {}: {error:#}", config_path.display());
-            start_client(config_path).map_err(|error| Error::InvalidArgument(describe_error(error)))?
+            start_client(config_path, client_config).map_err(|error| Error::InvalidArgument(describe_error(error)))?
         };
         Ok(Self { client, _executor: executor })
     }
 }
 
 /// The client only reads the state directory, which belongs to a running process.
-fn start_client(config_path: &Path) -> anyhow::Result<Client> {
+fn start_client(config_path: &Path, client_config: ClientConfig) -> anyhow::Result<Client> {
     use anyhow::Context;
 
     #[derive(Deserialize)]
@@ -45,7 +45,7 @@ fn start_client(config_path: &Path) -> anyhow::Result<Client> {
     let identity = state_directory.load_identity()?.context("state_directory has no identity")?;
     let directory = state_directory.load_directory(&identity)?.context("state_directory has no directory")?;
     let dialer = weir_transport::Dialer::new(&DialerConfig::default())?;
-    Ok(Client::start_in_memory(Arc::new(identity), Arc::new(directory), dialer, ClientConfig::default()))
+    Ok(Client::start_in_memory(Arc::new(identity), Arc::new(directory), dialer, client_config))
 }
 
 impl Dialer for LibraryDialer {

@@ -52,6 +52,11 @@ impl Client {
         Ok(key)
     }
 
+    /// Starts to build the circuit that a stream to `service` would take. Does nothing for an unknown service.
+    pub fn prepare_circuit(&mut self, now: Instant, service: &Name, isolation_key: u64) {
+        self.find_session(now, service, isolation_key, Vec::new());
+    }
+
     /// Returns `false` if the service is not in the directory.
     fn route_stream(&mut self, now: Instant, key: StreamKey) -> bool {
         let (Some(request), Some(stream)) = (self.requests.get(key), self.engine.streams.get(key)) else { return true };
