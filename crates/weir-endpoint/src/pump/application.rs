@@ -9,13 +9,17 @@ use weir_runtime::{TokenWaker, with_scratch};
 
 use super::{
     Attachment, Owner,
-    jobs::Job,
+    jobs::{BULK_JOB_SIZE, Job},
+    rate_limit::Direction,
     receive_buffer::ReceiveBuffer,
     transfer::{Connection, Plan, Transfer},
 };
 use crate::events::Addresses;
 
-/// A value for each direction, indexed by [`super::rate_limit::Direction`].
+/// A smaller transfer costs less than handing it to a thread.
+const MIN_BULK_JOB_SIZE: usize = 64 << 10;
+
+/// A value for each direction, indexed by [`Direction`].
 pub(super) type PerDirection<T> = [T; 2];
 
 /// How one transfer ended in one direction.
@@ -39,6 +43,8 @@ pub(super) struct Application {
     pub needs_service: bool,
     pub is_bulk_queued: bool,
     pub is_rate_waiting: PerDirection<bool>,
+    /// What the socket gave at the last read, and took at the last write.
+    last_sizes: PerDirection<usize>,
 }
 
 impl Application {
@@ -63,10 +69,11 @@ impl Application {
             needs_service: false,
             is_bulk_queued: false,
             is_rate_waiting: [false; 2],
+            last_sizes: [0; 2],
         }
     }
 
-    /// Copies up to `limits` bytes on this thread, straight from the engine's buffer.
+    /// Copies up to `limits` bytes on this thread, straight from and into the engine's buffers.
     pub fn transfer(
         &mut self,
         engine: &mut Engine,
@@ -76,17 +83,44 @@ impl Application {
     ) -> PerDirection<Progress> {
         let Some(mut connection) = self.connection.take() else { return Default::default() };
         with_scratch(|scratch| {
-            let (plan, output) = self.plan_transfer(&connection, engine, key, limits);
-            let transfer = connection.transfer(plan, output, scratch);
-            self.finish_transfer(connection, engine, now, key, (plan, transfer), &scratch[..transfer.read_size])
+            let (plan, output, free_space) = self.plan_transfer(&connection, engine, key, limits);
+            // The send buffer grows only for bytes that have been read, so its free space may be too small.
+            let is_in_place = free_space.len() >= plan.read_capacity && weir_proto::knob!("EP_DIRECT", 1) == 1;
+            let transfer = connection.transfer(plan, output, if is_in_place { free_space } else { scratch });
+            let input = (!is_in_place).then(|| &scratch[..transfer.read_size]);
+            self.finish_transfer(connection, engine, now, key, (plan, transfer), input)
         })
     }
 
     /// Like [`Self::transfer`], for another thread. Its result goes to [`Self::finish_transfer`].
-    pub fn create_job(&mut self, engine: &mut Engine, key: StreamKey, limits: PerDirection<usize>) -> Option<Job> {
+    /// Data goes in `buffer`, which may be empty.
+    pub fn create_job(
+        &mut self,
+        engine: &mut Engine,
+        key: StreamKey,
+        limits: PerDirection<usize>,
+        mut buffer: Vec<u8>,
+    ) -> Option<Job> {
         let connection = self.connection.take()?;
-        let (plan, output) = self.plan_transfer(&connection, engine, key, limits);
-        Some(Job::Transfer { key, connection, plan, output: output.concat() })
+        let (plan, [first, second], _) = self.plan_transfer(&connection, engine, key, limits);
+        let output_size = first.len() + second.len();
+        buffer.resize(buffer.len().max(output_size), 0);
+        buffer[..first.len()].copy_from_slice(first);
+        buffer[first.len()..output_size].copy_from_slice(second);
+        Some(Job::Transfer { key, connection, plan, buffer, output_size })
+    }
+
+    /// Returns the limits for a bulk job, if the socket has lately moved enough at once to be worth one.
+    pub fn get_bulk_job_limits(&self, engine: &mut Engine, key: StreamKey) -> Option<PerDirection<usize>> {
+        let connection = self.connection.as_ref()?;
+        let [read_size, written_size] = self.last_sizes;
+        let output_size: usize = engine.peek_stream(key).iter().map(|part| part.len()).sum();
+        let is_large = (weir_proto::knob!("EP_JOBS", 0) == 1 && output_size.min(written_size) >= MIN_BULK_JOB_SIZE)
+            || (read_size >= MIN_BULK_JOB_SIZE
+                && !connection.has_read_fin()
+                && engine.reserve_send_capacity(key) >= MIN_BULK_JOB_SIZE);
+        // Output that the socket does not take is copied for nothing.
+        is_large.then_some([BULK_JOB_SIZE, (2 * written_size).clamp(MIN_BULK_JOB_SIZE, BULK_JOB_SIZE)])
     }
 
     fn plan_transfer<'a>(
@@ -95,20 +129,23 @@ impl Application {
         engine: &'a mut Engine,
         key: StreamKey,
         [read_limit, write_limit]: PerDirection<usize>,
-    ) -> (Plan, [&'a [u8]; 2]) {
+    ) -> (Plan, [&'a [u8]; 2], &'a mut [u8]) {
         let send_capacity = if connection.has_read_fin() { 0 } else { engine.reserve_send_capacity(key) };
         let is_open = self.owner.is_open;
-        let [first, second] = if is_open && connection.can_write() { engine.peek_stream(key) } else { [&[][..]; 2] };
+        let has_fin = engine.has_stream_fin(key);
+        let (output, free_space) = engine.borrow_buffers(key);
+        let [first, second] = if is_open && connection.can_write() { output } else { [&[][..]; 2] };
         let plan = Plan {
             is_open,
-            has_fin: first.len() + second.len() <= write_limit && engine.has_stream_fin(key),
+            has_fin: first.len() + second.len() <= write_limit && has_fin,
             is_check_due: std::mem::take(&mut self.is_check_due),
             read_capacity: send_capacity.min(read_limit),
         };
         let first = &first[..first.len().min(write_limit)];
-        (plan, [first, &second[..second.len().min(write_limit - first.len())]])
+        (plan, [first, &second[..second.len().min(write_limit - first.len())]], free_space)
     }
 
+    /// `input` is `None` if it was read into the send buffer.
     pub fn finish_transfer(
         &mut self,
         connection: Box<Connection>,
@@ -116,17 +153,24 @@ impl Application {
         now: Instant,
         key: StreamKey,
         (plan, transfer): (Plan, Transfer),
-        input: &[u8],
+        input: Option<&[u8]>,
     ) -> PerDirection<Progress> {
         // A blocked socket is where acknowledgements would otherwise stop.
         if transfer.written_size > 0 || transfer.is_write_blocked {
             engine.consume_stream(now, key, transfer.written_size);
+            self.last_sizes[Direction::ToApplication as usize] = transfer.written_size;
+        }
+        if plan.read_capacity > 0 {
+            self.last_sizes[Direction::FromApplication as usize] = transfer.read_size;
         }
         if transfer.has_sent_fin {
             engine.take_stream_fin(key);
         }
         transfer.unconfirmed_size.into_iter().for_each(|size| engine.confirm_delivery(now, key, size));
-        engine.write_stream(now, key, input);
+        match input {
+            Some(input) => engine.write_stream(now, key, input),
+            None => engine.commit_stream(now, key, transfer.read_size),
+        }
         if transfer.has_read_fin {
             engine.finish_stream(now, key);
         }
@@ -134,7 +178,7 @@ impl Application {
             self.is_aborted = true;
             engine.abort_stream(now, key);
         }
-        let mut can_read = !connection.has_read_fin() && input.len() == plan.read_capacity;
+        let mut can_read = !connection.has_read_fin() && transfer.read_size == plan.read_capacity;
         if can_read {
             // With no capacity left, this also asks the engine for a `Ready` event.
             can_read = engine.reserve_send_capacity(key) > 0;
@@ -146,7 +190,7 @@ impl Application {
             && !engine.peek_stream(key)[0].is_empty();
         self.connection = Some(connection);
         [
-            Progress { byte_count: input.len(), has_more: can_read },
+            Progress { byte_count: transfer.read_size, has_more: can_read },
             Progress { byte_count: transfer.written_size, has_more: can_write },
         ]
     }

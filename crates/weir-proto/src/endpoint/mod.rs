@@ -10,6 +10,7 @@ mod incoming;
 mod outgoing;
 mod receive_half;
 mod report;
+mod ring_buffer;
 mod send_half;
 mod session;
 mod stream;

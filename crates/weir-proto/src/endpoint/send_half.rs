@@ -1,7 +1,6 @@
 //! The sending half of a stream. It keeps every byte until the far endpoint has received it.
 
-use std::collections::VecDeque;
-
+use super::ring_buffer::RingBuffer;
 use crate::wire::{BODY_SIZE, Lane, Violation};
 
 /// With this much unacknowledged, holding back less than a cell costs no throughput.
@@ -12,7 +11,7 @@ const MAX_DATA_HEADER_SIZE: usize = 32;
 #[derive(Debug, Default)]
 pub(crate) struct SendHalf {
     /// The bytes from `acknowledged` on.
-    buffer: VecDeque<u8>,
+    buffer: RingBuffer,
     acknowledged: u64,
     /// The next offset to transmit. A new circuit moves it back to `acknowledged`.
     next: u64,
@@ -90,9 +89,17 @@ impl SendHalf {
         self.end() > self.next.max(self.interactive_end)
     }
 
-    pub fn append(&mut self, data: &[u8], lane: Lane) {
-        super::reserve_buffer(&mut self.buffer, data.len());
-        self.buffer.extend(data);
+    pub fn get_free_space(&mut self) -> &mut [u8] {
+        self.buffer.get_free_space()
+    }
+
+    pub fn stage(&mut self, data: &[u8]) {
+        self.buffer.stage(data);
+    }
+
+    /// Appends bytes that were staged or written to the free space.
+    pub fn commit(&mut self, byte_count: usize, lane: Lane) {
+        self.buffer.commit(byte_count);
         if lane == Lane::Interactive {
             self.interactive_end = self.end();
         }
@@ -138,14 +145,13 @@ impl SendHalf {
     }
 
     pub fn transmit(&mut self, output: &mut [u8]) {
-        let start = (self.next - self.acknowledged) as usize;
-        let (front, back) = self.buffer.as_slices();
-        let from_front = &front[start.min(front.len())..(start + output.len()).min(front.len())];
-        let (first, second) = output.split_at_mut(from_front.len());
-        first.copy_from_slice(from_front);
-        second.copy_from_slice(&back[start.saturating_sub(front.len())..][..second.len()]);
+        self.buffer.copy_range((self.next - self.acknowledged) as usize, output);
         self.next += output.len() as u64;
         self.highest_sent = self.highest_sent.max(self.next);
+        if crate::knob!("EP_PREFETCH", 0) == 1 {
+            // The next cell's bytes arrive while this one is being sealed.
+            self.buffer.prefetch_range((self.next - self.acknowledged) as usize, self.unsent().min(BODY_SIZE));
+        }
     }
 
     /// Returns the final offset if the FIN is the next thing to send.
@@ -164,7 +170,7 @@ impl SendHalf {
             return Err(Violation::InvalidOffset);
         }
         if received_bytes > self.acknowledged {
-            self.buffer.drain(..(received_bytes - self.acknowledged) as usize);
+            self.buffer.remove_front((received_bytes - self.acknowledged) as usize);
             self.acknowledged = received_bytes;
             self.next = self.next.max(received_bytes);
         }
@@ -197,11 +203,11 @@ impl SendHalf {
     }
 
     pub fn trim_buffer(&mut self) {
-        self.buffer.shrink_to(2 * self.buffer.len());
+        self.buffer.trim();
     }
 
     pub fn discard_buffer(&mut self) {
         (self.acknowledged, self.next) = (self.end(), self.end());
-        self.buffer = VecDeque::new();
+        self.buffer = RingBuffer::default();
     }
 }

@@ -164,7 +164,7 @@ impl Stream {
 
     fn get_max_unsent(&self) -> usize {
         let budget = self.reservation.budget();
-        let affordable = (budget.available() / 64).clamp(MIN_SEND_BUFFER, MAX_UNSENT);
+        let affordable = (budget.available() / 64).clamp(MIN_SEND_BUFFER, crate::knob!("EP_UNSENT", 256) << 10);
         if budget.available() > budget.limit() / 2 {
             return affordable;
         }
@@ -265,13 +265,21 @@ impl Engine {
 
     /// Takes bytes from the application, at most the reserved capacity. Empty `data` only returns the reservation.
     pub fn write_stream(&mut self, now: Instant, key: StreamKey, data: &[u8]) {
+        if let Some(stream) = self.streams.get_mut(key).filter(|stream| stream.is_live()) {
+            stream.send.stage(data);
+            self.commit_stream(now, key, data.len());
+        }
+    }
+
+    /// Like [`Self::write_stream`], for `size` bytes that are already in the free space of [`Self::borrow_buffers`].
+    pub fn commit_stream(&mut self, now: Instant, key: StreamKey, size: usize) {
         let Some(stream) = self.streams.get_mut(key).filter(|stream| stream.is_live()) else { return };
         stream.read_capacity = 0;
-        if data.is_empty() {
+        if size == 0 {
             return stream.release_surplus();
         }
-        assert!(data.len() <= stream.send.credit(), "wrote {} bytes, which exceeds the reserved capacity", data.len());
-        let cost = data.len().max(MIN_WRITE_COST);
+        assert!(size <= stream.send.credit(), "wrote {size} bytes, which exceeds the reserved capacity");
+        let cost = size.max(MIN_WRITE_COST);
         let session = stream.session.and_then(|session| self.sessions.get_mut(session));
         let mut session_allowance = session.map(|it| &mut it.interactive_allowance).filter(|_| cost > KEYSTROKE_SIZE);
         let is_sparse = !stream.send.has_bulk_backlog()
@@ -288,13 +296,13 @@ impl Engine {
                 && allowance.refill(now) >= HEAD_SIZE
             {
                 allowance.spend(HEAD_SIZE);
-                head_size = data.len().min(HEAD_SIZE);
-                stream.send.append(&data[..head_size], Lane::Interactive);
+                head_size = size.min(HEAD_SIZE);
+                stream.send.commit(head_size, Lane::Interactive);
             }
             stream.interactive_allowance.refill(now);
             stream.interactive_allowance.clear();
         }
-        stream.send.append(&data[head_size..], lane);
+        stream.send.commit(size - head_size, lane);
         stream.release_surplus();
         self.schedule_stream(now, key);
     }
@@ -316,6 +324,11 @@ impl Engine {
     /// Returns the bytes that are ready for the application, in two parts.
     pub fn peek_stream(&self, key: StreamKey) -> [&[u8]; 2] {
         self.streams.get(key).map_or([&[], &[]], |stream| stream.receive.peek())
+    }
+
+    /// Returns the bytes of [`Self::peek_stream`], and the send buffer's free space, which may be of any size.
+    pub fn borrow_buffers(&mut self, key: StreamKey) -> ([&[u8]; 2], &mut [u8]) {
+        self.streams.get_mut(key).map_or(Default::default(), |it| (it.receive.peek(), it.send.get_free_space()))
     }
 
     /// Whether the far end's FIN directly follows the bytes of [`Self::peek_stream`].

@@ -52,7 +52,8 @@ impl Channel {
         match step {
             Step::Write(length, lane) if !send.is_finished() => {
                 let data: Vec<_> = (send.end()..).take(length.min(send.credit())).map(get_byte).collect();
-                send.append(&data, lane);
+                send.stage(&data);
+                send.commit(data.len(), lane);
             }
             Step::Write(..) | Step::Finish => send.finish(),
             Step::Transmit(max_length, lane) => {
@@ -136,7 +137,8 @@ proptest! {
     fn a_sender_refuses_an_ack_for_unsent_bytes(received in generate_offset(), confirmed in generate_offset()) {
         let mut send = SendHalf::default();
         send.raise_limit(200);
-        send.append(&[0; 150], Lane::Bulk);
+        send.stage(&[0; 150]);
+send.commit(150, Lane::Bulk);
         send.transmit(&mut [0; 100]);
         send.finish();
         prop_assert_eq!(send.apply_ack(received, confirmed).is_ok(), confirmed <= received && received <= 100);

@@ -1,0 +1,128 @@
+//! A byte queue whose free space a socket can be read into, which `VecDeque` does not allow.
+
+#[derive(Debug, Default)]
+pub(super) struct RingBuffer {
+    bytes: Box<[u8]>,
+    start: usize,
+    length: usize,
+}
+
+impl RingBuffer {
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    /// The contiguous free space after the last byte. [`Self::commit`] appends what was written to it.
+    pub fn get_free_space(&mut self) -> &mut [u8] {
+        let (end, free_size) = (self.wrap_index(self.length), self.bytes.len() - self.length);
+        let after_end = &mut self.bytes[end..];
+        let size = after_end.len().min(free_size);
+        &mut after_end[..size]
+    }
+
+    /// Copies `data` to the free space, for [`Self::commit`]. Grows in steps of a quarter, so that the capacity stays
+    /// close to what the budget counts.
+    pub fn stage(&mut self, data: &[u8]) {
+        if self.bytes.len() - self.length < data.len() {
+            self.reallocate(self.length + data.len().max(self.length / 4));
+        }
+        let free_space = self.get_free_space();
+        let (first, second) = data.split_at(data.len().min(free_space.len()));
+        free_space[..first.len()].copy_from_slice(first);
+        self.bytes[..second.len()].copy_from_slice(second);
+    }
+
+    pub fn commit(&mut self, byte_count: usize) {
+        assert!(byte_count <= self.bytes.len() - self.length, "byte_count {byte_count} exceeds the free space");
+        self.length += byte_count;
+    }
+
+    /// Fills `output` with the bytes from `offset` on.
+    pub fn copy_range(&self, offset: usize, output: &mut [u8]) {
+        assert!(offset + output.len() <= self.length, "offset {offset} is too close to the end for the output");
+        let after_offset = &self.bytes[self.wrap_index(offset)..];
+        if let Some(bytes) = after_offset.get(..output.len()) {
+            return output.copy_from_slice(bytes);
+        }
+        let (first, second) = output.split_at_mut(after_offset.len());
+        first.copy_from_slice(after_offset);
+        second.copy_from_slice(&self.bytes[..second.len()]);
+    }
+
+    /// Starts to load the `size` bytes at `offset` into the cache.
+    pub fn prefetch_range(&self, offset: usize, size: usize) {
+        #[cfg(target_arch = "x86_64")]
+        for byte in self.bytes[self.wrap_index(offset)..].iter().take(size).step_by(64) {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            // SAFETY: every x86-64 CPU has SSE, and a prefetch has no effect on the program's state.
+            unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(byte).cast()) };
+        }
+        let _ = (offset, size);
+    }
+
+    pub fn remove_front(&mut self, byte_count: usize) {
+        self.length -= byte_count;
+        self.start = if self.length == 0 { 0 } else { self.wrap_index(byte_count) };
+    }
+
+    /// Frees the capacity beyond twice the length.
+    pub fn trim(&mut self) {
+        if self.bytes.len() > 2 * self.length {
+            self.reallocate(2 * self.length);
+        }
+    }
+
+    fn wrap_index(&self, offset: usize) -> usize {
+        let index = self.start + offset;
+        index.checked_sub(self.bytes.len()).unwrap_or(index)
+    }
+
+    fn reallocate(&mut self, capacity: usize) {
+        let mut bytes = vec![0; capacity].into_boxed_slice();
+        self.copy_range(0, &mut bytes[..self.length]);
+        (self.bytes, self.start) = (bytes, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(crate::create_property_config(300))]
+
+        #[test]
+        fn contents_match_a_vector_after_every_operation(steps in vec((0..5, vec(any::<u8>(), 0..40)), 1..100)) {
+            let (mut buffer, mut expected) = (RingBuffer::default(), Vec::<u8>::new());
+            for (operation, data) in steps {
+                let offset = data.len().min(expected.len());
+                match operation {
+                    0 => {
+                        buffer.stage(&data);
+                        buffer.commit(data.len());
+                        expected.extend(data);
+                    }
+                    1 => {
+                        let free_space = buffer.get_free_space();
+                        let data = &data[..data.len().min(free_space.len())];
+                        free_space[..data.len()].copy_from_slice(data);
+                        buffer.commit(data.len());
+                        expected.extend(data);
+                    }
+                    2 => buffer.trim(),
+                    _ => {
+                        buffer.remove_front(offset);
+                        expected.drain(..offset);
+                    }
+                }
+                for offset in [0, offset.min(expected.len())] {
+                    let mut actual = vec![0; buffer.len() - offset];
+                    buffer.copy_range(offset, &mut actual);
+                    prop_assert_eq!(&actual, &expected[offset..]);
+                }
+            }
+        }
+    }
+}
