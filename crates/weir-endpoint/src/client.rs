@@ -20,7 +20,7 @@ use weir_transport::{DialError, Dialer, DialerConfig, Mode};
 use crate::{
     Event, InputFilter, Stream, StreamError,
     endpoint::{Endpoint, flush_resets},
-    pump::{ApplicationSocket, Attachment, Owner, get_default_socket_thread_count},
+    pump::{ApplicationSocket, Attachment, Owner},
     regions::measure_regions,
     stream::Reports,
 };
@@ -134,7 +134,7 @@ impl Client {
         let node = weir_proto::client::Client::new(state.identity.borrow().clone(), directory, config, rand::random());
         let mut worker = ClientWorker {
             saved_mode: dialer.get_mode(),
-            endpoint: Endpoint::new(node, Clock::default(), state, dialer, get_default_socket_thread_count()),
+            endpoint: Endpoint::new(node, Clock::default(), state, dialer, 0),
             state_directory,
             pings: HashMap::new(),
             next_ping_id: 0,

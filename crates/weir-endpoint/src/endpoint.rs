@@ -62,7 +62,6 @@ impl<N: EndpointNode> Endpoint<N> {
         let mut handle_events = |node: &mut N, pump: &mut StreamPump| {
             std::iter::from_fn(|| handle_event(node, pump, clock).then_some(())).count() > 0
         };
-        let started_at = clock.now();
         driver.receive_interactive(node, clock);
         pump.finish_jobs(node.engine(), clock);
         handle_events(node, pump);
@@ -76,9 +75,7 @@ impl<N: EndpointNode> Endpoint<N> {
         let has_stream_work = pump.serve_bulk(node.engine(), clock);
         driver.transmit_interactive(node, clock);
         let has_link_work = driver.transmit_bulk(node, clock);
-        let has_events = handle_events(node, pump);
-        pump.record_round(started_at, clock.now());
-        has_events || has_deferred_work || has_stream_work || has_link_work
+        handle_events(node, pump) || has_deferred_work || has_stream_work || has_link_work
     }
 
     pub fn next_deadline(&self) -> Instant {

@@ -69,6 +69,11 @@ pub fn restart_slow_start(socket: &Socket) {
     }
 }
 
+/// Chooses Reno on Linux, for a connection on loopback, where BBR's pacing timers only cost CPU time.
+pub fn disable_kernel_pacing(socket: SockRef<'_>) -> io::Result<()> {
+    system::set_congestion_control(&socket, None)
+}
+
 /// Sets `TCP_NOTSENT_LOWAT`. Does nothing on Windows, which has no such option.
 pub fn set_unsent_limit(socket: &Socket, bytes: usize) -> io::Result<()> {
     system::set_unsent_limit(&SockRef::from(socket.tcp_stream()), bytes)

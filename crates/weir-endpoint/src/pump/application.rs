@@ -9,17 +9,13 @@ use weir_runtime::{TokenWaker, with_scratch};
 
 use super::{
     Attachment, Owner,
-    jobs::{BULK_JOB_SIZE, Job},
-    rate_limit::Direction,
+    jobs::Job,
     receive_buffer::ReceiveBuffer,
     transfer::{Connection, Plan, Transfer},
 };
 use crate::events::Addresses;
 
-/// A smaller transfer costs less than handing it to a thread.
-const MIN_BULK_JOB_SIZE: usize = 64 << 10;
-
-/// A value for each direction, indexed by [`Direction`].
+/// A value for each direction, indexed by [`super::rate_limit::Direction`].
 pub(super) type PerDirection<T> = [T; 2];
 
 /// How one transfer ended in one direction.
@@ -43,8 +39,6 @@ pub(super) struct Application {
     pub needs_service: bool,
     pub is_bulk_queued: bool,
     pub is_rate_waiting: PerDirection<bool>,
-    /// What the socket gave at the last read, and took at the last write.
-    last_sizes: PerDirection<usize>,
 }
 
 impl Application {
@@ -69,7 +63,6 @@ impl Application {
             needs_service: false,
             is_bulk_queued: false,
             is_rate_waiting: [false; 2],
-            last_sizes: [0; 2],
         }
     }
 
@@ -85,7 +78,7 @@ impl Application {
         with_scratch(|scratch| {
             let (plan, output, free_space) = self.plan_transfer(&connection, engine, key, limits);
             // The send buffer grows only for bytes that have been read, so its free space may be too small.
-            let is_in_place = free_space.len() >= plan.read_capacity && weir_proto::knob!("EP_DIRECT", 1) == 1;
+            let is_in_place = free_space.len() >= plan.read_capacity;
             let transfer = connection.transfer(plan, output, if is_in_place { free_space } else { scratch });
             let input = (!is_in_place).then(|| &scratch[..transfer.read_size]);
             self.finish_transfer(connection, engine, now, key, (plan, transfer), input)
@@ -93,36 +86,13 @@ impl Application {
     }
 
     /// Like [`Self::transfer`], for another thread. Its result goes to [`Self::finish_transfer`].
-    /// Data goes in `buffer`, which may be empty.
-    pub fn create_job(
-        &mut self,
-        engine: &mut Engine,
-        key: StreamKey,
-        limits: PerDirection<usize>,
-        mut buffer: Vec<u8>,
-    ) -> Option<Job> {
+    pub fn create_job(&mut self, engine: &mut Engine, key: StreamKey, limits: PerDirection<usize>) -> Option<Job> {
         let connection = self.connection.take()?;
-        let (plan, [first, second], _) = self.plan_transfer(&connection, engine, key, limits);
-        let output_size = first.len() + second.len();
-        buffer.resize(buffer.len().max(output_size), 0);
-        buffer[..first.len()].copy_from_slice(first);
-        buffer[first.len()..output_size].copy_from_slice(second);
-        Some(Job::Transfer { key, connection, plan, buffer, output_size })
+        let (plan, output, _) = self.plan_transfer(&connection, engine, key, limits);
+        Some(Job::Transfer { key, connection, plan, output: output.concat() })
     }
 
-    /// Returns the limits for a bulk job, if the socket has lately moved enough at once to be worth one.
-    pub fn get_bulk_job_limits(&self, engine: &mut Engine, key: StreamKey) -> Option<PerDirection<usize>> {
-        let connection = self.connection.as_ref()?;
-        let [read_size, written_size] = self.last_sizes;
-        let output_size: usize = engine.peek_stream(key).iter().map(|part| part.len()).sum();
-        let is_large = (weir_proto::knob!("EP_JOBS", 0) == 1 && output_size.min(written_size) >= MIN_BULK_JOB_SIZE)
-            || (read_size >= MIN_BULK_JOB_SIZE
-                && !connection.has_read_fin()
-                && engine.reserve_send_capacity(key) >= MIN_BULK_JOB_SIZE);
-        // Output that the socket does not take is copied for nothing.
-        is_large.then_some([BULK_JOB_SIZE, (2 * written_size).clamp(MIN_BULK_JOB_SIZE, BULK_JOB_SIZE)])
-    }
-
+    /// Returns the plan, the output, and the free space of the send buffer.
     fn plan_transfer<'a>(
         &mut self,
         connection: &Connection,
@@ -158,10 +128,6 @@ impl Application {
         // A blocked socket is where acknowledgements would otherwise stop.
         if transfer.written_size > 0 || transfer.is_write_blocked {
             engine.consume_stream(now, key, transfer.written_size);
-            self.last_sizes[Direction::ToApplication as usize] = transfer.written_size;
-        }
-        if plan.read_capacity > 0 {
-            self.last_sizes[Direction::FromApplication as usize] = transfer.read_size;
         }
         if transfer.has_sent_fin {
             engine.take_stream_fin(key);

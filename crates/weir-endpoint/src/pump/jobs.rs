@@ -5,9 +5,7 @@
 
 use std::{
     io,
-    ops::Range,
     pin::Pin,
-    sync::LazyLock,
     task::{Context, Poll, Waker},
 };
 
@@ -25,49 +23,19 @@ use super::{
 const MIN_BATCH_LENGTH: usize = 4;
 /// Bounds the copies of data that a thread holds, and how long the first job's result waits for the last.
 const MAX_BATCH_LENGTH: usize = 32;
-/// What one job of a bulk stream moves in each direction, at most. A stream has one job at a time, so this must cover
-/// the round that the event loop runs meanwhile, and both wakeups.
-pub(super) const BULK_JOB_SIZE: usize = 512 << 10;
 
 pub(crate) type ConnectFuture = Pin<Box<dyn Future<Output = io::Result<ApplicationSocket>> + Send>>;
 
 pub(super) enum Job {
-    Connect {
-        key: StreamKey,
-        future: ConnectFuture,
-        waker: Waker,
-    },
-    /// `buffer` starts with the output. It may have room for the input after that.
-    Transfer {
-        key: StreamKey,
-        connection: Box<Connection>,
-        plan: Plan,
-        buffer: Vec<u8>,
-        output_size: usize,
-    },
-    Close {
-        socket: ApplicationSocket,
-        is_clean: bool,
-    },
+    Connect { key: StreamKey, future: ConnectFuture, waker: Waker },
+    Transfer { key: StreamKey, connection: Box<Connection>, plan: Plan, output: Vec<u8> },
+    Close { socket: ApplicationSocket, is_clean: bool },
 }
 
 pub(super) enum Completion {
-    ConnectPending {
-        key: StreamKey,
-        future: ConnectFuture,
-    },
-    Connected {
-        key: StreamKey,
-        result: io::Result<ApplicationSocket>,
-    },
-    Transferred {
-        key: StreamKey,
-        connection: Box<Connection>,
-        plan: Plan,
-        transfer: Transfer,
-        buffer: Vec<u8>,
-        input: Range<usize>,
-    },
+    ConnectPending { key: StreamKey, future: ConnectFuture },
+    Connected { key: StreamKey, result: io::Result<ApplicationSocket> },
+    Transferred { key: StreamKey, connection: Box<Connection>, plan: Plan, transfer: Transfer, input: Vec<u8> },
     Closed,
 }
 
@@ -78,21 +46,12 @@ impl Job {
                 Poll::Ready(result) => Completion::Connected { key, result },
                 Poll::Pending => Completion::ConnectPending { key, future },
             },
-            Self::Transfer { key, mut connection, plan, mut buffer, output_size } => {
-                let (output, free_space) = buffer.split_at_mut(output_size);
-                let transfer = if free_space.len() >= plan.read_capacity {
-                    connection.transfer(plan, [output, &[]], free_space)
-                } else {
-                    with_scratch(|scratch| {
-                        let transfer = connection.transfer(plan, [&buffer[..output_size], &[]], scratch);
-                        buffer.truncate(output_size);
-                        buffer.extend_from_slice(&scratch[..transfer.read_size]);
-                        transfer
-                    })
-                };
-                let input = output_size..output_size + transfer.read_size;
-                Completion::Transferred { key, connection, plan, transfer, buffer, input }
-            }
+            Self::Transfer { key, mut connection, plan, output: mut buffer } => with_scratch(|scratch| {
+                let transfer = connection.transfer(plan, [&buffer, &[]], scratch);
+                buffer.clear();
+                buffer.extend_from_slice(&scratch[..transfer.read_size]);
+                Completion::Transferred { key, connection, plan, transfer, input: buffer }
+            }),
             Self::Close { socket, is_clean } => {
                 socket.close(is_clean);
                 Completion::Closed
@@ -117,8 +76,6 @@ pub(super) struct SocketThreads {
     wakeups: ReadyQueue<()>,
     waker: TokenWaker<()>,
     completions: Vec<Completion>,
-    /// Buffers of finished bulk jobs. There is at most one for each thread.
-    spare_buffers: Vec<Vec<u8>>,
 }
 
 impl SocketThreads {
@@ -130,7 +87,6 @@ impl SocketThreads {
             waker: wakeups.create_waker(()),
             wakeups,
             completions: Vec::new(),
-            spare_buffers: Vec::new(),
         }
     }
 
@@ -151,23 +107,6 @@ impl SocketThreads {
         } else {
             Placement::Batch(job_count.div_ceil(free_count).clamp(MIN_BATCH_LENGTH, MAX_BATCH_LENGTH))
         }
-    }
-
-    /// Leaves a thread for the small jobs, so that a keystroke never waits for a bulk one.
-    pub fn can_start_bulk_job(&self) -> bool {
-        self.running.len() + 1 < self.max_thread_count
-    }
-
-    pub fn take_bulk_buffer(&mut self) -> Vec<u8> {
-        self.spare_buffers.pop().unwrap_or_else(|| vec![0; 2 * BULK_JOB_SIZE])
-    }
-
-    pub fn recycle_buffer(&mut self, buffer: Vec<u8>) {
-        self.spare_buffers.extend((buffer.len() == 2 * BULK_JOB_SIZE).then_some(buffer));
-    }
-
-    pub fn free_spare_buffers(&mut self) {
-        self.spare_buffers.clear();
     }
 
     pub fn start_batch(&mut self, jobs: Vec<Job>) {
@@ -202,7 +141,5 @@ impl SocketThreads {
 /// One thread for each CPU but the event loop's, up to the number that the event loop can keep busy.
 pub fn get_default_socket_thread_count() -> usize {
     const MAX_USEFUL_COUNT: usize = 6;
-    // The query reads several files, and a process may start thousands of clients.
-    static CPU_COUNT: LazyLock<usize> = LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
-    (*CPU_COUNT - 1).min(MAX_USEFUL_COUNT)
+    std::thread::available_parallelism().map_or(0, |count| (count.get() - 1).min(MAX_USEFUL_COUNT))
 }

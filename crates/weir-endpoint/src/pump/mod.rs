@@ -6,7 +6,6 @@
 mod application;
 mod attachment;
 mod jobs;
-mod load;
 mod rate_limit;
 mod receive_buffer;
 mod socket;
@@ -31,7 +30,6 @@ use weir_runtime::{Clock, ReadyQueue, TokenWaker};
 use self::{
     application::Application,
     jobs::{Completion, Job, Placement, SocketThreads},
-    load::LoadMeter,
     rate_limit::{Direction, RateLimiter},
     receive_buffer::ReceiveBuffer,
 };
@@ -94,7 +92,6 @@ pub(crate) struct StreamPump {
     interactive_queue: VecDeque<Task>,
     bulk_queue: VecDeque<StreamKey>,
     threads: SocketThreads,
-    load: LoadMeter,
     rate_limiters: BTreeMap<Name, RateLimiter>,
     /// Services that have a stream waiting for their rate limit.
     throttled_services: BTreeSet<Name>,
@@ -114,7 +111,6 @@ impl StreamPump {
             interactive_queue: VecDeque::new(),
             bulk_queue: VecDeque::new(),
             threads: SocketThreads::new(socket_thread_count),
-            load: LoadMeter::default(),
             rate_limiters: BTreeMap::new(),
             throttled_services: BTreeSet::new(),
         }
@@ -131,13 +127,6 @@ impl StreamPump {
     pub fn next_deadline(&self) -> Instant {
         let limiters = self.throttled_services.iter().filter_map(|service| self.rate_limiters.get(service));
         limiters.map(RateLimiter::next_deadline).min().unwrap_or(Instant::NEVER)
-    }
-
-    pub fn record_round(&mut self, started_at: Instant, ended_at: Instant) {
-        self.load.record_round(started_at, ended_at);
-        if !self.load.is_busy() {
-            self.threads.free_spare_buffers();
-        }
     }
 
     /// Whether every socket has been closed.
@@ -229,7 +218,7 @@ impl StreamPump {
 
     fn close_socket(&mut self, socket: ApplicationSocket, Closing { owner, outcome, report }: Closing) {
         // The report goes first, so that a library stream finds it when it sees the pipe close.
-        if let Some(socket) = owner.notify_closed(outcome, report, socket).filter(ApplicationSocket::is_tcp) {
+        if let Some(socket) = owner.notify_closed(outcome, report, socket) {
             self.interactive_queue.push_back(Task::Close { socket, is_clean: outcome == Outcome::Complete });
         }
     }
@@ -273,14 +262,13 @@ impl StreamPump {
                 let service = self.connects.remove(key).map(|connect| connect.service);
                 self.connect_results.extend(service.map(|service| ConnectResult { key, service, socket }));
             }
-            Completion::Transferred { key, connection, plan, transfer, buffer, input } => {
+            Completion::Transferred { key, connection, plan, transfer, input } => {
                 if let Some(closing) = self.deferred_closes.remove(&key) {
                     return self.close_socket(connection.socket, closing);
                 }
                 let Some(application) = self.applications.get_mut(key) else { return };
                 let progress =
-                    application.finish_transfer(connection, engine, now, key, (plan, transfer), Some(&buffer[input]));
-                self.threads.recycle_buffer(buffer);
+                    application.finish_transfer(connection, engine, now, key, (plan, transfer), Some(&input));
                 if application.needs_service {
                     self.interactive_queue.push_back(Task::Serve(key));
                 } else if progress.iter().any(|progress| progress.has_more) {
@@ -342,18 +330,20 @@ impl StreamPump {
             }
             Task::Close { socket, is_clean } => return Some(Job::Close { socket, is_clean }),
         };
-        // A bulk job that has taken the socket since then queues the stream again when it finishes.
-        let application = self.applications.get_mut(key).filter(|application| application.connection.is_some())?;
+        let application = self.applications.get_mut(key)?;
         application.needs_service = false;
         application.waker.rearm();
         if application.is_bulk_queued || application.is_aborted {
             return None;
         }
         let output_size: usize = engine.peek_stream(key).iter().map(|part| part.len()).sum();
+        // A rate limit is spent as it is checked, which a job could not do.
+        let is_rate_limited =
+            application.rate_limited_service.as_ref().is_some_and(|service| self.rate_limiters.contains_key(service));
         if application.owner.is_open && (output_size > INTERACTIVE_SIZE || engine.is_sending_bulk(key)) {
             self.queue_bulk(key);
-        } else if is_batch && can_use_job(application, &self.rate_limiters) {
-            return application.create_job(engine, key, [INTERACTIVE_SIZE; 2], Vec::new());
+        } else if is_batch && !is_rate_limited && application.owner.is_open {
+            return application.create_job(engine, key, [INTERACTIVE_SIZE; 2]);
         } else {
             self.serve_stream(engine, now, key, INTERACTIVE_SIZE, None);
         }
@@ -367,26 +357,9 @@ impl StreamPump {
             && let Some(key) = self.bulk_queue.pop_front()
         {
             self.applications.get_mut(key).into_iter().for_each(|application| application.is_bulk_queued = false);
-            let size = match self.create_bulk_job(engine, key) {
-                Some(job) => {
-                    self.threads.start_batch(vec![job]);
-                    BULK_BYTES_PER_ROUND / 2
-                }
-                None => self.serve_stream(engine, clock.now(), key, weir_proto::knob!("EP_ROUND", 256) << 10, None),
-            };
-            cost += size + INTERACTIVE_SIZE / 4;
+            cost += self.serve_stream(engine, clock.now(), key, BULK_BYTES_PER_ROUND, None) + INTERACTIVE_SIZE / 4;
         }
         !self.bulk_queue.is_empty()
-    }
-
-    /// A job costs an extra copy and two wakeups, which pays only while the event loop is the bottleneck.
-    fn create_bulk_job(&mut self, engine: &mut Engine, key: StreamKey) -> Option<Job> {
-        let application = self.applications.get_mut(key).filter(|it| can_use_job(it, &self.rate_limiters))?;
-        if weir_proto::knob!("EP_JOBS", 0) == 0 || !self.load.is_busy() || !self.threads.can_start_bulk_job() {
-            return None;
-        }
-        let limits = application.get_bulk_job_limits(engine, key)?;
-        application.create_job(engine, key, limits, self.threads.take_bulk_buffer())
     }
 
     /// Copies up to `max_size` bytes in each direction on this thread, and returns the total.
@@ -426,11 +399,4 @@ impl StreamPump {
         }
         progress.iter().map(|progress| progress.byte_count).sum()
     }
-}
-
-/// A rate limit is spent as it is checked, and a refusal returns the socket. A job could do neither.
-fn can_use_job(application: &Application, rate_limiters: &BTreeMap<Name, RateLimiter>) -> bool {
-    let is_limited = application.rate_limited_service.as_ref().is_some_and(|name| rate_limiters.contains_key(name));
-    let is_tcp = application.connection.as_ref().is_some_and(|connection| connection.socket.is_tcp());
-    is_tcp && application.owner.is_open && !application.is_aborted && !is_limited
 }

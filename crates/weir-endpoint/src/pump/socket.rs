@@ -35,17 +35,12 @@ impl ApplicationSocket {
         if cfg!(windows) {
             let _ = options.set_send_buffer_size(BLIND_BUFFER_SIZE);
         }
-        if weir_proto::knob!("EP_RENO", 0) == 1 {
-            let _ = options.set_tcp_congestion(b"reno");
-        }
-        let _ = platform::set_tcp_unsent_limit(options, weir_proto::knob!("EP_LOWAT", 64) << 10);
+        let _ = platform::set_tcp_unsent_limit(options, UNSENT_LIMIT);
         let addresses = socket.local_addr().ok().zip(socket.peer_addr().ok());
+        if addresses.is_some_and(|(_, peer)| peer.ip().to_canonical().is_loopback()) {
+            let _ = platform::disable_kernel_pacing(SockRef::from(&socket));
+        }
         Self::Tcp(socket, addresses.map(|(local, peer)| Addresses { local, peer }))
-    }
-
-    /// Only a socket that makes system calls gains from another thread.
-    pub fn is_tcp(&self) -> bool {
-        matches!(self, Self::Tcp(..))
     }
 
     pub fn get_addresses(&self) -> Option<Addresses> {

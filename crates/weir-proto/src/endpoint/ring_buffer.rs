@@ -49,17 +49,6 @@ impl RingBuffer {
         second.copy_from_slice(&self.bytes[..second.len()]);
     }
 
-    /// Starts to load the `size` bytes at `offset` into the cache.
-    pub fn prefetch_range(&self, offset: usize, size: usize) {
-        #[cfg(target_arch = "x86_64")]
-        for byte in self.bytes[self.wrap_index(offset)..].iter().take(size).step_by(64) {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            // SAFETY: every x86-64 CPU has SSE, and a prefetch has no effect on the program's state.
-            unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(byte).cast()) };
-        }
-        let _ = (offset, size);
-    }
-
     pub fn remove_front(&mut self, byte_count: usize) {
         self.length -= byte_count;
         self.start = if self.length == 0 { 0 } else { self.wrap_index(byte_count) };

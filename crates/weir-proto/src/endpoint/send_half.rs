@@ -148,10 +148,6 @@ impl SendHalf {
         self.buffer.copy_range((self.next - self.acknowledged) as usize, output);
         self.next += output.len() as u64;
         self.highest_sent = self.highest_sent.max(self.next);
-        if crate::knob!("EP_PREFETCH", 0) == 1 {
-            // The next cell's bytes arrive while this one is being sealed.
-            self.buffer.prefetch_range((self.next - self.acknowledged) as usize, self.unsent().min(BODY_SIZE));
-        }
     }
 
     /// Returns the final offset if the FIN is the next thing to send.

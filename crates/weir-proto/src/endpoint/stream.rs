@@ -164,7 +164,7 @@ impl Stream {
 
     fn get_max_unsent(&self) -> usize {
         let budget = self.reservation.budget();
-        let affordable = (budget.available() / 64).clamp(MIN_SEND_BUFFER, crate::knob!("EP_UNSENT", 256) << 10);
+        let affordable = (budget.available() / 64).clamp(MIN_SEND_BUFFER, MAX_UNSENT);
         if budget.available() > budget.limit() / 2 {
             return affordable;
         }

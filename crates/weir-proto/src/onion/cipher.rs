@@ -33,7 +33,6 @@ impl Cipher {
         match (has_aes, has_vaes, has_avx512) {
             (false, _, _) => Self::ChaCha20Poly1305,
             (true, false, _) => Self::Aegis128L,
-            (true, true, false) if crate::knob!("EP_X2", 1) == 0 => Self::Aegis128L,
             (true, true, false) => Self::Aegis128X2,
             (true, true, true) => Self::Aegis128X4,
         }
