@@ -1,7 +1,7 @@
 //! The AEAD of a layer. The two ends of a hop use the fastest one that both CPUs accelerate.
 //! `journal/layer-cipher.md` has the measurements.
 
-use aegis::{aegis128l::Aegis128L, aegis128x2::Aegis128X2, aegis128x4::Aegis128X4};
+use aegis::{aegis128l::Aegis128L, aegis128x4::Aegis128X4};
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
 use crate::wire::TAG_SIZE;
@@ -12,29 +12,26 @@ pub enum Cipher {
     /// 14 times faster than AEGIS without AES instructions, and 5 to 8 times slower with them.
     ChaCha20Poly1305,
     Aegis128L,
-    Aegis128X2,
     Aegis128X4,
 }
 
 impl Cipher {
-    pub const ALL: [Self; 4] = [Self::ChaCha20Poly1305, Self::Aegis128L, Self::Aegis128X2, Self::Aegis128X4];
+    pub const ALL: [Self; 3] = [Self::ChaCha20Poly1305, Self::Aegis128L, Self::Aegis128X4];
 
     /// Returns the fastest cipher on this CPU. The conditions are those of the `aegis` crate's own dispatch.
     pub fn detect_fastest() -> Self {
-        let (has_aes, has_vaes, has_avx512) = cfg_select! {
+        let (has_aes, has_wide_aes) = cfg_select! {
             any(target_arch = "x86", target_arch = "x86_64") => {(
                 is_x86_feature_detected!("aes") && is_x86_feature_detected!("avx"),
-                is_x86_feature_detected!("vaes") && is_x86_feature_detected!("avx2"),
-                is_x86_feature_detected!("avx512f"),
+                is_x86_feature_detected!("vaes") && is_x86_feature_detected!("avx512f"),
             )}
-            target_arch = "aarch64" => { (std::arch::is_aarch64_feature_detected!("aes"), false, false) }
-            _ => { (false, false, false) }
+            target_arch = "aarch64" => { (std::arch::is_aarch64_feature_detected!("aes"), false) }
+            _ => { (false, false) }
         };
-        match (has_aes, has_vaes, has_avx512) {
-            (false, _, _) => Self::ChaCha20Poly1305,
-            (true, false, _) => Self::Aegis128L,
-            (true, true, false) => Self::Aegis128X2,
-            (true, true, true) => Self::Aegis128X4,
+        match (has_aes, has_wide_aes) {
+            (false, _) => Self::ChaCha20Poly1305,
+            (true, false) => Self::Aegis128L,
+            (true, true) => Self::Aegis128X4,
         }
     }
 }
@@ -43,7 +40,6 @@ pub(super) enum Key {
     /// Boxed so that it does not enlarge the circuits that use AEGIS.
     ChaCha20Poly1305(Box<LessSafeKey>),
     Aegis128L([u8; 16]),
-    Aegis128X2([u8; 16]),
     Aegis128X4([u8; 16]),
 }
 
@@ -56,7 +52,6 @@ impl Key {
                 Self::ChaCha20Poly1305(Box::new(LessSafeKey::new(key)))
             }
             Cipher::Aegis128L => Self::Aegis128L(half),
-            Cipher::Aegis128X2 => Self::Aegis128X2(half),
             Cipher::Aegis128X4 => Self::Aegis128X4(half),
         }
     }
@@ -69,7 +64,6 @@ impl Key {
                 tag.expect("a cell is within the size limit").as_ref().try_into().expect("a Poly1305 tag has 16 bytes")
             }
             Self::Aegis128L(key) => Aegis128L::new(key, &nonce.to_le_bytes()).encrypt_in_place(message, &[]),
-            Self::Aegis128X2(key) => Aegis128X2::new(key, &nonce.to_le_bytes()).encrypt_in_place(message, &[]),
             Self::Aegis128X4(key) => Aegis128X4::new(key, &nonce.to_le_bytes()).encrypt_in_place(message, &[]),
         }
     }
@@ -83,9 +77,6 @@ impl Key {
             }
             Self::Aegis128L(key) => {
                 Aegis128L::new(key, &nonce.to_le_bytes()).decrypt_in_place(message, tag, &[]).is_ok()
-            }
-            Self::Aegis128X2(key) => {
-                Aegis128X2::new(key, &nonce.to_le_bytes()).decrypt_in_place(message, tag, &[]).is_ok()
             }
             Self::Aegis128X4(key) => {
                 Aegis128X4::new(key, &nonce.to_le_bytes()).decrypt_in_place(message, tag, &[]).is_ok()
