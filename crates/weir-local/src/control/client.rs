@@ -98,6 +98,7 @@ impl ControlClient {
         let parts = upgraded.downcast::<TokioIo<TcpStream>>().expect("`send_request` uses this type");
         let socket = parts.io.into_inner().into_std()?;
         socket.set_nonblocking(false)?;
+        let _ = weir_transport::platform::disable_kernel_pacing((&socket).into());
         Ok(OpenTunnel { socket, initial_data: parts.read_buf, report: PendingReport(report) })
     }
 
