@@ -37,9 +37,9 @@ and the streams lost. `ping` over the same hops had a p99 excess of 18 to 39 ms.
 
 | Fault | A | B | C | D |
 |---|---|---|---|---|
-| First | Kill: 86, 38 | Pause: 406, 61 | Black hole: 75, 20 | @D1@ |
-| Second | Pause: 516, 299, **103 lost** | Kill: 393, 115 | Kill: 418, 126 | @D2@ |
-| Third | Black hole: 565, 207, **1 lost** | Black hole: 319, 57, **14 lost** | Pause: 328, 68 | @D3@ |
+| First | Kill: 86, 38 | Pause: 406, 61 | Black hole: 75, 20 | Pause: 126, 58 |
+| Second | Pause: 516, 299, **103 lost** | Kill: 393, 115 | Kill: 418, 126 | Kill: 256, 86 |
+| Third | Black hole: 565, 207, **1 lost** | Black hole: 319, 57, **14 lost** | Pause: 328, 68 | Black hole: 430, 178 |
 
 - **A** (`302d22c`). The connector sent [`Interrupted`](failure-detection.md#the-connector-tells-the-client) for every
   session at once, which was half as many cells again, in the worst 100 ms. Standby rebuilds began in the same second as
@@ -47,7 +47,9 @@ and the streams lost. `ping` over the same hops had a p99 excess of 18 to 39 ms.
 - **B** (`3c972ae`). `Interrupted` waits until 0.5 s and two round trips before the deadline, and standbys wait 2 s.
 - **C** (`0398025`). "Idle" means 0.25 s instead of 2, which shrinks the first wave, and the idle sessions' times are the
   square root of a uniform draw, so that their rate rises as TCP's windows do. It also has the fix below.
-- **D**. After a crash, idle sessions without a disjoint standby wait for their turn too.
+- **D** (`f824daa`). After a crash, idle sessions without a disjoint standby wait for their turn too. The p99 pause of the
+  streams in use fell from 1.79 to 1.08 s. Its hosts were noisier than C's, and nothing changed for silent failures, so its
+  first and third rows show the spread between runs.
 
 **B's 14 lost streams were a bug that no load had caused.** Two clients had replaced a failed second entry by a relay that
 their active paths already crossed. When that relay hung, they were told so by name, and still activated the standbys that
