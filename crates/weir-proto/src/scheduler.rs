@@ -39,7 +39,7 @@ impl<K: Copy> Scheduler<K> {
         self.backlogged.push_back(key);
     }
 
-    pub fn is_sparse_turn(&self) -> bool {
+    fn is_sparse_turn(&self) -> bool {
         !self.sparse.is_empty() && (self.burst_spent < QUANTUM || self.backlogged.is_empty())
     }
 

@@ -369,7 +369,6 @@ impl<T: Copy> Link<T> {
                 let count = match (state.sender.get_permit(&self.sender, lane), self.bulk_limit) {
                     (Permit::WaitForLaneCredit, _) => &mut counts.circuit_credit,
                     (Permit::WaitForLinkCredit, _) => &mut counts.link_credit,
-                    _ if lane == Lane::Bulk && self.is_deferring_floors() => &mut counts.link_credit,
                     // A larger initial window takes effect with the lane's next `Credit`.
                     _ if !state.is_scheduled && !state.is_parked => &mut counts.circuit_credit,
                     (_, BulkLimit::Pacing) if lane == Lane::Bulk => &mut counts.pacing,
@@ -445,10 +444,6 @@ impl<T: Copy> Link<T> {
         self.control.reclaim = self.receiver.get_reclaim_target();
         // A sender cannot return a grant that it never heard of.
         self.control.link_credit |= self.control.reclaim.is_some();
-        if self.is_deferring_floors() {
-            self.sender.stop_awaiting_refill();
-            self.control.link_blocked = true;
-        }
         if self.has_active_lanes {
             self.review_lanes();
         }

@@ -16,7 +16,6 @@ const RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(4);
 const IDLE_RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(20);
 /// Room for any frame that has no variable-length field.
 const SMALL_FRAME_SIZE: usize = 48;
-const MIN_LANES_TO_DEFER_FLOORS: usize = 32;
 const MAX_IDS_PER_DESTROY: usize = 128;
 const MAX_GOSSIP_FRAGMENT_SIZE: usize = 4096;
 
@@ -266,17 +265,9 @@ impl<T: Copy> Link<T> {
         cell_count
     }
 
-    /// Whether backlogged bulk lanes wait for the next grant, until the next housekeeping at most. A receiver that is
-    /// short of CPU time exhausts link credit in every round trip. If hundreds of lanes then sent one floor cell each,
-    /// every cell would cost what a run does, at both ends.
-    pub(super) fn is_deferring_floors(&self) -> bool {
-        self.sender.is_awaiting_refill() && self.schedulers[Lane::Bulk as usize].len() >= MIN_LANES_TO_DEFER_FLOORS
-    }
-
     /// Returns the circuit whose turn it is, and whether its cell must use the floor. Each step removes an entry
     /// that some earlier event added, so the cost per cell is constant on average.
     fn select_lane(&mut self, lane: Lane) -> Option<(Slot, bool)> {
-        let is_deferring_floors = lane == Lane::Bulk && self.is_deferring_floors();
         let (scheduler, parked) = (&mut self.schedulers[lane as usize], &mut self.parked[lane as usize]);
         // Lanes that waited for link credit rejoin one per cell, so a grant does not cost a pass over all of them.
         while self.sender.has_credit()
@@ -293,7 +284,7 @@ impl<T: Copy> Link<T> {
             }
         }
         loop {
-            let slot = scheduler.current().filter(|_| !is_deferring_floors || scheduler.is_sparse_turn())?;
+            let slot = scheduler.current()?;
             let Some(circuit) = get_circuit(&mut self.circuits, slot) else {
                 scheduler.remove_current();
                 continue;

@@ -186,28 +186,14 @@ pub(super) struct LinkSender {
     spent: u64,
     returned: u64,
     initial_window: u64,
-    /// The last grant was large, so the receiver has memory and will grant again as it reads.
-    expects_refill: bool,
 }
 
 impl LinkSender {
-    pub fn is_awaiting_refill(&self) -> bool {
-        self.expects_refill && !self.has_credit()
-    }
-
-    pub fn stop_awaiting_refill(&mut self) {
-        self.expects_refill = false;
-    }
-
     pub fn has_credit(&self) -> bool {
         self.spent < self.limit
     }
 
     pub fn apply_credit(&mut self, limit: u64, initial_window: u32) {
-        const LARGE_GRANT: u64 = 64;
-        if limit > self.limit {
-            self.expects_refill = limit - self.limit >= LARGE_GRANT;
-        }
         if limit >= self.limit {
             (self.limit, self.initial_window) = (limit, initial_window.into());
         }
