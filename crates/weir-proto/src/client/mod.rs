@@ -177,7 +177,7 @@ impl Client {
 
     /// An error ends the circuit.
     fn handle_cell(&mut self, now: Instant, key: CircuitKey, lane: Lane, payload: &mut Payload) -> Result<(), Reason> {
-        let hop_index = self.engine.open_cell(now, &mut self.links, key, lane, payload)?;
+        let hop_index = self.engine.open_cell(&mut self.links, key, lane, payload)?;
         let is_from_connector = hop_index == usize::from(crate::handshake::CONNECTOR_HOP_INDEX);
         let mut body = get_body(payload);
         while let Some((message, data)) = read_message(&mut body)? {

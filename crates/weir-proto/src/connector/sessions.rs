@@ -173,7 +173,7 @@ impl Connector {
         lane: Lane,
         payload: &mut Payload,
     ) -> Result<(), Reason> {
-        self.engine.open_cell(now, &mut self.links, key, lane, payload)?;
+        self.engine.open_cell(&mut self.links, key, lane, payload)?;
         let mut body = get_body(payload);
         while let Some((message, data)) = read_message(&mut body)? {
             match message {

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use super::{CircuitKey, Engine, SessionKey};
 use crate::{
-    Instant,
     link::{Attachment, LinkTable},
     onion::{self, Layer},
     wire::{Lane, Message, Payload, Reason, Teardown},
@@ -44,14 +43,13 @@ impl Engine {
     /// Returns the cell's credit at once, removes its layers and returns the index of the innermost one.
     pub(crate) fn open_cell(
         &mut self,
-        now: Instant,
         links: &mut LinkTable<CircuitKey>,
         key: CircuitKey,
         lane: Lane,
         payload: &mut Payload,
     ) -> Result<usize, Reason> {
         let circuit = self.circuits.get_mut(key).ok_or(Reason::Finished)?;
-        links.free_cells(now, circuit.attachment, lane, 1);
+        links.free_cells(circuit.attachment, lane, 1);
         for (layer_index, layer) in circuit.layers.iter_mut().enumerate() {
             layer.open(lane, payload).map_err(|_| Reason::IntegrityFailure)?;
             if onion::is_innermost(payload) {

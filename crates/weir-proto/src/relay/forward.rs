@@ -38,7 +38,7 @@ impl Forwarder {
     ) -> usize {
         let length = links.poll_transmit(now, link, connection, buffer, &mut Source { forwarder: self, circuits });
         for (attachment, lane, cell_count) in self.freed_runs.drain(..) {
-            links.free_cells(now, attachment, lane, cell_count);
+            links.free_cells(attachment, lane, cell_count);
         }
         length
     }
@@ -134,7 +134,7 @@ impl Relay {
                 }
             }
             let Some((own_cell, rest)) = rest.split_first_mut() else { break };
-            self.links.free_cells(now, circuit.previous, lane, 1);
+            self.links.free_cells(circuit.previous, lane, 1);
             self.handle_own_cell(now, key, get_body(own_cell))?;
             payloads = rest;
         }

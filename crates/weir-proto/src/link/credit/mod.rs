@@ -26,9 +26,6 @@ const INITIAL_BULK_WINDOW: u64 = 160;
 const INITIAL_INTERACTIVE_WINDOW: u64 = 64;
 /// Windows are sized for at least this RTT, which covers batching and scheduling delay on a fast link.
 const MIN_RTT: Duration = Duration::from_millis(4);
-/// A window below this many cells costs more in system calls than in forwarding.
-const BATCH_SIZE: u64 = 16;
-const STARVED_WAIT: Duration = Duration::from_millis(100);
 
 /// One side's view of link credit, in cells.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -233,8 +230,6 @@ pub(super) struct LaneReceiver {
     report_at: u64,
     /// How far `freed` may pass `report_at` while the report waits for another write.
     report_slack: u32,
-    /// When a cell last arrived in the empty lane.
-    filled_at: Instant,
     estimator: WindowEstimator,
 }
 
@@ -251,7 +246,6 @@ impl LaneReceiver {
     /// Counting it would keep a small window small whenever credit takes longer to return than a ping does.
     pub fn skip_idle_time(&mut self, now: Instant, rtt: Duration) {
         if self.held() == 0 {
-            self.filled_at = now;
             self.estimator.finish_epoch(now, self.freed, rtt.max(MIN_RTT));
         }
     }
@@ -290,13 +284,6 @@ impl LaneReceiver {
         } else {
             (self.freed >= self.report_at).then_some(Urgency::NextWrite)
         }
-    }
-
-    /// Whether the pool is too short for batches, and this lane's cells only wait in it. Such a lane is not credited
-    /// until its sender asks, so that it holds nothing for a while and the pool can give larger windows to others.
-    pub fn is_starved(&self, link: &LinkReceiver, now: Instant) -> bool {
-        let window = link.initial_window.max(self.limit.saturating_sub(self.freed));
-        window < BATCH_SIZE.min(link.full_initial_window) && now - self.filled_at >= STARVED_WAIT
     }
 
     /// Returns `freed` and `limit` for a `Credit` frame.

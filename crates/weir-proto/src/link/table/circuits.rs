@@ -2,7 +2,6 @@
 
 use super::{LinkTable, queue_transmit};
 use crate::{
-    Instant,
     link::{Attachment, BulkLimit, CircuitControl, Link, LinkId, credit::Urgency, get_circuit, get_notice_bit},
     wire::{CircuitId, CloseReason, Frame, Lane, Notice, Reason, Teardown},
 };
@@ -82,26 +81,14 @@ impl<T: Copy> LinkTable<T> {
     }
 
     /// Returns credit for cells that have left this node's memory.
-    pub(crate) fn free_cells(
-        &mut self,
-        now: Instant,
-        Attachment { link: id, slot }: Attachment,
-        lane: Lane,
-        cell_count: u64,
-    ) {
+    pub(crate) fn free_cells(&mut self, Attachment { link: id, slot }: Attachment, lane: Lane, cell_count: u64) {
         let Some(link) = self.links.get_mut(id) else { return };
         let Some(circuit) = get_circuit(&mut link.circuits, slot) else { return };
-        let receiver = &mut circuit.lanes[lane as usize].receiver;
-        let Some(urgency) = receiver.free_cells(&mut link.receiver, lane, cell_count) else { return };
-        if lane == Lane::Bulk
-            && link.peer.role != weir_directory::Role::Relay
-            && receiver.is_starved(&link.receiver, now)
-        {
-            return;
-        }
-        link.queue_report(slot, lane, urgency);
-        if urgency == Urgency::Immediate {
-            queue_transmit(&mut self.actions, id, link);
+        if let Some(urgency) = circuit.lanes[lane as usize].receiver.free_cells(&mut link.receiver, lane, cell_count) {
+            link.queue_report(slot, lane, urgency);
+            if urgency == Urgency::Immediate {
+                queue_transmit(&mut self.actions, id, link);
+            }
         }
     }
 }
