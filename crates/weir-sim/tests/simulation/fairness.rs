@@ -3,9 +3,10 @@
 use weir_directory::Role;
 use weir_proto::{
     link::Tuning,
+    relay::Relay,
     wire::{BODY_SIZE, CELL_SIZE},
 };
-use weir_sim::{AccessLink, Fault, StreamPlan};
+use weir_sim::{AccessLink, Expectation, Fault, StreamPlan};
 
 use crate::support::*;
 
@@ -81,5 +82,31 @@ fn a_stalled_stream_does_not_delay_keystrokes_on_its_circuit() -> TestResult {
     let latency_micros = &simulation.get_stream(handle).latency_micros;
     // The path's RTT is 18 ms.
     assert!(latency_micros.len() == 100 && latency_micros.max() < 20_000, "{}", latency_micros.max());
+    Ok(())
+}
+
+#[test]
+fn a_slow_link_stays_full_while_stalled_circuits_hold_the_pool() -> TestResult {
+    const BITS_PER_SECOND: u64 = 128_000;
+    let mut topology = create_topology(3);
+    (topology.relay_config.total_buffer_limit, topology.relay_config.circuit_buffer_limit) = (4 << 20, 256 << 10);
+    (topology.relay_config.client_link_timeout, topology.client_config.standby_circuits) = (seconds(600), false);
+    let slow_client = topology.add_client(0, AccessLink::new(BITS_PER_SECOND, millis(40)));
+    let (mut simulation, paused_client) = start_simulation(topology, 1)?;
+    simulation.expectation = Expectation::Safety;
+    for isolation_key in 0..60 {
+        simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::download(paused_client, 0, 1 << 40) });
+    }
+    simulation.schedule_fault(seconds(2), Fault::Pause(paused_client));
+    simulation.run_for(seconds(5))?;
+    let handle = simulation.add_stream(StreamPlan::download(slow_client, 0, 1 << 40));
+    simulation.run_for(seconds(15))?;
+    let start_bytes = simulation.get_stream(handle).count_read_bytes();
+    simulation.run_for(seconds(30))?;
+    let goodput = (simulation.get_stream(handle).count_read_bytes() - start_bytes) * 8 / 30;
+    let queued_count = sum_over_relays(&simulation, Relay::queued_cell_count);
+    println!("{goodput} bit/s beside {queued_count} queued cells");
+    // Headers and pings take about a quarter of a link this slow.
+    assert!(queued_count > 3000 && goodput > BITS_PER_SECOND * 7 / 10);
     Ok(())
 }
