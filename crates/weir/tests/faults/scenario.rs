@@ -195,8 +195,10 @@ impl Scenario<'_> {
     #[track_caller]
     pub fn wait_for_confirmed_streams(&self, client_index: usize, count: usize) {
         self.wait_for_streams(client_index, count);
+        let connector = self.get_node("connector-0");
         wait_until("each of the connector's streams has a confirmed byte", || {
-            self.get_node("connector-0").read_metric("weir_connector_unconfirmed_streams") == 0.0
+            // The caller may be on the client's host.
+            self.host.run(|| connector.read_metric("weir_connector_unconfirmed_streams")) == 0.0
         });
     }
 
