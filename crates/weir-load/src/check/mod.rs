@@ -27,6 +27,9 @@ pub struct CheckReport {
     /// Events that match no single stream of the histories, so that their offsets were not checked.
     pub unjoined_event_count: usize,
     pub violations: Vec<Violation>,
+    /// The details of the one-sided interruptions whose stream was reset before it had opened.
+    #[serde(skip)]
+    failed_opens: HashSet<String>,
 }
 
 #[derive(Debug, Serialize)]
@@ -80,7 +83,7 @@ pub fn check_history(records: &[StreamRecord], logs: &[NodeLog], report_timeout:
 
 impl CheckReport {
     /// A connector that was killed at `killed_at` logs nothing. Its streams are excused from the far node's report if
-    /// the service read a reset within `report_timeout`, or if they never opened and so have no record.
+    /// the service read a reset within `report_timeout`, or if they never opened.
     pub fn excuse_killed_connector(
         &mut self,
         records: &[StreamRecord],
@@ -94,7 +97,7 @@ impl CheckReport {
             records.iter().filter(is_reset).filter(|it| is_timely(it.closed_at)).filter_map(|it| it.id).collect();
         self.violations.retain(|violation| {
             violation.kind != ViolationKind::OneSidedInterruption
-                || violation.id.is_some_and(|id| !reset_ids.contains(&id))
+                || !violation.id.map_or(self.failed_opens.contains(&violation.detail), |id| reset_ids.contains(&id))
                 || !is_timely(violation.timestamp)
         });
     }
@@ -234,6 +237,9 @@ impl<'a> Checker<'a> {
                     });
             if !is_far_exempt && !is_reported_by_far_node(events, (log_name, event), self.report_timeout) {
                 add_violation(ViolationKind::OneSidedInterruption, "the far node did not report the break".into());
+                if record.is_none() && event.confirmed_offset == 0 && outcome == Some(BreakKind::Reset) {
+                    self.report.failed_opens.extend(self.report.violations.last().map(|it| it.detail.clone()));
+                }
             }
         }
     }

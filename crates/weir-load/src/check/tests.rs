@@ -118,10 +118,11 @@ fn interrupted_open_needs_no_far_report_only_if_it_is_refused() {
 
 #[test]
 fn open_that_races_a_connectors_death_needs_no_far_report() {
-    for (killed_second, expected_count) in [(30, 0), (20, 1)] {
+    for (killed_second, confirmed_offset, expected_count) in [(30, 0, 0), (20, 0, 1), (30, 1, 1)] {
         let mut scenario = Scenario::new();
         scenario.records.clear();
         scenario.logs[0].events.drain(..2);
+        scenario.logs[0].events.iter_mut().for_each(|event| event.confirmed_offset = confirmed_offset);
         scenario.logs.truncate(1);
         let mut report = scenario.check();
         report.excuse_killed_connector(&scenario.records, create_time(killed_second), Duration::from_secs(5));
