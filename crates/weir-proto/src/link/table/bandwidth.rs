@@ -72,9 +72,10 @@ impl BandwidthLimiter {
         self.bucket.spend(cell_count * CELL_SIZE);
     }
 
+    /// A link that still has a grant waits for its socket, and further grants would pile up.
     pub fn enqueue_link(&mut self, now: Instant, id: LinkId) {
         let Some(share) = self.shares.entry(id).map(|entry| entry.or_default()) else { return };
-        if !std::mem::replace(&mut share.is_queued, true) {
+        if share.granted_cells == 0 && !std::mem::replace(&mut share.is_queued, true) {
             self.queue.push_back(id);
             self.retry_at = self.retry_at.min(now + MIN_TURN_INTERVAL);
         }
@@ -96,9 +97,27 @@ impl BandwidthLimiter {
         // A later link may have taken the slot of one that has closed.
         if let Some(share) = self.shares.get_mut(id) {
             let cell_count = (self.quantum_cells * count_circuits(id)).min(self.max_grant_cells);
-            *share = Share { granted_cells: share.granted_cells + cell_count, is_queued: false };
+            *share = Share { granted_cells: cell_count, is_queued: false };
             self.bucket.spend(cell_count * CELL_SIZE);
         }
         Some(id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotmap::SlotMap;
+
+    use super::*;
+
+    #[test]
+    fn a_link_that_cannot_send_gets_one_grant() {
+        let (mut limiter, id) = (BandwidthLimiter::new(1_000_000), SlotMap::<LinkId, ()>::with_key().insert(()));
+        let mut grant_count = 0;
+        for now in (0..1000).map(|milliseconds| Instant::ZERO + Duration::from_millis(milliseconds)) {
+            limiter.enqueue_link(now, id);
+            grant_count += std::iter::from_fn(|| limiter.grant_turn(now, |_| 1)).count();
+        }
+        assert_eq!(grant_count, 1);
     }
 }
