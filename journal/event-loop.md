@@ -116,3 +116,45 @@ BBR costs about 10%. CUBIC is within the spread of Reno, so [delay](congestion-c
 `weir-roofline` has changed since the first table. It measures the layer with the negotiated cipher and a hot key, and
 copies one cell at a time: its single 64 KiB copy took 350 ns per KiB on Zen 3 instead of 21, presumably because
 `rep movsb` is slow there at that distance between the buffers.
+
+## The time slice
+
+Without pinning, a keystroke beside saturating bulk gained 8 ms at p99, against 4 with a CPU for each node. If a woken
+process [waits behind a saturated one](forwarding-path.md#the-keystrokes-tail-is-the-kernels-scheduler), a shorter slice
+for the saturated one should help. Since Linux 6.12 `sched_setattr` grants one without privileges. Added p99 in ms, with
+the two variants side by side ([series C](forwarding-path.md#the-second-round)):
+
+| Slice | Run 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Default | 5.7 | 2.6 | 6.5 | 15.4 | 13.1 | 21.5 |
+| 0.3 ms | 1.9 | 2.0 | 1.8 | 16.2 | 17.6 | 11.0 |
+
+The host was contended during runs 1 and 4 to 6, which no setting in the guest can help. Commit `003dafb` adopts 0.3 ms,
+and three later runs on a quiet host gave 0.8 to 3.2 ms. Calling `sched_yield` after each round was not built: beside
+other busy processes it would give away the relay's share of the CPU.
+
+## Heartbeats
+
+`scripts/scale idle-streams` has 10,000 client links per relay, of which half carry streams and so send a heartbeat every
+second. On a busy Zen 5 a heartbeat cost 37 µs: 52% in `sendto`, which on loopback includes the client's TCP input and its
+wakeup, 5% in `recvfrom` and 7% in `epoll_wait`.
+
+| Change | Effect |
+|---|---|
+| A pong carries a ping of the relay's own every 20 s instead of every 4, `b2321af` | Reads per write fell from 1.26 to 1.07 |
+| Timers in a B-tree instead of a binary heap; housekeeping and metrics skip the circuits of idle links, `12bb8b7` | These were 12% of the profile. The gain was not measured separately |
+| `SO_RCVLOWAT` above a heartbeat's size, with a timer to read heartbeats in batches | Not built: it would delay `Create`, `Credit` and `Destroy` too, and falsify delay samples |
+| The kernel's acknowledgements as the sign of life | Not built: a stopped process's kernel still acknowledges |
+
+The busy machine used 19 to 20% of a core between the two changes, and the quiet Zen 3 used 12.6 to 14.5% after both.
+
+**Wrong guess: the cost is linear in the links.** The test's clients share processes and a 20 ms timer grid, so their
+heartbeats arrive together: 5 per wakeup at 5,000 links, which took 12 to 13% before both changes, and 12 per wakeup at
+10,000. Independent clients would wake the relay more often. That was not measured.
+
+## Workers
+
+Eight workers reached half of eight times one worker, but three relays, the endpoints and the generator share the 32
+vCPUs. Scaling one relay alone does not avoid that, because every other node must carry the same bytes. The control is N
+separate networks with one worker each, which share only the machine. [They do no better](../docs/performance/relay.md#workers),
+in throughput or in cost per byte, so nothing that workers share is the limit.

@@ -1,8 +1,8 @@
 # The forwarding path
 
-**Decision: read and write up to 256 KiB per call, copy each cell into a queue and out again, and keep glibc's
-allocator.** Call size and the speed of AES-GCM decide the throughput. Nothing else that was tried stood out from the
-spread of the runs.
+**Decision: read and write up to 256 KiB per call, queue cells in prefetched blocks, let credit join other writes, and
+keep glibc's allocator.** Call size and the record cipher decide most of the throughput. The first round below found
+nothing else that stood out from the spread of the runs; [the second](#the-second-round) compared profiles as well.
 
 ## Problem
 
@@ -82,7 +82,7 @@ Series A, by `LD_PRELOAD` in every node.
 
 Cell buffers are recycled, so `malloc` and `free` are about 1% of the profile, and 3% with deep queues.
 
-## Open: small writes
+## Small writes
 
 With realistic traffic a relay is bound by packets, not bytes. With 600 clients and 0.3 Gbit/s of transfers, videos,
 requests and keystrokes on loopback, a relay forwarded 0.7 to 0.8 Gbit per CPU-second. Of 30,000 consecutive writes at each of two relays:
@@ -94,7 +94,17 @@ requests and keystrokes on loopback, a relay forwarded 0.7 to 0.8 Gbit per CPU-s
 | Bulk cells | 18% | 35,000 |
 | Only credit | 14% | 30 |
 
-Sending credit with the next pong could remove a seventh of the writes, and fewer pacing probes up to a quarter.
+Deferred credit, from the second round, was then measured with 40 clients and 0.4 Gbit/s of such traffic, in two
+alternating runs on a busy Zen 5. The later build has all of that round's changes and a newer pacer.
+
+| Build | Writes below 1,000 bytes per MiB, six relays | Gbit per CPU-second |
+|---|---|---|
+| Before | 14.8 to 20.4 | 1.16, 1.24 |
+| After | 9.3 to 15.8 | 1.27, 1.24 |
+
+**Wrong guess: fewer control writes would show in the CPU time.** They fell by a third, but writes of 1 to 16 kB are
+more numerous, and those rose from 18-30 to 23-33 per MiB. They hold keystrokes, requests and acknowledgements, which
+must not wait. This remains open.
 
 ## Memory after a peak
 
@@ -104,3 +114,61 @@ the clients were killed is 19 MiB instead of 26 to 27, against 17 to 18 at the s
 Boxing a connector's sessions and streams showed no gain: 68 MiB against 62 before, and still 69 after 195 s. A connector
 remembers an empty session for three minutes, and the heap is trimmed only when reservations fall, which is earlier. That
 is the likely cause, and it was not confirmed.
+
+## The second round
+
+**Series C** ran prebuilt binaries on the Zen 3 machine, two networks at a time on 16 vCPUs each, in random order, with
+2 s windows. Values are the busiest relay's, over six runs. The host was contended: in four of the runs the vCPUs waited
+60 to 104 s in total for it, and every system slowed. Each row adds one change to the row above.
+
+| Build | 16 downloads | 16 uploads | One download |
+|---|---|---|---|
+| `5b98adc` | 4.27 (3.55-5.37) | 4.99 (3.12-5.09) | 5.38 (4.34-6.00) |
+| [AEGIS records](tls-records.md#aegis), `7da1b89` | 5.60 (4.31-6.71) | 5.75 (4.29-6.51) | 5.97 (4.46-6.76) |
+| Blocks, `29b71ff` | 5.70 (4.46-6.38) | 5.79 (4.50-6.29) | 6.42 (6.13-6.87) |
+| Deferred credit, `494ff15` | 5.09 (4.78-7.13) | 6.31 (4.76-6.82) | 6.34 (5.63-6.63) |
+| [Short time slice](event-loop.md#the-time-slice) | 6.56 (4.36-6.99) | 5.94 (5.63-6.87) | 6.22 (4.89-6.72) |
+| HAProxy | 2.94 (2.23-3.43) | 3.32 (2.73-3.80) | 3.45 (3.21-3.67) |
+
+Only the first step stands out there. The smaller ones were judged on a busy Zen 5 with 16 streams, by counts of system
+calls and by the kernel's share of the profile, which rises when other work is removed and varies less than throughput.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| Queues of blocks of up to 8 cells, and one scheduler selection per run | 7.91, 7.81 and 6.94 against 6.84, 7.08 and 6.80 | Kept |
+| Credit waits for the next write until half a window is unreported | Writes below 1,000 bytes per MiB fell from 6.6-9.8 to 4.6-6.6, an estimated 3% of CPU time | Kept |
+| Prefetch the next cell, `4eb75a9` | Kernel share from 52.2% to 54.1% for downloads, and from 50.1% to 51.8% for uploads; means of two runs | Kept |
+| Also prefetch the next spare block | 55.9% and 51.8% | Kept |
+| Fat LTO with one codegen unit | 5.54, 5.45 and 5.67 against 5.26, 5.44 and 5.62; kernel share 58.4% against 58.0%; 7 minutes for a clean build | Rejected |
+| `SO_RCVLOWAT` on bulk connections | A saturated relay already makes 3.7 to 3.9 full reads per MiB, of 4 possible | Not built |
+| Cut-through, with no queue | It removes the copy into the queue, 5% of the profile, and only where no queue stands | Not built |
+| Queues that fit the L2 cache | At 6 Gbit/s, 1 MiB is 1.4 ms, less than a loaded round trip | Not built |
+
+A block has exactly its cells' size, and its credit returns when its last cell leaves, so the memory bound needs no
+slack. A queue below 16 cells stores single cells, which leaves small windows as they were.
+
+After these changes the profile of 16 downloads is 58% kernel, 15% AEGIS for records and the layer together, 11% copies,
+and 16% everything else.
+
+**Delay.** One `weir-bench` run of `hotel` and `backbone` in each variant, on the busy machine, compared `5b98adc` with
+`003dafb`. Goodput agreed within 2%, and the loaded median within 1.6 ms. The added p99 moved both ways by up to
+14 ms. Four more runs of the worst case, `hotel` beside other clients' uploads, gave 31.6 ms (12.5 to 40.8) against 32.6
+(18.9 to 47.6) before.
+
+## Open: thousands of backlogged circuits
+
+The gains above are per byte, so they lowered the ratio of 30,000 circuits to 16. With many circuits 16% of the profile
+is cache misses on a circuit's state, about ten per run: the id table, the slots on both links, the circuit and its
+queue. A round's data evicts them. There are also twice as many writes per MiB.
+
+When the offered load exceeded what seven busy vCPUs could carry, 1,000 to 2,900 lanes were backlogged, those misses
+were over a third of the profile, and a relay did 1.4 to 2.6 Gbit per CPU-second, against 4.3 in a run that kept up.
+
+| Attempt | Gbit per CPU-second under that overload | Verdict |
+|---|---|---|
+| None | 2.64, 1.36 | |
+| A scheduler quantum of 16 cells instead of 8 | 2.09, 1.98, 1.88 | No visible gain |
+| Backlogged lanes wait for an expected link grant instead of each sending a floor cell, `661599d` | 2.18, 2.20 | No visible gain, and the profile did not change; removed |
+
+**Wrong guess: floor cells were what broke the runs up.** The length of the runs was not measured, and that is the next
+step. One structure per circuit, instead of one in the relay and one on each link, would remove several misses.

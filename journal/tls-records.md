@@ -1,7 +1,8 @@
 # TLS records
 
-**Decision: rustls performs the handshake, and records are sealed and opened in place with aws-lc-rs,** using the
-secrets from `dangerous_into_kernel_connection`. The cipher suite is AES-128-GCM.
+**Decision: rustls performs the handshake, and records are sealed and opened in place,** using the secrets from
+`dangerous_into_kernel_connection`. The cipher is the widest [AEGIS](#aegis) that both CPUs accelerate. The sections
+before that one were measured with AES-128-GCM, which remains the fallback.
 
 ## Problem
 
@@ -58,7 +59,7 @@ for AVX-512. ring 0.17.14 has it only for AVX2. Seal and open on Zen 5, in ns pe
 |---|---|---|
 | 225 | 454 | 949 |
 
-Records now use ring if the CPU has VAES and no AVX-512, and aws-lc otherwise. Gbit per relay CPU-second on Zen 3
+Records then used ring if the CPU has VAES and no AVX-512, and aws-lc otherwise. Gbit per relay CPU-second on Zen 3
 ([series B](forwarding-path.md#method)):
 
 | Library | 16 downloads | 16 uploads | One download |
@@ -66,4 +67,28 @@ Records now use ring if the CPU has VAES and no AVX-512, and aws-lc otherwise. G
 | aws-lc | 4.14 (3.56-4.59) | 3.92 (3.61-4.94) | 4.99 (3.83-5.53) |
 | ring | 5.42 (4.27-5.81) | 4.65 (4.20-5.61) | 5.62 (5.31-6.53) |
 
-The cost is a second cryptography library, whose last release was in March 2025. Remove it once aws-lc has AVX2 code.
+The cost was a second cryptography library, whose last release was in March 2025. AEGIS made it unnecessary.
+
+## AEGIS
+
+AES-GCM was still 15 to 18% of a relay's profile. Commit `7da1b89` added the suites of draft-denis-tls-aegis. Gbit per
+relay CPU-second on Zen 3, which negotiates AEGIS-128X2 ([series C](forwarding-path.md#the-second-round)):
+
+| Cipher | 16 downloads | 16 uploads | One download |
+|---|---|---|---|
+| AES-128-GCM from ring | 4.27 (3.55-5.37) | 4.99 (3.12-5.09) | 5.38 (4.34-6.00) |
+| AEGIS-128X2 | 5.60 (4.31-6.71) | 5.75 (4.29-6.51) | 5.97 (4.46-6.76) |
+
+It was ahead in 16 of the 18 pairs, and is the largest gain of that round. On Zen 5, with AEGIS-128X4, opening records
+fell from 7.3% of the profile to 3.6%.
+
+The suites have a 16-byte IV, and rustls 0.23 derives 12 bytes.
+
+| Option | Verdict |
+|---|---|
+| Pad the 12-byte IV with zeros | Not built: it is not the draft's construction |
+| Keep AES-GCM for the handshake and switch to keys from a TLS exporter | Not built: it needs a negotiation and a key update of Weir's own |
+| Declare a 32-byte key, and let the suite's HKDF answer that request with the standard key and IV | Chosen. The bytes on the wire are the draft's, and its example values are a test |
+
+The costs: the specification is a draft, the two wide variants have no assigned identifier, and no independent
+implementation was available to connect to. A middlebox that rejects an unknown suite would push the dialer to WebSocket.
