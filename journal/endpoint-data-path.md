@@ -1,8 +1,8 @@
 # One stream through the endpoints
 
-**Result: the target of 1.5 times the HAProxy chain is missed on Zen 3.** The relays there cost nearly as much per byte
-as the client, so relieving the client gains almost nothing. The HTTP proxy got its own thread. Moving a client's bulk
-socket calls to another thread was built and removed.
+**Result: one stream runs at 1.4 to 2.0 times the HAProxy chain on Zen 3, depending on the interface,** with the client
+on one thread. Moving its bulk socket calls to another thread was built twice and removed twice. The first sections
+describe the state before AEGIS protected TLS records, when the ratio was 1.0; [Second round](#second-round) has the rest.
 
 ## Problem
 
@@ -76,3 +76,51 @@ function of Weir exceeds 1.3%. Nothing was changed.
 **Wrong guess: Weir was slower than HAProxy here,** by a median of 1.13 against 0.94 ms on a loaded machine. On the quiet
 one it was faster in each of three runs: medians of 0.59 to 0.64 against 0.67 to 0.78 ms, and p99 of 1.04 to 1.16 against
 1.21 to 1.30.
+
+## Second round
+
+With AEGIS in TLS records and cheaper relays, the client cost 1.7 times as much per byte as a relay on Zen 5, and the
+connector 1.3 to 1.5. Of the client's time, AEGIS was 28 to 36% and the kernel 43 to 45%. Copies were 13% of an upload.
+
+Commit `5be99f7` has each change behind a variable. Gbit/s by SOCKS5 on the quiet Zen 3, as the median and range of six
+runs of 1.5 s, with two networks running side by side. Each row adds to the one above, up to the bold one.
+
+| | Down | Up |
+|---|---|---|
+| Start, with AEGIS-128L | 5.47 (5.11-6.06) | 5.29 (4.15-5.60) |
+| AEGIS-128X2 for the layers | 5.30 (4.96-5.70) | 5.09 (4.72-5.77) |
+| Reno on application sockets | 6.33 (5.12-6.96) | 5.01 (4.71-5.80) |
+| 238 KiB per round instead of 256, which fits one write to a link | 5.89 (5.39-6.77) | 4.90 (4.60-5.67) |
+| **Reads straight into the send buffer** | 6.42 (5.79-6.52) | 5.34 (4.69-5.71) |
+| The bold row, and 1 MiB of read-ahead | 6.43 (5.07-6.75) | 5.55 (4.62-6.02) |
+| That, and bulk reads on another thread | 5.95 (5.15-6.70) | 5.44 (5.01-5.80) |
+| That, and writes too, with `TCP_NOTSENT_LOWAT` at 512 KiB | 5.70 (5.29-6.53) | 5.29 (4.70-5.66) |
+| HAProxy | 3.33 (3.13-4.07) | 3.26 (2.66-3.67) |
+
+All the ranges of Weir overlap, so only the larger steps mean much. Most of the gain since the first round is the TLS
+change and the relays. On the shared Zen 5, in two or three alternating runs of each:
+
+- **Reno** took downloads from 4.37 (4.34-4.39) to 5.24 (5.08-5.40). This machine's default is BBR, whose pacing timers run
+  on the client's thread. It is set only towards loopback addresses, where there is no congestion to control. The first
+  round had found it within the noise, because the relays were the limit then. HAProxy's chain runs with the default.
+- **The smaller round** gave 5.56 against 5.24 down and 4.48 against 3.94 up. Zen 3 did not confirm that. It is kept
+  because it costs nothing.
+- **Direct reads** took uploads from 4.14 (3.95-4.17) to 4.53 (4.48-5.20). Copies fell from 15% of the client to 7%, but the
+  kernel's copy rose from 5% to 10%, presumably because it now takes the cache misses of a buffer of several megabytes.
+  `VecDeque` does not lend its free space, so the send half has its own ring buffer.
+- **Wrong guess: the remaining copy waits for memory.** Prefetching the next cell's bytes gave 4.50 against 4.68.
+- **Wrong guess: sealing a run layer by layer would overlap the cipher's setup.** In a loop over 15 cells, four layers of
+  AEGIS-128X4 took 418 ns per cell that way, and 411 cell by cell.
+- Reads on another thread gave uploads 5.11 against 4.68, and nothing on Zen 3, where the relays are 80% busy.
+- The longer read-ahead is within the noise, and would let each blocked stream hold four times as much.
+
+Uploads through a socket remain the slowest case. The library and a plain HTTP request reach 7.2 Gbit/s, because the
+client's thread reads no application socket for them. A job that hands its buffer to the engine without a copy was not
+built.
+
+### Small transfers
+
+A 1 kB request takes 1.3 ms by a forward and 1.7 to 1.9 by SOCKS5 or CONNECT, whose reply must wait for the service.
+`weir connect` takes 5.9 ms. Its trace shows process startup and two control requests, and no single large cost, so it
+was left. The p99 of 100 kB requests was 20 to 34 ms on every interface, in runs of about 150 requests that start with
+a cold circuit, and the library's p99 for 1 kB was 44 to 64 ms. Neither was investigated.

@@ -113,7 +113,7 @@ the clients were killed is 19 MiB instead of 26 to 27, against 17 to 18 at the s
 
 Boxing a connector's sessions and streams showed no gain: 68 MiB against 62 before, and still 69 after 195 s. A connector
 remembers an empty session for three minutes, and the heap is trimmed only when reservations fall, which is earlier. That
-is the likely cause, and it was not confirmed.
+was the cause: see [memory-release.md](memory-release.md).
 
 ## The second round
 

@@ -44,5 +44,29 @@ there,** so only fewer or faster operations help.
 | One agreement with a rotating relay key, as in HPKE | Would save about 50 µs at each hop. Not built: forward secrecy would depend on the rotation, and the keys would have to be gossiped |
 | Reusing the relay's ephemeral key | Would save 11 µs. The Noise specification forbids it |
 
-A connector verifies the signature of the same credential for each circuit of a client. Remembering the last one would
-save about 54 µs of its handshake; this was not built.
+A connector remembers each client's last verified credential until the directory changes, which spares further circuits
+the Ed25519 check of about 54 µs. Expiry and revocation are still checked each time. Its gain was not measured by itself.
+
+## Builds alone, beside Tor
+
+Tor's figure has no stream in it, so `weir-load builds` and `scripts/tor-circuit-cost` measure both systems without one,
+each with 50 builds in flight per client. Mean of the three relays, in µs per circuit:
+
+| Machine | Weir | Tor | Ratio |
+|---|---|---|---|
+| Quiet Zen 3, eight clients, three runs | 127, 146, 139 | 263, 259, 267 | 0.48, 0.56, 0.52 |
+| Shared Zen 5, six CPUs, four clients, one run | 131 | 251 | 0.52 |
+
+**The target of 0.5 is missed narrowly.** Two more runs of Weir alone on the shared machine gave 140 and 159. Its profile:
+
+| Part | Share |
+|---|---|
+| X25519 | 53% |
+| Kernel | 20% |
+| Links, credit and forwarding, with no function above 2.5% | 11% |
+| Allocation | 5% |
+| `snow`, its ChaCha20-Poly1305 and SHA-256 | 6% |
+
+Giving `snow` aws-lc's ChaCha20-Poly1305 could save 2% at most, and was not built. An entry handshake without a curve
+operation would save about 16 µs of the mean and meet the target. It would do nothing for the other two positions, and
+would make the entry's layer depend on the link's TLS keys, so it was not built either.

@@ -107,5 +107,7 @@ each direction and no round trip.
 - **With AVX-512 at both ends** AEGIS-128X4 seals 960 bytes in 97 ns against 139 on Zen 5. Together with the new
   [cell format](cell-format.md) it raised a relay from 4.09 and 4.66 to 5.25 and 5.16 Gbit per CPU-second in two
   alternating runs on a busy machine. The cipher's share of the profile fell from 12.7% to 6.6%.
-- AEGIS-128X2 would save about 15 ns with VAES alone, which does not pay for a fourth cipher.
+- AEGIS-128X2 would save about 15 ns with VAES alone, which does not pay for a fourth cipher. Commit `a165d12` added
+  it on the guess that Zen 3 would gain 30% per layer. [One stream](endpoint-data-path.md#second-round) was no faster, and
+  it was removed.
 - The relay does not preload keys. Cells arrive in runs under one key, so a run pays for at most one miss.
