@@ -23,6 +23,7 @@ from .scenarios import SCENARIOS
 
 PLANTED = "planted_faults"
 EXAMPLE_COUNT = 3
+RATE_CHECKS = ("unfair_share", "rate_limit", "unused_limit")
 
 
 def count_kernel_drops() -> int:
@@ -42,7 +43,7 @@ def summarize_record(record: Record) -> list[str]:
     for kind, delays in sorted(slowest.items()):
         texts = (f"{check.removeprefix('late_')} {delay:.2f} s" for check, delay in delays.items())
         lines.append(f"  {kind}: slowest {', '.join(texts)}")
-    return lines + [f"  {it.description}: {it.value:.3f}" for it in record.bounds if it.check == "unfair_share"]
+    return lines + [f"  {it.description}: {it.value:.3f}" for it in record.bounds if it.check in RATE_CHECKS]
 
 
 def run_scenario(name: str, binary: Path, directory: Path, seed: str) -> tuple[bool, list[str]]:

@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+import statistics
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
@@ -13,6 +14,7 @@ from .servers import AccessProxy
 
 CONTROLLER = "controller-0"
 CONNECTOR_HOP = 3
+SIGNALS = {"kill": SIGKILL, "pause": SIGSTOP, "drain": SIGTERM}
 # Longer than the deadline, so that no repair can help to meet it.
 OUTAGE_SECONDS = DEADLINE_SECONDS + 1
 DRAIN_SECONDS = 3
@@ -33,6 +35,14 @@ def fail_node(node: Node, action: str, outage_seconds: float = OUTAGE_SECONDS) -
     node.wait_until_ready()
 
 
+def repair_node(node: Node, action: str) -> None:
+    if action == "pause":
+        node.send_signal(SIGCONT)
+    else:
+        node.stop_process(SIGKILL if action == "kill" else SIGCONT)
+        node.restart_process()
+
+
 def run_relay_failures(harness: Harness) -> None:
     """Every action at every hop, with another path available. The controller is down for the second half."""
     generator = harness.generator
@@ -50,6 +60,57 @@ def run_relay_failures(harness: Harness) -> None:
             fail_node(relay, action, 0 if action == "drain" else OUTAGE_SECONDS)
     controller.restart_process()
     controller.wait_until_ready()
+
+
+def start_busy_and_idle_clients(harness: Harness) -> None:
+    """The second client's session is idle at every fault, so it may defer its move."""
+    harness.load.start_mixed_load("client-0")
+    harness.load.start_stream("client-1", Interface.SOCKS, IDLE)
+    harness.wait_for_recovery()
+
+
+def run_successive_failures(harness: Harness) -> None:
+    """The new path fails while the first relay is still down, and usually before a standby has been rebuilt."""
+    generator = harness.generator
+    harness.start_network(f"--relays {generator.choice([5, 6])} --clients 2")
+    start_busy_and_idle_clients(harness)
+    cases = list(itertools.product(["kill", "pause"], repeat=2)) * 2
+    for actions in generator.sample(cases, len(cases)):
+        client, failed = generator.choice(harness.get_clients()), []
+        for action in actions:
+            relay = harness.get_hop(client, generator.randrange(3))
+            failed.append((relay, action))
+            with harness.record_fault(action, relay.name, Outcome.RESUMED, harness.select_clients(relay)):
+                relay.send_signal(SIGNALS[action])
+        for relay, action in failed:
+            repair_node(relay, action)
+            relay.wait_until_ready()
+        harness.wait_for_recovery()
+
+
+def run_interrupted_drains(harness: Harness) -> None:
+    """A relay fails 1 ms to 1 s into its drain. Both ends report a break, or neither does."""
+    generator = harness.generator
+    harness.start_network("--clients 2")
+    start_busy_and_idle_clients(harness)
+    cases = list(itertools.product(["kill", "kill", "pause"], harness.get_clients(), range(3)))
+    for action, client, hop_index in generator.sample(cases, len(cases)):
+        relay, delay_seconds = harness.get_hop(client, hop_index), 1000 ** -generator.random()
+        clients = harness.get_clients()
+        with harness.record_fault(
+            f"drain and {action}", relay.name, Outcome.RESUMED, clients, has_report=False
+        ) as fault:
+            relay.send_signal(SIGTERM)
+            time.sleep(delay_seconds)
+            relay.send_signal(SIGNALS[action])
+            fault.timeout_seconds += delay_seconds
+            time.sleep(OUTAGE_SECONDS if action == "pause" else 1)
+        repair_node(relay, "kill")
+        relay.wait_until_ready()
+    has_no_break = all(
+        event.name != "stream_interrupted" for event in harness.network.nodes["client-1"].read_stream_events()
+    )
+    harness.add_bound("no_coverage", "every drain ended before its relay failed", has_no_break, 0)
 
 
 def run_no_other_path(harness: Harness) -> None:
@@ -211,6 +272,47 @@ def run_memory_and_fairness(harness: Harness) -> None:
         harness.add_bound("memory_limit", f"peak largest_circuit_bytes of {relay.name}", peak, circuit_limit)
 
 
+def run_bandwidth_limit(harness: Harness) -> None:
+    """Every download crosses all three relays. Three quarters of the clients pause, and then return."""
+    limit, client_count, sample_seconds = 10_000_000, 32, 4
+    harness.start_network(f"--relays 3 --clients {client_count} --set relay.bandwidth_limit={8 * limit // 10**6}Mbit")
+    clients, relays = harness.get_clients(), harness.network.select_nodes("relay")
+    for client in clients:
+        harness.load.start_stream(client, Interface.SOCKS, DOWNLOAD)
+    harness.wait_for_recovery()
+    paused_clients = harness.generator.sample(clients, client_count * 3 // 4)
+
+    def check_rates(phase: str, reading_clients: list[str]) -> None:
+        ends = [it.client_end for it in harness.record.streams if it.plan == DOWNLOAD and it.client in reading_clients]
+
+        def read_counters() -> list[float]:
+            sent_counts = [relay.read_metrics()["link_sent_bytes_total"] for relay in relays]
+            return [*sent_counts, *(end.received_bytes for end in ends)]
+
+        started_at, first_counts = time.time(), read_counters()
+        time.sleep(sample_seconds)
+        last_counts, allowed_bytes = read_counters(), limit * (time.time() - started_at)
+        shares = [(last - first) / allowed_bytes for first, last in zip(first_counts, last_counts, strict=True)]
+        relay_shares, client_shares = shares[: len(relays)], shares[len(relays) :]
+        # The limit counts cells, of which 92% is payload. TLS records and link frames come on top.
+        harness.add_bound("rate_limit", f"{phase}, the most that a relay sent of its limit", max(relay_shares), 1.05)
+        harness.add_bound(
+            "unused_limit", f"{phase}, the limit's share that was not payload", 1 - sum(client_shares), 0.2
+        )
+        shortfall = 1 - min(client_shares) / statistics.mean(client_shares)
+        harness.add_bound("unfair_share", f"{phase}, the slowest download's shortfall from the mean", shortfall, 0.25)
+
+    check_rates("before the pause", clients)
+    with harness.record_fault("pause", "clients", Outcome.UNSPECIFIED, paused_clients):
+        for client in paused_clients:
+            harness.network.nodes[client].send_signal(SIGSTOP)
+        time.sleep(OUTAGE_SECONDS)
+        check_rates("during the pause", [client for client in clients if client not in paused_clients])
+        for client in paused_clients:
+            harness.network.nodes[client].send_signal(SIGCONT)
+    check_rates("after the pause", clients)
+
+
 def run_full_relays(harness: Harness) -> None:
     """One client asks for more circuits than the relays can reserve floors for, beside another's mixed load."""
     harness.start_network("--relays 3 --clients 2 --set relay.total_buffer_limit=4MiB")
@@ -235,32 +337,30 @@ def run_overlapping_faults(harness: Harness) -> None:
         failed: list[tuple[Node, str]] = []
         for index in range(33):
             if index >= 3:
-                node, action = failed.pop(generator.randrange(len(failed)))
-                if action == "pause":
-                    node.send_signal(SIGCONT)
-                else:
-                    node.stop_process(SIGKILL if action == "kill" else SIGCONT)
-                    node.restart_process()
+                repair_node(*failed.pop(generator.randrange(len(failed))))
             if index < 30:
                 nodes = [node for node in harness.network.nodes.values() if all(node is not it for it, _ in failed)]
                 (node,) = generator.choices(nodes, [4 if node.role == "relay" else 1 for node in nodes])
                 action = generator.choice(["kill", "pause", "drain"])
                 failed.append((node, action))
                 harness.add_fault(action, node.name, Outcome.UNSPECIFIED)
-                node.send_signal({"kill": SIGKILL, "pause": SIGSTOP, "drain": SIGTERM}[action])
+                node.send_signal(SIGNALS[action])
             time.sleep(generator.uniform(0.2, 2.5))
         time.sleep(RECONNECT_SECONDS)
 
 
 SCENARIOS = {
     "relay_failures": run_relay_failures,
+    "interrupted_drains": run_interrupted_drains,
     "roaming": run_roaming,
+    "successive_failures": run_successive_failures,
     "brief_stalls": run_brief_stalls,
     "endpoint_failures": run_endpoint_failures,
     "no_other_path": run_no_other_path,
     "overlapping_faults": run_overlapping_faults,
     "revocation_and_disks": run_revocation_and_disks,
     "memory_and_fairness": run_memory_and_fairness,
+    "bandwidth_limit": run_bandwidth_limit,
     "full_relays": run_full_relays,
     "rolling_restart": run_rolling_restart,
 }
