@@ -1,9 +1,11 @@
 """The fault schedules. Each runs on a network of its own."""
 
+import functools
 import itertools
 import shutil
 import statistics
 import time
+from collections.abc import Callable
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from .harness import CANARY, Harness
@@ -69,16 +71,17 @@ def start_busy_and_idle_clients(harness: Harness) -> None:
     harness.wait_for_recovery()
 
 
-def run_successive_failures(harness: Harness) -> None:
+def run_successive_failures(harness: Harness, relay_count: int) -> None:
     """The new path fails while the first relay is still down, and usually before a standby has been rebuilt."""
     generator = harness.generator
-    harness.start_network(f"--relays {generator.choice([5, 6])} --clients 2")
+    harness.start_network(f"--relays {relay_count} --clients 2")
     start_busy_and_idle_clients(harness)
     cases = list(itertools.product(["kill", "pause"], repeat=2)) * 2
     for actions in generator.sample(cases, len(cases)):
         client, failed = generator.choice(harness.get_clients()), []
         for action in actions:
-            relay = harness.get_hop(client, generator.randrange(3))
+            # A silent entry is the hardest case, because the client is the last to notice it.
+            relay = harness.get_hop(client, generator.choice([0, 0, 1, 2]))
             failed.append((relay, action))
             with harness.record_fault(action, relay.name, Outcome.RESUMED, harness.select_clients(relay)):
                 relay.send_signal(SIGNALS[action])
@@ -349,11 +352,12 @@ def run_overlapping_faults(harness: Harness) -> None:
         time.sleep(RECONNECT_SECONDS)
 
 
-SCENARIOS = {
+SCENARIOS: dict[str, Callable[[Harness], None]] = {
     "relay_failures": run_relay_failures,
     "interrupted_drains": run_interrupted_drains,
     "roaming": run_roaming,
-    "successive_failures": run_successive_failures,
+    "successive_failures_5": functools.partial(run_successive_failures, relay_count=5),
+    "successive_failures_6": functools.partial(run_successive_failures, relay_count=6),
     "brief_stalls": run_brief_stalls,
     "endpoint_failures": run_endpoint_failures,
     "no_other_path": run_no_other_path,
