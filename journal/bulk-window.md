@@ -48,6 +48,8 @@ through SOCKS5, from 30 s after four downloads began.
 | Its p99 | 5.5 s | 1.0 to 1.1 s |
 | Longest pause in the rolling restart test, 10 Mbit/s, one run | 2.0 s | 0.9 s |
 
+One download on 100 Mbit/s and 200 ms still gets 86.5 Mbit/s (86.1 to 87.2 in three runs), where plain CUBIC gets 71.7.
+
 ## What each detail gains
 
 - **No fall below 160 cells until the delay is twice the target.** A pacer that is starting takes four round trips for the
@@ -60,7 +62,8 @@ through SOCKS5, from 30 s after four downloads began.
 ## Wrong guess
 
 Keystrokes at 128 kbit/s were thought to wait in the same queue. They have their own lane, and their p99 stayed at seconds:
-7.7 s before and 4.3 s after, in one run each, of which only the first had interruptions. The remaining cause was not traced.
+7.7 s before and 4.3 s after, in one run each, of which only the first had interruptions. With the pacer of `058cda4` it was
+1.1 s, also in one run.
 
 ## Open
 

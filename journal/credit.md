@@ -67,6 +67,50 @@ only the 3 s fallback moved anything. It had rebuilt the cycle that floors exist
 What helps is memory: about 20 KiB of pool per backlogged circuit, for two full turns of the scheduler. This was not
 measured as a curve.
 
+## 30,000 backlogged circuits, second attempt
+
+**Result: fewer acknowledgements, and no faster forwarding.** The cause is known, and both attempts to remove it lost.
+
+A pool of 100,000 cells gives each of 30,000 lanes three, and a lane that takes part in a scheduler's round holds its cells
+for the whole round. Runs therefore cannot average more than four cells unless most lanes hold nothing, and floors keep every
+lane in the round. Each short run costs a read, a `Credit` and often a pong on a client's link, and a write at the connector.
+With 9,900 circuits a relay made 7,400 writes per second to its clients for 15,000 cells from them, and spent 38% of its time
+in `send`. In the runs at full size one relay was often at 95% of a CPU. The uploads move about 6.4 GB before they stall, so
+the cells that were queued after 105 s were still moving.
+
+Two changes stay. With the first, the connector sent 19% as many bytes as it received, and with both 11%.
+
+- A timed `Ack` waits 1.8 s in mid-transfer (`bulk-window.md`). Before it there was an interactive cell for every two or
+  three bulk cells.
+- Beyond half of an endpoint's budget a transfer had a window of 8 KiB, and so an `Ack` for every third cell. It now has
+  32 KiB until three quarters, and such windows are acknowledged by halves.
+
+`scripts/scale stalled-service` on 32 vCPUs. The variants of each table ran side by side, three times. Run-to-run noise is
+larger than most differences, so compare within a column only. The first table's networks together reached the kernel's
+`tcp_mem` pressure threshold, and none had settled after 105 s.
+
+| MB/s per relay, and circuits evicted | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before | 50, 0 | 65, 0 | 65, 621 |
+| Fewer acknowledgements, with the relay's faster forwarding | 46, 0 | 67, 0 | 87, 0 |
+| The same, and credit batched for 250 ms | 47, 0 | 78, 0 | 82, 0 |
+
+| MB/s per relay, and the last second with a queued cell | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Fewer acknowledgements | 46, 129 | 60, 126 | 83, 105 |
+| The same, and credit withheld | 47, 94 | 64, 116 | 85, 101 |
+
+- **Batching credit on a client's link: failed.** Commit `fdf2bab`; `59201f4` removes it. A starved lane's report waited as
+  long as its cell had, up to 250 ms. Pongs and `Ack` cells write to such a link many times a second and take the report along.
+- **Withholding credit where cells enter: faster, but unfair.** Commit `6a45764`; `0ce9f42` removes it. A starved lane whose
+  cell had waited 100 ms got no credit until its sender's next `Blocked`, so that it held nothing for a second or two. It
+  settled sooner in every run. But a slow link beside stalled circuits looks the same to a relay: in the simulator a download
+  at 128 kbit/s fell from 94 to 84 kbit/s, and the test of a descheduled full relay failed. Applying it only while the worker's
+  CPU is saturated might keep the gain, and was not tried.
+
+The profile of paused clients showed something else. The pacer polled each full socket every 0.5 to 20 ms for as long as it
+stayed full. With 330 such links a relay used 0.15 to 0.39 of a CPU, and with backoff it uses 0.05 to 0.07.
+
 ## End-to-end windows with Vegas
 
 Commit `091f0f1`, feature `end-to-end-windows`; `e66eeae` removes it. Relays grant unlimited credit, the two endpoints
@@ -131,9 +175,9 @@ all but two cells, so idle credit never displaces an initial window. It was left
 
 ## Open
 
-- 30,000 backlogged circuits at 256 MiB still forward only 63 to 79 MB/s per relay, so `stalled-service` does not settle
-  within 105 s. In two of three runs the pool filled and 130 and 568 circuits were evicted. With the default limit's memory
-  per circuit, 9,900 circuits settled 35 s after the load began and none was evicted. A longer stall threshold was not tried.
+- 30,000 backlogged circuits at 256 MiB still forward only 46 to 87 MB/s per relay.
+- When all clients pause in mid-transfer, the windows that their lanes had earned can fill the pool, and some circuits are
+  evicted. With 9,900 circuits at 84 MiB three runs evicted 3, 101 and 275. A window cannot be withdrawn once it is granted.
 - A first 100 KB reply on a cold link takes 3.5 to 4 round trips in the simulator. None is for credit: with pacing off
   it takes one. The pacer starts as TCP does.
 - A lane that is blocked on its window learns of a larger initial window only with its next `Credit`, up to 2 s later.
