@@ -156,11 +156,11 @@ The router's queue never passed 7 ms in runs whose added p99 was 10 to 15 ms, so
 | 14 s | 0.5 ms | 6.5 to 7.1 ms | 7 to 12 ms |
 | 1 s | 0.05 ms | 4.3, 4.9 and 23 ms | 5.5 to 11 ms |
 
-That control ran on BBR, which has a tail of its own. It now runs on Reno. The 23 ms is a second effect: in 5 of 18 trials the *unloaded* p99 was 26 to 41 ms above the median too. I suspect the interactive connection's congestion window, and did not trace it.
+That control ran on BBR, which has a tail of its own. It now runs on Reno. The 23 ms is a second effect: in 5 of 18 trials the *unloaded* p99 was 26 to 41 ms above the median too. It outlasted the changes below, and is under "Open".
 
 **Wrong guess:** that processes woke behind the emulator's spinning threads. Giving those their own CPUs (`8c70f31`) changed neither the tail nor the nodes' run-queue time, 27 to 31 s in both versions. It stays, because it makes a trial's CPUs explicit.
 
-What was Weir's: tokio's timer fires 1 to 2 ms late, so the link sent 2 ms of data at once, and a keystroke waited behind that burst in the router and again in every relay. A timerfd (`9c2eb8a`) and bursts of seven cells, which fill five packets, took the median's increase from 2.6 to 1.2 ms. I did not measure the two apart on real sockets. In the model, with its timer unchanged, the smaller bursts take the p99 from 3.1 to 2.9 ms.
+What was Weir's: tokio's timer fires 1 to 2 ms late, so the link sent 2 ms of data at once, and a keystroke waited behind that burst in the router and again in every relay. A timerfd (`9c2eb8a`) and bursts of seven cells, which fill five packets, took the median's increase from 2.6–2.8 to 1.3–1.4 ms, and the loaded p99 above the unloaded median from 5.6, 27 and 9.5 ms to 28, 4.3 and 2.1 ms (quiet, other clients' downloads, side by side). I did not measure the two apart on real sockets. In the model, with its timer unchanged, the smaller bursts take the p99 from 3.1 to 2.9 ms.
 
 ### Cellular
 
@@ -175,6 +175,8 @@ What was Weir's: tokio's timer fires 1 to 2 ms late, so the link sent 2 ms of da
 | Instead 0.4 RTT | 910 to 1,470 | 7.8 to 8.6 |
 | No growth while the kernel is the limit | 640 to 2,250 | 7.8 to 8.4 |
 | Credit windows of 5 RTTs in place of 3. The code has 4 | 780 to 1,240 | 8.2 to 8.6 |
+
+All together, quiet and side by side, the same client's uploads went from 2,239–3,164 ms at 6.5–7.5 Mbit/s to 655–1,325 ms at 8.2–8.4.
 
 1. **The interactive connection was the main fault.** Its window was 3 to 11 packets, most of them pings and credit of 40 bytes. Pings waited in the kernel, the pacer took that for a queue and fell to 0.2 Mbit/s, and keystrokes waited with them. It now returns to slow start after each loss while its window is below 64 packets and its loss rate below 5%. BBR there was no better and paces the pings.
 2. **Reno with restarts on the bulk connection** equalled BBR, and would leave nothing to react to a router that drops without queueing. Not kept. Neither variant was committed.
@@ -192,7 +194,7 @@ Two traces showed how a run ended below 30%:
 - After one early loss BBR left its startup with 12 packets, and needed 45 s to reach its share. That run got 13%.
 - After Weir had pushed CUBIC back, its target followed the short foreign queue. CUBIC grew past the target, and Weir fell to 0.04 Mbit/s until the next drain, 12 s later. A queue that stays above the target while the rate halves now raises the target.
 
-A drain takes this link's bytes out of the path, so the fall of the RTT is its share. A competing link now stays on Reno, and restarts slow start while it has less than 35%. With a threshold of 40%, twelve runs got 39 to 67%, against 13 to 55% in eight with BBR. The cost is that it claims this share beside any number of flows.
+A drain takes this link's bytes out of the path, so the fall of the RTT is its share. A competing link now stays on Reno, and restarts slow start while it has less than 35%. With a threshold of 40%, twelve runs got 39 to 67%, against 13 to 55% in eight with BBR. With 35%, 15 quiet runs got 33 to 74%. The cost is that it claims this share beside any number of flows.
 
 Shortening the competing link's control round to the real RTT made it start faster in the model, and then it often failed to stop competing.
 
@@ -210,6 +212,8 @@ The model's tests run seeds 1 to 3, and I chose among near-equal constants so th
 
 ## Open
 
+- On a quiet machine, 3 of 12 backbone runs had a loaded p99 of 11 to 28 ms while the control and the router's queue stayed below 5 ms. Two of them had an unloaded tail of 34 to 41 ms too. A trace on a busy machine showed only that machine's noise. The next step is to log slow rounds and `TCP_INFO` on a quiet one. The same client's uploads are at 5.2 to 8.2 ms.
+- The ship takes about 20 s to reach 80% of its rate, which is why it is only 89 to 92% busy over two minutes.
 - The cellular link's goodput is below 85% of plain BBR's, and no sender that fills the link can have half of plain CUBIC's delay.
 - Shares among long transfers on a fast, noisy port are uneven: the smallest was 0.1 to 0.4 of an equal share in the model, and 0.04 when short transfers alone overload the port. Links are not weighted by their circuits. The port's p99 is 40 ms in the model. Each link paces alone, and one pacer for a host's port has not been built.
 - A 100 KB reply on a link whose rate is unknown takes about four round trips, of which TCP's slow start needs three.
