@@ -208,7 +208,7 @@ Shortening the competing link's control round to the real RTT made it start fast
 | No growth beyond twice the sending rate while it is not the limit | A port with 104 links: 94% busy | 96% |
 | Recovery after a dip, from below 30% of the peak rate | Token-bucket shaper, worst of 24 seeds: 46 ms | 146 ms. From below 20%: 49 ms |
 
-The model's tests run seeds 1 to 3, and I chose among near-equal constants so that those pass. Over 12 seeds, the two neighboring settings each missed a test's limit in one to three seeds of seven or eight scenarios.
+The model's tests run seeds 1 to 3, and I chose among near-equal constants so that those pass. Over 12 seeds, the two neighboring settings each missed a test's limit in one to three seeds of seven scenarios.
 
 ## Open
 
