@@ -72,8 +72,8 @@ pub async fn serve_connection(gateway: Gateway, mut socket: TcpStream) {
             gateway.open_tunnel(tunnel, |reason| ReplyCode::from(reason).encode()).await;
         }
         Ok(Ok(Negotiation::Refuse(reply))) => close_with_reply(socket, &reply).await,
-        Ok(Err(error)) => tracing::debug!(%error, "SOCKS5 handshake failed"),
-        Err(_) => tracing::debug!("SOCKS5 handshake timed out"),
+        Ok(Err(error)) => tracing::debug!(event = "socks_handshake_failed", %error),
+        Err(_) => tracing::debug!(event = "socks_handshake_failed", error = "timed out"),
     }
 }
 

@@ -44,7 +44,7 @@ pub fn configure_link_socket(socket: SockRef<'_>, congestion_control: Option<&st
     socket.set_tcp_nodelay(true)?;
     // Some sandboxed kernels lack the option. A link works without it, with more queueing delay.
     if let Err(error) = system::set_unsent_limit(&socket, UNSENT_LIMIT) {
-        tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT");
+        tracing::debug!(event = "socket_option_failed", option = "TCP_NOTSENT_LOWAT", %error);
     }
     system::set_congestion_control(&socket, congestion_control)
 }

@@ -57,7 +57,7 @@ pub async fn serve_connection(gateway: Gateway, socket: TcpStream) {
         }
         Some(Detached { socket, unread_data, value: Handover::Upgrade(upgrade) }) => {
             if let Err(error) = copy_upgraded(socket, &unread_data, upgrade).await {
-                tracing::debug!(%error, "resetting an upgraded HTTP connection");
+                tracing::debug!(event = "http_connection_reset", %error);
             }
         }
         None => {}

@@ -95,7 +95,7 @@ where
     match (result, value) {
         (Ok(()), Some(value)) => return Some(Detached { socket, unread_data, value }),
         // After a parse error, hyper has sent an error response of its own.
-        (Err(error), _) if !error.is_parse() => tracing::debug!(%error, "resetting an HTTP connection"),
+        (Err(error), _) if !error.is_parse() => tracing::debug!(event = "http_connection_reset", %error),
         _ => close_with_reply(socket, b"").await,
     }
     None

@@ -90,7 +90,10 @@ impl DialerConfig {
             self.proxy = ["HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"].into_iter().find_map(|variable| {
                 let url = get_value(variable)?;
                 let parsed = Proxy::parse(&url, &[]);
-                parsed.inspect_err(|error| tracing::warn!(variable, %error, "ignoring a proxy")).is_ok().then_some(url)
+                parsed
+                    .inspect_err(|error| tracing::warn!(event = "proxy_ignored", variable, %error))
+                    .is_ok()
+                    .then_some(url)
             });
             if self.proxy.is_some() {
                 self.no_proxy.extend(["localhost", "127.0.0.0/8", "::1"].map(String::from));

@@ -126,7 +126,7 @@ impl Dialer {
         // A host that bypasses the proxy says nothing about the way to other hosts.
         let is_exception = self.proxy.as_ref().is_some_and(|proxy| !proxy.is_used_for(&winner.attempt.target));
         if known_mode != Some(winner.attempt.mode) && !is_exception {
-            tracing::debug!(mode = %winner.attempt.mode, "found a working dial mode");
+            tracing::debug!(event = "dial_mode_found", mode = %winner.attempt.mode);
             history.mode = Some((winner.attempt.mode, Instant::now()));
         }
         Ok(winner.value)

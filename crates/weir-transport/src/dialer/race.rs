@@ -146,7 +146,7 @@ impl<'a> Race<'a> {
     }
 
     fn record_failure(&mut self, attempt: &Attempt, handshake_endpoint: Option<SocketAddr>, error: DialError) {
-        tracing::debug!(target_address = %attempt.target, mode = %attempt.mode, %error, "a dial attempt failed");
+        tracing::debug!(event = "dial_attempt_failed", target_address = %attempt.target, mode = %attempt.mode, %error);
         let fallback_mode = build_fallback(attempt).mode;
         let fallback_index = self.queue.iter().position(|(queued, step)| {
             matches!(step, Step::Connect(endpoint) if Some(*endpoint) == handshake_endpoint)

@@ -172,7 +172,7 @@ impl Listener {
                 Err(error) => {
                     if last_warning.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
                         last_warning = Some(std::time::Instant::now());
-                        tracing::warn!(%error, "cannot accept connections");
+                        tracing::warn!(event = "accept_failed", %error, "cannot accept connections");
                     }
                     let has_evicted = self.pending.evict_connection();
                     sleep(if has_evicted { Duration::from_millis(1) } else { ACCEPT_RETRY_DELAY }).await;
