@@ -25,8 +25,11 @@ const MAX_CONCURRENT_BUILDS: usize = 128;
 const HOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Above the cost of sharing a relay with the active circuit.
 const FAILED_RELAY_COST: Duration = Duration::from_secs(60);
+/// Lets the time of a relay's failure outweigh its presence on the active path, so that a relay that has returned is
+/// tried before one that is still down.
+const PENALTY_TIME_WEIGHT: u32 = 100;
 /// Above any penalty, because this client's own evidence outranks another node's blame.
-const UNRESPONSIVE_RELAY_COST: Duration = Duration::from_secs(120);
+const UNRESPONSIVE_RELAY_COST: Duration = Duration::from_secs(3600);
 /// Keeps the other entry relay out of a path, so that a disjoint standby can start there.
 const OTHER_ENTRY_COST: Duration = Duration::from_secs(5);
 /// A failed relay's whole region may be down, and interrupted streams have time for one build only. So this
@@ -211,7 +214,7 @@ impl Client {
             let relay_cost = match self.penalties.get(name).filter(|&&until| now < until) {
                 _ if unresponsive.contains(name) => UNRESPONSIVE_RELAY_COST,
                 // Among relays that have all failed, the one that failed first is the most likely to be back.
-                Some(&until) => FAILED_RELAY_COST + (until - now),
+                Some(&until) => FAILED_RELAY_COST + (until - now) * PENALTY_TIME_WEIGHT,
                 None if self.entries.contains_relay(name) => OTHER_ENTRY_COST,
                 None if last_relays.len() == 2 && last_relays.contains(&name) => SCARCE_RELAY_COST,
                 None => Duration::ZERO,

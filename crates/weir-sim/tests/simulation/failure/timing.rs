@@ -132,6 +132,26 @@ fn streams_resume_within_3600_ms_when_their_standby_starts_at_the_failed_relay()
     Ok(())
 }
 
+/// The only path left is through relays that failed seconds ago and are back, some of them on the silent circuit.
+#[test]
+fn streams_resume_through_relays_that_have_just_returned() -> TestResult {
+    for seed in 0..4 * PHASE_COUNT {
+        let (mut simulation, client) = start_client(create_topology(5), AccessLink::BROADBAND, seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(500), 100));
+        for (position, downtime) in [(1, seconds(1)), (2, seconds(1)), (1 + seed as usize % 2, seconds(20))] {
+            simulation.run_for(seconds(4))?;
+            let relay = simulation.get_path(handle).unwrap()[position];
+            simulation.inject_fault(Fault::Crash(relay))?;
+            simulation.schedule_fault(downtime, Fault::Recover(relay));
+        }
+        simulation.run_for(millis(1800))?;
+        fail_relay(&mut simulation, handle, 0, Fault::Pause)?;
+        assert!(count_interruptions(&simulation) > 0 && count_resets(&simulation) == 0, "seed {seed}");
+    }
+    Ok(())
+}
+
 fn find_second_entry(simulation: &Simulation, handle: StreamHandle) -> HostId {
     let has_client =
         |relay| simulation.get_relay_workers(relay).any(|it| it.collect_statistics().client_link_count > 0);
