@@ -4,11 +4,44 @@ The baseline is commit `9f348cb`, the first that carried streams end to end. The
 lie the changes of [cell-format.md](cell-format.md), [layer-cipher.md](layer-cipher.md) and
 [tls-records.md](tls-records.md), and also a new pacer and changes to credit and to the endpoints.
 
+A [second round](forwarding-path.md#the-second-round) followed, and ended at `c578b06`.
+
+## The final comparison
+
+The baseline alternated three times with `c578b06`, HAProxy and Tor, one network at a time, with the final generator and
+3 s windows. The machine was an otherwise idle one with 32 vCPUs of an AMD EPYC Zen 3, whose vCPUs waited under 0.5 s per
+run for the host. Gbit per CPU-second of the busiest relay, as median (minimum-maximum):
+
+| Case | Final | Baseline | HAProxy | Tor | Final / baseline |
+|---|---|---|---|---|---|
+| One download | 7.75 (7.68-7.93) | 4.50 (4.28-4.98) | 4.27 (3.34-4.39) | 0.62 (0.49-0.64) | 1.72 |
+| 16 downloads | 8.26 (7.89-8.49) | 3.75 (3.31-4.95) | 4.02 (3.10-4.29) | 0.93 (0.85-1.02) | 2.20 |
+| One upload | 7.14 (6.96-7.90) | 4.76 (4.13-5.25) | 4.11 (4.10-4.65) | | 1.50 |
+| 16 uploads | 8.19 (6.88-8.26) | 4.76 (3.76-4.76) | 4.05 (3.62-4.11) | | 1.72 |
+
+Goodput in Gbit/s:
+
+| Case | Final | Baseline | HAProxy | Tor | Final / baseline |
+|---|---|---|---|---|---|
+| One download | 6.39 (6.17-6.43) | 4.38 (4.05-4.75) | 4.00 (3.31-4.16) | 0.05 (0.04-0.07) | 1.46 |
+| 16 downloads | 7.02 (6.47-7.08) | 3.62 (3.30-4.80) | 4.01 (3.09-4.28) | 0.87 (0.80-0.96) | 1.94 |
+| One upload | 5.50 (5.06-6.13) | 4.22 (3.82-4.58) | 4.00 (3.91-4.34) | | 1.30 |
+| 16 uploads | 7.76 (6.72-7.94) | 4.63 (3.74-4.64) | 3.97 (3.49-4.11) | | 1.68 |
+
+- No range of the final build overlaps the baseline's.
+- Against HAProxy the runs' own ratios were 1.98, 1.96 and 2.66 for 16 downloads, and 1.99, 1.90 and 2.04 for 16 uploads.
+  So the medians' ratios are just above 2, and the ratios' medians just below.
+- Two ratios that had been met are now missed, because their denominators rose. The roofline gained the faster cipher, and
+  its kernel term on this machine is half of the busy one's. 30,000 circuits rose from 3.45 to 4.29, but 16 from 4.88 to 7.69.
+- Tor's single download did not reach its usual 0.6 Gbit/s in these runs. The cause was not investigated.
+
+The sections below are the first comparison, with `35b6d28`.
+
 ## Method
 
 One `weir-load bench --duration 3s` launched the four systems in turn, three times, with the tuned build's generator.
 It ran on 6 vCPUs of an AMD EPYC Zen 5 virtual machine whose other 26 were busy with builds and tests, so the 11 or more
-processes of a network shared too few CPUs. **It has not been repeated on a quiet machine.** Tor is 0.4.9.11 and HAProxy
+processes of a network shared too few CPUs. Tor is 0.4.9.11 and HAProxy
 2.6.12; both use the kernel's default, BBR, and Weir selects Reno. Values are median (minimum-maximum).
 
 ## Gbit per CPU-second of the busiest relay
