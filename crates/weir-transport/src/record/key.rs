@@ -116,3 +116,39 @@ impl RecordKey {
 fn shorten_nonce(nonce: &[u8; 16]) -> Nonce {
     Nonce::assume_unique_for_key(*nonce.last_chunk().expect("12 is less than 16"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Compares the first 16 bytes of the ciphertext, and the tag. The IV is chosen so that record 5 has `nonce`.
+    fn assert_known_answer(
+        cipher: RecordCipher,
+        [key, nonce]: [u128; 2],
+        header: &[u8],
+        plaintext: &[u8],
+        expected: [u128; 2],
+    ) {
+        let key = RecordKey::new(cipher, &key.to_be_bytes(), &(nonce ^ 5).to_be_bytes());
+        let mut body = [plaintext, &[0; TAG_SIZE]].concat();
+        key.seal(5, header, &mut body);
+        let actual = [body.first_chunk(), body.last_chunk()].map(|bytes| u128::from_be_bytes(*bytes.unwrap()));
+        assert_eq!(actual, expected, "{cipher:?}");
+        assert_eq!(key.open(5, header, &mut body).as_deref(), Some(plaintext), "{cipher:?}");
+    }
+
+    /// The values are test vector 3 of AEGIS-128L and test vector 2 of the others, in draft-irtf-cfrg-aegis-aead.
+    #[test]
+    fn aegis_records_match_the_published_vectors() {
+        let (counter, secrets) = (Vec::from_iter(0..32), [0x1001 << 112, 0x100002 << 104]);
+        let expected = [0x79d94593d8c2119d7e8fd9b8fc77845c, 0xcc6f3372f6aa1bb82388d695c3962d9a];
+        assert_known_answer(RecordCipher::Aegis128L, secrets, &counter[..8], &counter, expected);
+        let secrets = [0x000102030405060708090a0b0c0d0e0f, 0x101112131415161718191a1b1c1d1e1f];
+        for (cipher, expected) in [
+            (RecordCipher::Aegis128X2, [0x5795544301997f93621b278809d6331b, 0x1aebc200804f405cab637f2adebb6d77]),
+            (RecordCipher::Aegis128X4, [0xe836118562f4479c9d35c17356a83311, 0x0e56ab94e2e85db80f9d54010caabfb4]),
+        ] {
+            assert_known_answer(cipher, secrets, &[1, 2, 3, 4].repeat(2), &[4, 5, 6, 7].repeat(30), expected);
+        }
+    }
+}
