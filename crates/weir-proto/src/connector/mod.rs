@@ -1,6 +1,7 @@
 //! The connector: the last hop of every circuit, and the endpoint that faces the services.
 
 mod attachments;
+mod interruption;
 mod retired;
 mod services;
 mod sessions;
@@ -18,9 +19,10 @@ use weir_directory::{Directory, DirectoryError, Identity, Name, Scope, UnixSecon
 pub use self::services::ServiceLimits;
 use self::{
     attachments::Attachments,
+    interruption::LostCircuits,
     retired::RetiredSessions,
     services::Services,
-    sessions::{CircuitState, ClientState, LostCircuits, SessionState},
+    sessions::{CircuitState, ClientState, SessionState},
 };
 use crate::{
     Instant, Node,

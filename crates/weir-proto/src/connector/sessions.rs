@@ -1,4 +1,4 @@
-//! The connector's circuits and sessions: handshakes, activation, holding and revocation.
+//! The connector's circuits and sessions: handshakes, activation and revocation.
 
 use std::{collections::BTreeMap, collections::VecDeque, sync::Arc, time::Duration};
 
@@ -7,13 +7,9 @@ use weir_directory::{AdmissionError, Name, Role, SignedCredential};
 use super::{Connector, retired::RetiredSession};
 use crate::{
     Instant,
-    endpoint::{
-        Circuit, CircuitKey, Interruption, SessionKey,
-        timeouts::{CLOSE_DELAY, RECONNECT_TIMEOUT, RESUME_TIMEOUT, estimate_failure_time},
-    },
+    endpoint::{Circuit, CircuitKey, SessionKey, timeouts::RESUME_TIMEOUT},
     handshake::{CONNECTOR_HOP_INDEX, Responder},
     link::LinkId,
-    time::to_u32,
     wire::{
         CircuitId, CloseReason, Introduction, Lane, Message, Outcome, Payload, Reason, Teardown, Violation, get_body,
         read_message,
@@ -23,19 +19,10 @@ use crate::{
 const HANDSHAKE_COST: Duration = Duration::from_micros(250);
 /// About one second of work. Standby circuits may fill only a quarter of it.
 const MAX_PENDING_HANDSHAKES: usize = 4096;
-/// About half a millisecond of reports. All of a failed relay's circuits at once would hold up the others for 0.1 s.
-const LOST_CIRCUITS_PER_ROUND: usize = 32;
 const BUSY_RETRY_MS: u32 = 500;
-/// Dialing and building take 7 round trips, and a proxy adds up to 3.
-const REDIAL_ROUND_TRIPS: u32 = 10;
-const REDIAL_MARGIN: Duration = Duration::from_secs(2);
-/// A silent client is reported this long after its last byte, at most.
-const CLIENT_SILENCE: Duration = Duration::from_secs(2);
 /// A session without streams or a circuit is remembered for this long beyond the roaming timeout, so that a retried
 /// `Open` is recognized. No client retries for that long.
 const SESSION_RETENTION: Duration = Duration::from_secs(120);
-/// `Interrupted` leaves this long, and two round trips, before the deadline.
-const REPORT_MARGIN: Duration = Duration::from_millis(500);
 /// The active circuit, a standby and a build that replaces either.
 const RECENT_CIRCUIT_COUNT: usize = 3;
 
@@ -46,11 +33,11 @@ pub(super) enum CircuitState {
 
 pub(super) struct SessionState {
     pub signed_credential: Arc<SignedCredential>,
-    last_used_at: Instant,
+    pub last_used_at: Instant,
     /// The latest circuits that were built for the session, oldest first. Some may have ended.
-    recent_circuits: [CircuitKey; RECENT_CIRCUIT_COUNT],
+    pub recent_circuits: [CircuitKey; RECENT_CIRCUIT_COUNT],
     /// `Interrupted` has been sent on all of `recent_circuits`.
-    is_interruption_reported: bool,
+    pub is_interruption_reported: bool,
 }
 
 impl SessionState {
@@ -64,19 +51,12 @@ impl SessionState {
     }
 }
 
-/// Circuits that their link has released and whose sessions have not been interrupted yet.
-pub(super) struct LostCircuits {
-    pub keys: Vec<CircuitKey>,
-    pub teardown: Teardown,
-    pub lost_at: Instant,
-}
-
 #[derive(Default)]
 pub(super) struct ClientState {
     sessions: BTreeMap<[u8; 16], SessionKey>,
     /// The last credential whose signature was checked, and the version of the directory that it was checked with.
     verified_credential: Option<(Arc<SignedCredential>, u64)>,
-    circuit_count: usize,
+    pub circuit_count: usize,
     pub stream_count: usize,
 }
 
@@ -276,103 +256,6 @@ impl Connector {
     pub(super) fn count_held_streams(&self, client: &Name) -> usize {
         let sessions = self.clients.get(client).into_iter().flat_map(|client| client.sessions.values());
         sessions.map(|&key| self.engine.sessions[key].streams.len()).sum()
-    }
-
-    pub(super) fn handle_silent_client(&mut self, now: Instant, circuit: CircuitKey) {
-        if let Some(session) = self.engine.circuits.get(circuit).and_then(|circuit| circuit.session) {
-            let silence_ms = CLIENT_SILENCE.as_millis() as u32;
-            self.hold_session(now, session, &Teardown { silence_ms, ..Teardown::new(Reason::ClientLinkSilent) });
-        }
-    }
-
-    fn hold_session(&mut self, now: Instant, key: SessionKey, cause: &Teardown) {
-        let timeout = match cause.reason {
-            // The margin is the time that the client needs to come back once its network has.
-            Reason::ClientLinkSilent => self.config.roaming_timeout + RECONNECT_TIMEOUT,
-            // A client whose link closed is either dead or already dialing again.
-            Reason::ClientLinkLost => (REDIAL_MARGIN + REDIAL_ROUND_TRIPS * self.engine.sessions[key].rtt)
-                .clamp(RESUME_TIMEOUT, RECONNECT_TIMEOUT),
-            Reason::Refused(_) => RECONNECT_TIMEOUT,
-            _ => RESUME_TIMEOUT,
-        };
-        if self.engine.sessions[key].interruption.is_none() {
-            self.interrupted_sessions.push(key);
-        }
-        self.sessions[key].last_used_at = now;
-        self.engine.interrupt_session(now, key, cause, estimate_failure_time(now, cause), timeout);
-    }
-
-    pub(super) fn expire_interruptions(&mut self, now: Instant) {
-        for index in 0..self.interrupted_sessions.len() {
-            self.report_interruption(now, self.interrupted_sessions[index]);
-        }
-        self.interrupted_sessions.retain(|&key| {
-            let Some(interruption) = self.engine.sessions.get(key).and_then(|it| it.interruption.as_ref()) else {
-                return false;
-            };
-            let (is_held, reason) = (now < interruption.deadline(), interruption.cause.reason);
-            if !is_held {
-                self.engine.reset_session(now, key, reason);
-            }
-            is_held
-        });
-    }
-
-    /// Ends a circuit for a reason that this connector found.
-    pub(super) fn fail_circuit(&mut self, now: Instant, key: CircuitKey, reason: Reason) {
-        if matches!(reason, Reason::IntegrityFailure | Reason::Protocol(_)) {
-            tracing::warn!(event = "circuit_failed", reason = reason.code(), detail = %reason);
-        }
-        self.destroy_circuit(now, key, &self.create_teardown(reason));
-    }
-
-    /// Returns whether more are waiting.
-    pub(super) fn remove_lost_circuits(&mut self, now: Instant) -> bool {
-        let mut quota = LOST_CIRCUITS_PER_ROUND;
-        while quota > 0
-            && let Some(mut lost) = self.lost_circuits.pop_front()
-        {
-            let silence_ms = lost.teardown.silence_ms.saturating_add(to_u32((now - lost.lost_at).as_millis()));
-            let (teardown, count) = (Teardown { silence_ms, ..lost.teardown.clone() }, lost.keys.len().min(quota));
-            lost.keys.drain(lost.keys.len() - count..).for_each(|key| self.destroy_circuit(now, key, &teardown));
-            quota -= count;
-            if !lost.keys.is_empty() {
-                self.lost_circuits.push_front(lost);
-            }
-        }
-        !self.lost_circuits.is_empty()
-    }
-
-    fn destroy_circuit(&mut self, now: Instant, key: CircuitKey, teardown: &Teardown) {
-        if let Some(CircuitState::Established(signed)) = self.circuits.remove(key)
-            && let Some(client) = self.clients.get_mut(&signed.credential.name)
-        {
-            client.circuit_count -= 1;
-        }
-        if let Some(session) = self.engine.remove_circuit(&mut self.links, key, teardown) {
-            self.hold_session(now, session, teardown);
-        }
-    }
-
-    /// Tells the client, on the session's other circuits, that a silent relay has interrupted the session. A closed
-    /// connection's teardown reaches the client by itself, but one for silence is lost if the entry is silent too.
-    ///
-    /// It is sent as late as the deadline allows. Most sessions have resumed by then, and a cell for each of a failed
-    /// relay's sessions would delay their activations. See `journal/failover-storm.md`.
-    fn report_interruption(&mut self, now: Instant, key: SessionKey) {
-        let (Some(session), Some(state)) = (self.engine.sessions.get(key), self.sessions.get_mut(key)) else { return };
-        if let Some(interruption @ Interruption { cause, failed_at, .. }) = &session.interruption
-            && now + 2 * session.rtt + REPORT_MARGIN >= interruption.deadline()
-            && matches!(cause.reason, Reason::RelayLinkLost | Reason::ConnectorLinkLost)
-            && cause.silence() > CLOSE_DELAY
-            && session.circuit.is_none()
-            && !session.streams.is_empty()
-            && !std::mem::replace(&mut state.is_interruption_reported, true)
-        {
-            let cause = Box::new(Teardown { silence_ms: to_u32((now - *failed_at).as_millis()), ..cause.clone() });
-            let message = Message::Interrupted { epoch: session.epoch, cause };
-            state.recent_circuits.into_iter().for_each(|circuit| self.engine.send_to_hop(circuit, 0, &message));
-        }
     }
 
     fn destroy_circuits_where(&mut self, now: Instant, check: impl Fn(&SignedCredential) -> Option<AdmissionError>) {
