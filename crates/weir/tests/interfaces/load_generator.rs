@@ -1,6 +1,11 @@
 //! The load generator's traffic through every interface, with each byte verified.
 
-use weir_load::{Access, History, Network, Service, Workload, report::StreamClass, run_workload};
+use weir_load::{
+    Access, History, Network, Service, Workload,
+    bench::{BuildOptions, measure_builds},
+    report::StreamClass,
+    run_workload,
+};
 
 use crate::support::DevNetwork;
 
@@ -18,4 +23,12 @@ async fn every_interface_carries_requests_and_transfers_in_both_directions() {
         let finished_counts = [StreamClass::Bulk, StreamClass::Probe].map(|class| report.classes[&class].finished);
         assert_eq!(finished_counts, [1, 1], "{access:?}");
     }
+}
+
+#[tokio::test]
+async fn prepared_circuits_become_ready_without_a_stream() {
+    let network = DevNetwork::start(&["--relays=3"]);
+    let report = measure_builds(&BuildOptions { network: network.get_network_file(), count: 20 }).await.unwrap();
+    assert_eq!(report.circuits, 20);
+    assert_eq!(report.cpu_us_per_circuit.len(), 4, "{report:?}");
 }
