@@ -159,6 +159,7 @@ impl Scenario<'_> {
         node.pid = process.0.id();
         let link = lab.connect(name, select_process(node), relay_ports, config).unwrap();
         drop(process.0.stdin.take());
+        node.wait_until_started();
         self.nodes_behind_links.push(process);
         link
     }

@@ -209,12 +209,9 @@ impl DevNetwork {
     pub fn restart_node(&mut self, name: &str) {
         let node = self.description.nodes.iter_mut().find(|node| node.name == name).unwrap();
         assert!(!node.is_running(), "{name} is still running");
-        let mut process = Process::spawn(Command::new(&node.command[0]).args(&node.command[1..]).stdin(Stdio::null()));
+        let process = Process::spawn(Command::new(&node.command[0]).args(&node.command[1..]).stdin(Stdio::null()));
         node.pid = process.0.id();
-        wait_until("the restarted node serves metrics", || {
-            assert_eq!(process.0.try_wait().unwrap(), None, "{name} ended during startup");
-            fetch_document(node.metrics, "/metrics").is_ok()
-        });
+        node.wait_until_started();
         self.restarted_nodes.push(process);
     }
 

@@ -59,6 +59,16 @@ impl Node {
         send_signal(self.pid, signal);
     }
 
+    /// Waits until the node serves metrics. A client has published its control API by then; until then `weir ping`
+    /// would start an embedded client and succeed without it.
+    #[track_caller]
+    pub fn wait_until_started(&self) {
+        wait_until(&format!("{} serves metrics", self.name), || {
+            assert!(self.is_running(), "{} ended during startup", self.name);
+            fetch_document(self.metrics, "/metrics").is_ok()
+        });
+    }
+
     #[track_caller]
     pub fn wait_for_exit(&self) {
         wait_until(&format!("{} ends", self.name), || !self.is_running());
