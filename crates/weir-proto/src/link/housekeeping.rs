@@ -1,0 +1,60 @@
+//! A link's periodic work.
+
+use super::{BURST_SIZE, CircuitControl, Link, Slot};
+use crate::{Instant, wire::Lane};
+
+impl<T: Copy> Link<T> {
+    /// Runs about once a second: adjusts link credit, probes for lost credit, and drops stale queue entries.
+    pub(super) fn do_housekeeping(&mut self, now: Instant) {
+        self.control.link_credit |= self.receiver.refill(now, self.liveness.rtt());
+        self.control.reclaim = self.receiver.get_reclaim_target();
+        // A sender cannot return a grant that it never heard of.
+        self.control.link_credit |= self.control.reclaim.is_some();
+        if self.has_active_lanes {
+            self.review_lanes();
+        }
+        let circuits = &self.circuits;
+        let is_live = |slot: &Slot| circuits.get(slot.index as usize).is_some_and(|circuit| circuit.id == slot.id);
+        self.circuit_control.retain(|(slot, _)| is_live(slot));
+        self.parked.iter_mut().for_each(|parked| parked.retain(is_live));
+        for scheduler in self.schedulers.iter_mut().filter(|scheduler| scheduler.len() > circuits.len()) {
+            scheduler.retain(is_live);
+        }
+        if self.circuits.is_empty() && self.circuits.capacity() > 4 {
+            (self.circuits, self.indexes_by_id) = Default::default();
+            (self.schedulers, self.parked, self.circuit_control) = Default::default();
+        }
+    }
+
+    fn review_lanes(&mut self) {
+        // Probes are skipped while earlier control is unsent, which bounds the queue when the peer does not read.
+        if self.circuit_control.iter().all(|(_, control)| matches!(control, CircuitControl::Credit(_))) {
+            self.probe_blocked_lanes();
+        }
+        self.has_active_lanes = false;
+        for [interactive, bulk] in self.circuits.iter_mut().map(|(_, circuit)| &mut circuit.lanes) {
+            if !bulk.has_cells {
+                bulk.recent_cell_count = bulk.recent_cell_count.saturating_sub(BURST_SIZE);
+            }
+            self.has_active_lanes |= interactive.has_cells || bulk.has_cells || bulk.recent_cell_count > 0;
+        }
+    }
+
+    fn probe_blocked_lanes(&mut self) {
+        for (index, circuit) in &mut self.circuits {
+            let slot = Slot { index: index as u32, id: circuit.id };
+            for (lane, state) in Lane::ALL.into_iter().zip(&mut circuit.lanes) {
+                if !state.has_cells || state.is_scheduled {
+                    continue;
+                }
+                let sent_count = state.sender.sent() as u16;
+                self.control.link_blocked |= state.is_parked;
+                // A receiver that has missed a return takes that credit for outstanding, and grants no more.
+                self.control.returned |= state.is_parked && self.sender.returned() > 0;
+                if std::mem::replace(&mut state.checked_sent_count, sent_count) == sent_count {
+                    self.circuit_control.push_back((slot, CircuitControl::Blocked(lane)));
+                }
+            }
+        }
+    }
+}
