@@ -1,4 +1,4 @@
-//! Property tests of a stream's two halves.
+//! Tests of a stream's two halves.
 
 use std::collections::VecDeque;
 
@@ -98,6 +98,29 @@ impl Channel {
 
 fn generate_offset() -> impl Strategy<Value = u64> {
     prop_oneof![4 => 0..200u64, 1 => u64::MAX - 50..=u64::MAX, 1 => any::<u64>()]
+}
+
+/// A stream probes only while it has no sendable data, so a held tail that counted would outlast a dropped `Ack`.
+#[test]
+fn a_partial_cell_at_the_limit_waits_for_the_far_end() {
+    const SENT_SIZE: usize = 100 << 10;
+    const END: usize = SENT_SIZE + 100;
+    let releases: [fn(&mut SendHalf); 3] = [
+        |send| send.raise_limit(END as u64 + 1),
+        |send| send.apply_ack(SENT_SIZE as u64, 0).unwrap(),
+        SendHalf::finish,
+    ];
+    for release in releases {
+        let mut send = SendHalf::default();
+        send.raise_limit(END as u64);
+        send.stage(&vec![0; END]);
+        send.commit(END, Lane::Bulk);
+        assert!(send.has_sendable_data());
+        send.transmit(&mut vec![0; SENT_SIZE]);
+        assert_eq!((send.get_pending_lane(), send.has_sendable_data()), (None, false));
+        release(&mut send);
+        assert_eq!((send.get_pending_lane(), send.has_sendable_data()), (Some(Lane::Bulk), true));
+    }
 }
 
 proptest! {
