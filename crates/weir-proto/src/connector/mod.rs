@@ -28,8 +28,8 @@ use crate::{
     Instant, Node,
     endpoint::{CircuitKey, EndpointNode, Engine, SessionKey, StreamEvent},
     handshake::{CONNECTOR_HOP_INDEX, StaticKey},
-    handshake_quota::HandshakeQuota,
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
+    round_quota::RoundQuota,
     wire::{CloseReason, Notice, Reason, Teardown},
 };
 
@@ -88,7 +88,7 @@ pub struct Connector {
     clients: BTreeMap<Name, ClientState>,
     /// Circuits that wait for their handshake: first those that streams are waiting on, then standbys.
     handshake_queues: [VecDeque<CircuitKey>; 2],
-    handshake_quota: HandshakeQuota,
+    handshake_quota: RoundQuota,
     lost_circuits: VecDeque<LostCircuits>,
     interrupted_sessions: Vec<SessionKey>,
     tick_at: Instant,
@@ -123,7 +123,7 @@ impl Connector {
             retired_sessions: RetiredSessions::default(),
             clients: BTreeMap::new(),
             handshake_queues: Default::default(),
-            handshake_quota: HandshakeQuota::default(),
+            handshake_quota: RoundQuota::default(),
             lost_circuits: VecDeque::new(),
             interrupted_sessions: Vec::new(),
             tick_at: now,

@@ -30,8 +30,8 @@ pub(crate) use self::{
 };
 use crate::{
     Instant, Node,
-    handshake_quota::HandshakeQuota,
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning, WaitCounts},
+    round_quota::RoundQuota,
     wire::{CELL_SIZE, CloseReason, Notice, Teardown},
 };
 
@@ -135,7 +135,7 @@ pub struct Relay {
     forwarder: Forwarder,
     /// Circuits that wait for their handshake: first those that streams are waiting on, then standbys.
     handshake_queues: [VecDeque<CircuitKey>; 2],
-    handshake_quota: HandshakeQuota,
+    handshake_quota: RoundQuota,
     statistics: RelayStatistics,
     is_draining: bool,
     tick_at: Instant,
@@ -160,7 +160,7 @@ impl Relay {
             circuits: SlotMap::with_key(),
             forwarder: Forwarder::default(),
             handshake_queues: Default::default(),
-            handshake_quota: HandshakeQuota::default(),
+            handshake_quota: RoundQuota::default(),
             statistics: RelayStatistics::default(),
             is_draining: false,
             tick_at: Instant::ZERO,

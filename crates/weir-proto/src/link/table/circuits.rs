@@ -1,10 +1,18 @@
 //! What a node does with the circuits on its links.
 
+use std::time::Duration;
+
+use weir_directory::Role;
+
 use super::{LinkTable, queue_transmit};
 use crate::{
+    Instant,
     link::{Attachment, BulkLimit, CircuitControl, Link, LinkId, credit::Urgency, get_circuit, get_notice_bit},
     wire::{CircuitId, CloseReason, Frame, Lane, Notice, Reason, Teardown},
 };
+
+/// A write to a client, and the handling of the pings and activations that it causes.
+const TEARDOWN_COST: Duration = Duration::from_micros(60);
 
 impl<T: Copy> LinkTable<T> {
     pub(crate) fn create_circuit(
@@ -43,13 +51,27 @@ impl<T: Copy> LinkTable<T> {
         self.update_link(link, |link| link.queue_handshake(slot, &Frame::Created { circuit: slot.id, handshake }));
     }
 
-    pub(crate) fn destroy_circuit(&mut self, Attachment { link, slot }: Attachment, teardown: &Teardown) {
-        self.update_link(link, |link| {
-            // A peer that never got the `Create` needs no `Destroy`.
-            if link.remove_circuit(slot).is_some_and(|it| it.handshake_frame.is_none() || !link.is_local_id(it.id)) {
-                link.queue_destroy(slot.id, teardown);
-            }
-        });
+    /// A client's `Destroy` leaves with its link's next record, or after [`Self::release_teardowns`].
+    pub(crate) fn destroy_circuit(&mut self, Attachment { link: id, slot }: Attachment, teardown: &Teardown) {
+        let Some(link) = self.links.get_mut(id) else { return };
+        let was_queued = link.destroyed_count > 0;
+        // A peer that never got the `Create` needs no `Destroy`.
+        if link.remove_circuit(slot).is_some_and(|it| it.handshake_frame.is_none() || !link.is_local_id(it.id)) {
+            link.queue_destroy(slot.id, teardown);
+        }
+        if link.peer.role != Role::Client {
+            self.update_link(id, |_| {});
+        } else if !was_queued {
+            self.pending_teardowns.push_back(id);
+        }
+    }
+
+    /// A failed relay's circuits reach thousands of clients. Writing to all of them in one round, and reading their
+    /// answers in the next, would hold up other circuits for 0.1 s. See `journal/failover-storm.md`.
+    pub(super) fn release_teardowns(&mut self, now: Instant) {
+        for _ in 0..self.teardown_quota.take_count(now, self.pending_teardowns.len(), TEARDOWN_COST) {
+            self.pending_teardowns.pop_front().and_then(|id| self.update_link(id, |_| {}));
+        }
     }
 
     pub(crate) fn send_notice(&mut self, Attachment { link, slot }: Attachment, notice: Notice) {
@@ -90,5 +112,46 @@ impl<T: Copy> LinkTable<T> {
                 queue_transmit(&mut self.actions, id, link);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::link::{Action, LinkOptions, Peer, Tuning, credit::CreditPolicy};
+
+    #[test]
+    fn teardowns_reach_many_clients_over_several_rounds_without_a_timer() {
+        let (mut table, now) = (LinkTable::<()>::new(None), Instant::ZERO + Duration::from_secs(1));
+        let take_transmits = |table: &mut LinkTable<()>| {
+            let actions = std::iter::from_fn(|| table.poll_action());
+            actions
+                .filter_map(|action| if let Action::Transmit(id) = action { Some(id) } else { None })
+                .collect::<Vec<_>>()
+        };
+        let accept_circuit = |_| {
+            let peer = Peer { name: "client".parse().unwrap(), role: Role::Client, signed_credential: None };
+            let options = LinkOptions {
+                credit: CreditPolicy::for_endpoint(),
+                heartbeat_interval: Duration::from_secs(1),
+                silence_grace: Duration::ZERO,
+                max_gossip_size: 0,
+                tuning: Tuning::default(),
+            };
+            let id = table.accept(now, peer, options, (0, 1));
+            table.accept_circuit(id, CircuitId(1), ()).unwrap()
+        };
+        let attachments: Vec<_> = (0..100).map(accept_circuit).collect();
+        table.handle_timeout(now);
+        take_transmits(&mut table);
+
+        attachments.iter().for_each(|&it| table.destroy_circuit(it, &Teardown::new(Reason::RelayLinkLost)));
+        let mut rounds = Vec::new();
+        while table.next_deadline() <= now {
+            table.handle_timeout(now);
+            rounds.push(take_transmits(&mut table));
+        }
+        assert!(rounds.iter().all(|links| links.len() <= 10));
+        assert!(rounds.concat().into_iter().eq(attachments.iter().map(|it| it.link)));
     }
 }

@@ -16,6 +16,7 @@ use super::{
 use crate::{
     Instant,
     node::CellSource,
+    round_quota::RoundQuota,
     time::{TimerQueue, to_u32},
     wire::{CloseReason, Frame, Gossip, Lane, Purpose, Reason, RecordWriter, Teardown, read_item},
 };
@@ -87,6 +88,9 @@ pub struct LinkTable<T> {
     links: SlotMap<LinkId, Box<Link<T>>>,
     actions: VecDeque<Action>,
     events: VecDeque<(LinkId, LinkEvent<T>)>,
+    /// Client links that have a `Destroy` to send.
+    pending_teardowns: VecDeque<LinkId>,
+    teardown_quota: RoundQuota,
     timers: TimerQueue<LinkId>,
     silence_suppressed_until: Instant,
     timers_handled_at: Instant,
@@ -100,6 +104,8 @@ impl<T: Copy> LinkTable<T> {
             links: SlotMap::with_key(),
             actions: VecDeque::new(),
             events: VecDeque::new(),
+            pending_teardowns: VecDeque::new(),
+            teardown_quota: RoundQuota::default(),
             timers: TimerQueue::default(),
             silence_suppressed_until: Instant::ZERO,
             timers_handled_at: Instant::ZERO,

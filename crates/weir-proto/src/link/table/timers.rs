@@ -28,6 +28,9 @@ impl<T: Copy> Link<T> {
 
 impl<T: Copy> LinkTable<T> {
     pub(crate) fn next_deadline(&self) -> Instant {
+        if !self.pending_teardowns.is_empty() {
+            return Instant::ZERO;
+        }
         self.timers.next_deadline().min(self.bandwidth.as_ref().map_or(Instant::NEVER, BandwidthLimiter::next_deadline))
     }
 
@@ -44,6 +47,7 @@ impl<T: Copy> LinkTable<T> {
             }
         }
         self.grant_bandwidth(now);
+        self.release_teardowns(now);
     }
 
     fn grant_bandwidth(&mut self, now: Instant) {

@@ -1,4 +1,4 @@
-//! How many queued circuit handshakes a round may run.
+//! How many queued tasks, such as circuit handshakes, a round may run.
 //!
 //! A fixed count starves them when thousands of links make each round long. Builds then time out and are repeated,
 //! which keeps the node overloaded. So a backlog gets about a third of the time, however long a round is.
@@ -11,14 +11,14 @@ const MIN_ROUND_TIME: Duration = Duration::from_micros(500);
 /// Bounds the round that follows a pause of the whole process.
 const MAX_ROUND_TIME: Duration = Duration::from_millis(25);
 
-#[derive(Default)]
-pub(crate) struct HandshakeQuota {
-    /// When the previous round's handshakes started, if some were left waiting.
+#[derive(Debug, Default)]
+pub(crate) struct RoundQuota {
+    /// When the previous round's tasks started, if some were left waiting.
     backlog_at: Option<Instant>,
 }
 
-impl HandshakeQuota {
-    /// Returns how many of `pending_count` handshakes to run now. `cost` is the approximate CPU time of one.
+impl RoundQuota {
+    /// Returns how many of `pending_count` tasks to run now. `cost` is the approximate CPU time of one.
     pub fn take_count(&mut self, now: Instant, pending_count: usize, cost: Duration) -> usize {
         let elapsed = self.backlog_at.map_or(Duration::ZERO, |time| now - time);
         let count = ((elapsed / 3).clamp(MIN_ROUND_TIME, MAX_ROUND_TIME).as_micros() / cost.as_micros()) as usize;
@@ -33,7 +33,7 @@ mod tests {
 
     #[test]
     fn count_follows_the_round_length_only_during_a_backlog() {
-        let mut quota = HandshakeQuota::default();
+        let mut quota = RoundQuota::default();
         let counts =
             [(0, 0), (60, 900), (61, 900), (91, 900), (9000, 900), (9030, 7), (9060, 900)].map(|(ms, pending)| {
                 quota.take_count(Instant::ZERO + Duration::from_millis(ms), pending, Duration::from_micros(125))
