@@ -160,6 +160,18 @@ pub fn raise_descriptor_limit() -> io::Result<u64> {
     Ok(u64::MAX)
 }
 
+/// Sizes the kernel's table for `descriptor_count` descriptors, up to 32,768. Linux doubles it on demand, which in a
+/// process with threads blocks the caller for an RCU grace period of 10 to 40 ms.
+pub fn reserve_descriptor_table(descriptor_count: u64) {
+    let highest_descriptor = descriptor_count.clamp(1, 1 << 15) as i32 - 1;
+    #[cfg(target_os = "linux")]
+    // SAFETY: neither call takes a pointer, and the descriptor that is closed is the new one, or -1.
+    unsafe {
+        libc::close(libc::fcntl(libc::STDERR_FILENO, libc::F_DUPFD_CLOEXEC, highest_descriptor));
+    }
+    let _ = highest_descriptor;
+}
+
 #[cfg(target_os = "linux")]
 mod system {
     use std::os::fd::AsRawFd;

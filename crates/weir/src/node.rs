@@ -99,10 +99,11 @@ struct Process {
 impl Process {
     async fn start(role: &str, config: &Config) -> Result<Self> {
         let stop_signals = StopSignals::new()?;
-        logging::start(&config.log)?;
         let descriptor_limit = weir_transport::platform::raise_descriptor_limit()
-            .inspect_err(|error| tracing::warn!(event = "descriptor_limit_not_raised", %error))
-            .ok();
+            .inspect(|&limit| weir_transport::platform::reserve_descriptor_table(limit));
+        logging::start(&config.log)?;
+        let descriptor_limit =
+            descriptor_limit.inspect_err(|error| tracing::warn!(event = "descriptor_limit_not_raised", %error)).ok();
         let (version, pid) = (env!("CARGO_PKG_VERSION"), std::process::id());
         tracing::info!(event = "starting", role, version, pid, descriptor_limit);
         let mut metrics_listener = None;

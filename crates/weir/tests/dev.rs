@@ -27,6 +27,8 @@ fn default_network_serves_the_printed_curl_command() {
         assert!(!node.read_metrics().is_empty(), "{} has no metrics", node.name);
         let line = &node.wait_for_events("starting", 1)[0];
         assert_eq!((&line["level"], &line["pid"]), (&"INFO".into(), &node.pid.into()));
+        let table_size: u64 = node.read_process_field("FDSize").unwrap().parse().unwrap();
+        assert!(table_size >= line["descriptor_limit"].as_u64().unwrap().min(1 << 15), "{}", node.name);
         let timestamp = line["timestamp"].as_str().unwrap();
         assert_eq!(
             humantime::format_rfc3339_micros(humantime::parse_rfc3339(timestamp).unwrap()).to_string(),
