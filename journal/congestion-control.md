@@ -156,11 +156,18 @@ The router's queue never passed 7 ms in runs whose added p99 was 10 to 15 ms, so
 | 14 s | 0.5 ms | 6.5 to 7.1 ms | 7 to 12 ms |
 | 1 s | 0.05 ms | 4.3, 4.9 and 23 ms | 5.5 to 11 ms |
 
-That control ran on BBR, which has a tail of its own. It now runs on Reno. The 23 ms is a second effect: in 5 of 18 trials the *unloaded* p99 was 26 to 41 ms above the median too. It outlasted the changes below, and is under "Open".
+That control ran on BBR, which has a tail of its own. It now runs on Reno. The 23 ms is a second effect: in 5 of 18 trials the *unloaded* p99 was 26 to 41 ms above the median too. It outlasted the changes below.
 
 **Wrong guess:** that processes woke behind the emulator's spinning threads. Giving those their own CPUs (`8c70f31`) changed neither the tail nor the nodes' run-queue time, 27 to 31 s in both versions. It stays, because it makes a trial's CPUs explicit.
 
 What was Weir's: tokio's timer fires 1 to 2 ms late, so the link sent 2 ms of data at once, and a keystroke waited behind that burst in the router and again in every relay. A timerfd (`9c2eb8a`) and bursts of seven cells, which fill five packets, took the median's increase from 2.6–2.8 to 1.3–1.4 ms, and the loaded p99 above the unloaded median from 5.6, 27 and 9.5 ms to 28, 4.3 and 2.1 ms (quiet, other clients' downloads, side by side). I did not measure the two apart on real sockets. In the model, with its timer unchanged, the smaller bursts take the p99 from 3.1 to 2.9 ms.
+
+A temporary log of slow rounds and late wake-ups, with each round's CPU time, then ran in 72 trials on a quiet machine, three at a time on disjoint CPUs. It separates two causes:
+
+- **Stalls of 15 to 80 ms, in about one trial of three.** They hit any node, loaded or not. The slow rounds had used 0.1 to 0.4 ms of CPU, and the other stalls were wake-ups that came late, so the thread was not running. The wait for the host, 0.2 to 0.5 s in most runs, is too short to explain them. I guessed the kernel's DAMON thread, and found no time of it on those CPUs. What displaces the threads is not known. Trials without stalls had a loaded p99 of 2.2 to 3.2 ms above the unloaded median for other clients' downloads, against the control's 1.8 to 2.8.
+- **Rounds of 2 to 5 ms of CPU in an uploading client**, which are why that variant stays at 5.0 to 6.1 ms. A round reads up to 224 KiB from applications, and each read makes the kernel send the application's next bytes at once. The lab's `lo` has an MTU of 1,500, no GSO and nftables rules, so that is 150 packets, and `tcp_cleanup_rbuf` was 13% of the client's profile. A read budget that follows the link's rate would shorten those rounds. I did not build it: an ordinary loopback sends the same bytes in four packets.
+
+The same log showed a connector stalling once for 15 to 39 ms while its streams passed 4,096. Linux doubles a process's descriptor table on demand, and with threads each doubling waits for an RCU grace period: 11 to 19 ms in a loop of `dup`. Nodes now size the table as they start.
 
 ### Cellular
 
@@ -212,7 +219,6 @@ The model's tests run seeds 1 to 3, and I chose among near-equal constants so th
 
 ## Open
 
-- On a quiet machine, 3 of 12 backbone runs had a loaded p99 of 11 to 28 ms while the control and the router's queue stayed below 5 ms. Two of them had an unloaded tail of 34 to 41 ms too. A trace on a busy machine showed only that machine's noise. The next step is to log slow rounds and `TCP_INFO` on a quiet one. The same client's uploads are at 5.2 to 8.2 ms.
 - The ship takes about 20 s to reach 80% of its rate, which is why it is only 89 to 92% busy over two minutes.
 - The cellular link's goodput is below 85% of plain BBR's, and no sender that fills the link can have half of plain CUBIC's delay.
 - Shares among long transfers on a fast, noisy port are uneven: the smallest was 0.1 to 0.4 of an equal share in the model, and 0.04 when short transfers alone overload the port. Links are not weighted by their circuits. The port's p99 is 40 ms in the model. Each link paces alone, and one pacer for a host's port has not been built.

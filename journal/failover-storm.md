@@ -1,7 +1,7 @@
 # The first seconds after a relay fails
 
 **Decision: sessions in use move first, idle ones at a rising rate within 0.9 s, and standbys are rebuilt after 2 to 12 s.**
-Nothing else is sent per session unless its deadline is near.
+Nothing else is sent per session unless its deadline is near, and an entry tells its clients a few at a time.
 
 ## Problem
 
@@ -57,8 +57,25 @@ started at it. That idle link took 1.7 s more to go silent, and the build ended 
 build now races such an activation at once. 1,600 simulated double faults had not found it: it needs the new entry to be
 slightly nearer than the old, and the simulator's relays were all equally near.
 
+## The relays' own burst
+
+Back on loopback, at full size on 32 otherwise idle vCPUs, one second after each fault still had an added p99 of 84 to 179 ms.
+That is about 1% of a 15 s window's keystrokes, so the window's p99 fell on either side of it: 1 to 7 ms in seven runs, and
+34 and 94 ms in two.
+
+**Wrong guess: it was the connectors again, or the generator.** A temporary log of every round over 1.5 ms showed the connectors
+at 7 ms at most, and every surviving relay with two or three rounds of 30 to 60 ms in a row. Rounds bound bulk work, but serve
+every interactive connection that is ready. An entry wrote a `Destroy` to about 1,300 clients in one round, and read their
+activations and pings in the next.
+
+A `Destroy` for a client now waits for its link's next record or for its turn, under the quota that handshakes use (`8712855`).
+The longest round fell from 40–62 to 15–26 ms, and the worst second's added p99 from 90–128 to 40–48 ms, in three runs each
+with that log. The pauses did not change. What remains is the removal of about 8,000 circuits in one or two rounds.
+
 ## Not built
 
+- **Removing a failed link's circuits over several rounds**, as the connector does. A circuit would then outlive one of its
+  sides while cells still arrive, and the simulator, which has no CPU time, would never interleave the two.
 - **Activations in the bulk lane** would let keystrokes overtake them at every hop. They would then wait for the pacer and
   for other users' downloads, and a stream's next interactive cell could overtake its own activation.
 - **No exchange for idle sessions:** each end would move to the standby by itself. Both would then report a resumption

@@ -80,10 +80,14 @@ with eight entries, most of them silent, that closed each new link as surplus. `
 only its narrowband, redial, killed-client and congestion tests were seen to fail on the old code.
 
 A second run of the same seeds, at f175fac, failed 10. Nine were one new panic, on a circuit that an earlier iteration of
-a loop had removed, and are fixed. Seed 38178 still fails: at 128 kbit/s the client takes a paused entry for congestion
-and waits past 5 s for the answer to its `Activate`. With the fix, at 50dc8a7, seeds 0 to 34,999 pass.
+a loop had removed, and are fixed. In seed 38178, at 128 kbit/s, the client took a paused entry for congestion
+and waited past 5 s for the answer to its `Activate`. The connector now
+[tells it](failure-detection.md#the-connector-tells-the-client). All 100,000 seeds pass at 3e94deb: 2.05 billion steps,
+291,468 faults and 595,251 streams.
 
-## Misses
+## What the first runs missed
+
+These figures are from the first pacer. `congestion-control.md` has its replacement.
 
 Pacing leaves the bottleneck underused, so fairness misses 90% of the max-min share. Forty stalled circuits run beside
 five backlogged ones on a 16 Mbit/s link. Shares among the four clients of that link are equal within 1%.
