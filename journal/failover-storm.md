@@ -60,8 +60,9 @@ slightly nearer than the old, and the simulator's relays were all equally near.
 ## The relays' own burst
 
 Back on loopback, at full size on 32 otherwise idle vCPUs, one second after each fault still had an added p99 of 84 to 179 ms.
-That is about 1% of a 15 s window's keystrokes, so the window's p99 fell on either side of it: 1 to 7 ms in seven runs, and
-34 and 94 ms in two.
+Over 15 s it was 1 to 7 ms in seven runs, and 34 and 94 ms in two black holes. I blamed that second for those two. But the
+script injected a black hole 7 s late, so their 15 s also included the closing of all 40,000 streams. A later such run, on a host
+that added 10 to 40 ms before the fault, had 1,735 ms. The load now lasts 10 s longer.
 
 **Wrong guess: it was the connectors again, or the generator.** A temporary log of every round over 1.5 ms showed the connectors
 at 7 ms at most, and every surviving relay with two or three rounds of 30 to 60 ms in a row. Rounds bound bulk work, but serve

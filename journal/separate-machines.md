@@ -1,11 +1,11 @@
 # The whole load on separate machines
 
-**Result:** three trial runs at full size found five faults that no test on one machine had shown. The figures of the last
-run are in `docs/performance/network.md`.
+**Result:** three trial runs at full size found five faults that no test on one machine had shown. A fifth run found two more. The
+figures of the last runs are in `docs/performance/network.md`.
 
 ## The test bed
 
-104 virtual machines, joined by user-space tunnels with 60,000-byte packets. The kernel has no netem, so the tunnels add
+104 or 105 virtual machines, joined by user-space tunnels with 60,000-byte packets. The kernel has no netem, so the tunnels add
 the delay and loss, between at most 8 zones. Twelve regions had to share them.
 
 `iperf3` gave about 0.4 Gbit/s for one TCP connection and 1.2 to 1.8 Gbit/s into one host, with over a core spent on
@@ -27,7 +27,17 @@ none is isolated, and hosts differ in speed between runs.
 | Path stretch p99 | 15 | 24 | 1.2 |
 
 The fourth run, after the changes to standbys and busy relays, had a p99 of 0.14 s, lost 19 streams, and had no
-interruption in 10 minutes without a fault.
+interruption in 10 minutes without a fault. It lost 7 of 86,939 streams in the region outage and 12 in the rolling restart,
+where congestion silenced 10,968 streams' client links, and 161 breaks were logged at one end only. RSS stayed at 50 MiB at a
+relay and 128 MiB at a connector.
+
+The fifth (`fe296fc`) limited each relay to 100 MB/s, below what its host carries, and had the changes in `failover-storm.md`,
+`failure-detection.md` and `bulk-window.md`. They were not measured apart. Added p99 fell from 128 to 47–63 ms, no stream was
+lost to a relay, and the rolling restart interrupted none. It exposed the limit's own fault (`bandwidth-limit.md`).
+
+The sixth (`04cdc3a`) had a third of the relays, clients and load, and no violation. Its rolling restart kept the full rate.
+Scaling by a third left six regions with one relay each, and the most distant of those was congested in the first minutes. The
+938 interruptions of those minutes were probably its clients', which I did not check.
 
 ## What they found
 
