@@ -58,6 +58,18 @@ Three of 100,000 seeds then failed with "interrupted although no fault touched i
 already ended at the connector.** Their service had not accepted yet, both ends had reported a real break, and the
 simulator learned of the connector's path only from reports after the accept.
 
+## An eviction before the silence
+
+One run of the paused-client fault test lost 2 of 128 streams. A relay evicts circuits that have stalled for 2 s,
+and an entry reports a silent client after up to 3.2 s. In between, the connector saw only `buffer_limit`, took it for a relay's
+failure, and reset the streams 4.1 s later while the client slept. The simulator's test had a single pause time, at which the report came first.
+
+| Option | Cost | |
+|---|---|---|
+| Evict only after 4 s | Memory stays tied up longer, and a lane can have stalled before the client did | Not built |
+| Extend the hold when another circuit of the client is reported silent | Does nothing for a client with one circuit in use | Not built |
+| The connector holds an evicted session for `roaming_timeout` | If a live client finds no path and gives up, the service's reset waits for its next circuit or for that timeout | Kept |
+
 ## Pauses without a failure
 
 The 3 to 9 s pauses in a rolling restart are not caused by the restart: without it the same load pauses for 2.8 and 2.9 s.

@@ -1,5 +1,7 @@
 //! Promise 3: a relay stays within its limits, and refuses circuits when full. Every step checks both limits.
 
+use std::time::Duration;
+
 use weir_directory::Role;
 use weir_proto::{
     endpoint::StreamId,
@@ -9,7 +11,10 @@ use weir_proto::{
 };
 use weir_sim::{AccessLink, Expectation, Fault, StreamPlan, get_service_name};
 
-use crate::support::{raw_client::RawClient, *};
+use crate::{
+    credit::count_memory_failures,
+    support::{raw_client::RawClient, *},
+};
 
 #[test]
 fn stalled_readers_leave_nothing_queued_in_any_relay() -> TestResult {
@@ -48,6 +53,30 @@ fn a_paused_client_fills_no_relay_beyond_its_limits() -> TestResult {
     simulation.inject_fault(Fault::Recover(client))?;
     simulation.run_until_idle(seconds(20))?;
     assert!(simulation.streams().iter().all(|stream| stream.is_complete()));
+    Ok(())
+}
+
+#[test]
+fn streams_survive_an_eviction_that_precedes_the_report_of_their_clients_silence() -> TestResult {
+    let mut eviction_count = 0;
+    // The pause falls at different times between two heartbeats.
+    for pause_ms in (0..1000).step_by(200) {
+        let mut topology = create_topology(3);
+        topology.relay_config.total_buffer_limit = 8 << 20;
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        simulation.expectation = Expectation::Safety;
+        for isolation_key in 0..128 {
+            simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::download(client, 0, 300_000) });
+        }
+        simulation.run_for(Duration::from_millis(1000 + pause_ms))?;
+        simulation.inject_fault(Fault::Pause(client))?;
+        simulation.run_for(seconds(12))?;
+        eviction_count += count_memory_failures(&simulation)[1];
+        simulation.inject_fault(Fault::Recover(client))?;
+        simulation.run_until_idle(seconds(20))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "pause_ms = {pause_ms}");
+    }
+    assert!(eviction_count > 0);
     Ok(())
 }
 
