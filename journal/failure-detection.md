@@ -60,15 +60,15 @@ simulator learned of the connector's path only from reports after the accept.
 
 ## An eviction before the silence
 
-One run of the paused-client fault test lost 2 of 128 streams. A relay evicts circuits that have stalled for 2 s,
+One run of the paused-client fault test lost 2 of 128 streams. A relay evicted circuits that had stalled for 2 s,
 and an entry reports a silent client after up to 3.2 s. In between, the connector saw only `buffer_limit`, took it for a relay's
 failure, and reset the streams 4.1 s later while the client slept. The simulator's test had a single pause time, at which the report came first.
 
 | Option | Cost | |
 |---|---|---|
-| Evict only after 4 s | Memory stays tied up longer, and a lane can have stalled before the client did | Not built |
+| The connector holds an evicted session for `roaming_timeout` | A live client that finds no path among full relays gives up after 4.5 s, and the service's reset comes a minute later. The test of a peer that never reads failed for that reason | `0992efc` |
 | Extend the hold when another circuit of the client is reported silent | Does nothing for a client with one circuit in use | Not built |
-| The connector holds an evicted session for `roaming_timeout` | If a live client finds no path and gives up, the service's reset waits for its next circuit or for that timeout | Kept |
+| Evict only after 4 s | Other circuits stay on their floors 2 s longer. The race remains for a lane that stalled a second before its client slept | Kept |
 
 ## Pauses without a failure
 

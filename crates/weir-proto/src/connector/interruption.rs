@@ -40,9 +40,8 @@ impl Connector {
 
     fn hold_session(&mut self, now: Instant, key: SessionKey, cause: &Teardown) {
         let timeout = match cause.reason {
-            // The margin is the time that the client needs to come back once its network has. A relay evicts stalled
-            // circuits, such as a sleeping client's, and may do so before the entry has reported the silence.
-            Reason::ClientLinkSilent | Reason::BufferLimit => self.config.roaming_timeout + RECONNECT_TIMEOUT,
+            // The margin is the time that the client needs to come back once its network has.
+            Reason::ClientLinkSilent => self.config.roaming_timeout + RECONNECT_TIMEOUT,
             // A client whose link closed is either dead or already dialing again.
             Reason::ClientLinkLost => (REDIAL_MARGIN + REDIAL_ROUND_TRIPS * self.engine.sessions[key].rtt)
                 .clamp(RESUME_TIMEOUT, RECONNECT_TIMEOUT),

@@ -18,8 +18,9 @@ const HANDSHAKE_COST: Duration = Duration::from_micros(125);
 const MAX_PENDING_HANDSHAKES: usize = 8192;
 const BUSY_RETRY_MS: u32 = 500;
 const FULL_RETRY_MS: u32 = 2000;
-/// A circuit counts as stalled when no cell has left it for this long.
-const STALL_THRESHOLD: Duration = Duration::from_secs(2);
+/// A circuit counts as stalled when no cell has left it for this long. It is above the time in which an entry reports a
+/// silent client: without that report, a connector would reset the evicted streams of a client that is only asleep.
+const STALL_THRESHOLD: Duration = Duration::from_secs(4);
 
 pub(super) struct Circuit {
     pub hop_index: u8,

@@ -57,7 +57,7 @@ fn a_paused_client_fills_no_relay_beyond_its_limits() -> TestResult {
 }
 
 #[test]
-fn streams_survive_an_eviction_that_precedes_the_report_of_their_clients_silence() -> TestResult {
+fn a_paused_clients_streams_survive_their_eviction() -> TestResult {
     let mut eviction_count = 0;
     // The pause falls at different times between two heartbeats.
     for pause_ms in (0..1000).step_by(200) {
