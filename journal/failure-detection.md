@@ -68,7 +68,7 @@ failure, and reset the streams 4.1 s later while the client slept. The simulator
 |---|---|---|
 | The connector holds an evicted session for `roaming_timeout` | A live client that finds no path among full relays gives up after 4.5 s, and the service's reset comes a minute later. The test of a peer that never reads failed for that reason | `0992efc` |
 | Extend the hold when another circuit of the client is reported silent | Does nothing for a client with one circuit in use | Not built |
-| Evict only after 4 s | Other circuits stay on their floors 2 s longer. The race remains for a lane that stalled a second before its client slept | Kept |
+| Evict only after 4 s | Other circuits stay on their floors 2 s longer. With 30,000 paused circuits, peak RSS was 189 to 197 MiB against 188 to 192. The race remains for a lane that stalled a second before its client slept | Kept |
 
 ## Pauses without a failure
 
