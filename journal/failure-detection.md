@@ -68,7 +68,19 @@ failure, and reset the streams 4.1 s later while the client slept. The simulator
 |---|---|---|
 | The connector holds an evicted session for `roaming_timeout` | A live client that finds no path among full relays gives up after 4.5 s, and the service's reset comes a minute later. The test of a peer that never reads failed for that reason | `0992efc` |
 | Extend the hold when another circuit of the client is reported silent | Does nothing for a client with one circuit in use | Not built |
-| Evict only after 4 s | Other circuits stay on their floors 2 s longer. With 30,000 paused circuits, peak RSS was 189 to 197 MiB against 188 to 192. The race remains for a lane that stalled a second before its client slept | Kept |
+| Evict only after 4 s | See below | `3e1ec15` |
+| Evict a circuit 0.5 s after its `ClientSilent` has passed, and any other after 5 s | 8 bytes per circuit. The race remains for a lane that stalled before its client slept | Kept |
+
+**Wrong guess: waiting 4 s would cost the other circuits 2 s.** The independent check paused a client with 128 downloads at 8 MiB
+relays, and another client stayed at 6% of its rate for all 22 s. The old threshold had the same fault, less often. Eviction needed stalled
+circuits to hold three quarters of the pool. Probably cells that trickled on into socket buffers kept resetting their clocks; I did not trace it. A reported
+silence is certain knowledge, so those circuits need no such rule, and are closed until half of the pool is free.
+
+| Rule | Second in which the other client was back above 100 MB/s of about 320, in four runs |
+|---|---|
+| Stalled for 2 s | 3, 8, 8, 12 |
+| Stalled for 4 s | 10, 14, 14, 20 |
+| Reported silent | 4, 4, 4, 4 |
 
 ## Pauses without a failure
 

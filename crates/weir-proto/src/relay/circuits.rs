@@ -1,6 +1,6 @@
 //! The life of a circuit at a relay: creation, extension and teardown.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
 use weir_directory::{Name, Role};
 
@@ -8,7 +8,7 @@ use super::{CircuitKey, CircuitSide, Relay, Side, queue::CellQueue};
 use crate::{
     Instant,
     handshake::{CONNECTOR_HOP_INDEX, MAX_REQUEST_SIZE, Responder},
-    link::{Attachment, LinkId},
+    link::{Attachment, LinkId, credit::CreditPool},
     onion::Layer,
     wire::{CircuitId, CloseReason, Lane, Message, Notice, Reason, Teardown, Violation, read_message},
 };
@@ -18,9 +18,11 @@ const HANDSHAKE_COST: Duration = Duration::from_micros(125);
 const MAX_PENDING_HANDSHAKES: usize = 8192;
 const BUSY_RETRY_MS: u32 = 500;
 const FULL_RETRY_MS: u32 = 2000;
-/// A circuit counts as stalled when no cell has left it for this long. It is above the time in which an entry reports a
-/// silent client: without that report, a connector would reset the evicted streams of a client that is only asleep.
-const STALL_THRESHOLD: Duration = Duration::from_secs(4);
+/// A circuit counts as stalled when no cell has left it for this long. An entry reports a silent client within 4.5 s,
+/// and without that report a connector would reset the evicted streams of a client that is only asleep.
+const STALL_THRESHOLD: Duration = Duration::from_secs(5);
+/// The time for a `ClientSilent` to leave, since a circuit's end discards its queued notices.
+const NOTICE_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) struct Circuit {
     pub hop_index: u8,
@@ -37,6 +39,8 @@ pub(super) struct Circuit {
     /// This relay's own encoded message to the client. A newer one replaces it.
     pub reply: Option<Box<[u8]>>,
     pub last_progress_at: Instant,
+    /// When `ClientSilent` passed, or `NEVER` if a cell has come from the client since.
+    pub client_silent_at: Instant,
 }
 
 impl Circuit {
@@ -115,6 +119,7 @@ impl Relay {
                 has_grown_queue: false,
                 reply: None,
                 last_progress_at: now,
+                client_silent_at: Instant::NEVER,
             }))
         })
     }
@@ -229,13 +234,15 @@ impl Relay {
     /// Tells both ends of each circuit that the client's link is silent. The circuits stay, in case it revives.
     pub(super) fn report_silent_client(&mut self, now: Instant, id: LinkId) {
         let sides = self.links.get(id).filter(|link| link.is_silent()).into_iter().flat_map(|link| link.circuits());
-        let circuits: Vec<_> = sides.filter_map(|side| self.circuits.get(side.key)).collect();
+        let keys: Vec<_> = sides.map(|side| side.key).collect();
         // If a next hop is late too, this relay may be the one that is cut off, and the ends must not wait for roaming.
-        let mut next_links = circuits.iter().filter_map(|circuit| self.links.get(circuit.next?.link));
+        let mut next_links = keys.iter().filter_map(|&key| self.links.get(self.circuits.get(key)?.next?.link));
         if next_links.any(|link| link.is_overdue(now)) {
             return self.unreported_silent_links.push(id);
         }
-        for circuit in circuits {
+        for key in keys {
+            let Some(circuit) = self.circuits.get_mut(key) else { continue };
+            circuit.client_silent_at = now;
             for attachment in [Some(circuit.previous), circuit.next].into_iter().flatten() {
                 self.links.send_notice(attachment, Notice::ClientSilent);
             }
@@ -244,6 +251,20 @@ impl Relay {
 
     /// The last resort when stalled circuits hold the memory that others need. Their streams resume.
     pub(super) fn evict_stalled_circuits(&mut self, now: Instant) {
+        let worker_count = self.shared.config.worker_count.into();
+        // These are known not to drain, and their streams are already interrupted, so they go first and more freely.
+        let is_silent = |circuit: &Circuit| now - circuit.client_silent_at >= NOTICE_DELAY;
+        self.evict_circuits(is_silent, |pool, _| pool.count_shortfall() / worker_count);
+        let is_stalled = |circuit: &Circuit| now - circuit.last_progress_at >= STALL_THRESHOLD;
+        self.evict_circuits(is_stalled, |pool, stalled_count| pool.count_excess_cells(stalled_count, worker_count));
+    }
+
+    /// Closes the largest candidates. `count_cells_to_free` gets the number of cells that all of them hold.
+    fn evict_circuits(
+        &mut self,
+        is_candidate: impl Fn(&Circuit) -> bool,
+        count_cells_to_free: impl Fn(&CreditPool, usize) -> usize,
+    ) {
         let pool = &self.shared.credit_pool;
         if !pool.is_nearly_exhausted() {
             return;
@@ -251,11 +272,11 @@ impl Relay {
         let mut stalled: Vec<_> = self
             .circuits
             .iter()
-            .map(|(key, circuit)| (circuit.count_pool_cells(), now - circuit.last_progress_at, key))
-            .filter(|&(cell_count, stall, _)| cell_count > 0 && stall >= STALL_THRESHOLD)
+            .filter(|(_, circuit)| is_candidate(circuit))
+            .map(|(key, circuit)| (circuit.count_pool_cells(), Reverse(circuit.last_progress_at), key))
+            .filter(|&(cell_count, ..)| cell_count > 0)
             .collect();
-        let stalled_count = stalled.iter().map(|(cell_count, ..)| cell_count).sum();
-        let mut cells_to_free = pool.count_excess_cells(stalled_count, self.shared.config.worker_count.into());
+        let mut cells_to_free = count_cells_to_free(pool, stalled.iter().map(|(cell_count, ..)| cell_count).sum());
         if cells_to_free > 0 {
             stalled.sort_unstable();
         }

@@ -117,6 +117,9 @@ impl Relay {
             && let Some(circuit) = self.circuits.get_mut(key)
         {
             let own_index = check_cells(circuit, side, lane, payloads)?;
+            if side == Side::Previous {
+                circuit.client_silent_at = Instant::NEVER;
+            }
             let (passing, rest) = payloads.split_at_mut(own_index);
             if !passing.is_empty() {
                 let destination = circuit.get_attachment(side.opposite()).filter(|_| circuit.is_extended);

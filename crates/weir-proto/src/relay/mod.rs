@@ -287,8 +287,12 @@ impl Node for Relay {
             Incoming::Violated { circuit, violation } => self.fail_circuit(circuit.key, violation.into()),
             Incoming::Notice { circuit: CircuitSide { key, side }, notice } => {
                 // A client cannot speak for its entry relay.
-                let circuit = self.circuits.get(key).filter(|circuit| side == Side::Next || circuit.hop_index > 0);
-                if let Some(attachment) = circuit.and_then(|circuit| circuit.get_attachment(side.opposite())) {
+                let circuit = self.circuits.get_mut(key).filter(|circuit| side == Side::Next || circuit.hop_index > 0);
+                let Some(circuit) = circuit else { return Ok(()) };
+                if side == Side::Previous && matches!(notice, Notice::ClientSilent) {
+                    circuit.client_silent_at = now;
+                }
+                if let Some(attachment) = circuit.get_attachment(side.opposite()) {
                     self.links.send_notice(attachment, notice);
                 }
             }

@@ -70,8 +70,10 @@ fn a_paused_clients_streams_survive_their_eviction() -> TestResult {
         }
         simulation.run_for(Duration::from_millis(1000 + pause_ms))?;
         simulation.inject_fault(Fault::Pause(client))?;
-        simulation.run_for(seconds(12))?;
+        // Only the report of the silence allows an eviction this early.
+        simulation.run_for(Duration::from_millis(4500))?;
         eviction_count += count_memory_failures(&simulation)[1];
+        simulation.run_for(Duration::from_millis(7500))?;
         simulation.inject_fault(Fault::Recover(client))?;
         simulation.run_until_idle(seconds(20))?;
         assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "pause_ms = {pause_ms}");

@@ -74,6 +74,12 @@ impl CreditPool {
         free_count < total_count / 4
     }
 
+    /// Returns how many cells must be released before lanes get initial windows again.
+    pub fn count_shortfall(&self) -> usize {
+        let (free_count, total_count) = self.count_cells();
+        (total_count / 2).saturating_sub(free_count)
+    }
+
     /// Returns how many of `stalled_count` cells one of `worker_count` workers must drop. Initial windows stop at half
     /// of the pool, so this is 0 unless many circuits with large windows have stalled together.
     pub fn count_excess_cells(&self, stalled_count: usize, worker_count: usize) -> usize {
