@@ -21,6 +21,7 @@ use crate::{
 
 /// Bounds the handshakes that one client has in flight. Standby circuits may use half.
 const MAX_CONCURRENT_BUILDS: usize = 128;
+pub(super) const STATUS_MAX_AGE: Duration = Duration::from_secs(30);
 /// For one hop, beyond a few round trips of the first link. It covers a relay's own dial timeout.
 const HOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Above the cost of sharing a relay with the active circuit.
@@ -90,7 +91,7 @@ impl Client {
             CircuitState { session, link, path: None, stage, stage_started_at: now, is_draining: false, epoch: None },
         );
         self.build_count += 1;
-        self.entries.request_statuses(now, link, &self.sessions[session].route.site);
+        self.entries.request_statuses(now, link, &self.sessions[session].route.site, STATUS_MAX_AGE);
         self.links.check_liveness(now, link);
         Ok(key)
     }
@@ -180,7 +181,7 @@ impl Client {
         let entry = self.links.get(link).ok_or(Reason::NetworkUnavailable)?.peer().name.clone();
         let connector = match &self.engine.sessions[session].peer {
             Some(pinned) => pinned.clone(),
-            None => self.select_connector(now, session).ok_or(Reason::SiteOffline)?,
+            None => self.select_connector(now, session).ok_or_else(|| self.record_offline_site(now, session))?,
         };
         let active = self.get_active_path(session).cloned();
         let is_interrupted = self.engine.sessions[session].interruption.is_some();
@@ -228,22 +229,26 @@ impl Client {
 
     /// Spreads sessions over a site's replicas by spare capacity.
     fn select_connector(&mut self, now: Instant, session: SessionKey) -> Option<Name> {
-        let (directory, state) = (self.directory.clone(), &self.sessions[session]);
+        let state = &self.sessions[session];
         let first_stream = self.engine.sessions[session].streams.values().next();
         let service = first_stream.map(|&stream| &self.engine.streams[stream].service);
-        let is_attached = |connector: &Name| self.statuses.iter().any(|status| has_connector(status, connector));
         let mut candidates = Vec::new();
-        for (name, connector) in directory.contents().connectors.iter() {
-            if connector.site == state.route.site && !state.excluded_connectors.contains(name) && is_attached(name) {
+        for name in self.get_attached_connectors(&state.route.site) {
+            if !state.excluded_connectors.contains(name) {
                 let is_unsuitable = service.is_some_and(|service| !self.is_connector_suitable(name, service));
                 let load_percent = self.statuses.get(name.as_str()).map_or(0, |status| status.load_percent);
-                candidates.push((self.is_penalized(now, name), is_unsuitable, load_percent, name));
+                candidates.push((self.is_penalized(now, name), is_unsuitable, load_percent, name.clone()));
             }
         }
         let best = candidates.into_iter().min_by_key(|&(is_penalized, is_unsuitable, load_percent, _)| {
             (is_penalized, is_unsuitable, draw_load_cost(load_percent, &mut self.rng))
         });
-        best.map(|(.., name)| name.clone())
+        best.map(|(.., name)| name)
+    }
+
+    pub(super) fn get_attached_connectors(&self, site: &Name) -> impl Iterator<Item = &Name> {
+        let connectors = self.directory.contents().connectors.iter().filter(move |(_, it)| it.site == *site);
+        connectors.map(|(name, _)| name).filter(|name| self.statuses.iter().any(|it| has_connector(it, name)))
     }
 
     /// Whether the connector's own status leaves it a candidate for `service`.

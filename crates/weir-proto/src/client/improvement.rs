@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use weir_directory::{Name, path::Path};
 
-use super::{Client, entries::is_clearly_lower};
+use super::{Client, builder::STATUS_MAX_AGE, entries::is_clearly_lower};
 use crate::{
     Instant,
     endpoint::{CircuitKey, SessionKey},
@@ -59,7 +59,7 @@ impl Client {
         let (Some(active), Some((link, _))) = (self.engine.sessions[key].circuit, self.select_entry(now, &[])) else {
             return true;
         };
-        self.entries.request_statuses(now, link, &state.route.site);
+        self.entries.request_statuses(now, link, &state.route.site, STATUS_MAX_AGE);
         if self.entries.is_awaiting_statuses(link, &state.route.site) {
             return false;
         }

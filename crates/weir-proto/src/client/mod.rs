@@ -86,6 +86,8 @@ pub struct Client {
     unresolved_streams: Vec<StreamKey>,
     /// Relays and connectors to avoid, and until when.
     penalties: BTreeMap<Name, Instant>,
+    /// Sites that had no attached connector, and until when they are polled instead of built to.
+    offline_sites: BTreeMap<Name, Instant>,
     /// The reporter and the neighbor in the last teardown for a link between relays.
     last_failed_link: Option<(Name, Name)>,
     /// Sessions to look at in the next `advance`.
@@ -115,6 +117,7 @@ impl Client {
             requests: SecondaryMap::new(),
             unresolved_streams: Vec::new(),
             penalties: BTreeMap::new(),
+            offline_sites: BTreeMap::new(),
             last_failed_link: None,
             changed_sessions: Vec::new(),
             build_count: 0,
@@ -163,6 +166,7 @@ impl Client {
 
     fn run_tick(&mut self, now: Instant) {
         self.penalties.retain(|_, until| now < *until);
+        self.offline_sites.retain(|_, until| now < *until);
         self.statuses.remove_expired(crate::relay::get_uptime(now));
         self.changed_sessions.clear();
         let mut is_settled = self.maintain_entries(now);

@@ -8,6 +8,7 @@ use super::{Client, blame::FAILURE_PENALTY};
 use crate::{
     Instant,
     endpoint::{CircuitKey, SessionKey},
+    link::LinkId,
     time::Backoff,
     wire::{Reason, Teardown},
 };
@@ -22,6 +23,8 @@ const OVERLAP_RETRY_HOLD: Duration = Duration::from_secs(60);
 const SECOND_ENTRY_WAIT: Duration = Duration::from_secs(2);
 /// How long a new session tries a site that has no attached connector, which covers a connector's restart.
 const SITE_OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often such a site's statuses are requested while streams wait for it.
+const OFFLINE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How much longer than expected a hop may take before a second build races it.
 const STALL_MARGIN: Duration = Duration::from_millis(500);
 /// The same for an `Activate` that crosses the region of a silent relay.
@@ -52,9 +55,37 @@ impl Client {
             // The next relay to be dialed may overlap too.
             return self.sessions[key].backoff.postpone(now, SECOND_ENTRY_WAIT, &mut self.rng);
         }
+        if self.is_site_offline(now, key) {
+            return self.poll_offline_site(now, key, link);
+        }
         match self.start_build(now, key, link) {
             Ok(circuit) => self.sessions[key].spare = Some(circuit),
             Err(reason) => self.record_build_failure(now, key, &Teardown::new(reason)),
+        }
+    }
+
+    /// A session that has a connector never polls, because its streams have no round trip to spare.
+    fn is_site_offline(&self, now: Instant, key: SessionKey) -> bool {
+        let site = &self.sessions[key].route.site;
+        self.engine.sessions[key].peer.is_none()
+            && self.offline_sites.get(site).is_some_and(|&until| now < until)
+            && self.get_attached_connectors(site).next().is_none()
+    }
+
+    /// The record expires, so that a build and its timeout find an entry relay that withholds its answers.
+    pub(super) fn record_offline_site(&mut self, now: Instant, key: SessionKey) -> Reason {
+        self.offline_sites.insert(self.sessions[key].route.site.clone(), now + SITE_OFFLINE_TIMEOUT);
+        Reason::SiteOffline
+    }
+
+    /// Replaces a build that would cost the entry relay a handshake. All sessions to the site share the query.
+    fn poll_offline_site(&mut self, now: Instant, key: SessionKey, link: LinkId) {
+        let site = &self.sessions[key].route.site;
+        self.entries.request_statuses(now, link, site, OFFLINE_POLL_INTERVAL);
+        if !self.entries.is_awaiting_statuses(link, site) {
+            let reason = self.record_offline_site(now, key);
+            self.entries.record_build_failure(now, link);
+            self.record_build_failure(now, key, &Teardown::new(reason));
         }
     }
 

@@ -13,15 +13,14 @@ use crate::{
     wire::Gossip,
 };
 
-const STATUS_MAX_AGE: Duration = Duration::from_secs(30);
 const MAX_SITES_PER_QUERY: usize = 8;
 const UNREACHABLE_PENALTY: Duration = Duration::from_secs(5);
 
 impl Entries {
-    /// Asks the entry relay for the statuses of `site`, unless its last answer is recent.
-    pub fn request_statuses(&mut self, now: Instant, link: LinkId, site: &Name) {
+    /// Asks the entry relay for the statuses of `site`, unless its last answer is at most `max_age` old.
+    pub fn request_statuses(&mut self, now: Instant, link: LinkId, site: &Name, max_age: Duration) {
         if let Some(entry) = self.find_mut(link)
-            && entry.answered_sites.get(site).is_none_or(|&answered_at| now - answered_at > STATUS_MAX_AGE)
+            && entry.answered_sites.get(site).is_none_or(|&answered_at| now - answered_at > max_age)
             && entry.sent_query.as_ref().is_none_or(|(sites, _)| !sites.contains(site))
         {
             entry.next_query.get_or_insert_default().insert(site.clone());

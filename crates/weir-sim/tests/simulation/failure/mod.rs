@@ -6,7 +6,11 @@ mod timing;
 mod worldwide;
 
 use weir_directory::Role;
-use weir_proto::{endpoint::ReportKind, relay::Relay, wire::Outcome};
+use weir_proto::{
+    endpoint::ReportKind,
+    relay::Relay,
+    wire::{Outcome, Reason},
+};
 use weir_sim::{AccessLink, Direction, Failure, Fault, HostId, Simulation, Source, StreamHandle, StreamPlan, Topology};
 
 use crate::support::*;
@@ -210,6 +214,26 @@ fn new_streams_avoid_a_failed_replica() -> TestResult {
             create_fault(connector)
         );
     }
+    Ok(())
+}
+
+#[test]
+fn streams_to_an_offline_site_build_no_circuits_until_it_returns() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+    let connector = simulation.topology().select_hosts(Role::Connector)[0];
+    simulation.inject_fault(Fault::Crash(connector))?;
+    simulation.run_for(seconds(3))?;
+    for isolation_key in 0..50 {
+        simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::download(client, 0, 1000) });
+        simulation.run_for(millis(200))?;
+    }
+    assert_eq!(sum_over_relays(&simulation, |relay| relay.collect_statistics().created_circuit_count as usize), 1);
+    simulation.inject_fault(Fault::Recover(connector))?;
+    simulation.run_until_idle(seconds(3))?;
+    // The streams of the last second were still waiting when the connector returned.
+    let refusal = Some(Outcome::Refused(Reason::SiteOffline));
+    assert!(simulation.streams()[..37].iter().all(|stream| stream.ends().any(|end| end.outcome == refusal)));
+    assert!(simulation.streams()[45..].iter().all(|stream| stream.is_complete()));
     Ok(())
 }
 
