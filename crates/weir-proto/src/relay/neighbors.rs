@@ -215,7 +215,10 @@ impl Relay {
         let is_alternative = |link: &Link<_>| link.peer().name == *name && link.is_welcomed() && !link.is_overdue(now);
         neighbor.link =
             self.infrastructure_links.iter().copied().find(|&id| self.links.get(id).is_some_and(is_alternative));
-        if neighbor.link.is_none() && reason != CloseReason::Idle {
+        if neighbor.link.is_some() {
+            // Nothing is dialed while there is a link, so no later event would clear this.
+            neighbor.is_down = false;
+        } else if reason != CloseReason::Idle {
             neighbor.is_down = true;
             neighbor.backoff.record_failure(now, Duration::from_millis(100), Duration::from_secs(5), &mut self.rng);
         }
