@@ -181,7 +181,9 @@ impl Client {
         let entry = self.links.get(link).ok_or(Reason::NetworkUnavailable)?.peer().name.clone();
         let connector = match &self.engine.sessions[session].peer {
             Some(pinned) => pinned.clone(),
-            None => self.select_connector(now, session).ok_or_else(|| self.record_offline_site(now, session))?,
+            None => {
+                self.select_connector(now, session, &entry).ok_or_else(|| self.record_offline_site(now, session))?
+            }
         };
         let active = self.get_active_path(session).cloned();
         let is_interrupted = self.engine.sessions[session].interruption.is_some();
@@ -228,7 +230,7 @@ impl Client {
     }
 
     /// Spreads sessions over a site's replicas by spare capacity.
-    fn select_connector(&mut self, now: Instant, session: SessionKey) -> Option<Name> {
+    fn select_connector(&mut self, now: Instant, session: SessionKey, entry: &Name) -> Option<Name> {
         let state = &self.sessions[session];
         let first_stream = self.engine.sessions[session].streams.values().next();
         let service = first_stream.map(|&stream| &self.engine.streams[stream].service);
@@ -237,12 +239,14 @@ impl Client {
             if !state.excluded_connectors.contains(name) {
                 let is_unsuitable = service.is_some_and(|service| !self.is_connector_suitable(name, service));
                 let load_percent = self.statuses.get(name.as_str()).map_or(0, |status| status.load_percent);
-                candidates.push((self.is_penalized(now, name), is_unsuitable, load_percent, name.clone()));
+                let has_no_path = !self.statuses.iter().any(|it| it.name != *entry && has_connector(it, name));
+                let rank = (self.is_penalized(now, name), is_unsuitable, has_no_path);
+                candidates.push((rank, load_percent, name.clone()));
             }
         }
-        let best = candidates.into_iter().min_by_key(|&(is_penalized, is_unsuitable, load_percent, _)| {
-            (is_penalized, is_unsuitable, draw_load_cost(load_percent, &mut self.rng))
-        });
+        let best = candidates
+            .into_iter()
+            .min_by_key(|&(rank, load_percent, _)| (rank, draw_load_cost(load_percent, &mut self.rng)));
         best.map(|(.., name)| name)
     }
 

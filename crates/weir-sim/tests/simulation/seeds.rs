@@ -15,8 +15,10 @@ fn random_scenarios_keep_every_promise() {
 /// Each seed keeps its topology and workload when the protocol changes. `failure::timing` repeats the races themselves.
 #[test]
 fn scenarios_that_once_failed_keep_every_promise() -> TestResult {
-    let seeds =
-        [8937, 15884, 16928, 19477, 19610, 33677, 34228, 38178, 42675, 49387, 54542, 56010, 59200, 74164, 80858];
+    let seeds = [
+        8937, 15884, 16928, 19477, 19610, 33677, 34228, 38178, 41949, 42675, 49387, 54542, 56010, 59200, 70397, 74164,
+        80858,
+    ];
     seeds.into_iter().try_for_each(|seed| run_seed(seed).map(drop))
 }
 

@@ -3,7 +3,11 @@
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use weir_directory::Role;
-use weir_proto::{Instant, endpoint::ReportKind};
+use weir_proto::{
+    Instant,
+    endpoint::ReportKind,
+    wire::{Frame, Item, read_item},
+};
 use weir_sim::{
     AccessLink, Direction, Expectation, Failure, Fault, HostId, Interceptor, Simulation, Source, StreamHandle,
     StreamPlan, Topology,
@@ -194,6 +198,49 @@ fn a_slow_client_reaches_a_connector_that_is_attached_only_to_its_entry() -> Tes
 }
 
 /// The simulator fails a node that dials one relay more than 25 times in 10 s.
+#[test]
+fn a_client_chooses_the_replica_that_its_entry_has_a_path_to() -> TestResult {
+    for seed in 0..PHASE_COUNT {
+        let mut topology = create_regions(4, 2);
+        topology.add_connector(0, 0);
+        topology.connector_config.relay_count = 1;
+        let (mut simulation, client) = start_client(topology, AccessLink::NARROWBAND, seed)?;
+        simulation.run_for(seconds(3))?;
+        let handle = simulation.add_stream(StreamPlan::download(client, 0, 100));
+        simulation.run_until_closed(seconds(20))?;
+        assert!(simulation.get_stream(handle).is_complete(), "seed {seed}");
+        let site_offline_count = sum_over_relays(&simulation, |relay| {
+            relay.collect_statistics().destroyed_circuit_counts.get("site_offline").map_or(0, |&count| count as usize)
+        });
+        assert_eq!(site_offline_count, 0, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// Relays that dial each other at once have two links. A short pause closes only the one with circuits, and the redial
+/// then gets no answer.
+#[test]
+fn a_relay_counts_as_reachable_while_its_second_link_works() -> TestResult {
+    for phase in 0..4 * PHASE_COUNT {
+        let (mut simulation, client) = start_simulation(create_topology(3), phase.into())?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 100));
+        simulation.run_for(seconds(2) + PHASE_STEP * phase)?;
+        let (relay, restored_at) = (simulation.get_path(handle).unwrap()[1], simulation.now() + seconds(3));
+        simulation.inject_fault(Fault::Pause(relay))?;
+        simulation.schedule_fault(millis(2500), Fault::Recover(relay));
+        let mut lost_sockets = Vec::new();
+        simulation.interceptor = Some(Box::new(move |route, record| {
+            let is_welcome = matches!(read_item(&mut &mut *record.clone()), Ok(Item::Frame(Frame::Welcome { .. })));
+            lost_sockets.extend((is_welcome && route.now < restored_at).then_some(route.socket));
+            if lost_sockets.contains(&route.socket) { Vec::new() } else { vec![record] }
+        }));
+        simulation.run_for(seconds(15))?;
+        assert_eq!(sum_over_relays(&simulation, |it| it.collect_statistics().unreachable_relay_count), 0, "{phase}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_client_with_many_silent_links_does_not_flood_relays_with_dials() -> TestResult {
     for seed in 0..PHASE_COUNT {
