@@ -73,7 +73,20 @@ impl Client {
             self.interrupt_session(now, key, teardown, failed_at, timeout);
         } else if was_spare {
             self.entries.record_build_failure(now, state.link);
+            self.confirm_entry_failure(now, key, teardown);
             self.record_build_failure(now, key, teardown);
+        }
+    }
+
+    /// The loss of the only entry looks like an outage of the client's own network, and starts the roaming hold. That
+    /// ends if a relay soon says that it cannot reach the entry either, because the connector does not wait for roaming.
+    fn confirm_entry_failure(&mut self, now: Instant, key: SessionKey, teardown: &Teardown) {
+        if let Some(interruption) = &mut self.engine.sessions[key].interruption
+            && (interruption.cause.reason, teardown.reason) == (Reason::ClientLinkLost, Reason::RelayUnreachable)
+            && interruption.cause.neighbor == teardown.neighbor
+            && now < interruption.failed_at + RESUME_TIMEOUT
+        {
+            interruption.timeout = RESUME_TIMEOUT;
         }
     }
 

@@ -17,7 +17,7 @@ fn random_scenarios_keep_every_promise() {
 fn scenarios_that_once_failed_keep_every_promise() -> TestResult {
     let seeds = [
         8937, 15884, 16928, 19477, 19610, 33677, 34228, 38178, 41949, 42675, 49387, 54542, 56010, 59200, 70397, 74164,
-        80858,
+        80858, 187382, 229898, 473218,
     ];
     seeds.into_iter().try_for_each(|seed| run_seed(seed).map(drop))
 }

@@ -156,11 +156,16 @@ fn streams_resume_through_relays_that_have_just_returned() -> TestResult {
     Ok(())
 }
 
+fn has_client(simulation: &Simulation, relay: HostId) -> bool {
+    simulation.get_relay_workers(relay).any(|it| it.collect_statistics().client_link_count > 0)
+}
+
 fn find_second_entry(simulation: &Simulation, handle: StreamHandle) -> HostId {
-    let has_client =
-        |relay| simulation.get_relay_workers(relay).any(|it| it.collect_statistics().client_link_count > 0);
     let relays = simulation.topology().select_hosts(Role::Relay);
-    relays.into_iter().find(|&relay| has_client(relay) && relay != simulation.get_path(handle).unwrap()[0]).unwrap()
+    relays
+        .into_iter()
+        .find(|&relay| has_client(simulation, relay) && relay != simulation.get_path(handle).unwrap()[0])
+        .unwrap()
 }
 
 #[test]
@@ -178,6 +183,26 @@ fn an_entry_that_fails_just_after_the_first_open_is_reported_within_2800_ms() ->
         simulation.run_for(millis(2800))?;
         let end = simulation.get_stream(handle).client.as_ref().unwrap();
         assert_eq!(count_reports(end, ReportKind::Interrupted), 1, "phase {phase}");
+    }
+    Ok(())
+}
+
+/// Without a second entry, the crash first looks like an outage of the client's own network.
+#[test]
+fn a_stream_is_reset_within_5_seconds_when_its_only_entry_crashes_and_no_path_is_left() -> TestResult {
+    for seed in 0..PHASE_COUNT {
+        let (mut simulation, client) = start_simulation(create_topology(3), seed.into())?;
+        for relay in simulation.topology().select_hosts(Role::Relay) {
+            if !has_client(&simulation, relay) {
+                simulation.inject_fault(Fault::CutPair(client, relay))?;
+            }
+        }
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 100));
+        simulation.run_for(millis(300))?;
+        simulation.inject_fault(Fault::Crash(simulation.get_path(handle).unwrap()[0]))?;
+        simulation.schedule_fault(millis(100), Fault::Recover(client));
+        simulation.run_for(seconds(5))?;
+        assert_eq!(count_resets(&simulation), 2, "seed {seed}");
     }
     Ok(())
 }
