@@ -73,6 +73,27 @@ A `Destroy` for a client now waits for its link's next record or for its turn, u
 The longest round fell from 40–62 to 15–26 ms, and the worst second's added p99 from 90–128 to 40–48 ms, in three runs each
 with that log. The pauses did not change. What remains is the removal of about 8,000 circuits in one or two rounds.
 
+## A site that stays down
+
+A memory benchmark paused all connectors of a site, and the relays stayed at 125% of a core with nothing to forward. A build
+starts its first handshake beside the status query, to save a round trip. So each retry cost the entry a handshake only to learn
+that no connector was attached, about nine times per stream, and the backoff began again with the application's next attempt.
+
+| Option | Result |
+|---|---|
+| Refuse at once for some seconds after a refusal | Not built. A stream that is opened just before the connector returns would fail |
+| Keep the first hop and repeat the query | Not built. It still costs a handshake per session |
+| Remember the site for 2 s, and share one query every 250 ms among its sessions | Kept (`3745110`) |
+
+| 30,000 streams reconnecting, three alternating runs | Before | After |
+|---|---|---|
+| Mean relay CPU from 7 s after the fault | 123 to 125% | 22 to 25% |
+| Circuits built for nothing, per relay, in 16 s | 140,000 to 152,000 | 33,000 to 40,000 |
+| In the simulator, for 50 streams of one client | 459 | 1 |
+
+The remaining builds are probably those of the interrupted sessions in their 4.5 s. They do not poll, because a query before the
+handshake would cost a round trip that their streams do not have.
+
 ## Not built
 
 - **Removing a failed link's circuits over several rounds**, as the connector does. A circuit would then outlive one of its

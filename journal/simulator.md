@@ -85,6 +85,23 @@ and waited past 5 s for the answer to its `Activate`. The connector now
 [tells it](failure-detection.md#the-connector-tells-the-client). All 100,000 seeds pass at 3e94deb: 2.05 billion steps,
 291,468 faults and 595,251 streams.
 
+## Seeds that nobody had run
+
+**Wrong guess: 100,000 passing seeds meant that the rare faults were found.** The same 100,000 had been run after every fix, so the
+code was fitted to them. A change that only shifted the client's random draws (`3745110`) failed two, and seeds 100,000 to 499,999 then
+failed nine. Each fix has a scenario test that fails without it.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 70397 | Relays that dial each other at once have two links. After one link and a redial had failed, the other took over, but the neighbor stayed marked as down. Having a link, it was never dialed again | `3fbf5ed` |
+| 41949 | The client chose a replica that was attached only to its entry, although the other had a path | `ea53829` |
+| 187382, 229898, 238658, 440298, 473218 | The only entry crashed, which looks like roaming. With no other path, the client held streams that the connector had reset | `fab3373` |
+| 116928, 446446 | 128 kbit/s. The answer to `Activate` was still queued at the deadline | None |
+| 220454, 394330 | 128 kbit/s. The client dated a failure 1.5 s late, or waited 6.5 s for an answer after an unconfirmed one | None |
+
+The last four pull in opposite directions: a later deadline saves the first pair and adds to the second. They are the only
+failures of seeds 0 to 499,999 at `fab3373`.
+
 ## What the first runs missed
 
 These figures are from the first pacer. `congestion-control.md` has its replacement.
