@@ -94,6 +94,11 @@ that no connector was attached, about nine times per stream, and the backoff beg
 The remaining builds are probably those of the interrupted sessions in their 4.5 s. They do not poll, because a query before the
 handshake would cost a round trip that their streams do not have.
 
+**The first version refused streams up to 4.75 s after the connector had returned.** The independent check found this with a
+satellite client whose polled entry hung: 1,211 wrong refusals in 48 seeds, against 16 without polling. A poll did not ping its link, so
+the site's record expired, and the next build trusted the other entry's old answer. Either fix alone left 20, all within 0.3 s of the
+restart. Both are in: a poll pings, and a build to a site with no known connector always asks again.
+
 ## Not built
 
 - **Removing a failed link's circuits over several rounds**, as the connector does. A circuit would then outlive one of its

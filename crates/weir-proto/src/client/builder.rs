@@ -91,7 +91,10 @@ impl Client {
             CircuitState { session, link, path: None, stage, stage_started_at: now, is_draining: false, epoch: None },
         );
         self.build_count += 1;
-        self.entries.request_statuses(now, link, &self.sessions[session].route.site, STATUS_MAX_AGE);
+        // No stream is refused on an old answer.
+        let site = &self.sessions[session].route.site;
+        let max_age = if self.get_attached_connectors(site).next().is_none() { Duration::ZERO } else { STATUS_MAX_AGE };
+        self.entries.request_statuses(now, link, site, max_age);
         self.links.check_liveness(now, link);
         Ok(key)
     }

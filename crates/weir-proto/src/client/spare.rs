@@ -82,7 +82,9 @@ impl Client {
     fn poll_offline_site(&mut self, now: Instant, key: SessionKey, link: LinkId) {
         let site = &self.sessions[key].route.site;
         self.entries.request_statuses(now, link, site, OFFLINE_POLL_INTERVAL);
-        if !self.entries.is_awaiting_statuses(link, site) {
+        if self.entries.is_awaiting_statuses(link, site) {
+            self.links.check_liveness(now, link);
+        } else {
             let reason = self.record_offline_site(now, key);
             self.entries.record_build_failure(now, link);
             self.record_build_failure(now, key, &Teardown::new(reason));

@@ -222,7 +222,6 @@ fn a_slow_client_reaches_a_connector_that_is_attached_only_to_its_entry() -> Tes
     Ok(())
 }
 
-/// The simulator fails a node that dials one relay more than 25 times in 10 s.
 #[test]
 fn a_client_chooses_the_replica_that_its_entry_has_a_path_to() -> TestResult {
     for seed in 0..PHASE_COUNT {
@@ -266,6 +265,31 @@ fn a_relay_counts_as_reachable_while_its_second_link_works() -> TestResult {
     Ok(())
 }
 
+#[test]
+fn a_site_that_returns_is_found_although_the_polled_entry_hangs() -> TestResult {
+    for seed in 0..PHASE_COUNT {
+        let (mut simulation, client) = start_client(create_topology(6), AccessLink::SATELLITE, seed)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.run_for(seconds(5))?;
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        simulation.inject_fault(Fault::Crash(connector))?;
+        for index in 0..180 {
+            simulation
+                .add_stream(StreamPlan { start_delay: millis(100) * index, ..StreamPlan::download(client, 0, 10) });
+        }
+        simulation.run_for(seconds(9) + PHASE_STEP * seed)?;
+        let relays = simulation.topology().select_hosts(Role::Relay);
+        let entry = relays.iter().filter(|&&it| has_client(&simulation, it)).cycle().nth(seed as usize).unwrap();
+        simulation.inject_fault(Fault::Pause(*entry))?;
+        simulation.schedule_fault(millis(200), Fault::Recover(connector));
+        simulation.run_for(seconds(25))?;
+        // These opened at least 0.8 s after the connector's restart.
+        assert!(simulation.streams()[110..].iter().all(|stream| stream.is_complete()), "seed {seed}");
+    }
+    Ok(())
+}
+
+/// The simulator fails a node that dials one relay more than 25 times in 10 s.
 #[test]
 fn a_client_with_many_silent_links_does_not_flood_relays_with_dials() -> TestResult {
     for seed in 0..PHASE_COUNT {
