@@ -122,22 +122,33 @@ async fn confirmed_writes_survive_replica_and_database_failures() {
     }));
 }
 
+/// Only a replica that has seen the lost writes can notice the restoration. Another may renew until the first has merged.
 #[tokio::test(flavor = "multi_thread")]
 async fn running_replicas_notice_a_restored_database() {
-    let (network, database) = start_replicas().await;
-    let (mut relay, mut ada) = (network.add_node("relay-0").await, network.add_node("ada").await);
-    let token = network.invite("bo").await;
-    database.save_dump();
-    network.enroll(&token, "bo").await.unwrap();
-    network.run_admin("revoke ada").await.unwrap();
-    database.restore_dump();
+    for waits_for_replicas in [true, false] {
+        let (network, database) = start_replicas().await;
+        let (mut relay, mut ada) = (network.add_node("relay-0").await, network.add_node("ada").await);
+        let token = network.invite("bo").await;
+        database.save_dump();
+        network.enroll(&token, "bo").await.unwrap();
+        network.run_admin("revoke ada").await.unwrap();
+        if waits_for_replicas {
+            for index in 0..2 {
+                // Every write refreshes its replica's snapshot.
+                let context = create_context_for_replica(&network, index);
+                network.run_admin_as(&context, &format!("invite user-{index}")).await.unwrap();
+            }
+        }
+        database.restore_dump();
 
-    assert!(ada.renew_identity().await.is_err());
-    wait_until("the relay has the revocation", async || {
-        relay.synchronize_directory().await;
-        relay.admit_node(&ada) == Err(AdmissionError::Revoked)
-    })
-    .await;
-    assert_eq!(get_refusal(network.enroll(&token, "other").await), Refusal::TokenExpired);
-    assert_eq!(get_refusal(ada.renew_identity().await), AdmissionError::Revoked.into());
+        let renewal = ada.renew_identity().await;
+        assert!(renewal.is_err() || !waits_for_replicas);
+        wait_until("the relay has the revocation", async || {
+            relay.synchronize_directory().await;
+            relay.admit_node(&ada) == Err(AdmissionError::Revoked)
+        })
+        .await;
+        assert_eq!(get_refusal(network.enroll(&token, "other").await), Refusal::TokenExpired);
+        assert_eq!(get_refusal(ada.renew_identity().await), AdmissionError::Revoked.into());
+    }
 }
