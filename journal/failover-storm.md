@@ -97,7 +97,9 @@ handshake would cost a round trip that their streams do not have.
 **The first version refused streams up to 4.75 s after the connector had returned.** The independent check found this with a
 satellite client whose polled entry hung: 1,211 wrong refusals in 48 seeds, against 16 without polling. A poll did not ping its link, so
 the site's record expired, and the next build trusted the other entry's old answer. Either fix alone left 20, all within 0.3 s of the
-restart. Both are in: a poll pings, and a build to a site with no known connector always asks again.
+restart. Both are in: a poll pings, and a build to a site with no known connector uses no cached answer. It does accept
+the answer to a query in flight, so with other timings a satellite client was still refused up to 1.1 s after the restart.
+With 20 sessions at 128 kbit/s, wrong refusals fell from 715 to 27 and timeouts rose from 6 to 129, probably because the link was full.
 
 ## Not built
 

@@ -91,7 +91,7 @@ impl Client {
             CircuitState { session, link, path: None, stage, stage_started_at: now, is_draining: false, epoch: None },
         );
         self.build_count += 1;
-        // No stream is refused on an old answer.
+        // A refusal rests on a new query or on the one in flight, never on a cached answer.
         let site = &self.sessions[session].route.site;
         let max_age = if self.get_attached_connectors(site).next().is_none() { Duration::ZERO } else { STATUS_MAX_AGE };
         self.entries.request_statuses(now, link, site, max_age);
