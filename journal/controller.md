@@ -27,7 +27,7 @@ No quorum rule is complete, because a revocation may have reached only a minorit
 - **Nodes refuse a directory that lacks a revocation they hold.** Time-based versions made this necessary: the restored branch has the higher version, and a whole copy of it would otherwise be accepted.
 - **Branches are merged entry by entry.** The first idea was to stamp every entry of the merge with the new version, so that a delta from either branch applies. But then a second, newer report from the lost branch loses to those stamps, and a withdrawn policy stays in force. So only entries that a delta would miss are stamped, and the database remembers which version each merge absorbed. A property test uploads the lost versions in every order.
 
-Replicas that keep running through a restoration notice it when the database's counters fall, but only if they had seen the lost writes. A test assumed that both had, and failed once in a hundred runs. In three traced failures the second replica had not yet refreshed, and renewed a revoked identity a few milliseconds before the first merged its directory. Nothing in the restored database could tell it, so the documented procedure stops the controllers first. The test now covers both cases. The renewal slipped through in 7 of 720 runs, and the merge revoked it each time.
+Replicas that keep running through a restoration notice it when the database's counters fall below what they have seen. Its test failed once in a hundred runs: a revoked identity renewed. **Wrong guess: the test asked too much**, because the second replica had not seen the revocation. A second reader of the three traces saw that it had seen the lost write before that one, and would have noticed. But the first replica's recovery took two transactions, and the first raised the count again without the directory. Recovery is now one write. A replica that has seen no lost write still cannot notice, so the documented procedure stops the controllers first, and the merge revokes whatever was renewed meanwhile.
 
 Group ids are random for the same reason that versions are times: a restored counter would give a new group the id that old credentials carry. The database refuses any id that it has seen; a collision with a forgotten one has probability 2^-32 per pair.
 

@@ -11,7 +11,10 @@ use std::{
 use weir_directory::{Directory, KeyChain, Name, Scope, Update};
 use weir_enrollment::api::Refusal;
 
-use crate::{Controller, Error, controller::CONTROLLER_ACTOR, database::get_unsigned, records::expire_invitations};
+use crate::{
+    Controller, Error, controller::CONTROLLER_ACTOR, database::get_unsigned, records::expire_invitations,
+    transaction::Transaction,
+};
 
 /// A replica's own copy of the directory, which exposes a restored database even when no relay is up.
 const DIRECTORY_COPY_FILE: &str = "published-directory";
@@ -135,7 +138,10 @@ impl Controller {
 
     /// Makes the stored directory include everything in `other`, signing a new one only if neither includes the other.
     pub(crate) async fn merge_directory(&self, other: &Directory, source: &str) -> Result<(), Error> {
-        let mut transaction = self.begin_recovery_transaction(CONTROLLER_ACTOR).await?;
+        Self::commit_merge(self.begin_recovery_transaction(CONTROLLER_ACTOR).await?, other, source).await
+    }
+
+    async fn commit_merge(mut transaction: Transaction<'_>, other: &Directory, source: &str) -> Result<(), Error> {
         let mut merges = HashMap::new();
         for row in sqlx::query("SELECT * FROM merges").fetch_all(transaction.connection()).await? {
             merges.insert(get_unsigned(&row, "version")?, get_unsigned(&row, "merged_version")?);
@@ -174,14 +180,19 @@ impl Controller {
         let get_pending = |state: &CatchUp| Some((state.own_directory.clone()?, state.is_rollback, state.started_at));
         let pending = self.catch_up.borrow().as_ref().and_then(get_pending);
         let Some((directory, is_rollback, started_at)) = pending else { return Ok(()) };
-        if is_rollback {
+        let is_known = self.is_known_directory(directory.head().compute_digest()).await?;
+        if is_rollback || !is_known {
+            // One write, since any write can hide the fall of `write_count` from another replica.
             let mut transaction = self.begin_recovery_transaction(CONTROLLER_ACTOR).await?;
-            expire_invitations(transaction.connection(), MAX_VERSION).await?;
-            transaction.record_audit("recover", "", "the database lost writes");
-            transaction.commit().await?;
-        }
-        if !self.is_known_directory(directory.head().compute_digest()).await? {
-            self.merge_directory(&directory, "").await?;
+            if is_rollback {
+                expire_invitations(transaction.connection(), MAX_VERSION).await?;
+                transaction.record_audit("recover", "", "the database lost writes");
+            }
+            if is_known {
+                transaction.commit().await?;
+            } else {
+                Self::commit_merge(transaction, &directory, "").await?;
+            }
         }
         self.catch_up.send_modify(|state| {
             if let Some(state) = state.as_mut().filter(|state| state.started_at == started_at) {

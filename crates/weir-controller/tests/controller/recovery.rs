@@ -72,6 +72,7 @@ async fn late_reports_are_merged_with_what_was_signed_meanwhile() {
 
     network.restore_disk(Some("backup.db")).await;
     network.run_admin("skip-catch-up").await.unwrap();
+    ada.renew_identity().await.expect("no node has reported the revocation yet");
     network.run_admin("revoke bo").await.unwrap();
     connector.synchronize_directory().await;
     assert!(connector.directory.version() > second_late.directory.version(), "versions are not reused");

@@ -122,7 +122,22 @@ async fn confirmed_writes_survive_replica_and_database_failures() {
     }));
 }
 
-/// Only a replica that has seen the lost writes can notice the restoration. Another may renew until the first has merged.
+/// An earlier write would raise the count, and so hide the restoration from a replica that saw only one lost write.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_write_after_a_restoration_recovers_the_directory() {
+    let database = PostgreSql::start(reserve_address());
+    let network = Network::start_with(1, |config| config.database = Some(database.get_url())).await;
+    network.add_node("ada").await;
+    database.save_dump();
+    let (write_count, _) = database.query_counters();
+    network.run_admin("revoke ada").await.unwrap();
+    let (_, version) = database.query_counters();
+    database.restore_dump();
+    wait_until("the directory is recovered", async || database.query_counters().1 >= version).await;
+    assert_eq!(database.query_counters(), (write_count + 1, version));
+}
+
+/// A replica that has seen none of the lost writes cannot notice the restoration, and may renew until another has merged.
 #[tokio::test(flavor = "multi_thread")]
 async fn running_replicas_notice_a_restored_database() {
     for waits_for_replicas in [true, false] {
@@ -142,7 +157,11 @@ async fn running_replicas_notice_a_restored_database() {
         database.restore_dump();
 
         let renewal = ada.renew_identity().await;
-        assert!(renewal.is_err() || !waits_for_replicas);
+        if waits_for_replicas {
+            // A node tries the other replica after any refusal but a final one.
+            let refusal = get_refusal(renewal);
+            assert!(matches!(refusal, Refusal::CatchingUp { .. }) || refusal == AdmissionError::Revoked.into());
+        }
         wait_until("the relay has the revocation", async || {
             relay.synchronize_directory().await;
             relay.admit_node(&ada) == Err(AdmissionError::Revoked)

@@ -53,6 +53,15 @@ impl PostgreSql {
         );
     }
 
+    /// Returns the network's write count and directory version.
+    pub fn query_counters(&self) -> (u64, u64) {
+        let command = "--command=SELECT write_count, directory_version FROM network";
+        let output = self.get_output("psql", &["--no-align", "--tuples-only", command, &self.get_url()]);
+        let row = String::from_utf8(output.stdout).unwrap();
+        let (write_count, version) = row.trim().split_once('|').unwrap();
+        (write_count.parse().unwrap(), version.parse().unwrap())
+    }
+
     fn start_server(&self) {
         let options = format!("--options=-h {} -p {} -k ''", self.address.ip(), self.address.port());
         self.run_program("pg_ctl", &["start", "--pgdata=data", "--log=server.log", "--wait", &options]);
