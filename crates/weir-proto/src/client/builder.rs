@@ -254,8 +254,8 @@ impl Client {
     }
 
     pub(super) fn get_attached_connectors(&self, site: &Name) -> impl Iterator<Item = &Name> {
-        let connectors = self.directory.contents().connectors.iter().filter(move |(_, it)| it.site == *site);
-        connectors.map(|(name, _)| name).filter(|name| self.statuses.iter().any(|it| has_connector(it, name)))
+        let connectors = self.directory.mesh().get_connectors(site).iter();
+        connectors.filter(|name| self.statuses.iter().any(|it| has_connector(it, name)))
     }
 
     /// Whether the connector's own status leaves it a candidate for `service`.

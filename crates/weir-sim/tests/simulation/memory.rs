@@ -1,7 +1,5 @@
 //! Promise 3: a relay stays within its limits, and refuses circuits when full. Every step checks both limits.
 
-use std::time::Duration;
-
 use weir_directory::Role;
 use weir_proto::{
     endpoint::StreamId,
@@ -68,12 +66,12 @@ fn a_paused_clients_streams_survive_their_eviction() -> TestResult {
         for isolation_key in 0..128 {
             simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::download(client, 0, 300_000) });
         }
-        simulation.run_for(Duration::from_millis(1000 + pause_ms))?;
+        simulation.run_for(millis(1000 + pause_ms))?;
         simulation.inject_fault(Fault::Pause(client))?;
         // Only the report of the silence allows an eviction this early.
-        simulation.run_for(Duration::from_millis(4500))?;
+        simulation.run_for(millis(4500))?;
         eviction_count += count_memory_failures(&simulation)[1];
-        simulation.run_for(Duration::from_millis(7500))?;
+        simulation.run_for(millis(7500))?;
         simulation.inject_fault(Fault::Recover(client))?;
         simulation.run_until_idle(seconds(20))?;
         assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "pause_ms = {pause_ms}");
