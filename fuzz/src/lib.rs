@@ -2,7 +2,7 @@
 //! corpus from valid traffic in the current wire format. `docs/fuzzing.md` has the commands.
 
 mod input;
-#[path = "../../crates/weir-sim/tests/simulation/support/mod.rs"]
+#[path = "../../tools/weir-sim/tests/simulation/support/mod.rs"]
 #[expect(dead_code, reason = "the simulator's tests use the rest")]
 mod support;
 
