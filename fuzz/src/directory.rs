@@ -96,7 +96,7 @@ impl Network {
 
 fn create_status(identity: &Identity) -> Status {
     let [region_rtts, connector_rtts] = ["region-1", "connector-0"].map(|name| [(name.parse().unwrap(), 900)].into());
-    let body = StatusBody::Relay(RelayStatus { region_rtts, connector_rtts });
+    let body = StatusBody::Relay(RelayStatus { region_rtts, connector_rtts, ..RelayStatus::default() });
     Status { name: identity.name().clone(), sequence: 1, load_percent: 10, is_draining: false, body }
 }
 

@@ -6,6 +6,7 @@
 mod authority;
 mod credential;
 mod directory;
+pub mod health;
 mod keys;
 mod mesh;
 mod name;
@@ -22,7 +23,9 @@ pub use directory::{
 pub use keys::{KeyChain, NodeKeys, PublicKeys, Signature, SigningKey, VerifyingKey};
 pub use mesh::{Mesh, Placement};
 pub use name::{Name, NameError};
-pub use status::{ConnectorStatus, RelayStatus, SignedStatus, Status, StatusBody, StatusTable};
+pub use status::{
+    ConnectorStatus, Extensions, MAX_STATUS_SIZE, RelayStatus, SignedStatus, Status, StatusBody, StatusTable,
+};
 pub use store::{StateDirectory, StoreError, write_private_file};
 pub use table::Table;
 

@@ -4,9 +4,15 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Identity, Name, Role, Signature};
+use crate::{Directory, Identity, Name, Role, Signature, health::Impairment};
 
 const STATUS_CONTEXT: &str = "weir/1 status";
+/// The largest encoded status that a node signs or accepts.
+pub const MAX_STATUS_SIZE: usize = 32 << 10;
+
+/// Fields that later releases add, by tag. A node verifies and passes on those that it does not know, so that a new
+/// field needs no simultaneous upgrade.
+pub type Extensions = BTreeMap<u16, Vec<u8>>;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -31,11 +37,36 @@ pub struct RelayStatus {
     pub region_rtts: BTreeMap<Name, u32>,
     /// RTT in microseconds to each attached connector.
     pub connector_rtts: BTreeMap<Name, u32>,
+    /// What all paths through the relay suffer, as far as it can tell.
+    pub impairment: Impairment,
+    /// The worst of its links to relays and connectors. Healthy links are not listed.
+    pub degraded_links: BTreeMap<Name, Impairment>,
+    pub extensions: Extensions,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConnectorStatus {
     pub unhealthy_services: Vec<Name>,
+    pub extensions: Extensions,
+}
+
+impl Status {
+    pub fn count_encoded_bytes(&self) -> usize {
+        postcard::serialized_size(self).unwrap_or(usize::MAX)
+    }
+
+    /// Shortens the lists until the status fits `MAX_STATUS_SIZE`. They are hints, so part of one beats no status.
+    fn truncate_lists(&mut self) {
+        while self.count_encoded_bytes() > MAX_STATUS_SIZE {
+            let has_removed = match &mut self.body {
+                StatusBody::Relay(body) => body.connector_rtts.pop_last().is_some(),
+                StatusBody::Connector(body) => body.unhealthy_services.pop().is_some(),
+            };
+            if !has_removed {
+                return;
+            }
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +76,8 @@ pub struct SignedStatus {
 }
 
 impl SignedStatus {
-    pub fn new(identity: &Identity, status: Status) -> Self {
+    pub fn new(identity: &Identity, mut status: Status) -> Self {
+        status.truncate_lists();
         Self { signature: identity.keys.signing.sign(STATUS_CONTEXT, &status), status }
     }
 
@@ -55,7 +87,9 @@ impl SignedStatus {
             StatusBody::Connector(_) => Role::Connector,
         };
         directory.get_node(self.status.name.as_str()).is_some_and(|(role, keys)| {
-            role == expected_role && keys.signing.verify(STATUS_CONTEXT, &self.status, &self.signature)
+            role == expected_role
+                && self.status.count_encoded_bytes() <= MAX_STATUS_SIZE
+                && keys.signing.verify(STATUS_CONTEXT, &self.status, &self.signature)
         })
     }
 }

@@ -4,6 +4,7 @@
 //! is given records, the time and a seed, and is asked for records, actions and its next deadline. The real processes
 //! and the simulator run the same code. `docs/protocol.md` specifies what goes on the wire.
 
+pub mod allowance;
 pub mod budget;
 pub mod client;
 pub mod connector;

@@ -205,7 +205,7 @@ impl Connector {
     /// Signs a new status when something has changed, and sends the newest to each relay that lacks it.
     pub(super) fn publish_status(&mut self, now: Instant) {
         let unhealthy_services = self.services.unhealthy.iter().take(MAX_LISTED_SERVICES).cloned().collect();
-        let body = StatusBody::Connector(ConnectorStatus { unhealthy_services });
+        let body = StatusBody::Connector(ConnectorStatus { unhealthy_services, ..ConnectorStatus::default() });
         // Up to half the budget goes to initial windows that idle streams do not use, and that is no load.
         let load_percent = self.cpu_percent.max(self.engine.budget().used_percent().saturating_sub(50) * 2);
         let is_current = self.attachments.published.as_ref().is_some_and(|(published_at, signed)| {
