@@ -59,8 +59,11 @@ impl NodeLog {
         // Most lines of a connector's log are routine, and are not worth parsing.
         let is_break_event = |line: &str| {
             (line.contains("stream_interrupted") || line.contains("stream_re"))
-                && serde_json::from_str::<Value>(line)
-                    .is_ok_and(|value| BreakKind::deserialize(&value["event"]).is_ok())
+                && serde_json::from_str::<Value>(line).is_ok_and(|value| {
+                    // A connector refuses some opens before it has created a stream, and then logs no `stream_id`.
+                    BreakKind::deserialize(&value["event"])
+                        .is_ok_and(|kind| kind != BreakKind::Refused || value.get("stream_id").is_some())
+                })
         };
         let mut events: Vec<BreakEvent> = read_json_lines(path, is_break_event)?;
         // A refusal matters only as the end of an interruption.

@@ -209,7 +209,8 @@ fn node_log_skips_other_lines_and_rejects_incomplete_events() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let mut event = json!({"timestamp": "1970-01-01T00:00:10.000000Z", "event": "stream_reset", "stream_id": 7,
         "service": "ssh", "confirmed_offset": 3, "local_address": "127.0.0.1:1", "peer_address": null});
-    std::fs::write(&file, format!("plain text\n{{\"event\": \"link_up\"}}\n{event}\n")).unwrap();
+    let refusal = json!({"timestamp": "1970-01-01T00:00:09Z", "event": "stream_refused", "reason": "overloaded"});
+    std::fs::write(&file, format!("plain text\n{{\"event\": \"link_up\"}}\n{refusal}\n{event}\n")).unwrap();
     let events = NodeLog::load(file.path()).unwrap().events;
     assert_eq!((events.len(), events[0].event, events[0].timestamp), (1, BreakKind::Reset, create_time(10)));
 
