@@ -12,7 +12,10 @@ use weir_directory::{Directory, KeyChain, Name, Scope, Update};
 use weir_enrollment::api::Refusal;
 
 use crate::{
-    Controller, Error, controller::CONTROLLER_ACTOR, database::get_unsigned, records::expire_invitations,
+    Controller, Error,
+    controller::CONTROLLER_ACTOR,
+    database::get_unsigned,
+    records::{has_unrecorded_restoration, record_restoration},
     transaction::Transaction,
 };
 
@@ -68,7 +71,10 @@ impl Controller {
 
     /// Ends the catch-up if there is enough evidence. `heartbeat_count` is raised only by replicas that have caught up.
     pub(crate) async fn advance_catch_up(&self, heartbeat_count: u64) -> Result<(), Error> {
-        self.merge_own_directory().await?;
+        if self.catch_up.borrow().is_none() {
+            return Ok(());
+        }
+        self.recover_from_own_state().await?;
         let directory = &self.get_snapshot().directory;
         self.catch_up.send_if_modified(|state| {
             let Some(catch_up) = state.as_mut().filter(|catch_up| catch_up.own_directory.is_none()) else {
@@ -97,7 +103,7 @@ impl Controller {
 
     /// Ends the catch-up on an admin's word that the missing relays will not report.
     pub(crate) async fn skip_catch_up(&self, actor: &str) -> Result<(), Error> {
-        self.merge_own_directory().await?;
+        self.recover_from_own_state().await?;
         let mut transaction = self.begin_recovery_transaction(actor).await?;
         if let Err(state) = self.check_caught_up() {
             transaction.record_audit("skip-catch-up", "", state.to_string());
@@ -169,11 +175,21 @@ impl Controller {
         if directory.is_some() {
             tracing::warn!(event = "directory_recovered", source, version = other.version(), is_fork);
             transaction.record_audit("recover", source, format!("directory version {}", other.version()));
-            // The database has lost writes, so a token that looks unused may have been used.
-            expire_invitations(transaction.connection(), other.version()).await?;
+            transaction.record_restoration(other.version()).await?;
         }
         transaction.record_known_directory(other).await?;
         transaction.commit_directory(directory).await.map(drop)
+    }
+
+    async fn recover_from_own_state(&self) -> Result<(), Error> {
+        self.merge_own_directory().await?;
+        if has_unrecorded_restoration(&mut *self.database.pool.acquire().await?).await? {
+            let mut transaction = self.begin_recovery_transaction(CONTROLLER_ACTOR).await?;
+            transaction.record_restoration(0).await?;
+            transaction.record_audit("recover", "", "the database is a restored backup");
+            transaction.commit().await?;
+        }
+        Ok(())
     }
 
     async fn merge_own_directory(&self) -> Result<(), Error> {
@@ -185,7 +201,7 @@ impl Controller {
             // One write, since any write can hide the fall of `write_count` from another replica.
             let mut transaction = self.begin_recovery_transaction(CONTROLLER_ACTOR).await?;
             if is_rollback {
-                expire_invitations(transaction.connection(), MAX_VERSION).await?;
+                transaction.record_restoration(MAX_VERSION).await?;
                 transaction.record_audit("recover", "", "the database lost writes");
             }
             if is_known {
@@ -200,6 +216,13 @@ impl Controller {
             }
         });
         Ok(())
+    }
+}
+
+impl Transaction<'_> {
+    async fn record_restoration(&mut self, generation: u64) -> Result<(), Error> {
+        let now = self.now;
+        record_restoration(self.connection(), generation, now).await
     }
 }
 

@@ -86,7 +86,7 @@ impl Database {
             .map_err(Error::from_io("cannot create the backup"))?;
         let mut copy = prepare_sqlite_file(file.path())?.connect().await?;
         sqlx::query("VACUUM INTO $1").bind(file.path().to_string_lossy().as_ref()).execute(&self.pool).await?;
-        crate::records::expire_invitations(&mut copy, i64::MAX as u64).await?;
+        sqlx::query("UPDATE invitations SET expires_at = 0").execute(&mut copy).await?;
         sqlx::Connection::close(copy).await?;
         tokio::fs::read(file.path()).await.map_err(Error::from_io("cannot read the backup"))
     }

@@ -120,13 +120,17 @@ impl Controller {
 }
 
 impl Transaction<'_> {
-    /// Enrolls a new generation and revokes the older ones. A technician's first enrollment leaves the directory as is.
+    /// Enrolls a new generation and revokes the older ones. An enrollment that is known to be a technician's first
+    /// leaves the directory as is.
     pub fn start_generation(&mut self, subject: Subject, keys: PublicKeys, record: Option<&Record>) -> Enrollment {
         let name = &subject.name;
         let is_replacement = record.is_some_and(|record| record.enrollment.is_some())
             || self.contents().identities.get(name.as_str()).is_some();
-        if is_replacement {
-            let identity = IdentityOverride { minimum_generation: subject.generation, groups: None };
+        let invitation = record.and_then(|record| record.invitation.as_ref());
+        if is_replacement || self.restoration.is_recent(self.now) || invitation.is_some_and(|row| row.is_replacement) {
+            // With the groups, a restored database can tell a replaced laptop from a revoked one.
+            let groups = (subject.kind == Kind::Technician).then(|| subject.groups.clone());
+            let identity = IdentityOverride { minimum_generation: subject.generation, groups };
             self.contents_mut().identities.insert(name.clone(), identity);
         }
         self.set_node_keys(name, Some(keys));

@@ -17,6 +17,10 @@ pub enum Error {
     NoAdminCredential(PathBuf),
     #[error("{} already exists, and is not overwritten", .0.display())]
     FileExists(PathBuf),
+    #[error("nothing was changed; pass --yes to confirm the following\n{}", .0.trim_end())]
+    ConfirmationRequired(String),
+    #[error("not confirmed, so nothing was changed")]
+    Cancelled,
     #[error("the controller's reply does not match the request")]
     UnexpectedReply,
     #[error("invalid configuration: {0}")]

@@ -12,7 +12,7 @@ use weir_enrollment::api::Refusal;
 use crate::{
     Error,
     error::refuse_input,
-    records::{Kind, Record, Subject, load_record, load_records, save_enrollments, save_invitations},
+    records::{Kind, Record, Restoration, Subject, load_record, load_records, save_records},
     transaction::{Transaction, create_serial_number},
 };
 
@@ -22,6 +22,7 @@ pub const MAX_GROUP_COUNT: usize = 64;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invitee {
     pub name: Name,
+    /// With none, an invitation keeps the groups that the name has.
     pub groups: Vec<Name>,
     /// The line in the CSV file, for error messages.
     pub line: Option<u64>,
@@ -62,6 +63,8 @@ pub enum IdentityState {
     Enrolled,
     Expired,
     Revoked,
+    /// The name may have enrolled in the writes that a restoration lost. Its next renewal tells.
+    Unknown,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,18 +102,11 @@ impl Transaction<'_> {
 
     pub async fn set_groups(&mut self, name: &Name, group_names: &[Name]) -> Result<(), Error> {
         let record = load_record(self.connection(), name).await?;
-        if record.get_active_kind(self.contents()) != Some(Kind::Technician) {
+        if !is_active_technician(self.contents(), name, &record) {
             return Err(refuse_input(None, format!("{name:?} is not an invited or enrolled technician")).into());
         }
         let groups = resolve_groups(self.contents(), group_names, None)?;
-        if let Some(mut enrollment) = record.enrollment {
-            enrollment.subject.groups = groups.clone();
-            save_enrollments(self.connection(), &[enrollment]).await?;
-        }
-        if let Some(mut invitation) = record.invitation {
-            invitation.subject.groups = groups.clone();
-            save_invitations(self.connection(), &[invitation]).await?;
-        }
+        save_records(self.connection(), vec![record.with_groups(&groups)]).await?;
         let minimum_generation = self.contents().get_minimum_generation(name.as_str());
         self.contents_mut()
             .identities
@@ -121,7 +117,7 @@ impl Transaction<'_> {
 
     /// Revokes every credential and token of `names`. They are all in the directory, so relays preserve them.
     pub async fn revoke(&mut self, names: &[Name], allow_unknown: bool) -> Result<(), Error> {
-        let records = load_records(self.connection(), Some(names)).await?;
+        let (records, mut outdated) = (load_records(self.connection(), Some(names)).await?, Vec::new());
         for name in names {
             let is_known = records.contains_key(name)
                 || Kind::find_in_topology(self.contents(), name.as_str()).is_some()
@@ -132,11 +128,18 @@ impl Transaction<'_> {
                 );
             }
             let minimum_generation = self.create_generation(name, records.get(name));
+            // The directory forgets the groups, so the rows must have them for a later `invite --re-enroll`.
+            if let Some(record) = records.get(name)
+                && let Some(groups) = record.get_groups(self.contents().identities.get(name.as_str()))
+                && record.get_groups(None) != Some(groups)
+            {
+                outdated.push(record.clone().with_groups(groups));
+            }
             self.contents_mut().identities.insert(name.clone(), IdentityOverride { minimum_generation, groups: None });
             self.set_node_keys(name, None);
             self.record_audit("revoke", name.as_str(), "");
         }
-        Ok(())
+        save_records(self.connection(), outdated).await
     }
 
     /// Sets the keys of a relay or connector. It does nothing for any other name.
@@ -147,6 +150,12 @@ impl Transaction<'_> {
             self.contents_mut().connectors.insert(name.clone(), weir_directory::Connector { keys, ..connector });
         }
     }
+}
+
+/// Only the directory knows a technician whose rows a restoration lost. It has groups for no other kind of name.
+pub(crate) fn is_active_technician(contents: &Contents, name: &Name, record: &Record) -> bool {
+    let is_published = contents.identities.get(name.as_str()).is_some_and(|identity| identity.groups.is_some());
+    record.get_active_kind(contents).map_or(is_published, |kind| kind == Kind::Technician)
 }
 
 pub(crate) fn check_distinct(invitees: &[Invitee]) -> Result<(), Refusal> {
@@ -212,32 +221,39 @@ impl<'a> GroupNames<'a> {
 pub(crate) fn summarize_identities(
     mut records: BTreeMap<Name, Record>,
     contents: &Contents,
+    restoration: Restoration,
     now: UnixSeconds,
 ) -> Vec<IdentitySummary> {
     let relays = contents.relays.iter().map(|(name, relay)| (name, relay.keys));
     let nodes: HashMap<_, _> = relays.chain(contents.connectors.iter().map(|(name, node)| (name, node.keys))).collect();
-    for name in nodes.keys() {
-        records.entry((*name).clone()).or_default();
+    let regrouped = contents.identities.iter().filter(|(_, identity)| identity.groups.is_some());
+    for name in nodes.keys().copied().chain(regrouped.map(|(name, _)| name)) {
+        records.entry(name.clone()).or_default();
     }
     let group_names = GroupNames::new(contents);
     let summarize = |(name, record): (Name, Record)| {
-        let newest = record.get_newest_subject();
-        let kind = Kind::find_in_topology(contents, name.as_str()).or(newest.map(|subject| subject.kind))?;
+        let is_technician = is_active_technician(contents, &name, &record);
+        let kind = Kind::find_in_topology(contents, name.as_str())
+            .or(is_technician.then_some(Kind::Technician))
+            .or(record.get_newest_subject().map(|subject| subject.kind))?;
         let identity = contents.identities.get(name.as_str());
         let enrollment = record.enrollment.as_ref().filter(|enrollment| !enrollment.subject.is_revoked(contents));
         let invitation = record.invitation.as_ref().filter(|invitation| !invitation.subject.is_revoked(contents));
-        let (state, subject, expires_at) = match (enrollment, invitation) {
-            (Some(row), _) if kind == Kind::Admin => (IdentityState::Enrolled, Some(&row.subject), 0),
-            (Some(row), _) if row.expires_at > now => (IdentityState::Enrolled, Some(&row.subject), row.expires_at),
-            (Some(row), _) => (IdentityState::Expired, Some(&row.subject), row.expires_at),
-            _ if nodes.get(&name).is_some_and(Option::is_some) => (IdentityState::Enrolled, None, 0),
-            (_, Some(row)) if row.expires_at > now => (IdentityState::Invited, Some(&row.subject), row.expires_at),
-            (_, Some(row)) => (IdentityState::TokenExpired, Some(&row.subject), row.expires_at),
-            _ if identity.is_some() => (IdentityState::Revoked, None, 0),
-            _ => (IdentityState::NotInvited, None, 0),
+        let (state, expires_at) = match (enrollment, invitation) {
+            (Some(_), _) if kind == Kind::Admin => (IdentityState::Enrolled, 0),
+            (Some(row), _) if row.expires_at > now => (IdentityState::Enrolled, row.expires_at),
+            // A lost renewal may have replaced it.
+            (Some(_), _) if restoration.is_recent(now) => (IdentityState::Unknown, 0),
+            (Some(row), _) => (IdentityState::Expired, row.expires_at),
+            _ if nodes.get(&name).is_some_and(Option::is_some) => (IdentityState::Enrolled, 0),
+            (_, Some(row)) if row.expires_at > now => (IdentityState::Invited, row.expires_at),
+            (_, Some(row)) if !row.is_void() => (IdentityState::TokenExpired, row.expires_at),
+            _ if is_technician => (IdentityState::Unknown, 0),
+            (_, Some(_)) => (IdentityState::TokenExpired, 0),
+            _ if identity.is_some() => (IdentityState::Revoked, 0),
+            _ => (IdentityState::NotInvited, 0),
         };
-        let override_groups = identity.and_then(|identity| identity.groups.as_ref()).filter(|_| enrollment.is_some());
-        let groups = override_groups.or(subject.map(|subject| &subject.groups));
+        let groups = record.get_groups(identity).filter(|_| is_technician);
         Some(IdentitySummary {
             groups: groups.map(|groups| group_names.get_names(groups)).unwrap_or_default(),
             expires_at: (expires_at > 0).then_some(expires_at),

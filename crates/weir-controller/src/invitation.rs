@@ -8,13 +8,16 @@ use std::collections::{BTreeMap, HashSet};
 
 use rand::RngExt;
 use sqlx::Row;
-use weir_directory::{Name, UnixSeconds};
+use weir_directory::{Contents, GroupId, Name, UnixSeconds};
 use weir_enrollment::{Token, api::Refusal, get_unix_seconds};
 
 use crate::{
     Controller, Error,
     config::check_lifetime,
-    identities::{InviteReply, InviteRequest, Invitee, IssuedToken, check_distinct, join_names, resolve_invitee},
+    error::refuse_input,
+    identities::{
+        GroupNames, InviteReply, InviteRequest, Invitee, IssuedToken, check_distinct, join_names, resolve_invitee,
+    },
     records::{Invitation, Kind, Record, Subject, load_records, save_invitations},
     transaction::Transaction,
 };
@@ -36,7 +39,7 @@ impl Controller {
         let InviteRequest { invitees, lifetime, allow_reissue, allow_reenrollment } = request;
         let lifetime = lifetime.unwrap_or(self.config.token_lifetime);
         check_lifetime("the token lifetime", lifetime).map_err(Refusal::InvalidRequest)?;
-        self.validate_invitees(&invitees).await?;
+        self.validate_invitees(&invitees, allow_reenrollment).await?;
         let (request_id, expires_at) =
             (rand::rng().random_range(1..=i64::MAX), get_unix_seconds() + lifetime.as_secs());
         let terms = Terms { request_id, expires_at, allow_reissue, allow_reenrollment };
@@ -60,11 +63,22 @@ impl Controller {
         Ok(InviteReply { tokens: tokens.into_iter().flatten().collect(), skipped })
     }
 
-    async fn validate_invitees(&self, invitees: &[Invitee]) -> Result<(), Error> {
+    async fn validate_invitees(&self, invitees: &[Invitee], allow_reenrollment: bool) -> Result<(), Error> {
         check_distinct(invitees)?;
         let (admins, snapshot) = (self.load_admin_records().await?, self.get_snapshot());
+        let contents = snapshot.directory.contents();
+        let mut ungrouped = Vec::new();
         for invitee in invitees {
-            resolve_invitee(snapshot.directory.contents(), invitee, admins.get(&invitee.name))?;
+            let (kind, groups) = resolve_invitee(contents, invitee, admins.get(&invitee.name))?;
+            ungrouped.extend((allow_reenrollment && kind == Kind::Technician && groups.is_empty()).then_some(invitee));
+        }
+        let names: Vec<_> = ungrouped.iter().map(|invitee| invitee.name.clone()).collect();
+        let records = load_records(&mut *self.database.pool.acquire().await?, Some(&names)).await?;
+        for Invitee { name, line, .. } in ungrouped {
+            if find_groups(contents, name, records.get(name)).is_none() {
+                let message = format!("the groups of {name:?} are not known, so --re-enroll needs --group");
+                return Err(refuse_input(*line, message).into());
+            }
         }
         Ok(())
     }
@@ -90,9 +104,14 @@ impl Transaction<'_> {
         let unfinished_ids = rows.iter().map(|row| row.try_get(0)).collect::<Result<HashSet<i64>, _>>()?;
         let names: Vec<_> = batch.iter().map(|(_, invitee)| invitee.name.clone()).collect();
         let (records, mut invitations) = (load_records(self.connection(), Some(&names)).await?, Vec::new());
+        let base = self.base.clone();
+        let group_names = GroupNames::new(base.directory.contents());
         for &(index, invitee) in batch {
             let record = records.get(&invitee.name);
-            let subject = self.create_subject(invitee, record)?;
+            let mut subject = self.create_subject(invitee, record)?;
+            if subject.kind == Kind::Technician && subject.groups.is_empty() {
+                subject.groups = find_groups(self.contents(), &invitee.name, record).unwrap_or_default();
+            }
             let is_usable = |row: &Invitation| {
                 row.expires_at > self.now
                     && !row.subject.is_revoked(self.contents())
@@ -106,7 +125,9 @@ impl Transaction<'_> {
             if !is_allowed {
                 continue;
             }
-            let (Invitee { name, groups, .. }, kind) = (invitee.clone(), subject.kind);
+            let (name, groups, kind) = (invitee.name.clone(), group_names.get_names(&subject.groups), subject.kind);
+            let previous = record.and_then(|record| record.invitation.as_ref());
+            let is_replacement = allow_reenrollment || previous.is_some_and(|row| row.is_replacement);
             let token = Token {
                 name: name.clone(),
                 controllers: self.authority.controllers.clone(),
@@ -120,6 +141,7 @@ impl Transaction<'_> {
                 secret_hash: Token::hash_secret(&token.secret),
                 expires_at,
                 request_id,
+                is_replacement,
             });
         }
         save_invitations(self.connection(), &invitations).await
@@ -135,4 +157,8 @@ impl Transaction<'_> {
             record.enrollment.is_some() || record.get_active_kind(self.contents()).is_none()
         })
     }
+}
+
+fn find_groups(contents: &Contents, name: &Name, record: Option<&Record>) -> Option<Vec<GroupId>> {
+    record.unwrap_or(&Record::default()).get_groups(contents.identities.get(name.as_str())).map(<[_]>::to_vec)
 }

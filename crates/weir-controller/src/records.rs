@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use sqlx::{AnyConnection, Row, any::AnyRow};
-use weir_directory::{Contents, GroupId, Name, PublicKeys, Role, UnixSeconds, encode};
+use weir_directory::{Contents, GroupId, IdentityOverride, Name, PublicKeys, Role, UnixSeconds, encode};
 
 use crate::{
-    Error,
+    ControllerConfig, Error,
     database::{Query, get_encoded, get_unsigned, select_rows, upsert_rows},
 };
 
@@ -90,7 +90,20 @@ pub(crate) struct Invitation {
     pub secret_hash: [u8; 32],
     pub expires_at: UnixSeconds,
     pub request_id: i64,
+    /// Using the token revokes the name's older credentials, even if the database lists none.
+    pub is_replacement: bool,
 }
+
+impl Invitation {
+    /// The database was restored after the token was issued, so nobody knows whether it has been used.
+    pub fn is_void(&self) -> bool {
+        self.expires_at <= VOID_EXPIRY
+    }
+}
+
+/// A backup, or the documented statement after a restoration, sets every token's expiry to 0. A controller that has
+/// recorded that restoration raises it to this.
+const VOID_EXPIRY: UnixSeconds = 1;
 
 /// Everything that the database holds about one name.
 #[derive(Debug, Clone, Default)]
@@ -104,6 +117,26 @@ impl Record {
         let enrolled = self.enrollment.iter().map(|enrollment| &enrollment.subject);
         let invited = self.invitation.iter().map(|invitation| &invitation.subject);
         invited.chain(enrolled).max_by_key(|subject| subject.generation)
+    }
+
+    /// Returns the groups that the name has, or had when it was revoked. `published` is its entry in the directory, which
+    /// a restored database can lag.
+    pub fn get_groups<'a>(&'a self, published: Option<&'a IdentityOverride>) -> Option<&'a [GroupId]> {
+        let is_active = |subject: &&Subject| published.is_none_or(|it| subject.generation >= it.minimum_generation);
+        let enrolled = self.enrollment.as_ref().map(|row| &row.subject).filter(is_active);
+        let invited = self.invitation.as_ref().filter(|row| !row.is_void()).map(|row| &row.subject).filter(is_active);
+        if let (None, Some(subject)) = (enrolled, invited) {
+            return Some(&subject.groups);
+        }
+        let stored = enrolled.or(self.get_newest_subject()).map(|subject| &subject.groups[..]);
+        published.and_then(|it| it.groups.as_deref()).or(stored)
+    }
+
+    pub fn with_groups(mut self, groups: &[GroupId]) -> Self {
+        let enrolled = self.enrollment.iter_mut().map(|row| &mut row.subject);
+        let invited = self.invitation.iter_mut().map(|row| &mut row.subject);
+        enrolled.chain(invited).for_each(|subject| subject.groups = groups.to_vec());
+        self
     }
 
     /// Returns the kind of the enrollment or token, unless it is revoked.
@@ -149,6 +182,7 @@ pub(crate) async fn load_records(
             secret_hash,
             expires_at: get_unsigned(row, "expires_at")?,
             request_id: row.try_get("request_id")?,
+            is_replacement: get_unsigned(row, "is_replacement")? != 0,
         })
     };
     let mut records = BTreeMap::<Name, Record>::new();
@@ -167,6 +201,13 @@ pub(crate) async fn load_record(connection: &mut AnyConnection, name: &Name) -> 
     Ok(load_records(connection, Some(std::slice::from_ref(name))).await?.remove(name).unwrap_or_default())
 }
 
+pub(crate) async fn save_records(connection: &mut AnyConnection, records: Vec<Record>) -> Result<(), Error> {
+    let (enrollments, invitations): (Vec<_>, Vec<_>) =
+        records.into_iter().map(|it| (it.enrollment, it.invitation)).unzip();
+    save_enrollments(connection, &enrollments.into_iter().flatten().collect::<Vec<_>>()).await?;
+    save_invitations(connection, &invitations.into_iter().flatten().collect::<Vec<_>>()).await
+}
+
 pub(crate) async fn save_enrollments(connection: &mut AnyConnection, rows: &[Enrollment]) -> Result<(), Error> {
     let columns = ["name", "kind", "group_ids", "generation", "public_keys", "key_index", "expires_at"];
     upsert_rows(connection, "enrollments", &columns, rows, |query, row| {
@@ -180,18 +221,54 @@ pub(crate) async fn save_enrollments(connection: &mut AnyConnection, rows: &[Enr
 }
 
 pub(crate) async fn save_invitations(connection: &mut AnyConnection, rows: &[Invitation]) -> Result<(), Error> {
-    let columns = ["name", "kind", "group_ids", "generation", "secret_hash", "expires_at", "request_id"];
+    let columns =
+        ["name", "kind", "group_ids", "generation", "secret_hash", "expires_at", "request_id", "is_replacement"];
     upsert_rows(connection, "invitations", &columns, rows, |query, row| {
-        row.subject.bind_columns(query).bind(encode(&row.secret_hash)).bind(row.expires_at as i64).bind(row.request_id)
+        let query = row.subject.bind_columns(query).bind(encode(&row.secret_hash)).bind(row.expires_at as i64);
+        query.bind(row.request_id).bind(i64::from(row.is_replacement))
     })
     .await
 }
 
-/// Expires every token up to `generation`. A used token is not affected, since a retry does not check its expiry.
-pub(crate) async fn expire_invitations(connection: &mut AnyConnection, generation: u64) -> Result<(), Error> {
-    let statement = "UPDATE invitations SET expires_at = 0 WHERE generation <= $1 AND expires_at > 0";
-    sqlx::query(statement).bind(generation as i64).execute(connection).await?;
+/// The newest restoration of the database, which may have lost enrollments and renewals.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Restoration {
+    /// 0 if there has been none.
+    restored_at: UnixSeconds,
+    credential_lifetime: u64,
+}
+
+impl Restoration {
+    /// `network` is a row of the table of that name.
+    pub fn new(network: &AnyRow, config: &ControllerConfig) -> Result<Self, Error> {
+        let credential_lifetime = config.credential_lifetime.as_secs();
+        Ok(Self { restored_at: get_unsigned(network, "restored_at")?, credential_lifetime })
+    }
+
+    /// Returns whether a credential that the database has forgotten may still be valid.
+    pub fn is_recent(self, now: UnixSeconds) -> bool {
+        self.restored_at > 0 && now < self.restored_at + self.credential_lifetime
+    }
+}
+
+/// Records that the database has lost writes, and voids every token up to `generation`, which may have been used in
+/// them. A token that is listed as used is not affected, since a retry does not check its expiry.
+pub(crate) async fn record_restoration(
+    connection: &mut AnyConnection,
+    generation: u64,
+    now: UnixSeconds,
+) -> Result<(), Error> {
+    sqlx::query("UPDATE network SET restored_at = $1").bind(now as i64).execute(&mut *connection).await?;
+    let query = sqlx::query("UPDATE invitations SET expires_at = $1 WHERE generation <= $2 OR expires_at = 0");
+    query.bind(VOID_EXPIRY as i64).bind(generation as i64).execute(connection).await?;
     Ok(())
+}
+
+pub(crate) async fn has_unrecorded_restoration(connection: &mut AnyConnection) -> Result<bool, Error> {
+    Ok(sqlx::query("SELECT 1 FROM invitations WHERE expires_at = 0 LIMIT 1")
+        .fetch_optional(connection)
+        .await?
+        .is_some())
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use weir_enrollment::get_unix_seconds;
 use crate::{
     Controller, Error,
     controller::{Replica, Snapshot},
-    records::{AuditEntry, append_audit_entries},
+    records::{AuditEntry, Restoration, append_audit_entries},
 };
 
 /// Dropping it rolls everything back.
@@ -24,6 +24,7 @@ pub(crate) struct Transaction<'a> {
     pub base: Arc<Snapshot>,
     pub authority: Authority,
     pub now: UnixSeconds,
+    pub restoration: Restoration,
     actor: String,
     edited_contents: Option<Contents>,
     is_signature_required: bool,
@@ -51,7 +52,7 @@ impl Controller {
         let mut replica = self.replica.lock().await;
         let mut sql = self.database.pool.begin().await?;
         let statement = "UPDATE network SET write_count = write_count + 1, heartbeat_count = heartbeat_count + $1 \
-                         RETURNING write_count - 1 AS write_count, heartbeat_count, directory_version";
+                         RETURNING write_count - 1 AS write_count, heartbeat_count, directory_version, restored_at";
         let network = sqlx::query(statement).bind(i64::from(is_heartbeat)).fetch_one(&mut *sql).await?;
         self.synchronize_snapshot(&mut replica, &mut sql, &network).await?;
         let base = self.get_snapshot();
@@ -62,6 +63,7 @@ impl Controller {
             authority: base.authority.clone(),
             base,
             now: get_unix_seconds(),
+            restoration: Restoration::new(&network, &self.config)?,
             actor: actor.into(),
             edited_contents: None,
             is_signature_required: false,

@@ -9,7 +9,7 @@ pub use super::credential::AdminCertificate;
 pub use crate::{
     identities::{IdentityState, IdentitySummary, InviteReply, InviteRequest, Invitee, IssuedToken},
     records::{AuditEntry, Kind},
-    topology::Change,
+    topology::{Change, Loss},
 };
 
 /// [`AdminRequest`] to [`AdminResponse`], with an [`AdminCertificate`] as the authorization.
@@ -20,7 +20,7 @@ pub(crate) const ADMIN_TIMEOUT: Duration = Duration::from_secs(300);
 pub enum AdminRequest {
     GetStatus,
     SkipCatchUp,
-    Apply { topology: String, is_dry_run: bool },
+    Apply { topology: String, approval: Approval<Vec<Loss>> },
     GetTopology,
     Invite(InviteRequest),
     SetGroups { name: Name, groups: Vec<Name> },
@@ -31,6 +31,25 @@ pub enum AdminRequest {
     RotateKey,
     RetireKeys { allow_unrenewed: bool },
     Backup,
+}
+
+/// What an admin has agreed to. A request that would do anything else changes nothing, and its reply is a preview.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Approval<T> {
+    DryRun,
+    /// What an earlier preview showed. The network may have changed since.
+    Exactly(T),
+    Anything,
+}
+
+impl<T: PartialEq + Default> Approval<T> {
+    pub(crate) fn allows(&self, effects: &T) -> bool {
+        match self {
+            Self::DryRun => false,
+            Self::Exactly(approved) => effects == approved || *effects == T::default(),
+            Self::Anything => true,
+        }
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -44,7 +63,7 @@ pub struct AdminResponse {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum AdminReply {
     Done,
-    Changes(Vec<Change>),
+    Changes { changes: Vec<Change>, losses: Vec<Loss>, is_applied: bool },
     Topology(Vec<TopologyEntry>),
     Invited(InviteReply),
     Identities(Vec<IdentitySummary>),

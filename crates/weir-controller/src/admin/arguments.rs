@@ -33,9 +33,8 @@ pub enum AdminCommand {
     /// Make the network match a topology file, all or nothing
     Apply {
         file: PathBuf,
-        /// Print the changes without making them
-        #[arg(long)]
-        dry_run: bool,
+        #[command(flatten)]
+        approval: ApprovalArgs,
     },
     /// Show the regions, relays, sites, connectors, groups and services
     Topology,
@@ -90,6 +89,16 @@ pub enum AdminCommand {
     SkipCatchUp,
 }
 
+#[derive(Debug, Clone, Copy, Args)]
+pub struct ApprovalArgs {
+    /// Print the changes without making them
+    #[arg(long)]
+    pub dry_run: bool,
+    /// Do not ask for confirmation
+    #[arg(long, short)]
+    pub yes: bool,
+}
+
 #[derive(Debug, Clone, Args)]
 pub struct InviteArgs {
     #[arg(required_unless_present = "csv", conflicts_with = "csv")]
@@ -100,7 +109,7 @@ pub struct InviteArgs {
     /// The header of the CSV column that holds the names
     #[arg(long, value_name = "HEADER", requires = "csv")]
     pub name_column: Option<String>,
-    /// A group for every invitee; repeat it or separate groups with commas
+    /// A group for every invitee; repeat it or separate groups with commas [default: the groups that the name has]
     #[arg(long = "group", alias = "groups", value_name = "GROUP", value_delimiter = ',')]
     pub groups: Vec<Name>,
     /// How long the tokens are valid, such as 48h [default: controller.token_lifetime]

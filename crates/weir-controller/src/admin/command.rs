@@ -1,7 +1,7 @@
 //! Runs `weir admin` commands.
 
 use std::{
-    io::{self, Write},
+    io::{self, IsTerminal, Write},
     path::{Path, PathBuf},
 };
 
@@ -13,10 +13,12 @@ use weir_transport::Dialer;
 
 use super::{
     AdminArgs, AdminCommand, AdminCredential,
-    api::{AdminReply, AdminRequest, AdminResponse, InviteRequest, Invitee},
-    arguments::InviteArgs,
+    api::{AdminReply, AdminRequest, AdminResponse, Approval, InviteRequest, Invitee},
+    arguments::{ApprovalArgs, InviteArgs},
     csv_file::{format_tokens, parse_invitees},
-    output::{format_changes, format_json, format_rows, format_status, format_time},
+    output::{
+        format_change_count, format_changes, format_json, format_losses, format_rows, format_status, format_time,
+    },
 };
 use crate::{Controller, ControllerConfig, Error, error::refuse_input, identities::join_names};
 
@@ -60,7 +62,7 @@ impl Session<'_> {
     async fn execute_command(&self, command: AdminCommand) -> Result<String, Error> {
         let (request, confirmation) = match command {
             AdminCommand::Init { addresses, name } => return self.create_network(addresses, name).await,
-            AdminCommand::Apply { file, dry_run } => return self.apply_file(&file, dry_run).await,
+            AdminCommand::Apply { file, approval } => return self.apply_file(&file, approval).await,
             AdminCommand::Invite(args) => return self.invite(args).await,
             AdminCommand::AddAdmin { name, output, offline } => return self.add_admin(name, &output, offline).await,
             AdminCommand::Backup { file } => return self.save_backup(&file).await,
@@ -104,24 +106,25 @@ impl Session<'_> {
         Ok(self.confirm_file(&format!("Created the network. Back up {}.\nAdmin credential", key_path.display()), &path))
     }
 
-    async fn apply_file(&self, file: &Path, is_dry_run: bool) -> Result<String, Error> {
-        let response = self.send_request(AdminRequest::Apply { topology: read_text(file)?, is_dry_run }).await;
-        let AdminResponse { reply: AdminReply::Changes(changes), status, .. } = response.map_err(name_file(file))?
-        else {
-            return Err(Error::UnexpectedReply);
+    async fn apply_file(&self, file: &Path, args: ApprovalArgs) -> Result<String, Error> {
+        let (topology, mut approval) = (read_text(file)?, args.to_approval());
+        let (changes, losses, version) = loop {
+            let response = self.send_request(AdminRequest::Apply { topology: topology.clone(), approval }).await;
+            let AdminResponse { reply, status, .. } = response.map_err(name_file(file))?;
+            let AdminReply::Changes { changes, losses, is_applied } = reply else { return Err(Error::UnexpectedReply) };
+            if is_applied || args.dry_run {
+                break (changes, losses, status.directory_version);
+            }
+            request_confirmation(format_changes(&changes) + &format_losses(&losses))?;
+            approval = Approval::Exactly(losses);
         };
         if self.is_json {
-            let version = status.directory_version;
-            return Ok(format_json(
-                &json!({ "dry_run": is_dry_run, "directory_version": version, "changes": changes }),
-            ));
+            let reply =
+                json!({ "dry_run": args.dry_run, "directory_version": version, "changes": changes, "losses": losses });
+            return Ok(format_json(&reply));
         }
-        let summary = match (changes.len(), is_dry_run) {
-            (0, _) => "No changes.".into(),
-            (count, true) => format!("Changes: {count}. This is a dry run, so none was made."),
-            (count, false) => format!("Changes made: {count}."),
-        };
-        Ok(format!("{}{summary}\n", format_changes(&changes)))
+        let summary = format_change_count(changes.len(), args.dry_run);
+        Ok(format_changes(&changes) + &format_losses(&losses) + &summary)
     }
 
     async fn invite(&self, args: InviteArgs) -> Result<String, Error> {
@@ -227,6 +230,28 @@ impl Session<'_> {
             format!("{label}: {}\n", path.display())
         }
     }
+}
+
+impl ApprovalArgs {
+    /// Without a flag, the first request approves only what needs no confirmation.
+    fn to_approval<T: Default>(self) -> Approval<T> {
+        match self {
+            Self { dry_run: true, .. } => Approval::DryRun,
+            Self { yes: true, .. } => Approval::Anything,
+            _ => Approval::Exactly(T::default()),
+        }
+    }
+}
+
+/// Shows `preview` and waits for `yes`. Where nobody can answer, the error holds the preview.
+fn request_confirmation(preview: String) -> Result<(), Error> {
+    if !(io::stdin().is_terminal() && io::stderr().is_terminal()) {
+        return Err(Error::ConfirmationRequired(preview));
+    }
+    eprint!("{preview}Type `yes` to continue: ");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer).map_err(Error::from_io("cannot read the answer"))?;
+    if answer.trim().eq_ignore_ascii_case("yes") { Ok(()) } else { Err(Error::Cancelled) }
 }
 
 /// Decodes UTF-8, or UTF-16 after a byte order mark. Names are ASCII, so other encodings damage only ignored text.

@@ -25,6 +25,19 @@ struct Layout {
     group_columns: Vec<usize>,
 }
 
+impl Layout {
+    /// In a personnel export, `Name` is a surname or a full name. Returns the header that suggests this is one.
+    fn find_rival_column(&self) -> Option<&str> {
+        let is_rival = |title: String| {
+            let is_other_name =
+                title.ends_with("name") || title.contains("mail") || NAME_HEADERS.contains(&title.as_str());
+            is_other_name && title != "name"
+        };
+        let is_generic = normalize_header(&self.header[self.name_column]) == "name";
+        self.header.iter().find(|header| is_generic && is_rival(normalize_header(header)))
+    }
+}
+
 /// Every invitee also gets `common_groups`.
 pub(super) fn parse_invitees(
     text: &str,
@@ -36,6 +49,13 @@ pub(super) fn parse_invitees(
     let layout = find_layout(text, name_header)?;
     if layout.group_columns.is_empty() && common_groups.is_empty() {
         let message = "the header has no `groups` column; add one or pass --group";
+        return Err(refuse_input(find_line(text, layout.header.position()), message));
+    }
+    if let Some(other) = layout.find_rival_column().filter(|_| name_header.is_none()) {
+        let message = format!(
+            "beside {other:?}, the column {:?} may hold people's names; --name-column selects the column of identities",
+            &layout.header[layout.name_column]
+        );
         return Err(refuse_input(find_line(text, layout.header.position()), message));
     }
     let mut invitees = Vec::new();
@@ -158,6 +178,9 @@ mod tests {
             ("name,groups\nada,field\n,field\n", "line 3: invalid name \"\""),
             ("\nname,team\nada,field\n", "line 2: the header has no `groups` column"),
             ("ada,field\n", "line 1: expected a header"),
+            ("First name;Name;Groups\nAda;Lovelace;field\n", "line 1: beside \"First name\", the column \"Name\" may"),
+            ("Vorname;Name;E-Mail;Groups\nAda;Lovelace;ada@example.com;field\n", "line 1: beside \"Vorname\""),
+            ("Name,E-mail,Groups\nLovelace,ada@example.com,field\n", "line 1: beside \"E-mail\""),
         ] {
             let error = summarize_rows(text).unwrap_err();
             assert!(error.starts_with(expected), "{text:?}: {error}");

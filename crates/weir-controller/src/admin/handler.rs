@@ -12,7 +12,7 @@ use crate::{
     enrollment::check_enrollment,
     error::refuse_input,
     identities::summarize_identities,
-    records::{Enrollment, Record, load_audit_entries, load_record, load_records, save_enrollments},
+    records::{Enrollment, Record, Restoration, load_audit_entries, load_record, load_records, save_enrollments},
     topology::{Topology, describe_contents},
     transaction::Transaction,
 };
@@ -99,11 +99,13 @@ impl Controller {
                 let mut connection = self.database.pool.acquire().await?;
                 return Ok(AdminReply::Audit(load_audit_entries(&mut connection, name.as_ref(), limit).await?));
             }
-            AdminRequest::Apply { topology, is_dry_run } => {
+            AdminRequest::Apply { topology, approval } => {
                 let topology = Topology::parse(&topology)?;
                 let mut transaction = begin().await?;
-                let reply = AdminReply::Changes(transaction.apply_topology(&topology).await?);
-                if is_dry_run {
+                let losses = transaction.find_losses(&topology).await?;
+                let (changes, is_applied) = (transaction.apply_topology(&topology).await?, approval.allows(&losses));
+                let reply = AdminReply::Changes { changes, losses, is_applied };
+                if !is_applied {
                     return Ok(reply);
                 }
                 (transaction, reply)
@@ -152,8 +154,11 @@ impl Controller {
     }
 
     async fn list_identities(&self) -> Result<Vec<IdentitySummary>, Error> {
-        let records = load_records(&mut *self.database.pool.acquire().await?, None).await?;
-        Ok(summarize_identities(records, self.get_snapshot().directory.contents(), get_unix_seconds()))
+        let mut connection = self.database.pool.acquire().await?;
+        let network = sqlx::query("SELECT * FROM network").fetch_one(&mut *connection).await?;
+        let (records, restoration) =
+            (load_records(&mut connection, None).await?, Restoration::new(&network, &self.config)?);
+        Ok(summarize_identities(records, self.get_snapshot().directory.contents(), restoration, get_unix_seconds()))
     }
 
     async fn check_all_renewed(&self) -> Result<(), Error> {
@@ -161,7 +166,7 @@ impl Controller {
         let mut unrenewed = self.list_identities().await?;
         unrenewed.retain(|identity| {
             identity.kind != Kind::Admin
-                && identity.state == IdentityState::Enrolled
+                && matches!(identity.state, IdentityState::Enrolled | IdentityState::Unknown)
                 && identity.key_index != Some(newest_index)
         });
         let Some(example) = unrenewed.first() else { return Ok(()) };

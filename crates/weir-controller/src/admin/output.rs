@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::Serialize;
 use weir_directory::UnixSeconds;
 
-use super::api::{AuditEntry, Change, IdentitySummary, IssuedToken, NetworkStatus, TopologyEntry};
+use super::api::{AuditEntry, Change, IdentitySummary, IssuedToken, Loss, NetworkStatus, TopologyEntry};
 use crate::identities::join_names;
 
 pub(super) trait TableRow: Serialize {
@@ -61,6 +61,20 @@ pub(super) fn format_changes(changes: &[Change]) -> String {
         format!("{}{separator}{description}\n", subject.trim_end())
     };
     changes.iter().map(format_change).collect()
+}
+
+pub(super) fn format_losses(losses: &[Loss]) -> String {
+    let lines = losses.iter().map(|Loss { kind, name, description }| format!("! {kind} {name}: {description}\n"));
+    let heading = if losses.is_empty() { "" } else { "Applying the previous file again does not undo these:\n" };
+    heading.to_owned() + &lines.collect::<String>()
+}
+
+pub(super) fn format_change_count(count: usize, is_dry_run: bool) -> String {
+    match (count, is_dry_run) {
+        (0, _) => "No changes.\n".into(),
+        (count, true) => format!("Changes: {count}. This is a dry run, so none was made.\n"),
+        (count, false) => format!("Changes made: {count}.\n"),
+    }
 }
 
 impl TableRow for IdentitySummary {

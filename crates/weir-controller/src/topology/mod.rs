@@ -13,7 +13,7 @@ pub(crate) use file::{Topology, check_addresses};
 use crate::{
     Controller, Error,
     controller::LOCAL_ACTOR,
-    identities::{GroupNames, join_names},
+    identities::{GroupNames, is_active_technician, join_names},
     records::{Kind, load_records},
     transaction::Transaction,
 };
@@ -27,6 +27,14 @@ pub struct Change {
     pub name: String,
     pub before: Option<String>,
     pub after: Option<String>,
+}
+
+/// A removal that applying the previous file again would not undo.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    pub kind: String,
+    pub name: Name,
+    pub description: String,
 }
 
 impl Controller {
@@ -45,10 +53,7 @@ impl Transaction<'_> {
         let base = self.base.clone();
         let previous = base.directory.contents();
         self.check_node_names(topology).await?;
-        let node_names =
-            previous.relays.iter().map(|(name, _)| name).chain(previous.connectors.iter().map(|(name, _)| name));
-        let removed_nodes: Vec<_> = node_names.filter(|name| !topology.nodes.contains_key(*name)).cloned().collect();
-        self.revoke(&removed_nodes, false).await?;
+        self.revoke(&find_removed_nodes(previous, topology), false).await?;
 
         let mut groups = BTreeMap::new();
         for name in topology.groups.keys() {
@@ -74,6 +79,34 @@ impl Transaction<'_> {
             );
         }
         Ok(changes)
+    }
+
+    /// Describes what applying `topology` would destroy.
+    pub async fn find_losses(&mut self, topology: &Topology<'_>) -> Result<Vec<Loss>, Error> {
+        let base = self.base.clone();
+        let (contents, mut losses) = (base.directory.contents(), Vec::new());
+        let groups: Vec<_> = contents.groups.iter().filter(|(name, _)| !topology.groups.contains_key(*name)).collect();
+        let nodes = find_removed_nodes(contents, topology);
+        let records = load_records(self.connection(), groups.is_empty().then_some(&nodes[..])).await?;
+        let mut member_counts = BTreeMap::<GroupId, usize>::new();
+        for (name, record) in records.iter().filter(|(name, record)| is_active_technician(contents, name, record)) {
+            for id in record.get_groups(contents.identities.get(name.as_str())).unwrap_or_default() {
+                *member_counts.entry(*id).or_default() += 1;
+            }
+        }
+        // A group with no known member counts too, because a restored database may have forgotten its members.
+        for (name, id) in groups {
+            let description = format!("memberships deleted: {}", member_counts.get(id).unwrap_or(&0));
+            losses.push(Loss { kind: "group".into(), name: name.clone(), description });
+        }
+        for name in nodes {
+            let enrolled_kind = base.directory.get_node(name.as_str()).map(|(role, _)| Kind::from(role));
+            if let Some(kind) = enrolled_kind.or_else(|| records.get(&name)?.get_active_kind(contents)) {
+                let description = "revoked, and needs a new token to return".into();
+                losses.push(Loss { kind: kind.as_str().into(), name, description });
+            }
+        }
+        Ok(losses)
     }
 
     async fn check_node_names(&mut self, topology: &Topology<'_>) -> Result<(), Error> {
@@ -102,6 +135,11 @@ impl Transaction<'_> {
             }
         }
     }
+}
+
+fn find_removed_nodes(contents: &Contents, topology: &Topology<'_>) -> Vec<Name> {
+    let names = contents.relays.iter().map(|(name, _)| name).chain(contents.connectors.iter().map(|(name, _)| name));
+    names.filter(|name| !topology.nodes.contains_key(*name)).cloned().collect()
 }
 
 /// Enrolled relays and connectors keep their keys.

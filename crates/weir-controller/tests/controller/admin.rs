@@ -1,6 +1,10 @@
 use std::fs;
 
 use serde_json::json;
+use weir_controller::admin::{
+    AdminCredential,
+    api::{AdminReply, AdminRequest, Approval, Loss},
+};
 use weir_directory::AdmissionError;
 
 use crate::support::*;
@@ -68,6 +72,56 @@ async fn removed_groups_and_nodes_regain_nothing_when_added_again() {
     assert!(!relay.is_authorized(&ada, "tickets"));
     assert_eq!(relay.admit_node(&connector), Err(AdmissionError::Revoked));
     assert_eq!(relay.admit_node(&relay), Ok(()));
+}
+
+#[tokio::test]
+async fn apply_names_what_it_would_destroy_and_needs_confirmation() {
+    let network = Network::start().await;
+    let (mut relay, connector) = (network.add_node("relay-0").await, network.add_node("york-0").await);
+    let ada = network.add_node("ada --group field").await;
+    network.invite("bo --group field,ops").await;
+    let version = network.get_version().await;
+    let truncated = &TOPOLOGY[..TOPOLOGY.find("[[site]]").unwrap()];
+    for (text, expected) in [
+        (TOPOLOGY.replace("field", "sales"), "! group field: memberships deleted: 2"),
+        (truncated.into(), "! connector york-0: revoked"),
+    ] {
+        fs::write(network.get_path("edited.toml"), text).unwrap();
+        // The test's standard input may be a terminal, so this is the request that the command sends first.
+        let request = |approval| AdminRequest::Apply {
+            topology: fs::read_to_string(network.get_path("edited.toml")).unwrap(),
+            approval,
+        };
+        let credential = AdminCredential::load(&network.get_path("admin")).unwrap();
+        let other_loss = Loss { kind: "group".into(), name: "ops".parse().unwrap(), description: String::new() };
+        for approved in [Vec::new(), vec![other_loss]] {
+            let response = credential.send_request(&create_dialer(), &request(Approval::Exactly(approved))).await;
+            assert!(matches!(response.unwrap().reply, AdminReply::Changes { is_applied: false, .. }));
+        }
+        assert!(network.run_admin("apply @edited.toml --dry-run").await.unwrap().contains(expected), "{expected}");
+        assert_eq!(network.get_version().await, version);
+    }
+    relay.synchronize_directory().await;
+    assert!(relay.is_authorized(&ada, "tickets") && relay.admit_node(&connector).is_ok());
+}
+
+#[tokio::test]
+async fn invitation_without_groups_keeps_those_of_the_name() {
+    let network = Network::start().await;
+    network.invite("ada --group field").await;
+    let get_groups = async || network.query_admin("list technicians").await[0]["groups"].clone();
+    network.add_node("ada").await;
+    assert_eq!(get_groups().await, json!(["field"]));
+    network.run_admin("set-groups ada ops").await.unwrap();
+    for command in ["status", "revoke ada"] {
+        network.run_admin(command).await.unwrap();
+        let ada = network.add_node("ada --re-enroll").await;
+        let mut relay = network.add_node("relay-0 --re-enroll").await;
+        relay.synchronize_directory().await;
+        assert!(relay.is_authorized(&ada, "ssh"), "after {command}");
+        assert_eq!(get_groups().await, json!(["ops"]));
+    }
+    assert!(network.run_admin("invite bo --re-enroll").await.unwrap_err().contains("needs --group"));
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 use std::{fs, time::Duration};
 
+use serde_json::json;
 use weir_directory::{AdmissionError, Directory, DirectoryError, Scope};
 use weir_enrollment::api::Refusal;
 
@@ -55,6 +56,48 @@ async fn token_used_after_the_backup_cannot_be_used_again() {
     network.add_node("relay-0").await;
     ada.renew_identity().await.unwrap();
     assert_eq!(network.get_state("ada").await, "enrolled");
+}
+
+#[tokio::test]
+async fn list_claims_nothing_about_enrollments_that_a_restoration_may_have_lost() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    let token = network.invite("ada").await;
+    network.add_node("bo --group field").await;
+    network.run_admin("backup @backup.db").await.unwrap();
+    network.enroll(&token, "ada").await.unwrap();
+    network.add_node("bo --re-enroll --group ops").await;
+    relay.synchronize_directory().await;
+    network.restore_disk(Some("backup.db")).await;
+    relay.synchronize_directory().await;
+
+    assert_eq!([network.get_state("ada").await, network.get_state("bo").await], ["unknown"; 2]);
+    network.run_admin("revoke bo").await.unwrap();
+    assert_eq!(network.query_admin("invite bo --re-enroll").await["tokens"][0]["groups"], json!(["ops"]));
+}
+
+#[tokio::test]
+async fn enrollment_revokes_a_credential_that_a_restoration_lost() {
+    // A copy of the stopped controller's files is a restoration that nothing reveals.
+    for (is_backup, options) in [(true, ""), (true, " --re-enroll"), (false, " --re-enroll")] {
+        let mut network = Network::start().await;
+        let mut relay = network.add_node("relay-0").await;
+        if is_backup {
+            network.run_admin("backup @backup.db").await.unwrap();
+        } else {
+            network.stop_replica(0).await;
+            fs::copy(network.get_path("replica-0/controller.db"), network.get_path("backup.db")).unwrap();
+            network.start_replica(0).await;
+            relay.synchronize_directory().await;
+        }
+        let old = network.add_node("bo --group field").await;
+        network.restore_disk(Some("backup.db")).await;
+        relay.synchronize_directory().await;
+
+        let new = network.enroll(&network.invite(&format!("bo --group field{options}")).await, "new").await.unwrap();
+        relay.synchronize_directory().await;
+        assert_eq!([relay.admit_node(&old), relay.admit_node(&new)], [Err(AdmissionError::Revoked), Ok(())]);
+    }
 }
 
 #[tokio::test]

@@ -36,6 +36,19 @@ fn invalid_file_changes_nothing_and_the_error_names_the_line() {
 }
 
 #[test]
+fn destructive_file_is_applied_only_with_confirmation() {
+    let network = start_network(&["--relays=3"]);
+    let version = network.change_directory(&["status"]);
+    let text = fs::read_to_string(&network.topology).unwrap();
+    fs::write(&network.topology, text.replace("technicians", "renamed")).unwrap();
+    let mut command = network.get_node(CONTROLLER).create_command(&["admin", "apply"]);
+    let error = read_error(command.arg(&network.topology).stdin(Stdio::null()));
+    assert!(error.contains("--yes") && error.contains("group technicians: memberships deleted: 1"), "{error}");
+    assert_eq!(network.change_directory(&["status"]), version);
+    assert!(read_output(command.arg("--yes")).contains("Changes made"));
+}
+
+#[test]
 fn bulk_invitation_does_not_delay_a_revocation_and_can_be_repeated_after_a_crash() {
     let mut network = start_network(&["--relays=3"]);
     let mut stream = network.open_echo_stream(0);

@@ -181,7 +181,7 @@ impl Network {
 
     pub async fn apply_topology(&self, text: &str) -> Result<String, String> {
         fs::write(self.get_path("network.toml"), text).unwrap();
-        self.run_admin("apply @network.toml").await
+        self.run_admin("apply @network.toml --yes").await
     }
 
     pub async fn get_version(&self) -> u64 {
