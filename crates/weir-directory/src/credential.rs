@@ -73,6 +73,8 @@ pub enum AdmissionError {
     NotListed,
     #[error("the verifier's directory has expired")]
     DirectoryExpired,
+    #[error("this node and the relay use different protocol versions; upgrade the older of the two")]
+    UnsupportedVersion,
 }
 
 impl SignedCredential {

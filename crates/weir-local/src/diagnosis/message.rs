@@ -91,6 +91,11 @@ impl Diagnosis {
                 "directory_expired",
                 "The relays' directory has expired, so they admit nobody; ask your administrator to check the controller.",
             ),
+            AdmissionError::UnsupportedVersion => Self::new(
+                Reason::Refused(error).code(),
+                "This client and the relays use different protocol versions; upgrade Weir, or if this is the latest \
+                 release, ask your administrator to upgrade the relays.",
+            ),
             _ => Self::new("credential_refused", format!("The relays refuse this client ({error}); {ENROLL}.")),
         }
     }

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use weir_directory::AdmissionError;
+
 use super::{Connection, Link, Slot, credit::Urgency, get_circuit};
 use crate::{
     Instant,
     handshake::{MAX_REPLY_SIZE, MAX_REQUEST_SIZE},
     wire::{
         CircuitId, CloseReason, Frame, Gossip, Item, Lane, Notice, Payload, Purpose, RunHeader, Teardown, Violation,
+        decode_prefix,
     },
 };
 
@@ -77,7 +80,11 @@ impl<T: Copy> Link<T> {
     ) -> Result<Option<Incoming<'a, T>>, Failure> {
         match (item, connection) {
             (Item::Run(header, payloads), _) => Ok(self.handle_run(now, connection, header, payloads)?),
-            (Item::Frame(Frame::Padding), _) => Ok(None),
+            (Item::Frame(Frame::Padding | Frame::Unknown), _) => Ok(None),
+            // Like a refused credential, this lasts until the node's user acts.
+            (Item::Frame(Frame::Close(CloseReason::UnsupportedVersion)), _) => {
+                Err(Failure::Remote(CloseReason::Refused(AdmissionError::UnsupportedVersion)))
+            }
             (Item::Frame(Frame::Close(reason)), _) => Err(Failure::Remote(reason)),
             (Item::Frame(frame), Connection::Interactive) => self.handle_frame(now, frame),
             (Item::Frame(_), Connection::Bulk) => Err(Violation::UnexpectedFrame.into()),
@@ -177,7 +184,9 @@ impl<T: Copy> Link<T> {
             }
             Frame::BulkMoved => self.bulk_connection.has_peer_moved = true,
             Frame::Gossip { is_last, fragment } => return Ok(self.append_gossip(is_last, fragment)?),
-            Frame::Welcome { .. } | Frame::Close(_) | Frame::Padding => return Err(Violation::UnexpectedFrame.into()),
+            Frame::Welcome { .. } | Frame::Close(_) | Frame::Padding | Frame::Unknown => {
+                return Err(Violation::UnexpectedFrame.into());
+            }
         }
         Ok(None)
     }
@@ -219,7 +228,7 @@ impl<T: Copy> Link<T> {
         if !is_last {
             return Ok(None);
         }
-        let gossip = weir_directory::decode(&std::mem::take(&mut self.incoming_gossip));
+        let gossip = decode_prefix(&std::mem::take(&mut self.incoming_gossip));
         gossip.map(|gossip| Some(Incoming::Gossip(gossip))).ok_or(Violation::InvalidGossip)
     }
 }

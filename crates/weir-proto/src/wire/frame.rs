@@ -6,11 +6,15 @@ use serde::{Deserialize, Serialize};
 use weir_directory::{GroupId, Name, SignedCredential, SignedStatus, Update};
 
 use super::{
-    CELL_SIZE, CircuitId, CloseReason, Lane, Payload, RUN_HEADER_SIZE, RunHeader, Teardown, Violation, run::RUN_BIT,
+    CELL_SIZE, CircuitId, CloseReason, Lane, Payload, RUN_HEADER_SIZE, RunHeader, Teardown, Violation, decode_prefix,
+    run::RUN_BIT,
 };
 
 /// The largest TLS plaintext.
 pub const MAX_RECORD_SIZE: usize = 16384;
+/// The variant indexes of the frames that end with an enumeration which a later release may extend.
+const CLOSE_INDEX: u8 = 1;
+const NOTICE_INDEX: u8 = 12;
 
 /// The dialer's first record on a connection, after one byte that holds the protocol version.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +39,7 @@ impl Hello {
     pub fn decode(record: &[u8]) -> Result<Self, CloseReason> {
         match record.split_first() {
             Some((&super::PROTOCOL_VERSION, rest)) => {
-                weir_directory::decode(rest).ok_or(CloseReason::Protocol(Violation::MalformedFrame))
+                decode_prefix(rest).ok_or(CloseReason::Protocol(Violation::MalformedFrame))
             }
             _ => Err(CloseReason::UnsupportedVersion),
         }
@@ -118,9 +122,20 @@ pub enum Frame<'a> {
         #[serde(serialize_with = "super::serialize_bytes")]
         fragment: &'a [u8],
     },
+    /// A frame or notice of a later release. It is never sent, and new variants go above it.
+    #[serde(other)]
+    Unknown,
 }
 
-impl Frame<'_> {
+impl<'a> Frame<'a> {
+    pub(super) fn decode(bytes: &'a [u8]) -> Option<Self> {
+        decode_prefix(bytes).or(match *bytes {
+            [CLOSE_INDEX, _, ..] => Some(Self::Close(CloseReason::Unknown)),
+            [NOTICE_INDEX, _, _, ..] => Some(Self::Unknown),
+            _ => None,
+        })
+    }
+
     /// Encodes a record that holds only this frame.
     pub fn encode_record(&self) -> Vec<u8> {
         let mut record = vec![0; MAX_RECORD_SIZE];
@@ -173,7 +188,7 @@ pub fn read_item<'a>(record: &mut &'a mut [u8]) -> Result<Item<'a>, Violation> {
     let (frame, rest) =
         rest.split_at_mut_checked(u16::from_be_bytes(*length).into()).ok_or(Violation::MalformedFrame)?;
     *record = rest;
-    weir_directory::decode(frame).map(Item::Frame).ok_or(Violation::MalformedFrame)
+    Frame::decode(frame).map(Item::Frame).ok_or(Violation::MalformedFrame)
 }
 
 /// Appends items to the plaintext of one record.

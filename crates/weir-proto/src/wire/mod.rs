@@ -1,4 +1,6 @@
 //! Wire formats. Variant and field order is the encoding, so only append, and keep `docs/protocol.md` in step.
+//!
+//! A decoder skips what a later release has appended, so such additions need no new [`PROTOCOL_VERSION`].
 
 mod cell;
 mod frame;
@@ -14,7 +16,12 @@ pub use message::{BodyWriter, Introduction, Message, read_message};
 pub use reason::{CloseReason, Outcome, Reason, Teardown, Violation};
 pub use run::{MAX_RUN_LENGTH, RUN_HEADER_SIZE, RunHeader};
 
-pub const PROTOCOL_VERSION: u8 = 1;
+pub const PROTOCOL_VERSION: u8 = 2;
+
+/// Decodes the fields that this release knows, and ignores any bytes after them.
+pub fn decode_prefix<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+    postcard::take_from_bytes(bytes).ok().map(|(value, _)| value)
+}
 
 /// Serializes a borrowed slice as a length and its bytes in one copy.
 fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {

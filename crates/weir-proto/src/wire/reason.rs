@@ -2,7 +2,7 @@
 
 use std::{fmt, time::Duration};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use weir_directory::{AdmissionError, Name};
 
 /// A way in which a peer broke the protocol.
@@ -47,7 +47,8 @@ pub enum CloseReason {
     Replaced,
     #[error("protocol violation: {0}")]
     Protocol(Violation),
-    #[error("the protocol version is not supported")]
+    /// `Frame::Close` with this reason has the same encoding in every protocol version.
+    #[error("the peer uses another protocol version; upgrade the older of the two nodes")]
     UnsupportedVersion,
     #[error("the peer is silent")]
     Silent,
@@ -55,11 +56,16 @@ pub enum CloseReason {
     ConnectionLost,
     #[error("the node is shutting down")]
     Shutdown,
+    #[error("the peer gave a reason that only a later release of Weir knows")]
+    Unknown,
 }
 
 /// Why a circuit is destroyed, or a stream is interrupted, refused or reset.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(remote = "Self")]
 pub enum Reason {
+    #[error("a reason that only a later release of Weir knows")]
+    Unknown,
     #[error("the circuit is no longer needed")]
     Finished,
     #[error("a link between relays failed")]
@@ -114,6 +120,7 @@ impl Reason {
     /// The stable name that logs and metrics use.
     pub fn code(self) -> &'static str {
         match self {
+            Self::Unknown => "unknown",
             Self::Finished => "finished",
             Self::RelayLinkLost => "relay_link_lost",
             Self::ClientLinkLost => "client_link_lost",
@@ -129,6 +136,7 @@ impl Reason {
             Self::IntegrityFailure => "integrity_failure",
             Self::Protocol(_) => "protocol_violation",
             Self::Refused(AdmissionError::Revoked) => "revoked",
+            Self::Refused(AdmissionError::UnsupportedVersion) => "upgrade_required",
             Self::Refused(_) => "credential_refused",
             Self::Timeout => "timeout",
             Self::UnknownService => "unknown_service",
@@ -140,6 +148,23 @@ impl Reason {
             Self::ApplicationReset => "application_reset",
             Self::StreamUnknown => "stream_unknown",
         }
+    }
+}
+
+/// The derived encoding of a [`Reason`]. On the wire it follows its length, so that an unknown one can be skipped.
+#[derive(Serialize, Deserialize)]
+struct UnprefixedReason(#[serde(with = "Reason")] Reason);
+
+impl Serialize for Reason {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&weir_directory::encode(&UnprefixedReason(*self)))
+    }
+}
+
+impl<'de> Deserialize<'de> for Reason {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        Ok(super::decode_prefix(bytes).map_or(Self::Unknown, |UnprefixedReason(reason)| reason))
     }
 }
 

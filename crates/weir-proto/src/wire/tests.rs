@@ -1,7 +1,7 @@
 //! Property tests: every decoder survives any input, and reads back what was written.
 
 use proptest::{collection::vec, prelude::*};
-use weir_directory::{SignedCredential, SignedStatus, Update, decode, encode};
+use weir_directory::{AdmissionError, SignedCredential, SignedStatus, Update, decode, encode};
 
 use super::*;
 use crate::{
@@ -28,7 +28,7 @@ proptest! {
 
     #[test]
     fn a_decoded_frame_is_written_and_read_back(bytes in generate_bytes(40)) {
-        for frame in (0..=bytes.len()).filter_map(|length| decode::<Frame>(&bytes[..length])) {
+        for frame in (0..=bytes.len()).filter_map(|length| Frame::decode(&bytes[..length])) {
             let mut record = frame.encode_record();
             let item = read_item(&mut record.as_mut_slice());
             prop_assert!(matches!(item, Ok(Item::Frame(read)) if read == frame));
@@ -133,6 +133,45 @@ proptest! {
             prop_assert!(initiator.finish(&corrupt(&reply)[index]).is_err());
         }
     }
+}
+
+#[test]
+fn a_frame_of_a_later_release_is_skipped_or_mapped() {
+    let notice = Frame::Notice { circuit: CircuitId(3), notice: Notice::ClientSilent };
+    let refusal = Frame::Close(CloseReason::Refused(AdmissionError::Revoked));
+    let replace_last_byte = |frame: &Frame<'_>| {
+        let bytes = encode(frame);
+        [&bytes[..bytes.len() - 1], &[99, 1, 2, 3]].concat()
+    };
+    for (bytes, expected) in [
+        (vec![99, 1, 2, 3], Frame::Unknown),
+        (vec![0x80, 1], Frame::Unknown),
+        ([encode(&notice), vec![1, 2, 3]].concat(), notice.clone()),
+        (replace_last_byte(&notice), Frame::Unknown),
+        (replace_last_byte(&refusal), Frame::Close(CloseReason::Unknown)),
+        (replace_last_byte(&Frame::Close(CloseReason::Idle)), Frame::Close(CloseReason::Unknown)),
+    ] {
+        let mut record = [&(bytes.len() as u16).to_be_bytes()[..], &bytes, &Frame::Padding.encode_record()].concat();
+        let mut rest = record.as_mut_slice();
+        assert!(matches!(read_item(&mut rest), Ok(Item::Frame(frame)) if frame == expected), "{bytes:?}");
+        assert!(matches!(read_item(&mut rest), Ok(Item::Frame(Frame::Padding))), "{bytes:?}");
+    }
+}
+
+#[test]
+fn the_fields_after_an_unknown_reason_are_read() {
+    let teardown = Teardown { retry_after_ms: 500, ..Teardown::reported_by(Reason::Busy, &"relay".parse().unwrap()) };
+    let other_fields = encode(&teardown).split_off(encode(&teardown.reason).len());
+    let violation_index = encode(&Reason::Protocol(Violation::MalformedFrame))[1];
+    for reason in [&[99u8][..], &[99, 1, 2, 3], &[violation_index, 99]] {
+        let expected = Teardown { reason: Reason::Unknown, ..teardown.clone() };
+        assert_eq!(decode(&[encode(reason), other_fields.clone()].concat()), Some(expected), "{reason:?}");
+    }
+}
+
+#[test]
+fn the_refusal_of_a_version_has_the_encoding_of_version_1() {
+    assert_eq!(Frame::Close(CloseReason::UnsupportedVersion).encode_record(), [0, 2, 1, 5]);
 }
 
 #[test]

@@ -34,7 +34,7 @@ fn a_malformed_or_over_credit_link_is_closed() -> TestResult {
         |id| Frame::Create { circuit: CircuitId(id), hop_index: 0, is_urgent: true, handshake: &[] }.encode_record();
     let cases = [
         (vec![vec![0x80; 100]], Violation::MalformedFrame),
-        (vec![vec![0, 1, 0x7f]], Violation::MalformedFrame),
+        (vec![vec![0, 1, 2]], Violation::MalformedFrame),
         (vec![create(2)], Violation::InvalidCircuitId),
         (vec![create(5), create(5)], Violation::InvalidCircuitId),
         (vec![Frame::Returned { total: 1 << 20 }.encode_record()], Violation::LinkCreditExceeded),
