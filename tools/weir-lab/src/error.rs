@@ -12,6 +12,8 @@ pub enum Error {
     Tool { program: String, input: String, stderr: String },
     #[error("invalid argument: {0}")]
     InvalidArgument(String),
+    #[error(transparent)]
+    InvalidLink(#[from] weir_link::ConfigError),
 }
 
 pub(crate) trait IoContext<T> {

@@ -3,10 +3,12 @@
 use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use weir_link::LinkConfig;
+
 use crate::affinity::ReservedCpus;
 use crate::error::{Error, Result};
 use crate::host::{AddressAllocator, AddressFamilies, Host};
-use crate::link::{LinkConfig, LinkModel, LinkStatistics};
+use crate::link::{LinkModel, LinkStatistics};
 use crate::loopback::divert_connections;
 use crate::nat::{ForgetMode, NatTable};
 use crate::router::{AddressOwner, RouterStatistics};
@@ -263,7 +265,7 @@ impl Link {
 
     pub fn get_config(&self) -> LinkConfig {
         let index = self.index;
-        self.router.call(move |router| router.links[index].config)
+        self.router.call(move |router| router.links[index].config())
     }
 
     /// Changes the link. Queued packets are kept, even above a smaller limit, and leave at the new rate.
@@ -271,8 +273,8 @@ impl Link {
         config.validate()?;
         let index = self.index;
         self.router.call(move |router| {
-            router.advance_clock();
-            router.links[index].config = config;
+            let now = router.advance_clock();
+            router.links[index].set_config(config, now);
         });
         Ok(())
     }

@@ -1,92 +1,14 @@
-//! The model of one directional link. It has no clock: the caller supplies the time of every event.
+//! The FIFO and the counters of one directional link. It has no clock: the caller supplies the time of every event.
 
 use std::collections::VecDeque;
 use std::fmt;
 use std::time::{Duration, Instant};
 
 use hdrhistogram::Histogram;
-use rand::rngs::StdRng;
-use rand::{RngExt, SeedableRng};
+use weir_link::{Channel, LinkConfig};
 
-use crate::error::{Error, Result};
-
-/// A packet waits in the FIFO, is serialized, may then be lost, and otherwise arrives after the delay and jitter.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct LinkConfig {
-    /// Bits per second, counting IP headers. `None` is unlimited, and then nothing queues.
-    pub rate: Option<u64>,
-    pub queue_limit: QueueLimit,
-    /// One-way propagation delay.
-    pub delay: Duration,
-    /// Upper bound of a uniformly distributed extra delay. A packet never overtakes an earlier one.
-    pub jitter: Duration,
-    /// Probability, from 0 to 1, that a packet is lost.
-    pub loss: f64,
-}
-
-/// The capacity of a tail-drop FIFO, not counting the packet being serialized.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum QueueLimit {
-    /// The bytes that the link sends in this time at its current rate.
-    Time(Duration),
-    Bytes(u64),
-}
-
-impl Default for LinkConfig {
-    /// Unlimited rate, no delay, no loss, and a 100 ms queue once a rate is set.
-    fn default() -> Self {
-        let queue_limit = QueueLimit::Time(Duration::from_millis(100));
-        Self { rate: None, queue_limit, delay: Duration::ZERO, jitter: Duration::ZERO, loss: 0.0 }
-    }
-}
-
-impl LinkConfig {
-    pub fn with_rate_mbit(self, megabits_per_second: f64) -> Self {
-        Self { rate: Some((megabits_per_second * 1e6).round() as u64), ..self }
-    }
-
-    pub fn with_queue_time(self, time: Duration) -> Self {
-        Self { queue_limit: QueueLimit::Time(time), ..self }
-    }
-
-    pub fn with_queue_bytes(self, byte_count: u64) -> Self {
-        Self { queue_limit: QueueLimit::Bytes(byte_count), ..self }
-    }
-
-    pub fn with_delay(self, delay: Duration) -> Self {
-        Self { delay, ..self }
-    }
-
-    pub fn with_jitter(self, jitter: Duration) -> Self {
-        Self { jitter, ..self }
-    }
-
-    pub fn with_loss(self, loss: f64) -> Self {
-        Self { loss, ..self }
-    }
-
-    pub(crate) fn validate(&self) -> Result<()> {
-        if self.rate == Some(0) {
-            return Err(Error::InvalidArgument("link rate must be at least 1 bit/s".to_owned()));
-        }
-        if !(0.0..=1.0).contains(&self.loss) {
-            return Err(Error::InvalidArgument(format!("link loss {} is not between 0 and 1", self.loss)));
-        }
-        Ok(())
-    }
-
-    fn get_queue_capacity(&self) -> u64 {
-        match (self.rate, self.queue_limit) {
-            (None, _) => u64::MAX,
-            (Some(_), QueueLimit::Bytes(byte_count)) => byte_count,
-            (Some(rate), QueueLimit::Time(time)) => (time.as_nanos() * u128::from(rate) / 8_000_000_000) as u64,
-        }
-    }
-
-    fn get_serialization_time(&self, size: u64) -> Duration {
-        Duration::from_nanos(self.rate.map_or(0, |rate| (size * 8_000_000_000).div_ceil(rate)))
-    }
-}
+/// Late enough that a token bucket is full at the start.
+const START_NANOSECONDS: u64 = 1 << 60;
 
 /// A link's counters since its creation or last reset.
 #[derive(Clone, Debug, Default)]
@@ -167,13 +89,12 @@ impl fmt::Display for DelayHistogram {
 
 /// Whenever a method returns a completion time, the caller must call [`Self::finish_transmission`] at that time.
 pub(crate) struct LinkModel<P> {
-    /// A change applies from the next packet to be serialized, so a rate step affects packets already queued.
-    pub config: LinkConfig,
+    channel: Channel,
+    /// When the channel's time was `START_NANOSECONDS`.
+    origin: Instant,
     queue: VecDeque<Entry<P>>,
     queued_bytes: u64,
     transmission: Option<Entry<P>>,
-    last_arrival_time: Instant,
-    random: StdRng,
     statistics: LinkStatistics,
     reset_time: Instant,
 }
@@ -194,26 +115,43 @@ pub(crate) struct Completion<P> {
 impl<P> LinkModel<P> {
     pub fn new(config: LinkConfig, seed: u64, now: Instant) -> Self {
         Self {
-            config,
+            channel: Channel::new(config, seed, START_NANOSECONDS),
+            origin: now,
             queue: VecDeque::new(),
             queued_bytes: 0,
             transmission: None,
-            last_arrival_time: now,
-            random: StdRng::seed_from_u64(seed),
             statistics: LinkStatistics::default(),
             reset_time: now,
         }
+    }
+
+    pub fn config(&self) -> LinkConfig {
+        *self.channel.config()
+    }
+
+    /// A change applies from the next packet to be serialized, so a rate step affects packets already queued.
+    pub fn set_config(&mut self, config: LinkConfig, now: Instant) {
+        self.channel.set_config(config, self.to_channel_time(now));
+    }
+
+    fn to_channel_time(&self, time: Instant) -> u64 {
+        START_NANOSECONDS + (time - self.origin).as_nanos() as u64
+    }
+
+    fn to_instant(&self, channel_time: u64) -> Instant {
+        self.origin + Duration::from_nanos(channel_time.saturating_sub(START_NANOSECONDS))
     }
 
     /// Queues or drops a packet. Returns its completion time if the link was idle.
     #[must_use]
     pub fn enqueue(&mut self, packet: P, size: u64, now: Instant) -> Option<Instant> {
         let entry = Entry { packet, size, start_time: now };
-        if self.transmission.is_none() {
-            return Some(self.start_transmission(entry, now));
-        }
-        if self.queued_bytes + size > self.config.get_queue_capacity() {
+        let is_idle = self.transmission.is_none();
+        let needs_room = !is_idle || !self.channel.passes_at_once(self.to_channel_time(now), size);
+        if needs_room && !self.channel.config().has_queue_room(self.queue.len(), self.queued_bytes, size) {
             self.statistics.queue_drop_count += 1;
+        } else if is_idle {
+            return Some(self.start_transmission(entry, now));
         } else {
             self.queued_bytes += size;
             self.queue.push_back(entry);
@@ -227,14 +165,9 @@ impl<P> LinkModel<P> {
         let entry = self.transmission.take().expect("a completion time is returned once per transmission");
         self.statistics.packet_count += 1;
         self.statistics.byte_count += entry.size;
-        let arrival = if self.random.random_bool(self.config.loss) {
-            self.statistics.loss_count += 1;
-            None
-        } else {
-            let delay = self.config.delay + self.config.jitter.mul_f64(self.random.random());
-            self.last_arrival_time = self.last_arrival_time.max(now + delay);
-            Some((self.last_arrival_time, entry.packet))
-        };
+        let arrival = self.channel.propagate_packet(self.to_channel_time(now), entry.size);
+        self.statistics.loss_count += u64::from(arrival.is_none());
+        let arrival = arrival.map(|time| (self.to_instant(time), entry.packet));
         let next_completion_time = self.queue.pop_front().map(|next| {
             self.queued_bytes -= next.size;
             self.start_transmission(next, now)
@@ -254,7 +187,8 @@ impl<P> LinkModel<P> {
 
     fn start_transmission(&mut self, entry: Entry<P>, now: Instant) -> Instant {
         self.statistics.queue_delay.record(now - entry.start_time);
-        let completion_time = now + self.config.get_serialization_time(entry.size);
+        let departure = self.channel.serialize_packet(self.to_channel_time(entry.start_time), entry.size);
+        let completion_time = self.to_instant(departure).max(now);
         self.transmission = Some(Entry { start_time: now, ..entry });
         completion_time
     }
@@ -306,11 +240,23 @@ mod tests {
     }
 
     #[test]
+    fn policer_drops_what_exceeds_its_bucket_and_delays_nothing() {
+        let origin = Instant::now();
+        let mut link = LinkModel::new(make_config().with_policer(4500), 0, origin);
+        let arrivals = (0..10).flat_map(|index| {
+            let completion_time = link.enqueue(index, 1500, origin);
+            drain_link(&mut link, completion_time, origin)
+        });
+        assert_eq!(arrivals.collect::<Vec<_>>(), [0, 1, 2].map(|index| (index, Duration::ZERO)));
+        assert_eq!(link.get_statistics(origin).queue_drop_count, 7);
+    }
+
+    #[test]
     fn rate_step_applies_to_queued_packets() {
         let origin = Instant::now();
         let mut link = LinkModel::new(make_config(), 0, origin);
         let first = enqueue_burst(&mut link, 3, origin);
-        link.config = link.config.with_rate_mbit(1.2);
+        link.set_config(link.config().with_rate_mbit(1.2), origin);
         let expected = [(0, MILLISECOND), (1, 11 * MILLISECOND), (2, 21 * MILLISECOND)];
         assert_eq!(drain_link(&mut link, first, origin), expected);
     }

@@ -11,7 +11,7 @@ use weir_proto::{
 };
 
 use crate::{
-    Failure, HostId, Route, Simulation, SocketId,
+    Failure, HostId, Route, Simulation, SocketId, TcpAlgorithm,
     clock::Event,
     network::Segment,
     process::{Machine, SocketState, Task, with_node},
@@ -113,7 +113,7 @@ impl Simulation {
 
     /// Returns the dialer's socket, which has no state yet.
     pub(crate) fn create_connection(&mut self, dialer: HostId, relay: HostId, tls_key: VerifyingKey) -> SocketId {
-        let socket = self.network.create_connection(&self.topology, dialer, relay);
+        let socket = self.network.create_connection(&self.topology, dialer, relay, TcpAlgorithm::Reno);
         let listener = self.processes[relay.0].workers.clone().next();
         self.socket_states.extend([None, listener.map(|worker| (worker, SocketState::AwaitingHello(tls_key)))]);
         if listener.is_none() {
@@ -222,6 +222,7 @@ impl Simulation {
     fn write_socket(&mut self, socket: SocketId) {
         let Some((worker, SocketState::Linked(link, connection))) = self.socket_states[socket.0] else { return };
         self.write_records(worker, link, connection, socket);
+        self.network.flush_socket(&mut self.clock, socket);
         // The congestion controller's ping follows its burst.
         if connection == Connection::Bulk
             && let Some(&socket) = self.workers[worker].sockets.get(&(link, Connection::Interactive))
@@ -231,7 +232,7 @@ impl Simulation {
     }
 
     fn write_records(&mut self, worker: usize, link: LinkId, connection: Connection, socket: SocketId) {
-        while let capacity @ 1.. = self.network.poll_send_capacity(socket) {
+        while let capacity @ 1.. = self.network.poll_send_capacity(&mut self.clock, socket) {
             let capacity = capacity.clamp(RUN_HEADER_SIZE + CELL_SIZE, MAX_RECORD_SIZE);
             let (now, buffer) = (self.clock.now, &mut self.record_buffer[..capacity]);
             let length =
@@ -242,20 +243,28 @@ impl Simulation {
             let record = buffer[..length].to_vec();
             let (source, destination) = (self.network.get_host(socket), self.network.get_host(socket.peer()));
             match &mut self.interceptor {
-                None => self.send_record(socket, record),
+                None => self.write_record(socket, record),
                 Some(interceptor) => {
                     let records = interceptor(&Route { now, socket, source, destination, connection }, record);
-                    records.into_iter().filter(|it| !it.is_empty()).for_each(|record| self.send_record(socket, record));
+                    records
+                        .into_iter()
+                        .filter(|it| !it.is_empty())
+                        .for_each(|record| self.write_record(socket, record));
                 }
             }
         }
     }
 
     pub(crate) fn send_record(&mut self, socket: SocketId, record: Vec<u8>) {
+        self.write_record(socket, record);
+        self.network.flush_socket(&mut self.clock, socket);
+    }
+
+    fn write_record(&mut self, socket: SocketId, record: Vec<u8>) {
         let destination = self.topology.get_name(self.network.get_host(socket.peer()));
         tracing::trace!(event = "send", %destination, socket = socket.0, items = describe_record(record.clone()));
         self.update_digest(socket, &record);
-        self.network.send_segment(&mut self.clock, socket, Segment::Record(record));
+        self.network.write_segment(socket, Segment::Record(record));
     }
 }
 

@@ -25,11 +25,12 @@ pub use credit_faults::create_credit_interceptor;
 pub use enrollment::{Enrollment, get_service_name};
 pub use fault::{Direction, Fault};
 pub use growth::{GrowthOptions, measure_growth};
-pub use network::SocketId;
+pub use network::{LinkLocation, PortStatistics, SocketId, TcpAlgorithm};
 pub use promises::Expectation;
 pub use random_scenario::{Summary, explore_seeds, run_seed};
 pub use simulation::{Failure, Interceptor, Route, Simulation};
 pub use topology::{AccessLink, HostId, Topology};
+pub use weir_link::{DrawnLink, LinkConfig, QueueLimit, Trace, draw_link};
 
 /// Prints the events of every simulation in this process to stdout. Only the first call has an effect.
 pub fn print_trace(level: tracing::Level) {

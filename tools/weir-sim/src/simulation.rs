@@ -91,7 +91,7 @@ impl Simulation {
             interceptor: None,
             has_forged_cells: false,
             steps_per_conservation_check: 1,
-            network: Network::new(&topology),
+            network: Network::new(&topology, seed, started_at),
             processes: topology.hosts.iter().map(create_process).collect(),
             topology,
             enrollment,
