@@ -285,15 +285,14 @@ impl ClientWorker {
     fn get_status(&mut self) -> ClientStatus {
         let Endpoint { node, pump, clock, driver, state, dialer, .. } = &mut self.endpoint;
         let now = clock.now();
+        let mut streams: Vec<_> =
+            pump.keys().filter_map(|key| Some(*node.engine().describe_stream(now, key)?)).collect();
+        streams.sort_by_key(|report| report.stream_id);
         ClientStatus {
             snapshot: node.create_snapshot(now),
             credential: state.identity.borrow().credential().clone(),
             directory_version: node.directory().version(),
-            streams: pump
-                .keys()
-                .filter_map(|key| node.engine().describe_stream(now, key))
-                .map(|report| *report)
-                .collect(),
+            streams,
             dial_mode: dialer.get_mode(),
             last_dial_error: driver.last_dial_error().cloned(),
         }

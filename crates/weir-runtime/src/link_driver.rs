@@ -4,7 +4,7 @@
 
 use std::{collections::VecDeque, io, sync::Arc, task::Context, time::Duration};
 
-use slotmap::SecondaryMap;
+use rustc_hash::FxHashMap;
 use tokio::{
     sync::{oneshot, watch},
     task::AbortHandle,
@@ -12,7 +12,7 @@ use tokio::{
 use weir_directory::Identity;
 use weir_proto::{
     Instant, Node,
-    budget::Reservation,
+    budget::{Budget, Reservation},
     link::{Action, Connection, Dial, LinkId},
     wire::Hello,
 };
@@ -55,7 +55,8 @@ type DialResult = Result<(DetachedSocket, RecordLayer, Vec<u8>), Option<DialErro
 
 enum Slot {
     Dialing(PendingDial),
-    Open(Box<ConnectionIo>),
+    /// With its share of `LinkDriver::buffers`.
+    Open(Box<ConnectionIo>, Reservation),
 }
 
 struct PendingDial {
@@ -72,7 +73,10 @@ impl Drop for PendingDial {
 
 pub struct LinkDriver {
     options: LinkDriverOptions,
-    links: SecondaryMap<LinkId, [Option<Slot>; 2]>,
+    /// Not a `SecondaryMap`: the node may reuse a link's slot before the driver has seen that link's `Close`.
+    links: FxHashMap<LinkId, [Option<Slot>; 2]>,
+    /// Only counts. `options.reservation` follows it.
+    buffers: Budget,
     ready: ReadyQueue<Token>,
     tokens: Vec<Token>,
     bulk_reads: VecDeque<Token>,
@@ -88,7 +92,8 @@ impl LinkDriver {
     pub fn new(options: LinkDriverOptions) -> Self {
         Self {
             options,
-            links: SecondaryMap::new(),
+            links: FxHashMap::default(),
+            buffers: Budget::new(usize::MAX),
             ready: ReadyQueue::default(),
             tokens: Vec::new(),
             bulk_reads: VecDeque::new(),
@@ -119,8 +124,9 @@ impl LinkDriver {
 
     pub fn collect_statistics(&mut self) -> LinkStatistics {
         let connections = self.links.values_mut().flatten().flatten();
-        let measure = |slot: &mut Slot| if let Slot::Open(io) = slot { io.measure_kernel_memory() } else { 0 };
-        LinkStatistics { kernel_bytes: connections.map(measure).sum(), ..self.statistics }
+        let measure = |slot: &mut Slot| if let Slot::Open(io, _) = slot { io.measure_kernel_memory() } else { 0 };
+        let kernel_bytes = connections.map(measure).sum();
+        LinkStatistics { kernel_bytes, buffer_bytes: self.buffers.reserved(), ..self.statistics }
     }
 
     /// Takes over an established connection. On an error the caller reports the failure to its node.
@@ -135,37 +141,34 @@ impl LinkDriver {
         if !self.reserve_buffers(io.get_buffer_cost()) {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
-        self.statistics.buffer_bytes += io.get_buffer_cost();
-        self.set_slot(token, Slot::Open(Box::new(io)));
+        let mut share = self.buffers.create_reservation();
+        share.resize(io.get_buffer_cost());
+        self.set_slot(token, Slot::Open(Box::new(io), share));
         Ok(())
     }
 
     fn set_slot(&mut self, (link, connection): Token, slot: Slot) {
-        if let Some(entry) = self.links.entry(link) {
-            entry.or_default()[connection as usize] = Some(slot);
-        }
+        self.links.entry(link).or_default()[connection as usize] = Some(slot);
     }
 
     fn get_io(&mut self, (link, connection): Token) -> Option<&mut ConnectionIo> {
-        match &mut self.links.get_mut(link)?[connection as usize] {
-            Some(Slot::Open(io)) => Some(io),
+        match &mut self.links.get_mut(&link)?[connection as usize] {
+            Some(Slot::Open(io, _)) => Some(io),
             _ => None,
         }
     }
 
     fn reserve_buffers(&mut self, additional: usize) -> bool {
         let (reservation, headroom) = &mut self.options.reservation;
-        reservation.try_resize(self.statistics.buffer_bytes + additional, *headroom)
+        reservation.try_resize(self.buffers.reserved() + additional, *headroom)
     }
 
     /// Runs `operation` on a connection, and accounts for the buffers that it leaves behind.
     fn use_io<R>(&mut self, token: Token, operation: impl FnOnce(&mut ConnectionIo) -> R) -> Option<R> {
-        let io = self.get_io(token)?;
-        let cost_before = io.get_buffer_cost();
+        let Some(Slot::Open(io, share)) = &mut self.links.get_mut(&token.0)?[token.1 as usize] else { return None };
         let result = operation(io);
-        let cost_after = io.get_buffer_cost();
-        self.statistics.buffer_bytes = self.statistics.buffer_bytes + cost_after - cost_before;
-        self.options.reservation.0.shrink_to(self.statistics.buffer_bytes);
+        share.resize(io.get_buffer_cost());
+        self.options.reservation.0.shrink_to(self.buffers.reserved());
         Some(result)
     }
 
@@ -272,9 +275,7 @@ impl LinkDriver {
             });
         }
         // A link survives the failure of a bulk connection that it had not started to use.
-        if let Some(Slot::Open(io)) = self.links.get_mut(link).and_then(|slots| slots[token.1 as usize].take()) {
-            self.statistics.buffer_bytes -= io.get_buffer_cost();
-        }
+        self.links.entry(link).and_modify(|slots| slots[token.1 as usize] = None);
         node.links().handle_failure(clock.now(), link, token.1);
         node.process_link_events(clock.now());
     }
@@ -371,9 +372,8 @@ impl LinkDriver {
     }
 
     fn close_link(&mut self, link: LinkId, mut farewell: Option<Vec<u8>>) {
-        for slot in self.links.remove(link).into_iter().flatten().flatten() {
-            let Slot::Open(mut io) = slot else { continue };
-            self.statistics.buffer_bytes -= io.get_buffer_cost();
+        for slot in self.links.remove(&link).into_iter().flatten().flatten() {
+            let Slot::Open(mut io, _) = slot else { continue };
             // The first slot is the interactive connection.
             let mut record = farewell.take().filter(|_| !io.is_write_blocked());
             let write_record = |buffer: &mut [u8]| {
@@ -384,7 +384,7 @@ impl LinkDriver {
             };
             let _ = with_scratch(|scratch| io.write_records(&mut scratch[..2 * MIN_BATCH_SIZE], write_record));
         }
-        self.options.reservation.0.shrink_to(self.statistics.buffer_bytes);
+        self.options.reservation.0.shrink_to(self.buffers.reserved());
     }
 
     fn start_dial(&mut self, token: Token, dial: Dial) {
@@ -404,7 +404,7 @@ impl LinkDriver {
 
     fn poll_dial(&mut self, node: &mut impl Node, clock: &Clock, token: Token) {
         let (link, connection) = token;
-        let Some(slot) = self.links.get_mut(link).map(|slots| &mut slots[connection as usize]) else { return };
+        let Some(slot) = self.links.get_mut(&link).map(|slots| &mut slots[connection as usize]) else { return };
         let Some(Slot::Dialing(dial)) = slot else { return };
         dial.waker.rearm();
         let std::task::Poll::Ready(result) = std::pin::Pin::new(&mut dial.result).poll(&mut dial.waker.context())
@@ -439,4 +439,65 @@ async fn dial_relay(dialer: &Dialer, identity: &Identity, dial: &Dial) -> DialRe
     let hello = Hello { signed_credential: identity.signed_credential.clone(), purpose: dial.purpose };
     connection.write_record(&hello.encode()).await.map_err(|_| None)?;
     Ok((connection.socket.detach().map_err(|_| None)?, connection.records, connection.received))
+}
+
+#[cfg(test)]
+mod tests {
+    use slotmap::SlotMap;
+    use tokio::net::{TcpListener, TcpStream};
+    use weir_directory::{Authority, Credential, NodeKeys, Role, SigningKey};
+    use weir_transport::{SecureConnection, Socket};
+
+    use super::*;
+
+    fn create_driver(budget: &Budget) -> LinkDriver {
+        let keys = NodeKeys { signing: SigningKey::from([1; 32]), agreement: [1; 32] };
+        let authority = Authority::new(keys.signing.clone(), Vec::new());
+        let signed_credential = authority.sign_credential(Credential {
+            name: "relay".parse().unwrap(),
+            role: Role::Relay,
+            keys: keys.public_keys(),
+            groups: Vec::new(),
+            generation: 0,
+            issued_at: 0,
+            expires_at: 0,
+        });
+        let identity = Identity { keys, signed_credential, chain: authority.chain().clone(), controllers: Vec::new() };
+        LinkDriver::new(LinkDriverOptions {
+            dialer: Dialer::new(&Default::default()).unwrap(),
+            identity: watch::channel(Arc::new(identity)).1,
+            dial_runtime: tokio::runtime::Handle::current(),
+            reservation: (budget.create_reservation(), 0),
+        })
+    }
+
+    /// Attaches a connection that holds a partial record, and returns its other end.
+    async fn attach_link(driver: &mut LinkDriver, link: LinkId) -> SecureConnection {
+        let (key, listener) = (SigningKey::from([2; 32]), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let socket = Socket::Tcp(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+        let (tls, accepted) = (LinkTls::new(&key), Socket::Tcp(listener.accept().await.unwrap().0));
+        let (peer, own) =
+            tokio::try_join!(tls.connect(socket, key.verifying_key()), tls.accept(accepted.into())).unwrap();
+        let token = (link, Connection::Interactive);
+        driver.attach_connection(token, own.socket.detach().unwrap(), own.records, vec![23]).unwrap();
+        // The runtime finds the socket writable.
+        tokio::task::yield_now().await;
+        peer
+    }
+
+    #[tokio::test]
+    async fn link_whose_slot_is_reused_before_its_close_sends_its_reason_and_returns_its_budget() {
+        let (budget, mut ids) = (Budget::new(1 << 20), SlotMap::<LinkId, ()>::with_key());
+        let mut driver = create_driver(&budget);
+        let old_link = ids.insert(());
+        let mut old_peer = attach_link(&mut driver, old_link).await;
+        ids.remove(old_link);
+        let new_link = ids.insert(());
+        let _new_peer = attach_link(&mut driver, new_link).await;
+
+        driver.close_link(old_link, Some(b"reason".into()));
+        driver.close_link(new_link, None);
+        assert_eq!((budget.reserved(), driver.link_count()), (0, 0));
+        assert_eq!(old_peer.read_record().await.unwrap(), b"reason");
+    }
 }

@@ -17,7 +17,7 @@ use std::{
     task::Context,
 };
 
-use slotmap::SecondaryMap;
+use rustc_hash::FxHashMap;
 use weir_directory::Name;
 use weir_proto::{
     Instant,
@@ -81,11 +81,12 @@ pub(crate) struct StreamPump {
     pub reporter: Reporter,
     /// For the growth of the kernel's receive buffers.
     pub receive_buffer_budget: Budget,
-    /// Boxed so that the table stays small after a peak.
-    applications: SecondaryMap<StreamKey, Box<Application>>,
-    /// Streams that closed while a job had their socket. The engine may already have reused their slots.
+    /// Not a `SecondaryMap`: the engine may reuse a stream's slot before its `Closed` event is handled. Boxed so that
+    /// the table stays small after a peak.
+    applications: FxHashMap<StreamKey, Box<Application>>,
+    /// Streams that closed while a job had their socket.
     deferred_closes: BTreeMap<StreamKey, Closing>,
-    connects: SecondaryMap<StreamKey, Box<PendingConnect>>,
+    connects: FxHashMap<StreamKey, Box<PendingConnect>>,
     connect_results: VecDeque<ConnectResult>,
     ready: ReadyQueue<StreamKey>,
     tokens: Vec<StreamKey>,
@@ -102,9 +103,9 @@ impl StreamPump {
         Self {
             reporter: Reporter::default(),
             receive_buffer_budget: Budget::new(buffer_limit / 4),
-            applications: SecondaryMap::new(),
+            applications: FxHashMap::default(),
             deferred_closes: BTreeMap::new(),
-            connects: SecondaryMap::new(),
+            connects: FxHashMap::default(),
             connect_results: VecDeque::new(),
             ready: ReadyQueue::default(),
             tokens: Vec::new(),
@@ -135,7 +136,7 @@ impl StreamPump {
     }
 
     pub fn keys(&self) -> impl Iterator<Item = StreamKey> {
-        self.applications.keys()
+        self.applications.keys().copied()
     }
 
     pub fn set_rate_limits(&mut self, limits: impl Iterator<Item = (Name, u64)>) {
@@ -174,7 +175,7 @@ impl StreamPump {
     }
 
     pub fn publish_report(&mut self, key: StreamKey, report: &StreamReport) {
-        let application = self.applications.get(key);
+        let application = self.applications.get(&key);
         self.reporter.publish(report, application.and_then(|application| application.addresses));
         // A library stream that is still opening learns only the outcome.
         if let Some(owner) = application.map(|application| &application.owner).filter(|owner| owner.is_open) {
@@ -189,7 +190,7 @@ impl StreamPump {
             StreamEvent::Ready(key) => self.queue_interactive(key),
             StreamEvent::Report(key, report) => self.publish_report(key, &report),
             StreamEvent::Opened(key) => {
-                let Some(application) = self.applications.get_mut(key) else { return };
+                let Some(application) = self.applications.get_mut(&key) else { return };
                 let report = engine.describe_stream(clock.now(), key).map(|mut report| {
                     // An interruption during the open has its own report, which this one must not repeat.
                     let interruption = (report.kind == ReportKind::Interrupted).then(|| report.clone());
@@ -200,12 +201,12 @@ impl StreamPump {
                 application.owner.notify_opened(report);
             }
             StreamEvent::Check(key) => {
-                self.applications.get_mut(key).into_iter().for_each(|application| application.is_check_due = true);
+                self.applications.get_mut(&key).into_iter().for_each(|application| application.is_check_due = true);
                 self.queue_interactive(key);
             }
             StreamEvent::Closed(key, outcome, report) => {
-                self.connects.remove(key);
-                let application = self.applications.remove(key);
+                self.connects.remove(&key);
+                let application = self.applications.remove(&key);
                 self.reporter.publish(&report, application.as_ref().and_then(|application| application.addresses));
                 let Some(Application { connection, owner, .. }) = application.map(|boxed| *boxed) else { return };
                 match connection {
@@ -224,9 +225,9 @@ impl StreamPump {
     }
 
     fn queue_interactive(&mut self, key: StreamKey) {
-        let (needs_service, is_in_job, task) = if let Some(application) = self.applications.get_mut(key) {
+        let (needs_service, is_in_job, task) = if let Some(application) = self.applications.get_mut(&key) {
             (&mut application.needs_service, application.connection.is_none(), Task::Serve(key))
-        } else if let Some(connect) = self.connects.get_mut(key) {
+        } else if let Some(connect) = self.connects.get_mut(&key) {
             (&mut connect.needs_service, connect.future.is_none(), Task::Connect(key))
         } else {
             return;
@@ -237,7 +238,7 @@ impl StreamPump {
     }
 
     fn queue_bulk(&mut self, key: StreamKey) {
-        if self.applications.get_mut(key).is_some_and(|it| !std::mem::replace(&mut it.is_bulk_queued, true)) {
+        if self.applications.get_mut(&key).is_some_and(|it| !std::mem::replace(&mut it.is_bulk_queued, true)) {
             self.bulk_queue.push_back(key);
         }
     }
@@ -254,19 +255,19 @@ impl StreamPump {
     fn finish_job(&mut self, engine: &mut Engine, now: Instant, completion: Completion) {
         match completion {
             Completion::ConnectPending { key, future } => {
-                let Some(connect) = self.connects.get_mut(key) else { return };
+                let Some(connect) = self.connects.get_mut(&key) else { return };
                 connect.future = Some(future);
                 self.interactive_queue.extend(connect.needs_service.then_some(Task::Connect(key)));
             }
             Completion::Connected { key, result: socket } => {
-                let service = self.connects.remove(key).map(|connect| connect.service);
+                let service = self.connects.remove(&key).map(|connect| connect.service);
                 self.connect_results.extend(service.map(|service| ConnectResult { key, service, socket }));
             }
             Completion::Transferred { key, connection, plan, transfer, input } => {
                 if let Some(closing) = self.deferred_closes.remove(&key) {
                     return self.close_socket(connection.socket, closing);
                 }
-                let Some(application) = self.applications.get_mut(key) else { return };
+                let Some(application) = self.applications.get_mut(&key) else { return };
                 let progress =
                     application.finish_transfer(connection, engine, now, key, (plan, transfer), Some(&input));
                 if application.needs_service {
@@ -322,7 +323,7 @@ impl StreamPump {
         let key = match task {
             Task::Serve(key) => key,
             Task::Connect(key) => {
-                let connect = self.connects.get_mut(key)?;
+                let connect = self.connects.get_mut(&key)?;
                 connect.needs_service = false;
                 connect.waker.rearm();
                 let waker = connect.waker.context().waker().clone();
@@ -330,7 +331,7 @@ impl StreamPump {
             }
             Task::Close { socket, is_clean } => return Some(Job::Close { socket, is_clean }),
         };
-        let application = self.applications.get_mut(key)?;
+        let application = self.applications.get_mut(&key)?;
         application.needs_service = false;
         application.waker.rearm();
         if application.is_bulk_queued || application.is_aborted {
@@ -356,7 +357,7 @@ impl StreamPump {
         while cost < BULK_BYTES_PER_ROUND
             && let Some(key) = self.bulk_queue.pop_front()
         {
-            self.applications.get_mut(key).into_iter().for_each(|application| application.is_bulk_queued = false);
+            self.applications.get_mut(&key).into_iter().for_each(|application| application.is_bulk_queued = false);
             cost += self.serve_stream(engine, clock.now(), key, BULK_BYTES_PER_ROUND, None) + INTERACTIVE_SIZE / 4;
         }
         !self.bulk_queue.is_empty()
@@ -371,7 +372,7 @@ impl StreamPump {
         max_size: usize,
         turn: Option<Direction>,
     ) -> usize {
-        let Some(application) = self.applications.get_mut(key).filter(|it| !it.is_aborted) else { return 0 };
+        let Some(application) = self.applications.get_mut(&key).filter(|it| !it.is_aborted) else { return 0 };
         if let Some(turn) = turn {
             application.is_rate_waiting[turn as usize] = false;
         }

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use slotmap::SecondaryMap;
 use weir_directory::{AdmissionError, Credential, Name};
 
 use super::Connector;
@@ -28,15 +27,14 @@ impl Default for ServiceLimits {
 #[derive(Default)]
 pub(super) struct Services {
     states: BTreeMap<Name, ServiceState>,
-    /// Streams whose connect is in progress.
-    connecting: SecondaryMap<StreamKey, ()>,
     pub unhealthy: BTreeSet<Name>,
 }
 
 #[derive(Default)]
 struct ServiceState {
     stream_count: usize,
-    connect_count: usize,
+    /// Streams whose connect is in progress. Not a `SecondaryMap`: a slot may be reused before its stream is released.
+    connecting: BTreeSet<StreamKey>,
     waiting: VecDeque<StreamKey>,
 }
 
@@ -60,10 +58,7 @@ impl Connector {
                 self.engine.streams[key].send.raise_limit(limit);
                 self.engine.attach_stream(now, key, session, index);
                 self.clients.entry(signed.credential.name.clone()).or_default().stream_count += 1;
-                let state = self.services.states.entry(service.clone()).or_default();
-                state.stream_count += 1;
-                state.waiting.push_back(key);
-                self.start_connects(&service);
+                self.queue_connect(key, &service);
             }
             Err(reason) => {
                 let peer = &signed.credential.name;
@@ -101,6 +96,13 @@ impl Connector {
         }
     }
 
+    fn queue_connect(&mut self, key: StreamKey, service: &Name) {
+        let state = self.services.states.entry(service.clone()).or_default();
+        state.stream_count += 1;
+        state.waiting.push_back(key);
+        self.start_connects(service);
+    }
+
     fn start_connects(&mut self, service: &Name) {
         let Some(state) = self.services.states.get_mut(service) else { return };
         let limits = self.config.services.get(service).copied().unwrap_or_default();
@@ -108,20 +110,18 @@ impl Connector {
         if state.waiting.len() > 2 * state.stream_count {
             state.waiting.retain(is_live);
         }
-        while state.connect_count < limits.max_pending_connects
+        while state.connecting.len() < limits.max_pending_connects
             && let Some(key) = state.waiting.pop_front()
         {
             if self.engine.streams.get(key).is_some_and(|stream| stream.is_live()) {
-                state.connect_count += 1;
-                self.services.connecting.insert(key, ());
+                state.connecting.insert(key);
                 self.engine.push_event(StreamEvent::Connect(key, service.clone()));
             }
         }
     }
 
     fn finish_connect(&mut self, key: StreamKey, service: &Name) {
-        if let (Some(()), Some(state)) = (self.services.connecting.remove(key), self.services.states.get_mut(service)) {
-            state.connect_count -= 1;
+        if self.services.states.get_mut(service).is_some_and(|state| state.connecting.remove(&key)) {
             self.start_connects(service);
         }
     }
@@ -170,5 +170,42 @@ impl Connector {
             state.stream_count -= 1;
         }
         self.finish_connect(key, &report.service);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_directory::{Authority, Identity, NodeKeys, Role, SigningKey};
+
+    use super::*;
+    use crate::{connector::ConnectorConfig, endpoint::EndpointNode};
+
+    fn create_connector(config: ConnectorConfig) -> Connector {
+        let keys = NodeKeys { signing: SigningKey::from([1; 32]), agreement: [1; 32] };
+        let authority = Authority::new(keys.signing.clone(), Vec::new());
+        let (name, role, groups) = ("connector".parse().unwrap(), Role::Connector, Vec::new());
+        let credential =
+            Credential { name, role, keys: keys.public_keys(), groups, generation: 0, issued_at: 0, expires_at: 0 };
+        let (signed_credential, chain) = (authority.sign_credential(credential), authority.chain().clone());
+        let identity = Identity { keys, signed_credential, chain, controllers: Vec::new() };
+        Connector::new(Instant::ZERO, identity.into(), None, config, [0; 32])
+    }
+
+    #[test]
+    fn pending_connect_is_released_when_another_stream_reuses_its_slot() {
+        let [first, second] = ["first", "second"].map(|name| name.parse::<Name>().unwrap());
+        let services = [(first.clone(), ServiceLimits { max_pending_connects: 1, ..ServiceLimits::default() })].into();
+        let mut connector = create_connector(ConnectorConfig { services, ..ConnectorConfig::default() });
+        let open_stream = |connector: &mut Connector, service: &Name| {
+            let key = connector.engine.create_stream(Instant::ZERO, service.clone(), Phase::Opening).unwrap();
+            connector.queue_connect(key, service);
+            key
+        };
+        let abandoned = open_stream(&mut connector, &first);
+        connector.engine.remove_stream(Instant::ZERO, abandoned, Outcome::Reset(Reason::ApplicationReset));
+        open_stream(&mut connector, &second);
+        let waiting = open_stream(&mut connector, &first);
+        let mut events = std::iter::from_fn(|| connector.poll_stream_event());
+        assert!(events.any(|event| matches!(event, StreamEvent::Connect(key, _) if key == waiting)));
     }
 }
