@@ -49,3 +49,23 @@ stream, on an idle machine of the same type:
 | `weir connect`, 1 MiB pipes | 3.6 to 4.9 | 3.5 to 4.6 |
 
 [endpoint-data-path.md](endpoint-data-path.md) compares all the interfaces.
+
+## Bytes that a socket hides
+
+| Loss | Cause | Fix |
+|---|---|---|
+| An urgent byte is deleted | No `SO_OOBINLINE` | Set before `listen` and `connect`. Setting it after `accept` is too late: a second urgent byte discards the first on arrival |
+| Bytes after an urgent byte never arrive | A read stops at the mark, and tokio takes a short read for an empty socket | Read until `EAGAIN`. It costs one more `recv` per small read; `TCP_INQ` would avoid that on Linux only, and was not built |
+| A response just before a reset, up to 1.6% of tries | The write saw the reset before epoll had reported the data, and "not ready" passed for "empty" | After a failure, read without asking the runtime |
+| The same on a slow link: 19,020 of 163,840 bytes arrived at 128 kbit/s | The flush had 2 s in all, and a failed socket without credit was given up | It waits for the path, and ends after 2 s without progress by the far application |
+| The same through the HTTP proxy | hyper drops unread input after a write error, and unflushed output after a body error. `copy_bidirectional` drops both | Both errors are held back until the data before them has passed |
+
+The first rule for the flush waited while any byte was unacknowledged. Two ends that reset at once would have waited for
+each other forever, because an aborting stream ignored data. It now takes data in and acknowledges it.
+
+A request that is cut after it has left gets status 502 without `Weir-Reason`, and not a reset: a browser repeats a
+request, POST included, when a reused connection is reset.
+
+Windows cannot count its send queue, so bytes are confirmed 512 KiB late, and the last ones when `SIO_TCP_INFO` shows that
+the FIN is acknowledged. Assuming them delivered at the FIN was wrong, because a later reset discards them. The rules for
+Windows and macOS are unit tested as pure functions, and their system calls have not been run.

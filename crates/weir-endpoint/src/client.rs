@@ -195,10 +195,11 @@ impl Client {
 
     /// A socket of another runtime would wake that runtime's thread, and then the client's, for each keystroke.
     fn adopt_socket(&self, socket: TcpStream) -> std::io::Result<TcpStream> {
+        // It fails on macOS if the application has already reset the connection, which the first read then reports.
+        let _ = weir_transport::local_socket::configure_socket((&socket).into());
         if tokio::runtime::Handle::try_current().is_ok_and(|runtime| runtime.id() == self.runtime.id()) {
             return Ok(socket);
         }
-        socket.set_zero_linger()?;
         let (socket, _context) = (socket.into_std()?, self.runtime.enter());
         TcpStream::from_std(socket)
     }

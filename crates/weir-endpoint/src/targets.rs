@@ -14,7 +14,7 @@ use weir_proto::{
     endpoint::{EndpointNode, ReportKind, StreamKey},
     wire::Reason,
 };
-use weir_transport::platform;
+use weir_transport::{local_socket, platform};
 
 use crate::pump::{ApplicationSocket, Attachment, ConnectResult, Owner, StreamPump};
 
@@ -44,14 +44,16 @@ impl Target {
 
     async fn connect(self: Arc<Self>) -> io::Result<TcpStream> {
         let try_addresses = async {
-            let mut result = Err(io::Error::new(io::ErrorKind::InvalidInput, "the host name has no address"));
+            let mut failure = io::Error::new(io::ErrorKind::InvalidInput, "the host name has no address");
             for address in tokio::net::lookup_host(&self.address).await? {
-                result = connect_to_address(address).await;
-                if result.is_ok() {
-                    break;
+                match connect_to_address(address).await {
+                    Ok(socket) => return Ok(socket),
+                    // The service may be up at an address that could not be tried.
+                    Err(_) if is_local_shortage(&failure) => {}
+                    Err(error) => failure = error,
                 }
             }
-            result
+            Err(failure)
         };
         tokio::time::timeout(self.connect_timeout, try_addresses).await?
     }
@@ -60,10 +62,22 @@ impl Target {
 async fn connect_to_address(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     // The stream may end before the connect has been seen to finish, and that must not look like EOF to the service.
-    socket.set_zero_linger()?;
+    local_socket::configure_socket(SockRef::from(&socket))?;
     // An older kernel lacks the option, and connects all the same.
     let _ = platform::use_all_local_ports(SockRef::from(&socket));
-    socket.connect(address).await
+    socket.connect(address).await.map_err(|error| match error.kind() {
+        io::ErrorKind::AddrNotAvailable if lacks_source_address(address) => {
+            io::Error::new(io::ErrorKind::NetworkUnreachable, format!("no local address can reach {address}"))
+        }
+        _ => error,
+    })
+}
+
+/// `EADDRNOTAVAIL` means that no port is free, or that the host has no address of the family. UDP has its own ports,
+/// and its `connect` sends nothing.
+fn lacks_source_address(address: SocketAddr) -> bool {
+    let socket = socket2::Socket::new(socket2::Domain::for_address(address), socket2::Type::DGRAM, None);
+    socket.is_ok_and(|socket| socket.connect(&address.into()).is_err())
 }
 
 #[derive(Default)]

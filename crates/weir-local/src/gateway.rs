@@ -2,18 +2,17 @@
 
 use std::time::Duration;
 
-use socket2::SockRef;
-use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
+use tokio::net::TcpStream;
 use weir_endpoint::{AttachError, AttachRequest, Attached, Client, InputFilter, Reason, Verdict};
 
 use crate::{
     browser::{HeadScanner, HostPolicy},
+    socket::close_with_reply,
     target::Target,
 };
 
 /// From accept to the end of a proxy handshake or of the first HTTP request's head.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Gateway {
@@ -45,22 +44,11 @@ impl Gateway {
             .await
     }
 
-    /// Attaches the socket, or sends it the reply for the reason of a refusal.
+    /// Attaches the socket, or sends it the reply for the reason of a refusal. A stream that was cut after its data had
+    /// left is not a refusal, and is reset.
     pub async fn open_tunnel(&self, tunnel: Tunnel, encode_refusal: impl FnOnce(Reason) -> Vec<u8>) {
-        if let Err(AttachError { reason, socket: Some(socket), .. }) = self.attach_socket(tunnel).await {
+        if let Err(AttachError { reason, socket: Some(socket), report: None }) = self.attach_socket(tunnel).await {
             close_with_reply(socket, &encode_refusal(reason)).await;
         }
     }
-}
-
-/// Closes with a FIN. Input is drained, because closing with unread data sends a reset, which can discard the reply.
-pub async fn close_with_reply(mut socket: TcpStream, reply: &[u8]) {
-    let close = async {
-        socket.write_all(reply).await?;
-        SockRef::from(&socket).set_linger(None)?;
-        socket.shutdown().await?;
-        tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
-    };
-    // The peer has gone or does not close, and neither can be reported to it.
-    let _ = timeout(DRAIN_TIMEOUT, close).await;
 }

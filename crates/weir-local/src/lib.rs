@@ -11,6 +11,7 @@ mod diagnosis;
 mod gateway;
 mod http;
 mod listeners;
+mod socket;
 mod socks;
 mod target;
 

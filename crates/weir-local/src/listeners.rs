@@ -135,8 +135,8 @@ pub(crate) fn bind_address(address: SocketAddr) -> io::Result<(TcpListener, Sock
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     // On Windows the option would let another process share the port.
     socket.set_reuseaddr(cfg!(unix))?;
-    // Accepted sockets inherit it, so there is no moment at which killing this process sends a FIN.
-    socket.set_zero_linger()?;
+    // Before `listen`, so there is no moment at which killing this process sends a FIN.
+    weir_transport::local_socket::configure_socket((&socket).into())?;
     socket.bind(address)?;
     let listener = socket.listen(BACKLOG)?;
     let address = listener.local_addr()?;

@@ -10,7 +10,8 @@ use tokio::{
 use weir_proto::wire::Reason;
 
 use crate::{
-    gateway::{Gateway, HANDSHAKE_TIMEOUT, Tunnel, close_with_reply},
+    gateway::{Gateway, HANDSHAKE_TIMEOUT, Tunnel},
+    socket::{SocketIo, close_with_reply},
     target::{HostError, Target, parse_service},
 };
 
@@ -63,8 +64,8 @@ pub enum Negotiation {
     Refuse(Vec<u8>),
 }
 
-pub async fn serve_connection(gateway: Gateway, mut socket: TcpStream) {
-    let mut reader = BufReader::with_capacity(1024, &mut socket);
+pub async fn serve_connection(gateway: Gateway, socket: TcpStream) {
+    let mut reader = BufReader::with_capacity(1024, SocketIo(&socket));
     match timeout(HANDSHAKE_TIMEOUT, negotiate_target(&mut reader)).await {
         Ok(Ok(Negotiation::Connect(target))) => {
             let (initial_data, success_reply) = (reader.buffer().to_vec(), ReplyCode::Succeeded.encode());

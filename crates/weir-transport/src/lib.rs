@@ -7,6 +7,7 @@
 mod dialer;
 mod http;
 mod listener;
+pub mod local_socket;
 mod outer_tls;
 pub mod platform;
 mod record;

@@ -101,9 +101,7 @@ pub fn set_buffer_limits(socket: &Socket, send: usize, receive: usize) -> io::Re
 
 /// Returns how many written bytes the peer's kernel has not acknowledged, sent or not. Linux counts a FIN as one byte.
 ///
-/// Windows has no such query (`SIO_TCP_INFO` omits unsent bytes) and returns [`io::ErrorKind::Unsupported`]. The
-/// conservative substitute is to fix `SO_SNDBUF` and count that size plus the largest write as unacknowledged,
-/// because Winsock accepts a whole write whenever its buffer is below the limit.
+/// Windows has no such query (`SIO_TCP_INFO` omits unsent bytes) and returns [`io::ErrorKind::Unsupported`].
 pub fn get_unacknowledged_bytes(stream: &TcpStream) -> io::Result<usize> {
     system::get_unacknowledged_bytes(&SockRef::from(stream))
 }

@@ -143,6 +143,8 @@ impl Application {
         if transfer.is_aborted {
             self.is_aborted = true;
             engine.abort_stream(now, key);
+        } else if transfer.has_failed {
+            engine.start_flush(now, key);
         }
         let mut can_read = !connection.has_read_fin() && transfer.read_size == plan.read_capacity;
         if can_read {

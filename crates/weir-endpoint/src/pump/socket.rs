@@ -1,7 +1,7 @@
 //! The application's side of a stream: a TCP socket, or the library's pipe.
 
 use std::{
-    io::{self, IoSlice},
+    io::{self, IoSlice, Read},
     pin::Pin,
     sync::atomic::Ordering::Relaxed,
     task::{Context, Poll, ready},
@@ -13,12 +13,13 @@ use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
 };
-use weir_transport::platform;
+use weir_transport::{
+    local_socket::{self, BLIND_BUFFER_SIZE},
+    platform,
+};
 
 use crate::{events::Addresses, stream::Pipe};
 
-/// Where the kernel cannot say what it still holds, writes are kept to this size, and twice this is assumed held.
-const BLIND_BUFFER_SIZE: usize = 256 << 10;
 /// Without a limit, the kernel holds up to 4 MiB for each application that has stopped reading, outside any budget.
 const UNSENT_LIMIT: usize = 64 << 10;
 
@@ -28,10 +29,10 @@ pub(crate) enum ApplicationSocket {
 }
 
 impl ApplicationSocket {
-    /// With a linger time of zero, the kernel resets the connection however this process ends.
+    /// `socket` must have the options of [`local_socket::configure_socket`].
     pub fn from_tcp(socket: TcpStream) -> Self {
         let options = SockRef::from(&socket);
-        let _ = (options.set_linger(Some(Duration::ZERO)), options.set_tcp_nodelay(true));
+        let _ = options.set_tcp_nodelay(true);
         if cfg!(windows) {
             let _ = options.set_send_buffer_size(BLIND_BUFFER_SIZE);
         }
@@ -50,12 +51,23 @@ impl ApplicationSocket {
     pub fn poll_read(&mut self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
         let mut buffer = ReadBuf::new(buffer);
         match self {
-            Self::Tcp(socket, _) => ready!(Pin::new(socket).poll_read(context, &mut buffer))?,
+            Self::Tcp(socket, _) => ready!(local_socket::poll_read(socket, context, &mut buffer))?,
             Self::Pipe(pipe) => ready!(Pin::new(&mut pipe.duplex).poll_read(context, &mut buffer))?,
         }
         let is_aborted =
             buffer.filled().is_empty() && matches!(self, Self::Pipe(pipe) if pipe.flags.is_aborted.load(Relaxed));
         Poll::Ready(if is_aborted { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(buffer.filled().len()) })
+    }
+
+    /// Like [`Self::poll_read`], but asks the kernel even if the runtime has not seen the socket become readable.
+    pub fn poll_read_now(&mut self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+        if let Self::Tcp(socket, _) = self {
+            match (&*SockRef::from(&*socket)).read(buffer) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+        }
+        self.poll_read(context, buffer)
     }
 
     pub fn poll_write(&mut self, context: &mut Context<'_>, parts: [&[u8]; 2]) -> Poll<io::Result<usize>> {
@@ -71,7 +83,7 @@ impl ApplicationSocket {
 
     pub fn send_fin(&mut self, context: &mut Context<'_>) -> io::Result<()> {
         match self {
-            Self::Tcp(socket, _) => SockRef::from(&*socket).shutdown(std::net::Shutdown::Write),
+            Self::Tcp(socket, _) => local_socket::send_fin(socket),
             Self::Pipe(pipe) => {
                 // The pipe's lock orders this store before the reader's EOF.
                 pipe.flags.is_fin_delivered.store(true, Relaxed);
@@ -86,14 +98,8 @@ impl ApplicationSocket {
     }
 
     /// Returns how many written bytes, counting a FIN as one, a reset would discard.
-    pub fn count_unconfirmed(&self, has_sent_fin: bool) -> u64 {
-        let Self::Tcp(socket, _) = self else { return 0 };
-        match platform::get_unacknowledged_bytes(socket) {
-            Ok(byte_count) => byte_count as u64,
-            // After a FIN the socket is closed gracefully, and the kernel then delivers whatever it holds.
-            Err(_) if has_sent_fin => 0,
-            Err(_) => 2 * BLIND_BUFFER_SIZE as u64,
-        }
+    pub fn count_unconfirmed(&self, has_sent_fin: bool) -> io::Result<u64> {
+        if let Self::Tcp(socket, _) = self { local_socket::count_unconfirmed(socket, has_sent_fin) } else { Ok(0) }
     }
 
     /// Takes a pending error, which an idle socket reports in no other way.
@@ -109,8 +115,9 @@ impl ApplicationSocket {
 
     /// Resets the connection unless `is_clean`.
     pub fn close(self, is_clean: bool) {
-        if let (Self::Tcp(socket, _), true) = (&self, is_clean) {
-            let _ = SockRef::from(socket).set_linger(None);
+        // Outside Linux, sending the FIN may have cleared the linger time.
+        if let (Self::Tcp(socket, _), true) = (&self, is_clean || !cfg!(target_os = "linux")) {
+            let _ = SockRef::from(socket).set_linger((!is_clean).then_some(Duration::ZERO));
         }
     }
 }

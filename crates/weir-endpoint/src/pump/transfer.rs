@@ -31,6 +31,8 @@ pub(super) struct Transfer {
     pub unconfirmed_size: Option<u64>,
     pub read_size: usize,
     pub has_read_fin: bool,
+    /// The socket has failed, although it may still hold input.
+    pub has_failed: bool,
     /// The socket has failed, and nothing more can be read from it.
     pub is_aborted: bool,
 }
@@ -89,8 +91,6 @@ impl Connection {
         {
             self.record_failure(&error);
         }
-        // A failed socket cannot be drained without credit, and waiting for it could take forever.
-        let is_drain_limited = plan.is_check_due && self.failure.is_some();
         if plan.is_open && self.failure.is_none() {
             match self.write_output(output, plan.has_fin, &mut transfer) {
                 Poll::Ready(Ok(())) => {}
@@ -99,7 +99,8 @@ impl Connection {
             }
         }
         if self.failure.is_none() && (transfer.written_size > 0 || transfer.has_sent_fin || plan.is_check_due) {
-            transfer.unconfirmed_size = Some(self.socket.count_unconfirmed(self.has_sent_fin));
+            let result = self.socket.count_unconfirmed(self.has_sent_fin);
+            transfer.unconfirmed_size = result.inspect_err(|error| self.record_failure(error)).ok();
         }
         if let (ApplicationSocket::Tcp(socket, _), 1..) = (&self.socket, plan.read_capacity) {
             self.receive_buffer.prepare_read(socket.into());
@@ -108,7 +109,8 @@ impl Connection {
         if let ApplicationSocket::Tcp(socket, _) = &self.socket {
             self.receive_buffer.record_read(socket.into(), transfer.read_size);
         }
-        transfer.is_aborted = self.failure.is_some() && (is_drained || is_drain_limited);
+        transfer.has_failed = self.failure.is_some();
+        transfer.is_aborted = transfer.has_failed && is_drained;
         transfer
     }
 
@@ -157,7 +159,10 @@ impl Connection {
 
     fn read_once(&mut self, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
         let size = if self.initial_data.is_empty() {
-            std::task::ready!(self.socket.poll_read(&mut Context::from_waker(&self.waker), buffer))?
+            // A write can see a reset before the runtime has seen the data that came just before it.
+            let poll_read =
+                if self.failure.is_some() { ApplicationSocket::poll_read_now } else { ApplicationSocket::poll_read };
+            std::task::ready!(poll_read(&mut self.socket, &mut Context::from_waker(&self.waker), buffer))?
         } else {
             let size = self.initial_data.len().min(buffer.len());
             buffer[..size].copy_from_slice(&self.initial_data[..size]);

@@ -10,14 +10,12 @@ use tokio::sync::oneshot;
 use weir_directory::Name;
 
 use super::{CommandError, stdio::StandardStream};
-use crate::control::{ControlClient, ControlError, OpenTunnel};
+use crate::{
+    control::{ControlClient, ControlError, OpenTunnel},
+    socket::CopyError,
+};
 
 const BUFFER_SIZE: usize = 256 * 1024;
-
-enum CopyError {
-    Read(io::Error),
-    Write(io::Error),
-}
 
 /// Succeeds only if both applications have all data. Each direction has a blocking thread.
 pub async fn copy_standard_streams(control: &ControlClient, service: &Name) -> Result<(), CommandError> {

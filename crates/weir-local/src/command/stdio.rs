@@ -15,7 +15,11 @@ pub struct StandardStream {
 
 impl StandardStream {
     pub fn open_input() -> io::Result<Self> {
-        Ok(Self { file: system::duplicate_stream(io::stdin())?, byte_count: 0 })
+        let file = system::duplicate_stream(io::stdin())?;
+        // Standard input may be a TCP socket. For anything else the call fails.
+        #[cfg(unix)]
+        let _ = socket2::SockRef::from(&file).set_out_of_band_inline(true);
+        Ok(Self { file, byte_count: 0 })
     }
 
     pub fn open_output() -> io::Result<Self> {

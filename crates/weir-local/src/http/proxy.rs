@@ -11,10 +11,7 @@ use hyper::{
     upgrade::OnUpgrade,
 };
 use hyper_util::rt::TokioIo;
-use tokio::{
-    io::{AsyncWriteExt, copy_bidirectional_with_sizes},
-    net::TcpStream,
-};
+use tokio::{io::AsyncWriteExt, net::TcpStream};
 
 use super::{
     pages::{PAC_PATH, create_error_page, create_pac_file, create_refusal_page, encode_refusal},
@@ -23,11 +20,11 @@ use super::{
 };
 use crate::{
     browser::Provenance,
-    gateway::{Gateway, Tunnel, close_with_reply},
+    gateway::{Gateway, Tunnel},
+    socket::join_streams,
     target::{DOMAIN_SUFFIX, Target, normalize_host, parse_service},
 };
 
-const UPGRADE_BUFFER_SIZE: usize = 64 * 1024;
 /// `Transfer-Encoding` is not among them: hyper frames the body again according to it.
 const HOP_BY_HOP_HEADERS: [&str; 7] =
     ["connection", "keep-alive", "proxy-authenticate", "proxy-authorization", "proxy-connection", "te", "upgrade"];
@@ -56,20 +53,13 @@ pub async fn serve_connection(gateway: Gateway, socket: TcpStream) {
             gateway.open_tunnel(tunnel, |reason| encode_refusal(&service, reason)).await;
         }
         Some(Detached { socket, unread_data, value: Handover::Upgrade(upgrade) }) => {
-            if let Err(error) = copy_upgraded(socket, &unread_data, upgrade).await {
-                tracing::debug!(event = "http_connection_reset", %error);
-            }
+            let Ok(mut stream) = upgrade.await.map(TokioIo::new) else { return };
+            // After a failed write, what the service has sent must still be delivered.
+            let _ = stream.write_all(&unread_data).await;
+            join_streams(socket, stream).await;
         }
         None => {}
     }
-}
-
-async fn copy_upgraded(mut socket: TcpStream, unread_data: &[u8], upgrade: OnUpgrade) -> std::io::Result<()> {
-    let mut stream = TokioIo::new(upgrade.await.map_err(std::io::Error::other)?);
-    stream.write_all(unread_data).await?;
-    copy_bidirectional_with_sizes(&mut socket, &mut stream, UPGRADE_BUFFER_SIZE, UPGRADE_BUFFER_SIZE).await?;
-    close_with_reply(socket, b"").await;
-    Ok(())
 }
 
 impl ProxyConnection<'_> {
@@ -120,7 +110,13 @@ impl ProxyConnection<'_> {
         };
         let (mut response, upstream) = match Upstream::send_request(self.gateway, &target, previous, request).await {
             Ok(exchange) => exchange,
-            Err(UpstreamError::Stream(reason)) => return Reply::Response(create_refusal_page(&target.service, reason)),
+            Err(UpstreamError::Refused(reason)) => {
+                return Reply::Response(create_refusal_page(&target.service, reason));
+            }
+            // Not a reset, after which a browser would send the request again.
+            Err(UpstreamError::Cut(reason)) => {
+                return report_failure(&format_args!("{reason}. It may have carried out the request"));
+            }
             Err(UpstreamError::Http(error)) => return report_failure(&error),
             // The application knows whether a retry is safe, as with any keep-alive connection that its server closes.
             Err(UpstreamError::ClosedOnReuse) => return Reply::Abort,

@@ -1,6 +1,7 @@
 //! Serves HTTP/1.1 on one socket, and gives the socket back when a request turns it into a tunnel.
 
 use std::{
+    convert::Infallible,
     future::poll_fn,
     io::{self, IoSlice},
     pin::Pin,
@@ -12,7 +13,12 @@ use std::{
     time::Duration,
 };
 
-use hyper::{Request, Response, StatusCode, body::Incoming, server::conn::http1, service::service_fn};
+use hyper::{
+    Request, Response, StatusCode,
+    body::{Bytes, Frame, Incoming, SizeHint},
+    server::conn::http1,
+    service::service_fn,
+};
 use hyper_util::rt::TokioIo;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
@@ -21,7 +27,10 @@ use tokio::{
 };
 
 use super::Body;
-use crate::gateway::{HANDSHAKE_TIMEOUT, close_with_reply};
+use crate::{
+    gateway::HANDSHAKE_TIMEOUT,
+    socket::{SocketIo, close_with_reply, reset_after_delivery},
+};
 
 pub const CONNECT_REPLY: &[u8] = b"HTTP/1.1 200 Connection established\r\n\r\n";
 const KEEPALIVE_TIME: Duration = Duration::from_secs(15);
@@ -52,6 +61,7 @@ where
     F: Future<Output = Reply<T>>,
 {
     let shared = Arc::new(SharedSocket { socket, is_flushed: AtomicBool::new(true) });
+    let is_cut = &Arc::new(AtomicBool::new(false));
     let (has_request, is_detached, slot) = (&AtomicBool::new(false), &AtomicBool::new(false), &Mutex::new(None));
     let store_value = |value| *slot.lock().expect("no code panics while it holds the slot") = Some(value);
     let service = service_fn(|request| {
@@ -59,18 +69,21 @@ where
         let reply = handle_request(request);
         Box::pin(async move {
             match reply.await {
-                Reply::Response(response) => Ok(response),
+                Reply::Response(response) => Ok(response.map(|body| ResponseBody { body, is_cut: is_cut.clone() })),
                 Reply::Upgrade(response, value) => {
                     debug_assert_eq!(response.status(), StatusCode::SWITCHING_PROTOCOLS);
                     store_value(value);
-                    Ok(response)
+                    Ok(response.map(|body| ResponseBody { body, is_cut: is_cut.clone() }))
                 }
                 Reply::Detach(value) => {
                     store_value(value);
                     is_detached.store(true, Relaxed);
                     std::future::pending().await
                 }
-                Reply::Abort => Err("the handler aborted the connection"),
+                Reply::Abort => {
+                    is_cut.store(true, Relaxed);
+                    std::future::pending::<Result<_, Infallible>>().await
+                }
             }
         })
     });
@@ -81,8 +94,10 @@ where
         .header_read_timeout(None)
         .serve_connection(TokioIo::new(SocketHandle(shared.clone())), service);
     let serve = poll_fn(|context| match connection.poll_without_shutdown(context) {
-        // The response to an earlier, pipelined request may still be in hyper's buffer.
-        Poll::Pending if is_detached.load(Relaxed) && shared.is_flushed.load(Relaxed) => Poll::Ready(Ok(())),
+        // A response may still be in hyper's buffer.
+        Poll::Pending if (is_detached.load(Relaxed) || is_cut.load(Relaxed)) && shared.is_flushed.load(Relaxed) => {
+            Poll::Ready(Ok(()))
+        }
         poll => poll,
     });
     let result = tokio::select! {
@@ -93,6 +108,7 @@ where
     let socket = Arc::into_inner(shared)?.socket;
     let value = slot.lock().ok()?.take();
     match (result, value) {
+        _ if is_cut.load(Relaxed) => reset_after_delivery(socket).await,
         (Ok(()), Some(value)) => return Some(Detached { socket, unread_data, value }),
         // After a parse error, hyper has sent an error response of its own.
         (Err(error), _) if !error.is_parse() => tracing::debug!(event = "http_connection_reset", %error),
@@ -112,6 +128,39 @@ async fn wait_until_abandoned(socket: &TcpStream, has_request: &AtomicBool) {
     }
 }
 
+/// Keeps a body's error from hyper, which would drop what it has buffered.
+struct ResponseBody {
+    body: Body,
+    is_cut: Arc<AtomicBool>,
+}
+
+impl hyper::body::Body for ResponseBody {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        if !self.is_cut.load(Relaxed) {
+            match ready!(Pin::new(&mut self.body).poll_frame(context)).transpose() {
+                Ok(frame) => return Poll::Ready(frame.map(Ok)),
+                Err(error) => tracing::debug!(event = "http_connection_reset", %error),
+            }
+        }
+        self.is_cut.store(true, Relaxed);
+        Poll::Pending
+    }
+
+    fn is_end_stream(&self) -> bool {
+        !self.is_cut.load(Relaxed) && self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
 struct SharedSocket {
     socket: TcpStream,
     /// Whether hyper's write buffer is empty.
@@ -122,13 +171,7 @@ struct SocketHandle(Arc<SharedSocket>);
 
 impl AsyncRead for SocketHandle {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        loop {
-            ready!(self.0.socket.poll_read_ready(context))?;
-            match self.0.socket.try_read_buf(buffer) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result.map(drop)),
-            }
-        }
+        Pin::new(&mut SocketIo(&self.0.socket)).poll_read(context, buffer)
     }
 }
 
@@ -143,13 +186,7 @@ impl AsyncWrite for SocketHandle {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         self.0.is_flushed.store(false, Relaxed);
-        loop {
-            ready!(self.0.socket.poll_write_ready(context))?;
-            match self.0.socket.try_write_vectored(slices) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result),
-            }
-        }
+        Pin::new(&mut SocketIo(&self.0.socket)).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::{
     io,
     pin::Pin,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use hyper::{
@@ -12,18 +12,27 @@ use hyper::{
     client::conn::http1::{self, SendRequest},
 };
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use weir_endpoint::{Reason, ReportKind, Stream};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    sync::watch,
+};
+use weir_endpoint::{Reason, ReportKind, Stream, StreamReport};
 
 use crate::{gateway::Gateway, target::Target};
 
 pub struct Upstream {
     pub target: Target,
     sender: SendRequest<Incoming>,
+    reports: Reports,
 }
 
+type Reports = watch::Receiver<Option<Box<StreamReport>>>;
+
 pub enum UpstreamError {
-    Stream(Reason),
+    /// The service has received nothing.
+    Refused(Reason),
+    /// The stream was reset, and the service may have acted on the request.
+    Cut(Reason),
     Http(hyper::Error),
     /// The service closed a reused connection, and may have acted on the request.
     ClosedOnReuse,
@@ -42,25 +51,34 @@ impl Upstream {
         {
             match upstream.sender.try_send_request(request).await {
                 Ok(response) => return Ok((response, upstream)),
-                Err(mut error) => request = error.take_message().ok_or(UpstreamError::ClosedOnReuse)?,
+                Err(mut error) => {
+                    request = error.take_message().ok_or_else(|| match get_stream_error(&upstream.reports) {
+                        None | Some(UpstreamError::Cut(Reason::ApplicationReset)) => UpstreamError::ClosedOnReuse,
+                        Some(error) => error,
+                    })?;
+                }
             }
         }
         let stream = gateway.client.open(target.service.clone(), target.isolation_key);
         let reports = stream.watch_reports();
-        let classify_error = |error| {
-            let report = reports.borrow();
-            let report =
-                report.as_ref().filter(|report| matches!(report.kind, ReportKind::Refused | ReportKind::Reset));
-            let reason = report.and_then(|report| Some(report.cause.as_ref()?.reason));
-            reason.map_or(UpstreamError::Http(error), UpstreamError::Stream)
-        };
-        let io = TokioIo::new(ResettingStream { stream, is_shut_down: false });
+        let classify_error = |error| get_stream_error(&reports).unwrap_or(UpstreamError::Http(error));
+        let io = TokioIo::new(ResettingStream { stream, is_shut_down: false, has_read_eof: false });
         let handshake = http1::Builder::new().preserve_header_case(true).handshake(io).await;
         let (mut sender, connection) = handshake.map_err(classify_error)?;
         // It ends with the sender and the response body, which also receive its errors.
         tokio::spawn(connection.with_upgrades());
         let response = sender.send_request(request).await.map_err(classify_error)?;
-        Ok((response, Self { target: target.clone(), sender }))
+        Ok((response, Self { target: target.clone(), sender, reports }))
+    }
+}
+
+fn get_stream_error(reports: &Reports) -> Option<UpstreamError> {
+    let report = reports.borrow();
+    let (kind, reason) = report.as_ref().and_then(|report| Some((report.kind, report.cause.as_ref()?.reason)))?;
+    match kind {
+        ReportKind::Refused => Some(UpstreamError::Refused(reason)),
+        ReportKind::Reset => Some(UpstreamError::Cut(reason)),
+        _ => None,
     }
 }
 
@@ -68,6 +86,7 @@ impl Upstream {
 struct ResettingStream {
     stream: Stream,
     is_shut_down: bool,
+    has_read_eof: bool,
 }
 
 impl Drop for ResettingStream {
@@ -84,13 +103,23 @@ impl AsyncRead for ResettingStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let free_size = buffer.remaining();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        if buffer.remaining() == free_size && !std::mem::replace(&mut self.has_read_eof, true) {
+            // A write may be waiting for this.
+            context.waker().wake_by_ref();
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
 impl AsyncWrite for ResettingStream {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, data)
+        match ready!(Pin::new(&mut self.stream).poll_write(context, data)) {
+            // hyper would drop the response that it has not read yet. The error follows that response.
+            Err(_) if !self.has_read_eof => Poll::Pending,
+            result => Poll::Ready(result),
+        }
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -114,7 +114,6 @@ impl Engine {
         }
         let stream = &mut self.streams[key];
         match message {
-            Message::Data { .. } | Message::Fin { .. } if stream.is_aborting => {}
             Message::Data { offset, .. } => {
                 stream.receive.insert(offset, data)?;
                 stream.is_in_transfer = offset > 0 && data.len() >= MIN_FULL_DATA_SIZE;

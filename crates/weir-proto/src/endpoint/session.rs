@@ -136,7 +136,7 @@ impl Engine {
     pub(crate) fn mark_stream_open(&mut self, now: Instant, key: StreamKey, is_client: bool) {
         let stream = &mut self.streams[key];
         stream.phase = Phase::Open;
-        stream.deadline.take_if(|_| !stream.is_aborting);
+        stream.deadline = stream.deadline.filter(|_| stream.is_flushing());
         if is_client {
             // A repeated `Open` that has not left would take the stream back to `Opening`.
             stream.pending.ack |= std::mem::take(&mut stream.pending.open);

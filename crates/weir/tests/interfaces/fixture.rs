@@ -174,6 +174,22 @@ pub fn reset_connection(stream: TcpStream) {
     rustix::net::sockopt::set_socket_linger(&stream, Some(std::time::Duration::ZERO)).unwrap();
 }
 
+/// The endpoint that reads the bytes is paused meanwhile, so that it finds them all, with the urgent mark among them.
+#[track_caller]
+pub fn assert_urgent_bytes_arrive(fixture: &Fixture, application: TcpStream, service: TcpStream) {
+    let connector = fixture.network.get_node("connector-0");
+    for (mut sender, mut receiver, node) in
+        [(&application, &service, fixture.get_client_node()), (&service, &application, connector)]
+    {
+        sender.set_nodelay(true).unwrap();
+        node.pause();
+        rustix::net::send(sender, b"before!", rustix::net::SendFlags::OOB).unwrap();
+        sender.write_all(b"after").unwrap();
+        node.resume();
+        assert_received(&mut receiver, "before!after");
+    }
+}
+
 /// Each 8 bytes depend on their offset, so that a gap or a repetition shows.
 pub fn create_payload(size: usize) -> Vec<u8> {
     (0u64..).flat_map(|index| index.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes()).take(size).collect()

@@ -1,6 +1,10 @@
 //! Plain requests through the HTTP proxy.
 
-use std::{io::Write, net::Shutdown, thread};
+use std::{
+    io::{Read, Write},
+    net::{Shutdown, TcpStream},
+    thread,
+};
 
 use super::fixture::*;
 
@@ -92,7 +96,8 @@ fn cut_response_is_a_reset_whatever_its_framing() {
             } else {
                 reset_connection(service)
             }
-            assert!(!read_until_reset(&mut application).ends_with(b"0\r\n\r\n"), "{version} {framing:?}");
+            let body = String::from_utf8(read_until_reset(&mut application)).unwrap();
+            assert!(body.contains("partial") && !body.ends_with("0\r\n\r\n"), "{version} {framing:?}");
         }
     }
 }
@@ -106,6 +111,53 @@ fn cut_upload_is_a_reset_at_the_service() {
     assert_received(&mut service, "part");
     reset_connection(application);
     assert_eq!(read_until_reset(&mut service), b"");
+}
+
+#[test]
+fn request_that_the_service_has_received_is_never_answered_as_refused() {
+    let fixture = Fixture::start(&[]);
+    let send_payment = |application: &mut TcpStream| {
+        application.write_all(b"POST http://app/ HTTP/1.1\r\nContent-Length: 3\r\n\r\npay").unwrap();
+    };
+    let receive_payment = |service: &mut TcpStream| (read_head(service), assert_received(service, "pay"));
+    let mut exchanges = [false, true].map(|is_reused| {
+        let mut application = send_request(fixture.client.http, "");
+        send_payment(&mut application);
+        let mut service = fixture.app.accept_connection();
+        receive_payment(&mut service);
+        if is_reused {
+            service.write_all(format_response("").as_bytes()).unwrap();
+            read_response(&mut application);
+            send_payment(&mut application);
+            receive_payment(&mut service);
+        }
+        (application, service)
+    });
+    fixture.remove_client_groups();
+    for (application, _) in &mut exchanges {
+        // After a reset of a reused connection, a browser would send the request again.
+        let head = read_head(application).to_lowercase();
+        assert!(head.starts_with("http/1.1 502 ") && !head.contains("weir-reason"), "{head}");
+    }
+}
+
+#[test]
+fn response_to_an_unfinished_upload_arrives_whole_although_the_service_resets() {
+    let (fixture, body) = (Fixture::start(&[]), "x".repeat(20_000));
+    for _ in 0..100 {
+        let head = "PUT http://app/ HTTP/1.1\r\nContent-Length: 1000000000000\r\n\r\n";
+        let mut application = send_request(fixture.client.http, head);
+        let (mut service, mut uploader) = (fixture.app.accept_connection(), application.try_clone().unwrap());
+        service.set_nodelay(true).unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| while uploader.write_all(&[0; 16 << 10]).is_ok() {});
+            service.read_exact(&mut [0; 64 << 10]).unwrap();
+            service.write_all(format_response(&body).as_bytes()).unwrap();
+            reset_connection(service);
+            assert!(read_response(&mut application) == (200, body.clone()));
+            _ = application.shutdown(Shutdown::Write);
+        });
+    }
 }
 
 #[test]
@@ -129,10 +181,15 @@ fn upgraded_connection_carries_early_data_half_close_and_reset() {
     drop(service);
     assert_eq!(read_until_eof(&mut application), b"last");
 
-    let (mut application, service) = open_websocket();
-    reset_connection(service);
-    assert_eq!(read_until_reset(&mut application), b"");
-    let (application, mut service) = open_websocket();
-    reset_connection(application);
-    assert_eq!(read_until_reset(&mut service), b"");
+    let (application, service) = open_websocket();
+    assert_urgent_bytes_arrive(&fixture, application, service);
+
+    for is_service_resetting in [true, false] {
+        let (application, service) = open_websocket();
+        let (mut sender, mut receiver) =
+            if is_service_resetting { (service, application) } else { (application, service) };
+        sender.set_nodelay(true).and_then(|()| sender.write_all(b"last")).unwrap();
+        reset_connection(sender);
+        assert_eq!(read_until_reset(&mut receiver), b"last");
+    }
 }

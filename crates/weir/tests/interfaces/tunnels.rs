@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::Write,
+    io::{Read, Write},
     net::{Shutdown, TcpStream},
     thread,
     time::Duration,
@@ -68,6 +68,8 @@ fn refusals_have_distinct_replies_that_survive_pipelined_data() {
     wait_until("the connector denies access", || fixture.network.open_stream(0, "down").err() == Some(2));
     assert_refusal("app.weir", 2, 403, "denied");
     fixture.network.get_node("connector-0").kill();
+    // Data that leaves on the lost circuit could have been delivered, which would make the reply a reset.
+    wait_until("the client knows that the site is offline", || fixture.network.open_stream(0, "app").err() == Some(3));
     assert_refusal("app.weir", 3, 503, "offline");
     assert!(fixture.app.try_accept_connection().is_none());
 }
@@ -102,6 +104,67 @@ fn reset_by_either_end_is_a_reset_at_the_other() {
         reset_connection(application);
         assert_eq!(read_until_reset(&mut service), b"");
     }
+}
+
+#[test]
+fn urgent_bytes_arrive_in_line_in_both_directions() {
+    let fixture = Fixture::start(&[]);
+    for interface in INTERFACES {
+        let (application, service) = fixture.open_tunnel(interface);
+        assert_urgent_bytes_arrive(&fixture, application, service);
+    }
+}
+
+#[test]
+fn data_that_precedes_a_reset_arrives() {
+    let fixture = Fixture::start(&[]);
+    for is_service_resetting in [true, false].into_iter().cycle().take(600) {
+        let (application, service) = fixture.open_tunnel(Interface::Forward);
+        let (uploader, mut responder) =
+            if is_service_resetting { (application, service) } else { (service, application) };
+        responder.set_nodelay(true).unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| while (&uploader).write_all(&[0; 16 << 10]).is_ok() {});
+            responder.read_exact(&mut [0; 64 << 10]).unwrap();
+            responder.write_all(b"too large").unwrap();
+            reset_connection(responder);
+            assert_received(&mut &uploader, "too large");
+            _ = uploader.shutdown(Shutdown::Write);
+        });
+    }
+}
+
+#[test]
+fn data_that_precedes_a_reset_waits_for_a_slow_reader() {
+    let fixture = Fixture::start(&[]);
+    let (mut application, mut service) = fixture.open_tunnel(Interface::Forward);
+    service.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
+    rustix::net::sockopt::set_socket_send_buffer_size(&service, 16 << 10).unwrap();
+    let written_size: usize = std::iter::from_fn(|| service.write(&[0; 16 << 10]).ok()).sum();
+    reset_connection(service);
+    let mut read_size = 0;
+    while let Ok(size @ 1..) = application.read(&mut vec![0; written_size / 32]) {
+        read_size += size;
+        thread::sleep(Duration::from_millis(200));
+    }
+    // The reset discards what the service's own send buffer holds.
+    assert!(written_size - read_size <= 64 << 10, "read {read_size} of {written_size} bytes");
+}
+
+#[test]
+fn cut_stream_with_pipelined_data_gets_no_refusal_reply() {
+    let fixture = Fixture::start(&[]);
+    let (_application, _service) = fixture.open_tunnel(Interface::Forward);
+    let connector = fixture.network.get_node("connector-0");
+    connector.pause();
+    let mut handshakes =
+        [Interface::Socks, Interface::HttpConnect].map(|interface| fixture.start_handshake(interface, b"pay").0);
+    wait_until("the data has left", || {
+        fixture.client.get_status()["streams"].as_array().unwrap().iter().filter(|it| it["sent_offset"] == 3).count()
+            == 2
+    });
+    connector.kill();
+    assert_eq!(handshakes.each_mut().map(read_until_reset), [&b"\x05\0"[..], b""]);
 }
 
 #[test]

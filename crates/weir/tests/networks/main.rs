@@ -19,3 +19,4 @@ mod fixture;
 mod measurements;
 mod programs;
 mod proxies;
+mod targets;

@@ -135,6 +135,31 @@ fn two_thousand_streams_aborted_while_stalled_leak_nothing() -> TestResult {
 }
 
 #[test]
+fn data_that_precedes_a_reset_arrives_over_a_slow_link_and_across_a_break() -> TestResult {
+    for has_break in [false, true] {
+        let mut topology = create_topology(6);
+        let client = topology.add_client(0, AccessLink::NARROWBAND);
+        let (mut simulation, _) = start_simulation(topology, 1)?;
+        simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1), 15));
+        simulation.run_for(seconds(15))?;
+        let mut plan = StreamPlan::download(client, 0, 1 << 40);
+        plan.service.abort_after = Some(millis(100));
+        let handle = simulation.add_stream(plan);
+        run_until(&mut simulation, seconds(5), |it| it.get_stream(handle).count_read_bytes() > 0)?;
+        if has_break {
+            simulation.inject_fault(Fault::Crash(simulation.get_path(handle).unwrap()[1]))?;
+        }
+        simulation.run_until_closed(seconds(60))?;
+        let [client_end, service_end] =
+            [Side::Client, Side::Service].map(|side| simulation.get_stream(handle).get_end(side).unwrap());
+        assert!(service_end.sent_bytes > 100_000, "{}", service_end.sent_bytes);
+        assert_eq!(client_end.delivered_bytes, service_end.sent_bytes);
+        assert_eq!(client_end.outcome, Some(Outcome::Reset(Reason::ApplicationReset)));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_break_confirms_only_what_the_far_kernel_accepted() -> TestResult {
     let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
     let mut plan = StreamPlan::upload(client, 0, 1 << 30);

@@ -14,8 +14,8 @@ const ACK_DELAY: Duration = Duration::from_millis(500);
 /// The delay in mid-transfer, where the sender asks for the `Ack`s that it needs. It is below `CHECK_INTERVAL`, after
 /// which the sender would probe.
 const TRANSFER_ACK_DELAY: Duration = Duration::from_millis(1800);
-/// How long data that an application wrote before it reset its connection may take to reach the far application.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the far application may leave unread the data that an application wrote before it reset its connection.
+pub(super) const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 /// This much of a large first write shares a cell with the stream's `Ack`. On the bulk lane a reply's headers would wait
 /// for the windows of the session's other streams, which is half a minute at 128 kbit/s.
 const HEAD_SIZE: usize = 896;
@@ -160,14 +160,25 @@ impl Engine {
         self.advance_stream(now, key);
     }
 
-    /// The application's socket failed. What it wrote before is still delivered, as it would be over plain TCP, and
-    /// then the far application gets a reset.
-    pub fn abort_stream(&mut self, now: Instant, key: StreamKey) {
-        let Some(stream) = self.get_attached_stream(key) else { return };
-        stream.is_aborting = true;
-        stream.receive.discard_buffer();
+    /// The application's socket failed, and the driver is still reading what it holds. The stream is reset if the far
+    /// application stops taking data.
+    pub fn start_flush(&mut self, now: Instant, key: StreamKey) {
+        let Some(stream) = self.get_attached_stream(key).filter(|stream| !stream.is_flushing()) else { return };
         let timeout = if stream.phase == Phase::Unsent { Duration::ZERO } else { FLUSH_TIMEOUT };
         stream.deadline = Some((now + timeout, Reason::ApplicationReset));
-        self.advance_stream(now, key);
+        stream.flushed_progress = stream.send.get_progress();
+        self.schedule_stream(now, key);
+    }
+
+    /// The application's socket failed and is empty. What it wrote before is still delivered, as it would be over plain
+    /// TCP, and then the far application gets a reset.
+    pub fn abort_stream(&mut self, now: Instant, key: StreamKey) {
+        self.start_flush(now, key);
+        if let Some(stream) = self.get_attached_stream(key) {
+            stream.is_aborting = true;
+            // The reset waits for the far end's confirmation, which would otherwise be delayed.
+            stream.pending.probe |= stream.phase == Phase::Open && !stream.send.is_confirmed();
+            self.advance_stream(now, key);
+        }
     }
 }

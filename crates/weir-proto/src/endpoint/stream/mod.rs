@@ -69,6 +69,8 @@ pub(crate) struct Stream {
     /// When the stream is reset unless it has opened, or has flushed its data after a local reset.
     pub deadline: Option<(Instant, Reason)>,
     pub(super) is_aborting: bool,
+    /// The far end's progress when the flush's deadline was set.
+    flushed_progress: u64,
     pub(super) created_at: Instant,
 
     reservation: Reservation,
@@ -99,6 +101,10 @@ pub(crate) struct Stream {
 impl Stream {
     pub fn is_live(&self) -> bool {
         !matches!(self.phase, Phase::Ended(_))
+    }
+
+    pub(super) fn is_flushing(&self) -> bool {
+        matches!(self.deadline, Some((_, Reason::ApplicationReset)))
     }
 
     /// The credit that is outstanding or whose data is still buffered.
@@ -192,6 +198,7 @@ impl Engine {
             interruption: None,
             deadline: None,
             is_aborting: false,
+            flushed_progress: 0,
             created_at: now,
             reservation,
             read_capacity: 0,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Phase, Stream};
+use super::{Phase, Stream, application::FLUSH_TIMEOUT};
 use crate::{
     Instant,
     endpoint::{Engine, StreamEvent, StreamKey},
@@ -25,7 +25,9 @@ impl Engine {
     pub(in crate::endpoint) fn handle_stream_timeout(&mut self, now: Instant, key: StreamKey) {
         let stream = &mut self.streams[key];
         stream.queued_deadline = Instant::NEVER;
-        if let Some((_, reason)) = stream.deadline.filter(|(deadline, _)| now >= *deadline) {
+        if let Some((_, reason)) = stream.deadline.filter(|(deadline, _)| now >= *deadline)
+            && !stream.extend_flush(now)
+        {
             return self.end_stream(now, key, Outcome::Reset(reason));
         }
         if now >= stream.ack_at {
@@ -65,6 +67,21 @@ impl Stream {
             Phase::Opening | Phase::Ended(_) => true,
             Phase::Open => !self.send.is_confirmed() || self.send.is_at_limit() || self.interruption.is_some(),
         }
+    }
+
+    /// A flush waits for a slow or broken path, and ends only when the far application has stopped reading.
+    fn extend_flush(&mut self, now: Instant) -> bool {
+        let progress = self.send.get_progress();
+        let is_moving = std::mem::replace(&mut self.flushed_progress, progress) != progress
+            || self.send.has_sendable_data()
+            || self.send.has_unacknowledged_data()
+            || self.interruption.is_some();
+        let is_extended = self.is_flushing() && self.phase == Phase::Open && is_moving;
+        if is_extended {
+            self.deadline.iter_mut().for_each(|(deadline, _)| *deadline = now + FLUSH_TIMEOUT);
+            self.pending.probe = true;
+        }
+        is_extended
     }
 
     fn next_deadline(&self) -> Instant {

@@ -1,0 +1,149 @@
+//! System calls on the sockets of applications and services, whose every byte must arrive and be accounted for.
+
+use std::{
+    io,
+    net::Shutdown,
+    task::{Context, Poll, ready},
+};
+
+use socket2::SockRef;
+use tokio::{io::ReadBuf, net::TcpStream};
+
+use crate::platform;
+
+/// Where the kernel cannot say what it still holds, writes are kept to this size, and twice this is assumed held,
+/// because Winsock accepts a whole write whenever its buffer is below the limit.
+pub const BLIND_BUFFER_SIZE: usize = 256 << 10;
+
+/// Makes any close a reset until the linger time is cleared, even if this process is killed, and keeps urgent bytes in
+/// the stream. Call it before `connect` or `listen`: accepted sockets inherit both options.
+pub fn configure_socket(socket: SockRef<'_>) -> io::Result<()> {
+    socket.set_linger(Some(std::time::Duration::ZERO))?;
+    socket.set_out_of_band_inline(true)
+}
+
+/// Tokio's `poll_read` takes a short read for an empty socket and waits for new data, but a read also stops at the
+/// urgent mark. This waits only after the kernel has said that the socket is empty.
+pub fn poll_read(socket: &TcpStream, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+    loop {
+        ready!(socket.poll_read_ready(context))?;
+        match socket.try_read_buf(buffer) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            result => return Poll::Ready(result.map(drop)),
+        }
+    }
+}
+
+/// Shuts down the sending direction. macOS refuses to set options once both directions are shut down, so there the
+/// linger time is cleared now. Otherwise a clean close would discard the unsent data.
+pub fn send_fin(socket: &TcpStream) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    if cfg!(target_vendor = "apple") {
+        socket.set_linger(None)?;
+    }
+    socket.shutdown(Shutdown::Write)
+}
+
+/// What a kernel says about the bytes that were written to a socket.
+#[derive(Debug, Clone, Copy)]
+enum SendQueue {
+    /// Linux: unacknowledged bytes, counting a FIN as one.
+    WithFin(u64),
+    /// macOS: the same without the FIN.
+    WithoutFin(u64),
+    /// Windows gives no count, only the connection's state.
+    Unknown { is_fin_acknowledged: bool },
+}
+
+impl SendQueue {
+    fn count_unconfirmed(self, has_sent_fin: bool) -> u64 {
+        match self {
+            Self::WithFin(byte_count) => byte_count,
+            // Once the queue is empty, only the FIN is in doubt, and `send_fin` has made sure that a close delivers it.
+            Self::WithoutFin(byte_count) => byte_count + u64::from(has_sent_fin && byte_count > 0),
+            Self::Unknown { is_fin_acknowledged: true } => 0,
+            Self::Unknown { is_fin_acknowledged: false } => 2 * BLIND_BUFFER_SIZE as u64 + u64::from(has_sent_fin),
+        }
+    }
+}
+
+/// Returns an upper bound on the written bytes, counting a FIN as one, that the peer's kernel has not accepted.
+/// An error means that the connection has failed.
+pub fn count_unconfirmed(socket: &TcpStream, has_sent_fin: bool) -> io::Result<u64> {
+    let queue = match platform::get_unacknowledged_bytes(socket) {
+        Ok(byte_count) if cfg!(target_os = "linux") => SendQueue::WithFin(byte_count as u64),
+        Ok(byte_count) => SendQueue::WithoutFin(byte_count as u64),
+        Err(_) => SendQueue::Unknown { is_fin_acknowledged: has_sent_fin && is_fin_acknowledged(socket)? },
+    };
+    // A reset empties the queue everywhere but on Linux, so the answer holds only if there is still no error.
+    if !cfg!(target_os = "linux")
+        && let Some(error) = socket.take_error()?
+    {
+        return Err(error);
+    }
+    Ok(queue.count_unconfirmed(has_sent_fin))
+}
+
+#[cfg(windows)]
+fn is_fin_acknowledged(socket: &TcpStream) -> io::Result<bool> {
+    use std::{mem::MaybeUninit, os::windows::io::AsRawSocket, ptr::null_mut};
+
+    use windows_sys::Win32::Networking::WinSock::{
+        SIO_TCP_INFO, TCP_INFO_v0, TCPSTATE_CLOSED, TCPSTATE_FIN_WAIT_2, TCPSTATE_TIME_WAIT, WSAIoctl,
+    };
+
+    let (version, mut info, mut length) = (0u32, TCP_INFO_v0::default(), 0);
+    // SAFETY: each pointer is valid for the size that is passed with it, and the call is not overlapped.
+    let status = unsafe {
+        WSAIoctl(
+            socket.as_raw_socket() as _,
+            SIO_TCP_INFO,
+            (&raw const version).cast(),
+            size_of_val(&version) as u32,
+            (&raw mut info).cast(),
+            size_of_val(&info) as u32,
+            &raw mut length,
+            null_mut(),
+            None,
+        )
+    };
+    // A reset also leads to the closed state. Winsock reports it to every later read.
+    let has_read_fin = match SockRef::from(socket).peek(&mut [MaybeUninit::uninit()]) {
+        Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+        result => result.is_ok_and(|size| size == 0),
+    };
+    if status == 0 {
+        Ok(matches!(info.State, TCPSTATE_FIN_WAIT_2 | TCPSTATE_TIME_WAIT | TCPSTATE_CLOSED))
+    } else {
+        // A connection that has closed has no statistics. With both FINs sent and no linger, the kernel delivers all.
+        Ok(has_read_fin && SockRef::from(socket).set_linger(None).is_ok())
+    }
+}
+
+#[cfg(not(windows))]
+fn is_fin_acknowledged(_: &TcpStream) -> io::Result<bool> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_platform_confirms_a_byte_that_its_kernel_still_holds() {
+        const WRITTEN_SIZE: u64 = 1 << 20;
+        const HELD_SIZE: u64 = 1000;
+        for has_sent_fin in [false, true] {
+            let fin_size = u64::from(has_sent_fin);
+            let unknown = SendQueue::Unknown { is_fin_acknowledged: false };
+            for queue in [SendQueue::WithFin(HELD_SIZE + fin_size), SendQueue::WithoutFin(HELD_SIZE), unknown] {
+                let confirmed_offset = WRITTEN_SIZE + fin_size - queue.count_unconfirmed(has_sent_fin);
+                assert!(confirmed_offset <= WRITTEN_SIZE - HELD_SIZE, "{queue:?} {has_sent_fin}");
+            }
+        }
+        for queue in [SendQueue::WithFin(0), SendQueue::WithoutFin(0), SendQueue::Unknown { is_fin_acknowledged: true }]
+        {
+            assert_eq!(queue.count_unconfirmed(true), 0, "{queue:?}");
+        }
+    }
+}
