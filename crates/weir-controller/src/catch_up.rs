@@ -83,9 +83,9 @@ impl Controller {
             let (reported_count, relay_count) = catch_up.count_reports(directory);
             let has_peer = heartbeat_count > catch_up.first_heartbeat_count;
             let has_all = relay_count > 0 && reported_count == relay_count;
-            let has_half =
-                2 * reported_count >= relay_count && catch_up.started_at.elapsed() >= self.config.catch_up_period;
-            let is_complete = directory.version() > 0 && (has_peer || has_all || has_half);
+            let has_majority = (relay_count == 0 || 2 * reported_count > relay_count)
+                && catch_up.started_at.elapsed() >= self.config.catch_up_period;
+            let is_complete = directory.version() > 0 && (has_peer || has_all || has_majority);
             if is_complete {
                 tracing::info!(
                     event = "caught_up",

@@ -28,7 +28,8 @@ impl Controller {
         }
         let listed = self.get_snapshot().directory.get_node(credential.name.as_str());
         let is_listed = listed == Some((credential.role, credential.keys));
-        if is_listed {
+        // An empty disk says nothing about the revocations that the network has seen.
+        if is_listed && request.held.is_some() {
             self.record_report(&credential.name);
         }
         self.wait_until_caught_up(request.wait.min(MAX_CATCH_UP_WAIT)).await?;

@@ -148,6 +148,25 @@ impl Head {
     pub fn compute_digest(&self) -> [u8; 32] {
         compute_hash(self)
     }
+
+    fn verify(&self, trusted: &KeyChain, signature: &Signature) -> bool {
+        self.chain.extends(trusted) && self.chain.newest_key().verify(HEAD_CONTEXT, self, signature)
+    }
+}
+
+/// Proof that a version of the directory exists.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SignedHead {
+    /// Not to be trusted until [`SignedHead::verify`] has accepted it.
+    pub head: Head,
+    signature: Signature,
+}
+
+impl SignedHead {
+    /// Returns whether it is signed by the newest key of a chain that extends `trusted`.
+    pub fn verify(&self, trusted: &KeyChain) -> bool {
+        self.head.verify(trusted, &self.signature)
+    }
 }
 
 /// Which tables a copy of the directory holds.
@@ -220,8 +239,7 @@ impl Directory {
         if base_version > current_version {
             return Err(DirectoryError::MissingBase { base: base_version, current: current_version });
         }
-        let is_trusted = head.chain.extends(current.map_or(chain, |directory| &directory.head.chain));
-        if !is_trusted || !head.chain.newest_key().verify(HEAD_CONTEXT, &head, &signature) {
+        if !head.verify(current.map_or(chain, |directory| &directory.head.chain), &signature) {
             return Err(DirectoryError::InvalidSignature);
         }
         let base = current.filter(|_| base_version > 0);
@@ -252,6 +270,10 @@ impl Directory {
 
     pub fn head(&self) -> &Head {
         &self.head
+    }
+
+    pub fn get_signed_head(&self) -> SignedHead {
+        SignedHead { head: self.head.clone(), signature: self.signature }
     }
 
     pub fn version(&self) -> u64 {

@@ -18,7 +18,8 @@ mod table;
 pub use authority::Authority;
 pub use credential::{AdmissionError, Credential, GroupId, Identity, MAX_CREDENTIAL_SIZE, Role, SignedCredential};
 pub use directory::{
-    AccessError, Connector, Contents, Directory, DirectoryError, Head, IdentityOverride, Relay, Scope, Service, Update,
+    AccessError, Connector, Contents, Directory, DirectoryError, Head, IdentityOverride, Relay, Scope, Service,
+    SignedHead, Update,
 };
 pub use keys::{KeyChain, NodeKeys, PublicKeys, Signature, SigningKey, VerifyingKey};
 pub use mesh::{Mesh, Placement};

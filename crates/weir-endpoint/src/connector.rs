@@ -12,7 +12,7 @@ use weir_proto::{
     wire::CloseReason,
 };
 use weir_runtime::{
-    Clock, Handle, HeapTrimmer, NodeState, StartError, Worker, create_channel, follow_controller, metrics::Snapshot,
+    Clock, ControlPlane, Handle, HeapTrimmer, NodeState, StartError, Worker, create_channel, metrics::Snapshot,
     run_worker,
 };
 use weir_transport::Dialer;
@@ -42,6 +42,7 @@ pub struct ConnectorOptions {
 /// A running connector. Dropping it resets its streams.
 pub struct Connector {
     handle: Handle<ConnectorWorker>,
+    control_plane: ControlPlane,
     drain_timeout: Duration,
     _tasks: JoinSet<()>,
 }
@@ -51,11 +52,11 @@ impl Connector {
     pub async fn start(options: ConnectorOptions) -> Result<Self, StartError> {
         let ConnectorOptions { state_directory, dialer, config, targets, drain_timeout, socket_thread_count } = options;
         let (state, clock) = (NodeState::load(&state_directory, Role::Connector, &dialer)?, Clock::default());
-        let (identities, directories) = (state.identity.clone(), state.directory.subscribe());
-        let (identity, directory) = (identities.borrow().clone(), directories.borrow().clone());
+        let control_plane = ControlPlane::new(&state, dialer.clone());
+        let (identity, directory) = (state.identity.borrow().clone(), state.directory.borrow().clone());
         tracing::info!(event = "connector_started", name = %identity.name(), service_count = targets.len());
         let node = weir_proto::connector::Connector::new(clock.now(), identity, directory, config, rand::random());
-        let endpoint = Endpoint::new(node, clock, state, dialer.clone(), socket_thread_count);
+        let endpoint = Endpoint::new(node, clock, state, dialer, socket_thread_count);
         let mut worker = ConnectorWorker {
             endpoint,
             targets: Targets::default(),
@@ -74,8 +75,8 @@ impl Connector {
             let handle = worker_handle.clone();
             async move { handle.call(|worker: &mut ConnectorWorker| worker.adopt_update(update)).await.unwrap_or(Ok(None)) }
         };
-        tasks.spawn(follow_controller(dialer, identities, directories, adopt));
-        Ok(Self { handle, drain_timeout, _tasks: tasks })
+        tasks.spawn(control_plane.clone().follow_controller(adopt));
+        Ok(Self { handle, control_plane, drain_timeout, _tasks: tasks })
     }
 
     /// Open streams keep running, whatever happens to their service's entry.
@@ -84,7 +85,8 @@ impl Connector {
     }
 
     pub async fn collect_metrics(&self) -> Registry {
-        let collect = |worker: &mut ConnectorWorker| {
+        let control_plane = self.control_plane.clone();
+        let collect = move |worker: &mut ConnectorWorker| {
             let (mut metrics, node) = (Snapshot::new("weir_connector"), &worker.endpoint.node);
             metrics.add_gauge(
                 "attached_relays",
@@ -96,7 +98,9 @@ impl Connector {
                 "Services whose last connection failed",
                 node.count_unhealthy_services(),
             );
-            metrics.add_gauge("synchronized", "1 once the directory is known to be current", node.is_synchronized());
+            let is_synchronized =
+                node.is_synchronized() && control_plane.is_member(!node.get_attached_relays().is_empty());
+            metrics.add_gauge("synchronized", "1 while the directory is known to be current", is_synchronized);
             let directory = node.directory().cloned();
             worker.endpoint.add_metrics(&mut metrics, directory.as_deref());
             metrics.into_registry()
@@ -115,6 +119,7 @@ impl Connector {
         };
         let _ = tokio::time::timeout(self.drain_timeout, wait_until_empty).await;
         flush_resets(&self.handle, |worker| &mut worker.endpoint).await;
+        self.control_plane.flush_directory().await;
     }
 }
 
@@ -167,7 +172,7 @@ impl Worker for ConnectorWorker {
         if let Some(rtts) = endpoint.take_region_rtts() {
             endpoint.node.set_region_rtts(rtts);
         }
-        endpoint.run_round(|node, pump, clock| {
+        let has_more_work = endpoint.run_round(|node, pump, clock| {
             match node.poll_stream_event() {
                 Some(StreamEvent::Connect(key, service)) => {
                     targets.start_connect(node, pump, clock.now(), key, service)
@@ -179,7 +184,10 @@ impl Worker for ConnectorWorker {
                 },
             }
             true
-        })
+        });
+        let Endpoint { node, state, .. } = endpoint;
+        node.directory().iter().for_each(|directory| weir_runtime::publish_directory(&state.directory, directory));
+        has_more_work
     }
 
     fn next_deadline(&self) -> Instant {
@@ -197,7 +205,6 @@ impl Worker for ConnectorWorker {
         let object_count = node.session_count() + node.engine().circuit_count();
         self.heap_trimmer.record_usage(clock.now(), node.engine().budget().reserved(), object_count);
         node.set_unix_time(weir_runtime::get_unix_seconds());
-        node.directory().iter().for_each(|directory| weir_runtime::publish_directory(&state.directory, directory));
         if let Some(CloseReason::Refused(AdmissionError::Expired | AdmissionError::RetiredKey)) = node.take_refusal() {
             state.renew_now.notify_one();
         }

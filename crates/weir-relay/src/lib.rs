@@ -14,7 +14,7 @@ use weir_directory::{DirectoryError, Role, StateDirectory};
 pub use weir_proto::relay::RelayConfig;
 use weir_proto::relay::RelayShared;
 pub use weir_runtime::StartError;
-use weir_runtime::{Clock, HeapTrimmer, NodeState, follow_controller};
+use weir_runtime::{Clock, ControlPlane, HeapTrimmer, NodeState, publish_directory};
 use weir_transport::{Dialer, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes};
 
 use self::{admission::Admission, worker::WorkerHandle};
@@ -38,6 +38,7 @@ pub struct Relay {
     shared: Arc<RelayShared>,
     workers: Arc<[WorkerHandle]>,
     state: NodeState,
+    control_plane: ControlPlane,
     pending_handshakes: PendingHandshakes,
     local_addresses: Vec<SocketAddr>,
     drain_timeout: Duration,
@@ -56,6 +57,8 @@ impl Relay {
         let (clock, identity, worker_count) = (Clock::default(), state.identity.borrow().clone(), config.worker_count);
         let directory = state.directory.borrow().as_deref().cloned();
         let shared = RelayShared::new(clock.now(), identity.clone(), directory, config);
+        let directories = state.directory.clone();
+        shared.set_directory_observer(move |directory| publish_directory(&directories, directory));
         let spawn_worker =
             |index| WorkerHandle::spawn(&shared, index, &clock, &dialer, &state.identity, handshake_bytes);
         let workers: Arc<[_]> =
@@ -65,7 +68,7 @@ impl Relay {
             (listener.pending_handshakes(), listener.local_addresses().to_vec());
         let admission = Arc::new(Admission::new(&identity, shared.clone(), workers.clone()));
         state.tasks.spawn(listener.serve(move |incoming, permit| admission.clone().admit_connection(incoming, permit)));
-        state.tasks.spawn(run_housekeeping(shared.clone(), workers.clone(), state.directory.clone()));
+        state.tasks.spawn(run_housekeeping(shared.clone(), workers.clone()));
         let relay_state = shared.clone();
         let adopt = move |update: Option<_>| {
             let result = match update.map(|update| relay_state.apply_update(update)) {
@@ -74,9 +77,10 @@ impl Relay {
             };
             std::future::ready(result.inspect(|_| relay_state.mark_synchronized()))
         };
-        state.tasks.spawn(follow_controller(dialer, state.identity.clone(), state.directory.subscribe(), adopt));
+        let control_plane = ControlPlane::new(&state, dialer);
+        state.tasks.spawn(control_plane.clone().follow_controller(adopt));
         tracing::info!(event = "relay_started", name = %identity.name(), address = %local_addresses[0], worker_count);
-        Ok(Self { shared, workers, state, pending_handshakes, local_addresses, drain_timeout })
+        Ok(Self { shared, workers, state, control_plane, pending_handshakes, local_addresses, drain_timeout })
     }
 
     pub fn local_addresses(&self) -> &[SocketAddr] {
@@ -99,6 +103,7 @@ impl Relay {
         };
         let _ = tokio::time::timeout(self.drain_timeout, wait_until_empty).await;
         let circuit_count = self.count_circuits().await;
+        self.control_plane.flush_directory().await;
         tracing::info!(event = "drain_finished", circuit_count);
     }
 
@@ -111,11 +116,7 @@ impl Relay {
     }
 }
 
-async fn run_housekeeping(
-    shared: Arc<RelayShared>,
-    workers: Arc<[WorkerHandle]>,
-    directories: tokio::sync::watch::Sender<Option<Arc<weir_directory::Directory>>>,
-) {
+async fn run_housekeeping(shared: Arc<RelayShared>, workers: Arc<[WorkerHandle]>) {
     let (clock, mut heap_trimmer) = (Clock::default(), HeapTrimmer::default());
     loop {
         tokio::time::sleep(HOUSEKEEPING_INTERVAL).await;
@@ -123,6 +124,5 @@ async fn run_housekeeping(
         heap_trimmer.record_usage(clock.now(), shared.budget().reserved(), object_count);
         shared.set_unix_time(weir_runtime::get_unix_seconds());
         shared.set_cpu_percent(workers.iter().map(WorkerHandle::get_cpu_percent).max().unwrap_or(0));
-        shared.get_directory().iter().for_each(|directory| weir_runtime::publish_directory(&directories, directory));
     }
 }

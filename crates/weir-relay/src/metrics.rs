@@ -55,7 +55,9 @@ pub(crate) async fn collect_metrics(relay: &Relay) -> Registry {
     metrics.add_gauge("unreachable_relays", "Relays whose last link or dial failed", unreachable_count);
     let attachment_count = find_maximum(|it| it.known_attachment_count);
     metrics.add_gauge("known_attachments", "Attachments of connectors to relays, as gossip reports", attachment_count);
-    metrics.add_gauge("synchronized", "1 once the directory is known to be current", relay.shared.is_synchronized());
+    let is_member = relay.control_plane.is_member(sum(|it| it.linked_relay_count) > 0);
+    let is_synchronized = relay.shared.is_synchronized() && is_member;
+    metrics.add_gauge("synchronized", "1 while the directory is known to be current", is_synchronized);
     metrics.add_gauge("draining", "1 while the relay shuts down", relay.shared.is_draining());
     let cpu_percent = relay.workers.iter().map(|worker| worker.get_cpu_percent()).max().unwrap_or(0);
     metrics.add_gauge("worker_busy_percent", "How busy the busiest worker was in the last second", cpu_percent);

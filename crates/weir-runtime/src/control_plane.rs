@@ -6,8 +6,13 @@ use tokio::{
     sync::{Notify, watch},
     task::JoinSet,
 };
-use weir_directory::{Directory, DirectoryError, Identity, Role, StateDirectory, StoreError, Update};
+use weir_directory::{
+    Directory, DirectoryError, Identity, PublicKeys, Role, Scope, StateDirectory, StoreError, Update,
+};
+use weir_enrollment::{Error, api::Refusal, get_unix_seconds, poll_directory};
 use weir_transport::Dialer;
+
+use crate::directory_cache::DirectoryCache;
 
 const POLL_WAIT: Duration = Duration::from_secs(25);
 /// A controller that has just started waits 3 s for the relays to report their directories.
@@ -39,6 +44,7 @@ pub struct NodeState {
     /// Notified when the network refuses the credential as outdated.
     pub renew_now: Arc<Notify>,
     pub tasks: JoinSet<()>,
+    cache: Option<DirectoryCache>,
 }
 
 impl NodeState {
@@ -54,11 +60,12 @@ impl NodeState {
             None
         });
         let (identities, identity) = watch::channel(Arc::new(identity));
-        let mut state = Self::from_parts(identity, directory.map(Arc::new));
+        let cache = DirectoryCache::new(state_directory.clone(), directory.as_ref().map_or(0, Directory::version));
+        let mut state = Self::from_parts(identity, directory.map(Arc::new), Some(cache.clone()));
         let renewal =
             weir_enrollment::run_renewal(dialer.clone(), state_directory.clone(), identities, state.renew_now.clone());
         state.tasks.spawn(renewal);
-        state.tasks.spawn(save_directories(state_directory.clone(), state.directory.subscribe()));
+        state.tasks.spawn(cache.save_changes(state.directory.subscribe()));
         if role != Role::Client {
             let (identity, directories) = (state.identity.clone(), state.directory.subscribe());
             state.tasks.spawn(renew_after_rotations(identity, directories, state.renew_now.clone()));
@@ -68,11 +75,21 @@ impl NodeState {
 
     /// For a node that keeps nothing on disk and does not renew.
     pub fn from_memory(identity: Arc<Identity>, directory: Arc<Directory>) -> Self {
-        Self::from_parts(watch::channel(identity).1, Some(directory))
+        Self::from_parts(watch::channel(identity).1, Some(directory), None)
     }
 
-    fn from_parts(identity: watch::Receiver<Arc<Identity>>, directory: Option<Arc<Directory>>) -> Self {
-        Self { identity, directory: watch::Sender::new(directory), renew_now: Arc::default(), tasks: JoinSet::new() }
+    fn from_parts(
+        identity: watch::Receiver<Arc<Identity>>,
+        directory: Option<Arc<Directory>>,
+        cache: Option<DirectoryCache>,
+    ) -> Self {
+        Self {
+            identity,
+            directory: watch::Sender::new(directory),
+            renew_now: Arc::default(),
+            tasks: JoinSet::new(),
+            cache,
+        }
     }
 }
 
@@ -80,16 +97,6 @@ impl NodeState {
 pub fn publish_directory(sender: &watch::Sender<Option<Arc<Directory>>>, directory: &Arc<Directory>) {
     if sender.borrow().as_ref().is_none_or(|held| held.version() < directory.version()) {
         sender.send_replace(Some(directory.clone()));
-    }
-}
-
-async fn save_directories(state_directory: StateDirectory, mut directories: watch::Receiver<Option<Arc<Directory>>>) {
-    while directories.changed().await.is_ok() {
-        let Some(directory) = directories.borrow_and_update().clone() else { continue };
-        let state_directory = state_directory.clone();
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || state_directory.save_directory(&directory)).await {
-            tracing::warn!(event = "directory_not_saved", %error);
-        }
     }
 }
 
@@ -108,37 +115,115 @@ async fn renew_after_rotations(
     }
 }
 
-/// Long-polls the controller forever. `adopt` gets each answer, where `None` confirms the current directory, and
-/// returns the node's directory afterwards.
-pub async fn follow_controller<Adopt>(
+/// A relay's or connector's dealings with the controllers.
+#[derive(Clone)]
+pub struct ControlPlane {
     dialer: Dialer,
     identity: watch::Receiver<Arc<Identity>>,
+    /// Those that the node started with. Keys of a later enrollment take effect at the next start.
+    keys: PublicKeys,
     directories: watch::Receiver<Option<Arc<Directory>>>,
-    adopt: impl Fn(Option<Update>) -> Adopt,
-) where
-    Adopt: Future<Output = Result<Option<Arc<Directory>>, DirectoryError>>,
-{
-    let mut adopted = None;
-    let (mut wait, mut retry_delay) = (Duration::ZERO, MIN_POLL_RETRY_DELAY);
-    loop {
-        let published = directories.borrow().clone();
-        let current = [adopted.clone(), published]
-            .into_iter()
-            .flatten()
-            .max_by_key(|directory: &Arc<Directory>| directory.version());
-        let identity = identity.borrow().clone();
-        let result = match weir_enrollment::poll_directory(&dialer, &identity, current.as_deref(), wait).await {
-            Ok(update) => adopt(update).await.map_err(|error| error.to_string()),
-            Err(error) => Err(error.to_string()),
+    cache: Option<DirectoryCache>,
+    contact: watch::Sender<Contact>,
+}
+
+/// The result of the last poll.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Contact {
+    Unreachable,
+    Confirmed,
+    /// It stays until a controller accepts the node, because an outage says nothing about the credential.
+    Refused,
+}
+
+impl ControlPlane {
+    pub fn new(state: &NodeState, dialer: Dialer) -> Self {
+        Self {
+            dialer,
+            identity: state.identity.clone(),
+            keys: state.identity.borrow().credential().keys,
+            directories: state.directory.subscribe(),
+            cache: state.cache.clone(),
+            contact: watch::Sender::new(Contact::Unreachable),
+        }
+    }
+
+    /// Returns whether a node that has caught up is still part of the network: its directory is valid and admits it,
+    /// no controller refuses it, and a controller or a relay would tell it of a change.
+    pub fn is_member(&self, has_relay_link: bool) -> bool {
+        let (identity, now) = (self.identity.borrow(), get_unix_seconds());
+        let is_admitted = self.directories.borrow().as_ref().is_some_and(|directory| {
+            now < directory.head().expires_at && directory.admit_verified(&identity.signed_credential, now).is_ok()
+        });
+        let has_contact = match *self.contact.borrow() {
+            Contact::Unreachable => has_relay_link,
+            contact => contact == Contact::Confirmed,
         };
-        match result {
-            Ok(directory) => (adopted, wait, retry_delay) = (directory, POLL_WAIT, MIN_POLL_RETRY_DELAY),
-            Err(error) => {
-                if retry_delay == MIN_POLL_RETRY_DELAY {
-                    tracing::info!(event = "controller_unreachable", error);
+        is_admitted && has_contact && identity.credential().keys == self.keys
+    }
+
+    /// Writes the newest directory if it is not on disk yet. A node calls it before it exits.
+    pub async fn flush_directory(&self) {
+        let directory = self.directories.borrow().clone();
+        if let Some((cache, directory)) = self.cache.as_ref().zip(directory) {
+            cache.save_with_timeout(directory).await;
+        }
+    }
+
+    /// Long-polls the controller forever. `adopt` gets each answer, where `None` confirms the current directory, and
+    /// returns the node's directory afterwards.
+    pub async fn follow_controller<Adopt>(self, adopt: impl Fn(Option<Update>) -> Adopt)
+    where
+        Adopt: Future<Output = Result<Option<Arc<Directory>>, DirectoryError>>,
+    {
+        let mut adopted = None;
+        let (mut wait, mut retry_delay) = (Duration::ZERO, MIN_POLL_RETRY_DELAY);
+        loop {
+            let published = self.directories.borrow().clone();
+            let current = [adopted.clone(), published]
+                .into_iter()
+                .flatten()
+                .max_by_key(|directory: &Arc<Directory>| directory.version());
+            let result = match self.fetch_update(current.as_deref(), wait).await {
+                Ok(update) => adopt(update).await.map_err(Error::from),
+                Err(error) => Err(error),
+            };
+            match result {
+                Ok(directory) => {
+                    self.contact.send_replace(Contact::Confirmed);
+                    (adopted, wait, retry_delay) = (directory, POLL_WAIT, MIN_POLL_RETRY_DELAY);
                 }
-                tokio::time::sleep(retry_delay).await;
-                (wait, retry_delay) = (Duration::ZERO, (2 * retry_delay).min(MAX_POLL_RETRY_DELAY));
+                Err(error) => {
+                    self.record_poll_failure(&error, retry_delay == MIN_POLL_RETRY_DELAY);
+                    tokio::time::sleep(retry_delay).await;
+                    (wait, retry_delay) = (Duration::ZERO, (2 * retry_delay).min(MAX_POLL_RETRY_DELAY));
+                }
+            }
+        }
+    }
+
+    /// Saves an update before it returns it. Every change enters the network here, so none is enforced or passed on
+    /// while a crash of every node could lose it.
+    async fn fetch_update(&self, current: Option<&Directory>, wait: Duration) -> Result<Option<Update>, Error> {
+        let identity = self.identity.borrow().clone();
+        let update = poll_directory(&self.dialer, &identity, current, wait).await?;
+        if let Some((cache, update)) = self.cache.as_ref().zip(update.as_ref())
+            && let Ok(directory) = Directory::apply_update(current, &identity.chain, Scope::Full, update.clone())
+        {
+            cache.save_with_timeout(Arc::new(directory)).await;
+        }
+        Ok(update)
+    }
+
+    fn record_poll_failure(&self, error: &Error, is_first: bool) {
+        if let Error::Refused(Refusal::Admission(_)) = error {
+            if self.contact.send_replace(Contact::Refused) != Contact::Refused {
+                tracing::error!(event = "node_refused", %error);
+            }
+        } else if *self.contact.borrow() != Contact::Refused {
+            self.contact.send_replace(Contact::Unreachable);
+            if is_first {
+                tracing::info!(event = "controller_unreachable", %error);
             }
         }
     }

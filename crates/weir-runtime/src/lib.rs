@@ -5,6 +5,7 @@
 mod clock;
 mod connection;
 mod control_plane;
+mod directory_cache;
 mod event_loop;
 mod heap;
 mod kernel_window;
@@ -15,7 +16,7 @@ mod scratch;
 mod timer;
 
 pub use clock::Clock;
-pub use control_plane::{NodeState, StartError, follow_controller, publish_directory};
+pub use control_plane::{ControlPlane, NodeState, StartError, publish_directory};
 pub use event_loop::{Commands, Handle, Worker, create_channel, run_worker};
 pub use heap::HeapTrimmer;
 pub use link_driver::{LinkDriver, LinkDriverOptions, LinkStatistics};

@@ -188,14 +188,13 @@ impl Connector {
         }
     }
 
-    pub(super) fn handle_gossip(&mut self, now: Instant, id: LinkId, gossip: Gossip) {
+    pub(super) fn handle_gossip(&mut self, now: Instant, id: LinkId, mut gossip: Gossip) {
         let Some(name) = self.links.get(id).map(|link| link.peer().name.clone()) else { return };
-        match gossip.update.map(|update| self.apply_update(now, update)) {
+        match gossip.update.take().map(|update| self.apply_update(now, update)) {
             None | Some(Ok(()) | Err(DirectoryError::NotNewer { .. })) => {}
             Some(Err(error)) => tracing::warn!(event = "directory_refused", peer = %name, %error),
         }
-        let version = self.directory.as_ref().map_or(0, |directory| directory.version());
-        self.is_synchronized |= gossip.is_synchronized && version >= gossip.directory_version;
+        self.synchronization.record_gossip(&gossip, self.directory.as_deref(), &self.identity.chain);
         if let Some(relay) = self.attachments.relays.get_mut(&name) {
             relay.is_draining |= gossip.is_draining;
             self.attachments.check_at = now;

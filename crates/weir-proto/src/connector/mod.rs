@@ -29,6 +29,7 @@ use crate::{
     endpoint::{CircuitKey, EndpointNode, Engine, SessionKey, StreamEvent},
     handshake::{CONNECTOR_HOP_INDEX, StaticKey},
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
+    relay::Synchronization,
     round_quota::RoundQuota,
     wire::{CloseReason, Notice, Reason, Teardown},
 };
@@ -72,8 +73,7 @@ pub struct Connector {
     incarnation: u64,
     rng: StdRng,
     directory: Option<Arc<Directory>>,
-    /// Until a relay or the controller has confirmed the directory, it may lack a revocation.
-    is_synchronized: bool,
+    synchronization: Synchronization,
     is_draining: bool,
     unix_time: UnixSeconds,
     cpu_percent: u8,
@@ -110,7 +110,7 @@ impl Connector {
             incarnation: rng.random(),
             rng,
             directory,
-            is_synchronized: false,
+            synchronization: Synchronization::new(now, None),
             is_draining: false,
             unix_time: now.as_micros() / 1_000_000,
             cpu_percent: 0,
@@ -148,11 +148,11 @@ impl Connector {
 
     /// The controller has confirmed that this connector's directory is current.
     pub fn mark_synchronized(&mut self) {
-        self.is_synchronized = true;
+        self.synchronization.record_controller(self.directory.as_deref());
     }
 
     pub fn is_synchronized(&self) -> bool {
-        self.is_synchronized
+        self.synchronization.is_synchronized()
     }
 
     pub fn session_count(&self) -> usize {
@@ -194,6 +194,7 @@ impl Node for Connector {
         self.engine.handle_timeout(now);
         if now >= self.tick_at {
             self.tick_at = now + TICK_INTERVAL;
+            self.synchronization.update(now, self.directory.as_deref());
             self.expire_interruptions(now);
             self.maintain_attachments(now);
             self.publish_status(now);

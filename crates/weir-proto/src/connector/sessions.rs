@@ -75,7 +75,7 @@ impl Connector {
         let pending_count: usize = self.handshake_queues.iter().map(VecDeque::len).sum();
         // A draining connector still takes circuits, because its open streams may need to resume.
         let is_available =
-            self.is_synchronized && pending_count < MAX_PENDING_HANDSHAKES / if is_urgent { 1 } else { 4 };
+            self.is_synchronized() && pending_count < MAX_PENDING_HANDSHAKES / if is_urgent { 1 } else { 4 };
         let create_circuit = |key| {
             let attachment = is_available.then(|| self.links.accept_circuit(link, id, key)).flatten();
             attachment.map(Circuit::new).ok_or(())

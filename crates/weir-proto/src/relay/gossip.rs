@@ -41,6 +41,8 @@ pub(super) struct Publication {
 struct Announcement {
     directory_version: u64,
     is_synchronized: bool,
+    /// How many relays' directories this one has collected, or 0 once it has caught up.
+    reporter_count: usize,
     is_draining: bool,
 }
 
@@ -48,6 +50,7 @@ struct Announcement {
 pub(super) struct GossipState {
     /// What the peer is known to hold, or has been sent.
     peer_version: Option<u64>,
+    is_peer_synchronized: bool,
     is_peer_subscribed: bool,
     is_subscribed: bool,
     /// When this relay last wanted the link for gossip or for measuring a region.
@@ -89,16 +92,19 @@ impl Relay {
         if role == Role::Client {
             state.gossip.peer_version = Some(gossip.directory_version);
             state.gossip.query_sites = Some(gossip.query_sites);
+            self.refresh_directory(now);
             return self.send_gossip(now, id);
         }
         state.gossip.peer_version = state.gossip.peer_version.max(Some(gossip.directory_version));
         state.gossip.is_peer_subscribed = gossip.is_subscribed;
+        state.gossip.is_peer_synchronized = gossip.is_synchronized;
         match gossip.update.take().map(|update| self.shared.apply_update(update)) {
             None | Some(Ok(()) | Err(DirectoryError::NotNewer { .. })) => {}
             Some(Err(error)) => tracing::warn!(event = "directory_refused", peer = %peer_name, %error),
         }
         if role == Role::Relay {
-            self.shared.record_peer_version(gossip.directory_version, gossip.is_synchronized);
+            let chain = &self.shared.identity.chain;
+            self.shared.with_synchronization(|it, directory| it.record_gossip(&gossip, directory, chain));
         }
         self.refresh_directory(now);
         if let Some(directory) = &self.directory {
@@ -111,9 +117,15 @@ impl Relay {
     }
 
     fn get_announcement(&self) -> Announcement {
+        let is_synchronized = self.shared.is_synchronized();
         Announcement {
             directory_version: self.directory.as_ref().map_or(0, |directory| directory.version()),
-            is_synchronized: self.shared.is_synchronized(),
+            is_synchronized,
+            reporter_count: if is_synchronized {
+                0
+            } else {
+                self.shared.with_synchronization(|it, _| it.reporter_count())
+            },
             is_draining: self.is_draining,
         }
     }
@@ -131,7 +143,8 @@ impl Relay {
 
     /// Sends whatever the peer lacks, unless earlier gossip is still on its way out.
     pub(super) fn send_gossip(&mut self, now: Instant, id: LinkId) {
-        let announcement @ Announcement { directory_version, is_synchronized, is_draining } = self.get_announcement();
+        let announcement @ Announcement { directory_version, is_synchronized, is_draining, .. } =
+            self.get_announcement();
         let (Some(link), Some(state)) = (self.links.get(id), self.link_states.get_mut(id)) else { return };
         if !link.is_connected() || link.is_sending_gossip() {
             return;
@@ -166,6 +179,10 @@ impl Relay {
             state.status_cursor = statuses.change_count();
         }
         let has_news = state.announced.replace((announcement, is_subscribed)) != Some((announcement, is_subscribed));
+        if has_news && peer.role != Role::Client && !state.is_peer_synchronized {
+            let create_evidence = |directory| self.shared.with_synchronization(|it, _| it.create_evidence(directory));
+            gossip.catch_up = self.directory.as_deref().map(create_evidence);
+        }
         if has_news || gossip.update.is_some() || !gossip.statuses.is_empty() {
             self.links.send_gossip(id, &gossip);
         }

@@ -7,6 +7,7 @@ mod neighbors;
 mod queue;
 mod shared;
 mod statuses;
+mod synchronization;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -18,7 +19,6 @@ use rand::{SeedableRng, rngs::StdRng};
 use slotmap::{SecondaryMap, SlotMap};
 use weir_directory::{Directory, Name, Status, StatusBody};
 
-pub use self::shared::RelayShared;
 use self::{
     circuits::Circuit,
     forward::Forwarder,
@@ -27,7 +27,9 @@ use self::{
 pub(crate) use self::{
     gossip::{STATUS_REFRESH_INTERVAL, get_uptime, insert_statuses},
     neighbors::{ACTIVE_HEARTBEAT, MAX_GOSSIP_SIZE},
+    synchronization::Synchronization,
 };
+pub use self::{shared::RelayShared, synchronization::CatchUpEvidence};
 use crate::{
     Instant, Node,
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning, WaitCounts},
@@ -98,6 +100,8 @@ pub struct RelayStatistics {
     pub circuit_count: usize,
     pub client_link_count: usize,
     pub other_link_count: usize,
+    /// Relays that have admitted this one and answer on their link.
+    pub linked_relay_count: usize,
     /// Relays whose last link or dial failed.
     pub unreachable_relay_count: usize,
     /// Pairs of a relay and an attached connector, in the statuses that all workers share.
@@ -193,6 +197,7 @@ impl Relay {
         let circuits = self.circuits.values().take_while(|_| self.forwarder.queued_cell_count > 0);
         RelayStatistics {
             known_attachment_count,
+            linked_relay_count: self.select_neighbor_rtts(weir_directory::Role::Relay).count(),
             link_reserved_bytes: unspent_cells as usize * crate::link::credit::CELL_COST
                 + self.count_link_overhead_bytes(),
             unreachable_relay_count: self

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -14,15 +14,14 @@ use weir_directory::{
     VerifyingKey,
 };
 
-use super::{RelayConfig, statuses::StatusStore};
+use super::{
+    RelayConfig,
+    statuses::StatusStore,
+    synchronization::{MAJORITY_DELAY, Synchronization},
+};
 use crate::{Instant, budget::Budget, handshake::StaticKey, link::credit::CreditPool, wire::CloseReason};
 
-/// How long a starting relay prefers the controller's word to a peer's.
-const CONTROLLER_WAIT: Duration = Duration::from_secs(1);
-/// How long it collects versions from peers that are starting too.
-const PEER_WAIT: Duration = Duration::from_secs(3);
-/// How long it waits for anyone at all before it trusts its cached directory.
-const ISOLATION_WAIT: Duration = Duration::from_secs(15);
+type DirectoryObserver = Box<dyn Fn(&Arc<Directory>) + Send + Sync>;
 
 pub struct RelayShared {
     pub(super) name: Name,
@@ -36,8 +35,9 @@ pub struct RelayShared {
     /// The last delta of each scope. After a change nearly every peer needs the same one, and each takes a full scan.
     last_updates: Mutex<[Option<Update>; 2]>,
     started_at: Instant,
-    /// The lowest version of a peer that has caught up, and the highest version of any peer.
-    peer_versions: Mutex<(Option<u64>, Option<u64>)>,
+    directory_observer: OnceLock<DirectoryObserver>,
+    synchronization: Mutex<Synchronization>,
+    /// A copy of the decision in `synchronization`, to read without its lock.
     is_synchronized: AtomicBool,
     is_draining: AtomicBool,
     unix_time: AtomicU64,
@@ -48,6 +48,7 @@ pub struct RelayShared {
 
 impl RelayShared {
     pub fn new(now: Instant, identity: Arc<Identity>, directory: Option<Directory>, config: RelayConfig) -> Arc<Self> {
+        let reporter = directory.is_some().then(|| identity.name().clone());
         Arc::new(Self {
             bandwidth_percents: (0..config.worker_count).map(|_| AtomicU8::new(0)).collect(),
             name: identity.name().clone(),
@@ -60,7 +61,8 @@ impl RelayShared {
             directory: RwLock::new(directory.map(Arc::new)),
             last_updates: Mutex::default(),
             started_at: now,
-            peer_versions: Mutex::default(),
+            directory_observer: OnceLock::new(),
+            synchronization: Mutex::new(Synchronization::new(now, reporter)),
             is_synchronized: AtomicBool::new(false),
             is_draining: AtomicBool::new(false),
             unix_time: AtomicU64::new(now.as_micros() / 1_000_000),
@@ -80,7 +82,9 @@ impl RelayShared {
         let current = self.directory.upgradable_read();
         let directory = Directory::apply_update(current.as_deref(), &self.identity.chain, Scope::Full, update)?;
         tracing::info!(event = "directory_updated", version = directory.version());
-        *parking_lot::RwLockUpgradableReadGuard::upgrade(current) = Some(Arc::new(directory));
+        let directory = Arc::new(directory);
+        self.directory_observer.get().into_iter().for_each(|observe| observe(&directory));
+        *parking_lot::RwLockUpgradableReadGuard::upgrade(current) = Some(directory);
         Ok(())
     }
 
@@ -90,11 +94,14 @@ impl RelayShared {
         last.get_or_insert_with(|| directory.create_update(base_version, scope)).clone()
     }
 
+    /// Calls `observer` with each directory that the relay adopts, on the thread that adopts it. It must not block.
+    pub fn set_directory_observer(&self, observer: impl Fn(&Arc<Directory>) + Send + Sync + 'static) {
+        self.directory_observer.get_or_init(|| Box::new(observer));
+    }
+
     /// The controller has confirmed that this relay's directory is current.
     pub fn mark_synchronized(&self) {
-        if !self.is_synchronized.swap(true, Relaxed) {
-            tracing::info!(event = "synchronized");
-        }
+        self.with_synchronization(Synchronization::record_controller);
     }
 
     /// Until this is true the relay admits no client, because its directory may lack a revocation.
@@ -102,30 +109,25 @@ impl RelayShared {
         self.is_synchronized.load(Relaxed)
     }
 
-    pub(super) fn record_peer_version(&self, version: u64, is_peer_synchronized: bool) {
-        let (synchronized_version, highest_version) = &mut *self.peer_versions.lock();
-        *highest_version = (*highest_version).max(Some(version));
-        if is_peer_synchronized {
-            *synchronized_version = Some(synchronized_version.map_or(version, |lowest| lowest.min(version)));
-        }
+    pub(super) fn with_synchronization<T>(
+        &self,
+        edit: impl FnOnce(&mut Synchronization, Option<&Directory>) -> T,
+    ) -> T {
+        let (directory, mut synchronization) = (self.get_directory(), self.synchronization.lock());
+        let result = edit(&mut synchronization, directory.as_deref());
+        self.is_synchronized.store(synchronization.is_synchronized(), Relaxed);
+        result
     }
 
     pub(super) fn update_synchronization(&self, now: Instant) {
-        let Some(directory) = self.get_directory().filter(|_| !self.is_synchronized()) else { return };
-        let wait = match *self.peer_versions.lock() {
-            (_, Some(highest)) if highest > directory.version() => ISOLATION_WAIT * 4,
-            (Some(_), _) => CONTROLLER_WAIT,
-            (None, Some(_)) => PEER_WAIT,
-            (None, None) => ISOLATION_WAIT,
-        };
-        if now - self.started_at >= wait {
-            self.mark_synchronized();
+        if !self.is_synchronized() {
+            self.with_synchronization(|synchronization, directory| synchronization.update(now, directory));
         }
     }
 
     /// Whether start-up is over. Until then, links to peers are retried as often as their backoff allows.
     pub(super) fn is_settled(&self, now: Instant) -> bool {
-        now - self.started_at >= PEER_WAIT
+        now - self.started_at >= MAJORITY_DELAY
     }
 
     /// Makes every worker refuse new circuits and ask the clients of existing ones to move.

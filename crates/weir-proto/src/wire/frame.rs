@@ -166,6 +166,8 @@ pub struct Gossip {
     pub groups: Vec<GroupId>,
     /// To a client: the sender's wall clock, so that the client can report a wrong one of its own.
     pub unix_time: u64,
+    /// To a relay or connector that has not caught up.
+    pub catch_up: Option<Box<crate::relay::CatchUpEvidence>>,
 }
 
 #[derive(Debug)]

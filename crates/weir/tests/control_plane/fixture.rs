@@ -58,12 +58,13 @@ impl Node {
         self.read_metric(&format!("weir_{}_{suffix}", self.role)) as u64
     }
 
-    /// Waits until the state directory holds `version` or a later one.
+    /// Waits until the state directory holds `version` or a later one, and the node has adopted it.
     #[track_caller]
     pub fn wait_for_saved_directory(&self, version: u64) {
         wait_until(&format!("{} saves directory {version}", self.name), || {
             let directory = self.get_state_directory().load_directory(&self.load_identity()).unwrap();
             directory.is_some_and(|directory| directory.version() >= version)
+                && self.read_role_metric("directory_version") >= version
         });
     }
 

@@ -79,6 +79,15 @@ struct Deployment {
     directory: TempDir,
 }
 
+impl Drop for Deployment {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.directory.disable_cleanup(true);
+            eprintln!("The hosts' journals are in {}", self.directory.path().display());
+        }
+    }
+}
+
 impl Deployment {
     fn create(steps: &[Step]) -> Self {
         let (lab, directory) = (Lab::new().unwrap(), TempDir::with_prefix("weir-test-").unwrap());
@@ -196,6 +205,7 @@ fn page_leads_from_nothing_to_a_network_and_maintains_it() {
 
     let mut stream = deployment.open_stream().unwrap();
     for step in maintenance_steps {
+        println!("{}", step.text);
         // A connector's restart is the one step that ends its streams.
         if step.text.contains("restart weir-connector") {
             assert_response(stream);

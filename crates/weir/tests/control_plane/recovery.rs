@@ -4,6 +4,8 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::Command,
+    thread,
+    time::{Duration, Instant},
 };
 
 use weir_directory::{AdmissionError, Identity, StateDirectory};
@@ -130,6 +132,72 @@ fn connector_with_an_old_or_no_directory_catches_up_before_it_admits_clients() {
         assert_eq!(network.get_node(CONNECTOR).read_role_metric("directory_version"), version);
         network.wait_for_echo_stream(0);
     }
+}
+
+#[test]
+fn half_of_the_relays_with_old_disks_admit_nobody_until_they_hear_from_another() {
+    let mut network = start_network(&["--relays=6", "--clients=2"]);
+    let (restored, current) =
+        (["relay-0", "relay-1", "relay-2", CONTROLLER, CONNECTOR], ["relay-3", "relay-4", "relay-5"]);
+    let snapshots = restored.map(|name| save_snapshot(network.get_node(name)));
+    let (revoked, _) = revoke_client(&network);
+    current.iter().for_each(|name| network.get_node(name).pause());
+    restored.iter().zip(&snapshots).for_each(|(name, path)| restore_snapshot(network.get_node(name), path, |_| true));
+    restored.iter().for_each(|name| network.restart_node(name));
+
+    // Twice the longest delay of the rule.
+    let deadline = Instant::now() + Duration::from_secs(6);
+    while Instant::now() < deadline {
+        let refusal = RawClient::connect(network.get_node("relay-0"), &revoked).err();
+        assert!(matches!(refusal, Some(Refusal::Link(CloseReason::Unavailable { .. }))), "{refusal:?}");
+        assert_eq!(network.get_node(CONNECTOR).read_role_metric("synchronized"), 0);
+        thread::sleep(Duration::from_millis(100));
+    }
+    current.iter().for_each(|name| network.get_node(name).resume());
+    wait_for_link_refusal(network.get_node("relay-0"), &revoked);
+    network.wait_for_echo_stream(0);
+}
+
+#[test]
+fn directory_is_saved_before_it_is_enforced_and_a_failed_save_is_repeated() {
+    let network = start_network(&["--relays=3"]);
+    let (mut stream, nodes) = (network.open_echo_stream(0), network.select_infrastructure());
+    // A directory in the file's place makes the final rename fail.
+    let blocked_path = nodes[0].get_state_directory().path().join("directory");
+    fs::remove_file(&blocked_path).and_then(|()| fs::create_dir(&blocked_path)).unwrap();
+    let version = network.change_directory(&["revoke", "client-0"]);
+    assert_reset(&mut stream);
+    nodes[0].wait_for_events("directory_not_saved", 1);
+    fs::remove_dir(&blocked_path).unwrap();
+    network.wait_for_saved_directories(version);
+
+    let relay = &nodes[1];
+    nodes.iter().filter(|node| node.name != relay.name).for_each(Node::kill);
+    for index in 0..5 {
+        let version = network.change_directory(&["revoke", "--force", &format!("user-{index}")]);
+        wait_until("the relay adopts the change", || relay.read_role_metric("directory_version") >= version);
+        let saved = relay.get_state_directory().load_directory(&relay.load_identity()).unwrap().unwrap();
+        assert_eq!(saved.version(), version);
+    }
+}
+
+#[test]
+fn revoked_node_does_not_report_that_it_is_synchronized() {
+    let mut network = start_network(&["--relays=4"]);
+    network.get_node("relay-1").pause();
+    network.run_admin(&["revoke", "relay-0", "relay-1", CONNECTOR]);
+    let wait_for_state = |node: &Node, expected| {
+        wait_until(&format!("{} reports {expected}", node.name), || node.read_role_metric("synchronized") == expected);
+    };
+    ["relay-0", CONNECTOR].iter().for_each(|name| wait_for_state(network.get_node(name), 0));
+    // This one hears of its revocation from nobody.
+    let version = network.change_directory(&["status"]);
+    ["relay-2", "relay-3"].iter().for_each(|name| network.get_node(name).wait_for_saved_directory(version));
+    [CONTROLLER, "relay-0", "relay-1"].iter().for_each(|name| network.get_node(name).kill());
+    network.restart_node("relay-1");
+    thread::sleep(Duration::from_secs(4));
+    assert_eq!(network.get_node("relay-1").read_role_metric("synchronized"), 0);
+    wait_for_state(network.get_node("relay-2"), 1);
 }
 
 #[test]

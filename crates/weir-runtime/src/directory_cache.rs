@@ -1,0 +1,61 @@
+//! Keeps the directory on disk current, so that a restart forgets no revocation.
+
+use std::{
+    sync::{Arc, Mutex, PoisonError},
+    time::Duration,
+};
+
+use tokio::sync::watch;
+use weir_directory::{Directory, StateDirectory, StoreError};
+
+/// How long a stalled disk may delay a revocation or an exit.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(crate) struct DirectoryCache {
+    state_directory: StateDirectory,
+    /// Locked during a write, so that an older version never replaces a newer one.
+    saved_version: Arc<Mutex<u64>>,
+}
+
+impl DirectoryCache {
+    pub fn new(state_directory: StateDirectory, saved_version: u64) -> Self {
+        Self { state_directory, saved_version: Arc::new(Mutex::new(saved_version)) }
+    }
+
+    /// Saves each directory that is published, and repeats a failed write until it succeeds.
+    pub async fn save_changes(self, mut directories: watch::Receiver<Option<Arc<Directory>>>) {
+        let mut has_failed = false;
+        while has_failed || directories.changed().await.is_ok() {
+            let Some(directory) = directories.borrow_and_update().clone() else { continue };
+            let result = self.save(directory).await;
+            if let Err(error) = &result {
+                if !has_failed {
+                    tracing::error!(event = "directory_not_saved", %error);
+                }
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            has_failed = result.is_err();
+        }
+    }
+
+    /// Leaves a failure to [`Self::save_changes`].
+    pub async fn save_with_timeout(&self, directory: Arc<Directory>) {
+        let _ = tokio::time::timeout(SAVE_TIMEOUT, self.save(directory)).await;
+    }
+
+    async fn save(&self, directory: Arc<Directory>) -> Result<(), StoreError> {
+        let Self { state_directory, saved_version } = self.clone();
+        let write_file = move || {
+            let mut saved_version = saved_version.lock().unwrap_or_else(PoisonError::into_inner);
+            if *saved_version < directory.version() {
+                state_directory.save_directory(&directory)?;
+                *saved_version = directory.version();
+            }
+            Ok(())
+        };
+        // The task is cancelled only when the runtime shuts down.
+        tokio::task::spawn_blocking(write_file).await.unwrap_or(Ok(()))
+    }
+}
