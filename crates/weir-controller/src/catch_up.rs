@@ -1,235 +1,56 @@
-//! Recovery from a database that is behind the network.
+//! Decides when a controller's database is known to be current.
 //!
 //! A controller cannot tell a restart from a restoration, so after every start it refuses requests until relays have
-//! shown it their directories, or until it sees a replica that has done so. A directory that arrives later is merged.
+//! shown it their directories, or until it sees a replica that has done so.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashSet,
     time::{Duration, Instant},
 };
 
-use weir_directory::{Directory, KeyChain, Name, Scope, Update};
-use weir_enrollment::api::Refusal;
-
-use crate::{
-    Controller, Error,
-    controller::CONTROLLER_ACTOR,
-    database::get_unsigned,
-    records::{has_unrecorded_restoration, record_restoration},
-    transaction::Transaction,
-};
-
-/// A replica's own copy of the directory, which exposes a restored database even when no relay is up.
-const DIRECTORY_COPY_FILE: &str = "published-directory";
-/// Versions are stored as signed integers and must be able to rise.
-const MAX_VERSION: u64 = 1 << 62;
+use weir_directory::{Directory, Name};
 
 pub(crate) struct CatchUp {
-    started_at: Instant,
-    reporters: HashSet<Name>,
+    pub started_at: Instant,
+    /// The nodes whose directories the database includes.
+    pub reporters: HashSet<Name>,
     first_heartbeat_count: u64,
     /// The newest directory that this replica has held, until it has been merged.
-    own_directory: Option<Directory>,
+    pub own_directory: Option<Directory>,
     /// The database was seen to lose writes.
-    is_rollback: bool,
-}
-
-impl Controller {
-    pub(crate) fn start_catch_up(
-        &self,
-        own_directory: Option<Directory>,
-        first_heartbeat_count: u64,
-        is_rollback: bool,
-    ) {
-        let (started_at, reporters) = (Instant::now(), HashSet::new());
-        let catch_up = CatchUp { started_at, reporters, first_heartbeat_count, own_directory, is_rollback };
-        self.catch_up.send_replace(Some(catch_up));
-    }
-
-    pub(crate) fn check_caught_up(&self) -> Result<(), Refusal> {
-        let Some(catch_up) = &*self.catch_up.borrow() else { return Ok(()) };
-        let (reported_count, relay_count) = catch_up.count_reports(&self.get_snapshot().directory);
-        Err(Refusal::CatchingUp { reported_count, relay_count })
-    }
-
-    pub(crate) async fn wait_until_caught_up(&self, timeout: Duration) -> Result<(), Refusal> {
-        let mut receiver = self.catch_up.subscribe();
-        let _ = tokio::time::timeout(timeout, async { receiver.wait_for(Option::is_none).await.is_ok() }).await;
-        self.check_caught_up()
-    }
-
-    /// Waits for as long as a catch-up normally takes, so that a person's request does not fail just after a start.
-    pub(crate) async fn wait_for_startup(&self) -> Result<(), Refusal> {
-        self.wait_until_caught_up(self.config.catch_up_period + Duration::from_secs(2)).await
-    }
-
-    /// Records that the database has everything in the directory of the node `name`.
-    pub(crate) fn record_report(&self, name: &Name) {
-        self.catch_up
-            .send_if_modified(|state| state.as_mut().is_some_and(|state| state.reporters.insert(name.clone())));
-    }
-
-    /// Ends the catch-up if there is enough evidence. `heartbeat_count` is raised only by replicas that have caught up.
-    pub(crate) async fn advance_catch_up(&self, heartbeat_count: u64) -> Result<(), Error> {
-        if self.catch_up.borrow().is_none() {
-            return Ok(());
-        }
-        self.recover_from_own_state().await?;
-        let directory = &self.get_snapshot().directory;
-        self.catch_up.send_if_modified(|state| {
-            let Some(catch_up) = state.as_mut().filter(|catch_up| catch_up.own_directory.is_none()) else {
-                return false;
-            };
-            let (reported_count, relay_count) = catch_up.count_reports(directory);
-            let has_peer = heartbeat_count > catch_up.first_heartbeat_count;
-            let has_all = relay_count > 0 && reported_count == relay_count;
-            let has_majority = (relay_count == 0 || 2 * reported_count > relay_count)
-                && catch_up.started_at.elapsed() >= self.config.catch_up_period;
-            let is_complete = directory.version() > 0 && (has_peer || has_all || has_majority);
-            if is_complete {
-                tracing::info!(
-                    event = "caught_up",
-                    version = directory.version(),
-                    reported_count,
-                    relay_count,
-                    has_peer
-                );
-                *state = None;
-            }
-            is_complete
-        });
-        Ok(())
-    }
-
-    /// Ends the catch-up on an admin's word that the missing relays will not report.
-    pub(crate) async fn skip_catch_up(&self, actor: &str) -> Result<(), Error> {
-        self.recover_from_own_state().await?;
-        let mut transaction = self.begin_recovery_transaction(actor).await?;
-        if let Err(state) = self.check_caught_up() {
-            transaction.record_audit("skip-catch-up", "", state.to_string());
-            if transaction.base.directory.version() == 0 {
-                transaction.require_signature();
-            }
-            transaction.commit().await?;
-            self.catch_up.send_replace(None);
-        }
-        Ok(())
-    }
-
-    pub(crate) fn load_directory_copy(&self) -> Option<Directory> {
-        let update = self.state_directory.load_file(DIRECTORY_COPY_FILE);
-        let update = update.inspect_err(|error| tracing::warn!(event = "directory_copy_ignored", %error));
-        self.verify_upload(update.ok()??)
-    }
-
-    pub(crate) fn save_directory_copy(&self, directory: &Directory) -> Result<(), Error> {
-        Ok(self.state_directory.save_file(DIRECTORY_COPY_FILE, &directory.create_update(0, Scope::Full))?)
-    }
-
-    pub(crate) async fn is_known_directory(&self, digest: [u8; 32]) -> Result<bool, Error> {
-        let query = sqlx::query("SELECT 1 FROM known_directories WHERE digest = $1").bind(digest.to_vec());
-        Ok(query.fetch_optional(&self.database.pool).await?.is_some())
-    }
-
-    /// Accepts a whole directory that is signed by one of this controller's keys that has not been retired.
-    pub(crate) fn verify_upload(&self, update: Update) -> Option<Directory> {
-        let (authority, head) = (&self.get_snapshot().authority, &update.head);
-        let is_trusted =
-            authority.chain().extends(&head.chain) && head.chain.newest_index() >= authority.oldest_key_index;
-        if !is_trusted || head.version > MAX_VERSION {
-            return None;
-        }
-        Directory::apply_update(None, &KeyChain::new(authority.chain().root()), Scope::Full, update).ok()
-    }
-
-    /// Makes the stored directory include everything in `other`, signing a new one only if neither includes the other.
-    pub(crate) async fn merge_directory(&self, other: &Directory, source: &str) -> Result<(), Error> {
-        Self::commit_merge(self.begin_recovery_transaction(CONTROLLER_ACTOR).await?, other, source).await
-    }
-
-    async fn commit_merge(mut transaction: Transaction<'_>, other: &Directory, source: &str) -> Result<(), Error> {
-        let mut merges = HashMap::new();
-        for row in sqlx::query("SELECT * FROM merges").fetch_all(transaction.connection()).await? {
-            merges.insert(get_unsigned(&row, "version")?, get_unsigned(&row, "merged_version")?);
-        }
-        let base = transaction.base.clone();
-        let is_newer = other.version() > base.directory.version();
-        let (newer, older) = if is_newer { (other, &base.directory) } else { (&base.directory, other) };
-        let mut contents = newer.contents().clone();
-        contents.merge_branch(older, &|version| merges.get(&version).copied().unwrap_or(version));
-
-        let authority = &mut transaction.authority;
-        authority.controllers = newer.head().controllers.clone();
-        authority.oldest_key_index = authority.oldest_key_index.max(other.head().oldest_key_index);
-        let is_fork = contents.has_edits()
-            || older.head().oldest_key_index > newer.head().oldest_key_index
-            || (older.version() == newer.version() && older.head() != newer.head());
-        let directory = if is_fork {
-            let merged = transaction.sign_directory(contents, newer.version());
-            let query = sqlx::query("INSERT INTO merges VALUES ($1, $2)");
-            query.bind(merged.version() as i64).bind(older.version() as i64).execute(transaction.connection()).await?;
-            Some(merged)
-        } else {
-            is_newer.then(|| other.clone())
-        };
-        if directory.is_some() {
-            tracing::warn!(event = "directory_recovered", source, version = other.version(), is_fork);
-            transaction.record_audit("recover", source, format!("directory version {}", other.version()));
-            transaction.record_restoration(other.version()).await?;
-        }
-        transaction.record_known_directory(other).await?;
-        transaction.commit_directory(directory).await.map(drop)
-    }
-
-    async fn recover_from_own_state(&self) -> Result<(), Error> {
-        self.merge_own_directory().await?;
-        if has_unrecorded_restoration(&mut *self.database.pool.acquire().await?).await? {
-            let mut transaction = self.begin_recovery_transaction(CONTROLLER_ACTOR).await?;
-            transaction.record_restoration(0).await?;
-            transaction.record_audit("recover", "", "the database is a restored backup");
-            transaction.commit().await?;
-        }
-        Ok(())
-    }
-
-    async fn merge_own_directory(&self) -> Result<(), Error> {
-        let get_pending = |state: &CatchUp| Some((state.own_directory.clone()?, state.is_rollback, state.started_at));
-        let pending = self.catch_up.borrow().as_ref().and_then(get_pending);
-        let Some((directory, is_rollback, started_at)) = pending else { return Ok(()) };
-        let is_known = self.is_known_directory(directory.head().compute_digest()).await?;
-        if is_rollback || !is_known {
-            // One write, since any write can hide the fall of `write_count` from another replica.
-            let mut transaction = self.begin_recovery_transaction(CONTROLLER_ACTOR).await?;
-            if is_rollback {
-                transaction.record_restoration(MAX_VERSION).await?;
-                transaction.record_audit("recover", "", "the database lost writes");
-            }
-            if is_known {
-                transaction.commit().await?;
-            } else {
-                Self::commit_merge(transaction, &directory, "").await?;
-            }
-        }
-        self.catch_up.send_modify(|state| {
-            if let Some(state) = state.as_mut().filter(|state| state.started_at == started_at) {
-                state.own_directory = None;
-            }
-        });
-        Ok(())
-    }
-}
-
-impl Transaction<'_> {
-    async fn record_restoration(&mut self, generation: u64) -> Result<(), Error> {
-        let now = self.now;
-        record_restoration(self.connection(), generation, now).await
-    }
+    pub is_rollback: bool,
 }
 
 impl CatchUp {
+    pub fn new(own_directory: Option<Directory>, first_heartbeat_count: u64, is_rollback: bool) -> Self {
+        Self {
+            started_at: Instant::now(),
+            reporters: HashSet::new(),
+            first_heartbeat_count,
+            own_directory,
+            is_rollback,
+        }
+    }
+
     /// Returns how many of the enrolled relays have reported, and how many there are.
-    fn count_reports(&self, directory: &Directory) -> (usize, usize) {
+    pub fn count_reports(&self, directory: &Directory) -> (usize, usize) {
         let reported = directory.enrolled_relays().filter(|(name, _)| self.reporters.contains(*name));
         (reported.count(), directory.enrolled_relays().count())
+    }
+
+    /// Returns the evidence that ends the catch-up, if there is any. `heartbeat_count` is raised only by replicas that
+    /// have caught up. A majority waits `period` for the other relays.
+    pub fn find_evidence(&self, directory: &Directory, heartbeat_count: u64, period: Duration) -> Option<&'static str> {
+        let (reported_count, relay_count) = self.count_reports(directory);
+        let has_majority = relay_count == 0 || 2 * reported_count > relay_count;
+        if self.own_directory.is_some() || directory.version() == 0 {
+            None
+        } else if heartbeat_count > self.first_heartbeat_count {
+            Some("replica")
+        } else if relay_count > 0 && reported_count == relay_count {
+            Some("all_relays")
+        } else {
+            (has_majority && self.started_at.elapsed() >= period).then_some("majority")
+        }
     }
 }

@@ -2,12 +2,14 @@
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
+    path::PathBuf,
     time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
+use sqlx::sqlite::SqliteConnectOptions;
 
-use crate::Error;
+use crate::{error::Error, postgresql::url::PostgreSqlUrl};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// Keeps every expiry time within the range of the database's integers and of date formatting.
@@ -24,6 +26,9 @@ pub struct ControllerConfig {
     /// How long after its expiry an unrevoked credential can still be renewed. Relays do not admit it meanwhile.
     #[serde(with = "humantime_serde")]
     pub renewal_grace_period: Duration,
+    /// Any admin command renews its credential, so only one that has been unused for this long expires.
+    #[serde(with = "humantime_serde")]
+    pub admin_credential_lifetime: Duration,
     /// Bounds both how long the network runs without a controller and how long a cut-off node misses a revocation.
     #[serde(with = "humantime_serde")]
     pub directory_lifetime: Duration,
@@ -34,6 +39,12 @@ pub struct ControllerConfig {
     pub catch_up_period: Duration,
 }
 
+pub(crate) enum DatabaseLocation {
+    /// `None` is the default file.
+    Sqlite(Option<PathBuf>),
+    PostgreSql(Box<PostgreSqlUrl>),
+}
+
 impl Default for ControllerConfig {
     fn default() -> Self {
         Self {
@@ -41,6 +52,7 @@ impl Default for ControllerConfig {
             database: None,
             credential_lifetime: 30 * DAY,
             renewal_grace_period: 180 * DAY,
+            admin_credential_lifetime: 90 * DAY,
             directory_lifetime: 7 * DAY,
             token_lifetime: 7 * DAY,
             catch_up_period: Duration::from_secs(3),
@@ -53,7 +65,26 @@ impl ControllerConfig {
         check_lifetime("controller.credential_lifetime", self.credential_lifetime)
             .and(check_lifetime("controller.directory_lifetime", self.directory_lifetime))
             .and(check_lifetime("controller.token_lifetime", self.token_lifetime))
-            .map_err(Error::InvalidConfig)
+            .and(check_lifetime("controller.admin_credential_lifetime", self.admin_credential_lifetime))
+            .map_err(Error::InvalidConfig)?;
+        self.locate_database().map(drop)
+    }
+
+    pub(crate) fn locate_database(&self) -> Result<DatabaseLocation, Error> {
+        let location = match self.database.as_deref() {
+            None => Ok(DatabaseLocation::Sqlite(None)),
+            Some(url) if url.starts_with("sqlite:") => {
+                let options = url.parse::<SqliteConnectOptions>().map_err(|error| error.to_string());
+                options.map(|options| DatabaseLocation::Sqlite(Some(options.get_filename().into())))
+            }
+            Some(url) if url.starts_with("postgres:") || url.starts_with("postgresql:") => {
+                PostgreSqlUrl::parse(url, |name| std::env::var(name).ok())
+                    .map(Box::new)
+                    .map(DatabaseLocation::PostgreSql)
+            }
+            Some(_) => Err("expected a postgres:// or sqlite:// URL".into()),
+        };
+        location.map_err(|message| Error::InvalidConfig(format!("controller.database: {message}")))
     }
 }
 

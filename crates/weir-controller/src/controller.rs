@@ -5,13 +5,14 @@ use std::sync::Arc;
 use sqlx::{AnyConnection, Row, any::AnyRow};
 use tokio::sync::{Mutex, watch};
 use weir_directory::{Authority, Contents, Directory, KeyChain, Scope, StateDirectory};
+use weir_enrollment::api::Refusal;
 
 use crate::{
-    ControllerConfig, Error,
     catch_up::CatchUp,
+    config::ControllerConfig,
     database::{Database, get_encoded, get_unsigned},
+    error::Error,
     key_file::KeyFile,
-    topology::check_addresses,
 };
 
 /// The audit log's actor for changes made in-process. It is not a valid name, so no admin can have it.
@@ -55,39 +56,13 @@ impl Snapshot {
 }
 
 impl Controller {
-    /// Creates a network whose controllers nodes reach at `addresses`, each a `HOST:PORT`.
-    pub async fn create_network(
-        config: ControllerConfig,
-        state_directory: StateDirectory,
-        addresses: Vec<String>,
-    ) -> Result<Self, Error> {
-        check_addresses(&addresses).map_err(Error::InvalidConfig)?;
-        match KeyFile::load(&state_directory) {
-            Err(Error::NoNetwork(_)) => {}
-            result => {
-                return Err(result.err().unwrap_or(Error::NetworkExists(state_directory.path().display().to_string())));
-            }
-        }
-        let key_file = KeyFile::generate(addresses);
-        let controller = match Self::connect(config, state_directory, key_file.clone()).await {
-            Err(Error::WrongNetwork) => return Err(Error::NetworkExists("the database".into())),
-            result => result?,
-        };
-        let mut transaction = controller.begin_transaction(LOCAL_ACTOR).await?;
-        transaction.record_audit("init", "", key_file.authority.controllers.join(" "));
-        transaction.require_signature();
-        key_file.save(&controller.state_directory)?;
-        transaction.commit().await?;
-        Ok(controller)
-    }
-
     /// Opens the network whose key is in `state_directory`. Returns [`Error::NoNetwork`] if there is none.
     pub async fn open(config: ControllerConfig, state_directory: StateDirectory) -> Result<Self, Error> {
         let key_file = KeyFile::load(&state_directory)?;
         Self::connect(config, state_directory, key_file).await
     }
 
-    async fn connect(
+    pub(crate) async fn connect(
         config: ControllerConfig,
         state_directory: StateDirectory,
         key_file: KeyFile,
@@ -121,6 +96,12 @@ impl Controller {
         self.snapshot.borrow().clone()
     }
 
+    pub(crate) fn check_caught_up(&self) -> Result<(), Refusal> {
+        let Some(catch_up) = &*self.catch_up.borrow() else { return Ok(()) };
+        let (reported_count, relay_count) = catch_up.count_reports(&self.get_snapshot().directory);
+        Err(Refusal::CatchingUp { reported_count, relay_count })
+    }
+
     /// Picks up other replicas' writes, and returns the database's heartbeat count.
     pub(crate) async fn refresh_snapshot(&self) -> Result<u64, Error> {
         let mut replica = self.replica.lock().await;
@@ -142,7 +123,8 @@ impl Controller {
         let snapshot = self.get_snapshot();
         if write_count < replica.write_count || version < snapshot.directory.version() {
             tracing::error!(event = "database_rolled_back", write_count, previous_write_count = replica.write_count);
-            self.start_catch_up(Some(snapshot.directory.clone()), get_unsigned(network, "heartbeat_count")?, true);
+            let heartbeat_count = get_unsigned(network, "heartbeat_count")?;
+            self.catch_up.send_replace(Some(CatchUp::new(Some(snapshot.directory.clone()), heartbeat_count, true)));
         }
         replica.write_count = write_count;
         if version != snapshot.directory.version() {

@@ -10,7 +10,11 @@ use sqlx::{
 };
 use weir_directory::{Name, StateDirectory};
 
-use crate::{ControllerConfig, Error};
+use crate::{
+    config::{ControllerConfig, DatabaseLocation},
+    error::Error,
+    postgresql::{tunnel::Tunnel, url::PostgreSqlUrl},
+};
 
 pub(crate) type Query<'q> = sqlx::query::Query<'q, Any, AnyArguments>;
 
@@ -33,21 +37,27 @@ const BATCH_SIZE: usize = 128;
 pub(crate) struct Database {
     pub pool: AnyPool,
     pub is_sqlite: bool,
+    _tunnel: Option<Tunnel>,
 }
 
 impl Database {
     /// Connects and brings the schema up to date.
     pub async fn open(config: &ControllerConfig, state_directory: &StateDirectory) -> Result<Self, Error> {
         sqlx::any::install_default_drivers();
-        let (options, is_sqlite) = match config.database.as_deref() {
-            None => (prepare_sqlite_file(&state_directory.path().join(SQLITE_FILE))?, true),
-            Some(url) if url.starts_with("sqlite:") => {
-                (prepare_sqlite_file(url.parse::<SqliteConnectOptions>()?.get_filename())?, true)
+        let location = config.locate_database()?;
+        let (is_sqlite, mut tunnel) = (matches!(location, DatabaseLocation::Sqlite(_)), None);
+        let options = match location {
+            DatabaseLocation::Sqlite(path) => {
+                prepare_sqlite_file(&path.unwrap_or(state_directory.path().join(SQLITE_FILE)))?
             }
-            Some(url) if url.starts_with("postgres") => (url.parse()?, false),
-            Some(_) => {
-                return Err(Error::InvalidConfig("controller.database must be a postgres:// or sqlite:// URL".into()));
-            }
+            DatabaseLocation::PostgreSql(url) => match *url {
+                PostgreSqlUrl { driver_url, server: None } => AnyConnectOptions::from_url(&driver_url)?,
+                PostgreSqlUrl { driver_url, server: Some(server) } => {
+                    let operation = format!("cannot connect to the database at {}:{}", server.address, server.port);
+                    let opened = Tunnel::open(driver_url, server).await.map_err(Error::from_io(operation))?;
+                    tunnel.insert(opened).connect_options.clone()
+                }
+            },
         };
         let settings = if is_sqlite { SQLITE_SETTINGS } else { POSTGRESQL_SETTINGS };
         let pool = AnyPoolOptions::new()
@@ -59,7 +69,9 @@ impl Database {
             .connect_with(options.disable_statement_logging())
             .await?;
         sqlx::migrate!().run(&pool).await.map_err(sqlx::Error::from)?;
-        Ok(Self { pool, is_sqlite })
+        let query = sqlx::query("UPDATE network SET upgraded_at = $1 WHERE upgraded_at = 0");
+        query.bind(weir_enrollment::get_unix_seconds() as i64).execute(&pool).await?;
+        Ok(Self { pool, is_sqlite, _tunnel: tunnel })
     }
 
     /// Runs `task`, and meanwhile rolls back the write of any replica that holds the lock and has been silent for 1 s.

@@ -1,6 +1,6 @@
 //! Issues credentials: for a token, for an older credential, or in bulk for local tools.
 
-use std::{num::NonZero, sync::Arc, thread};
+use std::{num::NonZero, sync::Arc, thread, time::Duration};
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use weir_directory::{
@@ -13,8 +13,8 @@ use weir_enrollment::{
 };
 
 use crate::{
-    Controller, Error,
-    controller::{LOCAL_ACTOR, Snapshot},
+    controller::{Controller, LOCAL_ACTOR, Snapshot},
+    error::Error,
     identities::Invitee,
     records::{Enrollment, Invitation, Kind, Record, Subject, load_record, save_enrollments},
     transaction::Transaction,
@@ -107,6 +107,11 @@ impl Controller {
         }
         if stored.is_none() {
             transaction.record_audit("recover", name.as_str(), "enrollment restored from its credential");
+        }
+        if transaction.now >= expires_at {
+            // A laptop that returns after months may have changed hands.
+            let age = humantime::format_duration(Duration::from_secs(transaction.now - expires_at));
+            transaction.record_audit("renew-expired", name.as_str(), format!("{role}, expired for {age}"));
         }
         let enrollment =
             transaction.extend_enrollment(Enrollment { expires_at, ..stored.unwrap_or(&presented).clone() })?;

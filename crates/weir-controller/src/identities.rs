@@ -10,8 +10,7 @@ use weir_directory::{Contents, GroupId, IdentityOverride, Name, PublicKeys, Unix
 use weir_enrollment::api::Refusal;
 
 use crate::{
-    Error,
-    error::refuse_input,
+    error::{Error, refuse_input},
     records::{Kind, Record, Restoration, Subject, load_record, load_records, save_records},
     transaction::{Transaction, create_serial_number},
 };
@@ -240,7 +239,7 @@ pub(crate) fn summarize_identities(
         let enrollment = record.enrollment.as_ref().filter(|enrollment| !enrollment.subject.is_revoked(contents));
         let invitation = record.invitation.as_ref().filter(|invitation| !invitation.subject.is_revoked(contents));
         let (state, expires_at) = match (enrollment, invitation) {
-            (Some(_), _) if kind == Kind::Admin => (IdentityState::Enrolled, 0),
+            (Some(row), _) if row.expires_at == 0 => (IdentityState::Enrolled, 0),
             (Some(row), _) if row.expires_at > now => (IdentityState::Enrolled, row.expires_at),
             // A lost renewal may have replaced it.
             (Some(_), _) if restoration.is_recent(now) => (IdentityState::Unknown, 0),

@@ -12,9 +12,9 @@ use weir_directory::{Contents, GroupId, Name, UnixSeconds};
 use weir_enrollment::{Token, api::Refusal, get_unix_seconds};
 
 use crate::{
-    Controller, Error,
     config::check_lifetime,
-    error::refuse_input,
+    controller::Controller,
+    error::{Error, refuse_input},
     identities::{
         GroupNames, InviteReply, InviteRequest, Invitee, IssuedToken, check_distinct, join_names, resolve_invitee,
     },

@@ -5,7 +5,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use weir_directory::{Authority, SigningKey, StateDirectory};
 
-use crate::Error;
+use crate::error::Error;
 
 pub(crate) const FILE_NAME: &str = "network-key";
 

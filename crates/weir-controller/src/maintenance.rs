@@ -7,7 +7,12 @@ use std::{
 
 use weir_enrollment::{api::Refusal, get_unix_seconds};
 
-use crate::{Controller, Error, Metrics, controller::CONTROLLER_ACTOR};
+use crate::{
+    catch_up::CatchUp,
+    controller::{CONTROLLER_ACTOR, Controller},
+    error::Error,
+    metrics::Metrics,
+};
 
 /// Bounds how long another replica's write takes to reach the polls that this one holds.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,7 +33,7 @@ impl Maintenance {
     pub async fn start(controller: Arc<Controller>, metrics: Metrics) -> Result<Self, Error> {
         let copy = controller.load_directory_copy();
         let copied_version = copy.as_ref().map_or(0, |directory| directory.version());
-        controller.start_catch_up(copy, controller.refresh_snapshot().await?, false);
+        controller.catch_up.send_replace(Some(CatchUp::new(copy, controller.refresh_snapshot().await?, false)));
         Ok(Self { controller, metrics, copied_version, last_heartbeat: Instant::now() })
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_directory::{AdmissionError, Credential, Scope};
 use weir_enrollment::api::{MAX_POLL_WAIT, PollReply, PollRequest};
 
-use crate::{Controller, Error};
+use crate::{controller::Controller, error::Error};
 
 /// Short enough that a node soon reports again, perhaps to another replica behind the same address.
 const MAX_CATCH_UP_WAIT: Duration = Duration::from_secs(1);

@@ -8,8 +8,9 @@ use sqlx::{AnyConnection, Row, any::AnyRow};
 use weir_directory::{Contents, GroupId, IdentityOverride, Name, PublicKeys, Role, UnixSeconds, encode};
 
 use crate::{
-    ControllerConfig, Error,
+    config::ControllerConfig,
     database::{Query, get_encoded, get_unsigned, select_rows, upsert_rows},
+    error::Error,
 };
 
 /// What a name belongs to. All kinds share one namespace.
@@ -80,7 +81,7 @@ pub(crate) struct Enrollment {
     pub subject: Subject,
     pub keys: PublicKeys,
     pub key_index: u32,
-    /// 0 for an admin, whose credential does not expire.
+    /// 0 for an admin who has run no command since version 0.1.0.
     pub expires_at: UnixSeconds,
 }
 

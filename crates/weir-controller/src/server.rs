@@ -21,10 +21,12 @@ use weir_enrollment::{
 use weir_transport::{HandshakePermit, Incoming, Listener, ListenerConfig};
 
 use crate::{
-    Controller, ControllerConfig, Error, Metrics,
     admin::api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminResponse},
-    error::refuse_input,
+    config::ControllerConfig,
+    controller::Controller,
+    error::{Error, refuse_input},
     maintenance::Maintenance,
+    metrics::Metrics,
 };
 
 const MAX_ENROLL_REQUEST_SIZE: usize = 1024;

@@ -11,8 +11,8 @@ use weir_directory::{Authority, Contents, Directory, Scope, UnixSeconds};
 use weir_enrollment::get_unix_seconds;
 
 use crate::{
-    Controller, Error,
-    controller::{Replica, Snapshot},
+    controller::{Controller, Replica, Snapshot},
+    error::Error,
     records::{AuditEntry, Restoration, append_audit_entries},
 };
 

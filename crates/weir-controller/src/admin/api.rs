@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_directory::{Name, UnixSeconds, VerifyingKey};
 
-pub use super::credential::AdminCertificate;
+pub use super::certificate::AdminCertificate;
 pub use crate::{
     identities::{IdentityState, IdentitySummary, InviteReply, InviteRequest, Invitee, IssuedToken},
     records::{AuditEntry, Kind},
@@ -57,6 +57,8 @@ pub struct AdminResponse {
     /// After the request.
     pub status: NetworkStatus,
     pub newest_key: VerifyingKey,
+    /// Replaces the caller's.
+    pub renewed_certificate: Option<AdminCertificate>,
     pub reply: AdminReply,
 }
 

@@ -12,15 +12,20 @@ use weir_enrollment::api::Refusal;
 use weir_transport::Dialer;
 
 use super::{
-    AdminArgs, AdminCommand, AdminCredential,
     api::{AdminReply, AdminRequest, AdminResponse, Approval, InviteRequest, Invitee},
-    arguments::{ApprovalArgs, InviteArgs},
+    arguments::{AdminArgs, AdminCommand, ApprovalArgs, InviteArgs},
+    credential::AdminCredential,
     csv_file::{format_tokens, parse_invitees},
     output::{
         format_change_count, format_changes, format_json, format_losses, format_rows, format_status, format_time,
     },
 };
-use crate::{Controller, ControllerConfig, Error, error::refuse_input, identities::join_names};
+use crate::{
+    config::ControllerConfig,
+    controller::Controller,
+    error::{Error, refuse_input},
+    identities::join_names,
+};
 
 const DEFAULT_CREDENTIAL_FILE: &str = "admin-credential";
 
@@ -83,6 +88,8 @@ impl Session<'_> {
                 (AdminRequest::RotateKey, Some("Rotated the signing key. Back up `network-key` again.".into()))
             }
             AdminCommand::RetireKeys { force } => {
+                // Renews this admin's own credential, which the retirement would otherwise end.
+                self.send_request(AdminRequest::GetStatus).await?;
                 (AdminRequest::RetireKeys { allow_unrenewed: force }, Some("Retired every older signing key.".into()))
             }
         };
@@ -210,10 +217,11 @@ impl Session<'_> {
         let response = credential.send_request(&self.context.dialer, &request).await?;
         // Following rotations keeps a stolen older key from posing as the controller.
         let (pinned_key, controllers) = (response.newest_key, response.status.controllers.clone());
-        if (pinned_key, &controllers) != (stored.pinned_key, &stored.controllers)
-            && let Err(error) = (AdminCredential { pinned_key, controllers, ..stored }).save(&path)
+        let certificate = response.renewed_certificate.clone().unwrap_or_else(|| stored.certificate.clone());
+        if (pinned_key, &controllers, &certificate) != (stored.pinned_key, &stored.controllers, &stored.certificate)
+            && let Err(error) = (AdminCredential { pinned_key, controllers, certificate, ..stored }).save(&path)
         {
-            eprintln!("The credential file could not be updated: {error}");
+            eprintln!("The credential file could not be renewed, and will expire: {error}");
         }
         Ok(response)
     }

@@ -1,42 +1,22 @@
 //! The controller's side of the admin API.
 
-use weir_directory::{Name, SigningKey, VerifyingKey};
+use weir_directory::SigningKey;
 use weir_enrollment::get_unix_seconds;
 
 use super::api::{
-    AdminCertificate, AdminReply, AdminRequest, AdminResponse, IdentityState, IdentitySummary, Kind, NetworkStatus,
+    AdminCertificate, AdminReply, AdminRequest, AdminResponse, IdentityState, IdentitySummary, NetworkStatus,
     TopologyEntry,
 };
 use crate::{
-    Controller, Error,
-    enrollment::check_enrollment,
-    error::refuse_input,
+    controller::Controller,
+    error::{Error, refuse_input},
     identities::summarize_identities,
-    records::{Enrollment, Record, Restoration, load_audit_entries, load_record, load_records, save_enrollments},
+    records::{Restoration, load_audit_entries, load_records},
     topology::{Topology, describe_contents},
     transaction::Transaction,
 };
 
 impl Controller {
-    /// Runs before the request is read.
-    pub(crate) async fn authenticate_admin(
-        &self,
-        certificate: &AdminCertificate,
-        tls_key: VerifyingKey,
-    ) -> Result<(), Error> {
-        // A refresh queues behind this replica's own writes, so it is needed only for a key that may be new.
-        if certificate.verify(self.get_snapshot().authority.chain(), tls_key).is_err() {
-            self.refresh_snapshot().await?;
-            certificate.verify(self.get_snapshot().authority.chain(), tls_key)?;
-        }
-        self.check_admin_enrollment(certificate).await
-    }
-
-    async fn check_admin_enrollment(&self, certificate: &AdminCertificate) -> Result<(), Error> {
-        let record = load_record(&mut *self.database.pool.acquire().await?, &certificate.name).await?;
-        Ok(check_enrollment(&self.get_snapshot(), &certificate.to_enrollment(), &record).map(drop)?)
-    }
-
     pub(crate) async fn handle_admin_request(
         &self,
         certificate: &AdminCertificate,
@@ -44,19 +24,23 @@ impl Controller {
     ) -> Result<AdminResponse, Error> {
         // The admin may have been revoked through another replica.
         self.database.preempt_stalled_writers(self.refresh_snapshot()).await?;
-        self.check_admin_enrollment(certificate).await?;
+        self.check_admin(certificate).await?;
+        let actor = certificate.body.name.as_str();
         let reply = match request {
             AdminRequest::GetStatus => AdminReply::Done,
             AdminRequest::SkipCatchUp => {
-                self.skip_catch_up(certificate.name.as_str()).await?;
+                self.skip_catch_up(actor).await?;
                 AdminReply::Done
             }
             request => {
                 self.wait_for_startup().await?;
-                self.record_admin(certificate.to_enrollment()).await?;
-                self.execute_request(certificate.name.as_str(), request).await?
+                // The catch-up may have brought its revocation.
+                self.record_admin(self.check_admin(certificate).await?).await?;
+                self.execute_request(actor, request).await?
             }
         };
+        // The request has taken effect, so its reply must not fail. The next command renews instead.
+        let renewed_certificate = self.renew_admin(certificate).await.ok().flatten();
         let snapshot = self.get_snapshot();
         let status = NetworkStatus {
             catching_up: self.check_caught_up().err().map(|refusal| refusal.to_string()),
@@ -66,18 +50,7 @@ impl Controller {
             oldest_key_index: snapshot.authority.oldest_key_index,
             controllers: snapshot.authority.controllers.clone(),
         };
-        Ok(AdminResponse { status, newest_key: snapshot.authority.chain().newest_key(), reply })
-    }
-
-    /// Checks the credential again, since the catch-up may have brought its revocation, and records its first use.
-    async fn record_admin(&self, admin: Enrollment) -> Result<(), Error> {
-        let mut transaction = self.begin_urgent_transaction(admin.subject.name.as_str()).await?;
-        let record = load_record(transaction.connection(), &admin.subject.name).await?;
-        if check_enrollment(&transaction.base, &admin, &record)?.is_none() {
-            transaction.enroll_admin(admin, &record).await?;
-            transaction.commit().await?;
-        }
-        Ok(())
+        Ok(AdminResponse { status, newest_key: snapshot.authority.chain().newest_key(), renewed_certificate, reply })
     }
 
     async fn execute_request(&self, actor: &str, request: AdminRequest) -> Result<AdminReply, Error> {
@@ -165,13 +138,12 @@ impl Controller {
         let newest_index = self.get_snapshot().authority.chain().newest_index();
         let mut unrenewed = self.list_identities().await?;
         unrenewed.retain(|identity| {
-            identity.kind != Kind::Admin
-                && matches!(identity.state, IdentityState::Enrolled | IdentityState::Unknown)
+            matches!(identity.state, IdentityState::Enrolled | IdentityState::Unknown)
                 && identity.key_index != Some(newest_index)
         });
         let Some(example) = unrenewed.first() else { return Ok(()) };
         let message = format!(
-            "credentials signed by an older key: {}, among them {:?}; --force cuts them off until they renew",
+            "credentials signed by an older key: {}, among them {:?}; --force cuts nodes off until they renew, and admins for good",
             unrenewed.len(),
             example.name
         );
@@ -184,32 +156,5 @@ impl Transaction<'_> {
         let (oldest, newest) = (self.authority.oldest_key_index, self.authority.chain().newest_index());
         self.record_audit(action, "", format!("accepted keys: {oldest} to {newest}"));
         self.require_signature();
-    }
-
-    async fn add_admin(&mut self, name: Name, key: VerifyingKey) -> Result<AdminCertificate, Error> {
-        let record = load_record(self.connection(), &name).await?;
-        if record
-            .enrollment
-            .as_ref()
-            .is_some_and(|row| row.keys.signing != key && !row.subject.is_revoked(self.contents()))
-        {
-            return Err(refuse_input(None, format!("the name {name:?} is in use; revoke it first")).into());
-        }
-        let generation = self.create_generation(&name, Some(&record));
-        let certificate = AdminCertificate::new(&self.authority, name, generation, key);
-        self.enroll_admin(certificate.to_enrollment(), &record).await?;
-        Ok(certificate)
-    }
-
-    async fn enroll_admin(&mut self, admin: Enrollment, record: &Record) -> Result<(), Error> {
-        let name = &admin.subject.name;
-        let kind = Kind::find_in_topology(self.contents(), name.as_str()).or(record.get_active_kind(self.contents()));
-        if let Some(kind) = kind.filter(|kind| *kind != Kind::Admin) {
-            return Err(
-                refuse_input(None, format!("{name:?} is already the name of {}", kind.get_noun_phrase())).into()
-            );
-        }
-        self.start_generation(admin.subject.clone(), admin.keys, Some(record));
-        save_enrollments(self.connection(), &[admin]).await
     }
 }

@@ -2,6 +2,8 @@
 
 pub mod api;
 mod arguments;
+mod authentication;
+mod certificate;
 mod command;
 mod credential;
 mod csv_file;

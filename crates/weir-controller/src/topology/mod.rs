@@ -11,8 +11,8 @@ use weir_directory::{Connector, Contents, GroupId, Name, Relay, Service, Table};
 pub(crate) use file::{Topology, check_addresses};
 
 use crate::{
-    Controller, Error,
-    controller::LOCAL_ACTOR,
+    controller::{Controller, LOCAL_ACTOR},
+    error::Error,
     identities::{GroupNames, is_active_technician, join_names},
     records::{Kind, load_records},
     transaction::Transaction,

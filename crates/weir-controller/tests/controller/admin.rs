@@ -1,4 +1,4 @@
-use std::fs;
+use std::{fs, time::Duration};
 
 use serde_json::json;
 use weir_controller::admin::{
@@ -196,4 +196,32 @@ async fn admin_credentials_are_added_revoked_and_replaced() {
     network.run_admin("add-admin grace --offline --output @admin").await.unwrap();
     assert_eq!(network.get_state("grace").await, "enrolled");
     assert!(network.run_admin_as(&context, "list").await.unwrap_err().contains("revoked"));
+}
+
+#[tokio::test]
+async fn admin_credential_is_renewed_by_use_and_expires_without_it() {
+    let network = Network::start_with(1, |config| config.admin_credential_lifetime = Duration::from_secs(5)).await;
+    let mut context = network.create_admin_context();
+    context.admin.credential = Some(network.get_path("unused"));
+    network.run_admin("add-admin grace --output @unused").await.unwrap();
+    wait_until("the unused credential expires", async || network.get_state("grace").await == "expired").await;
+    assert!(network.run_admin_as(&context, "status").await.unwrap_err().contains("has expired"));
+    assert_eq!(network.get_state("admin").await, "enrolled");
+}
+
+#[tokio::test]
+async fn retirement_ends_the_admin_credentials_that_were_not_renewed() {
+    let network = Network::start().await;
+    let [mut active, mut absent] = [(); 2].map(|()| network.create_admin_context());
+    for (context, name) in [(&mut active, "active"), (&mut absent, "absent")] {
+        context.admin.credential = Some(network.get_path(name));
+        network.run_admin(&format!("add-admin {name} --output @{name}")).await.unwrap();
+    }
+    network.run_admin("rotate-key").await.unwrap();
+    assert!(network.run_admin_as(&active, "retire-keys").await.unwrap_err().contains("1, among them \"absent\""));
+    network.run_admin_as(&active, "retire-keys --force").await.unwrap();
+
+    assert!(network.run_admin_as(&absent, "status").await.unwrap_err().contains("retired key"));
+    network.run_admin_as(&active, "list").await.unwrap();
+    network.run_admin("list").await.unwrap();
 }

@@ -136,6 +136,7 @@ async fn expired_credential_renews_only_within_the_grace_period() {
     sleep(Duration::from_secs(1)).await;
     assert_eq!(ada.admit_node(&ada), Err(AdmissionError::Expired));
     ada.renew_identity().await.unwrap();
+    assert_eq!(network.query_admin("audit ada --limit 1").await[0]["action"], "renew-expired");
 
     network.stop_replica(0).await;
     network.config.renewal_grace_period = Duration::ZERO;

@@ -42,6 +42,16 @@ impl PostgreSql {
         self.start_server();
     }
 
+    /// Restarts the server with TLS. Both arguments are PEM text.
+    pub fn enable_tls(&self, certificate: &str, key: &str) {
+        for (name, text) in [("server.crt", certificate), ("server.key", key), ("postgresql.auto.conf", "ssl = on")] {
+            let path = self.directory.path().join("data").join(name);
+            weir_directory::write_private_file(&path, text.as_bytes()).unwrap();
+            std::os::unix::fs::chown(path, self.owner.map(|(user, _)| user), None).unwrap();
+        }
+        self.crash_and_restart();
+    }
+
     pub fn save_dump(&self) {
         self.run_program("pg_dump", &["--clean", "--file=dump.sql", &self.get_url()]);
     }

@@ -1,0 +1,126 @@
+//! Checks, records, issues and renews admin certificates.
+
+use weir_directory::{AdmissionError, Name, UnixSeconds, VerifyingKey};
+use weir_enrollment::{api::Refusal, get_unix_seconds};
+
+use super::certificate::AdminCertificate;
+use crate::{
+    controller::Controller,
+    database::get_unsigned,
+    enrollment::check_enrollment,
+    error::{Error, refuse_input},
+    records::{Enrollment, Kind, Record, load_record, save_enrollments},
+    transaction::Transaction,
+};
+
+/// A certificate is renewed by the first command after this fraction of its lifetime.
+const RENEWAL_DIVISOR: u64 = 100;
+
+impl Controller {
+    /// Runs before the request is read.
+    pub(crate) async fn authenticate_admin(
+        &self,
+        certificate: &AdminCertificate,
+        tls_key: VerifyingKey,
+    ) -> Result<(), Error> {
+        // A refresh queues behind this replica's own writes, so it is needed only for a key that may be new.
+        if certificate.verify(self.get_snapshot().authority.chain(), tls_key).is_err() {
+            self.refresh_snapshot().await?;
+            certificate.verify(self.get_snapshot().authority.chain(), tls_key)?;
+        }
+        self.check_admin(certificate).await.map(drop)
+    }
+
+    /// `certificate` has a valid signature.
+    pub(super) async fn check_admin(&self, certificate: &AdminCertificate) -> Result<Enrollment, Error> {
+        let mut connection = self.database.pool.acquire().await?;
+        let issued_at = match certificate.issued_at {
+            Some(issued_at) => issued_at,
+            None => {
+                get_unsigned(&sqlx::query("SELECT * FROM network").fetch_one(&mut *connection).await?, "upgraded_at")?
+            }
+        };
+        let (admin, snapshot) = (certificate.to_enrollment(self.get_admin_expiry(issued_at)), self.get_snapshot());
+        let result =
+            check_enrollment(&snapshot, &admin, &load_record(&mut connection, &admin.subject.name).await?).err();
+        // Unlike a node's, it cannot be renewed afterwards: a stolen copy would have every right again.
+        let is_retired = admin.key_index < snapshot.authority.oldest_key_index;
+        match result.or(is_retired.then_some(AdmissionError::RetiredKey)) {
+            None if get_unix_seconds() < admin.expires_at => Ok(admin),
+            None => Err(create_renewal_refusal(AdmissionError::Expired).into()),
+            Some(error @ AdmissionError::RetiredKey) => Err(create_renewal_refusal(error).into()),
+            Some(error) => Err(error.into()),
+        }
+    }
+
+    /// Records the certificate's first use.
+    pub(super) async fn record_admin(&self, admin: Enrollment) -> Result<(), Error> {
+        let mut transaction = self.begin_urgent_transaction(admin.subject.name.as_str()).await?;
+        let record = load_record(transaction.connection(), &admin.subject.name).await?;
+        if check_enrollment(&transaction.base, &admin, &record)?.is_none() {
+            transaction.enroll_admin(admin, &record).await?;
+            transaction.commit().await?;
+        }
+        Ok(())
+    }
+
+    /// Returns a new certificate if `certificate` is undated, due, or signed by a key that is no longer the newest.
+    pub(super) async fn renew_admin(&self, certificate: &AdminCertificate) -> Result<Option<AdminCertificate>, Error> {
+        let renewal_age = self.config.admin_credential_lifetime.as_secs() / RENEWAL_DIVISOR;
+        let is_due = certificate.issued_at.is_none_or(|issued_at| get_unix_seconds() > issued_at + renewal_age);
+        let is_rotated = certificate.body.key_index < self.get_snapshot().authority.chain().newest_index();
+        if !is_due && !is_rotated {
+            return Ok(None);
+        }
+        self.record_admin(self.check_admin(certificate).await?).await?;
+        let (body, name) = (&certificate.body, certificate.body.name.as_str());
+        let mut transaction = self.begin_urgent_transaction(name).await?;
+        let renewed = AdminCertificate::new(
+            &transaction.authority,
+            body.name.clone(),
+            body.generation,
+            body.key,
+            transaction.now,
+        );
+        let admin = renewed.to_enrollment(self.get_admin_expiry(transaction.now));
+        let record = load_record(transaction.connection(), &body.name).await?;
+        check_enrollment(&transaction.base, &admin, &record)?;
+        transaction.record_audit("renew", name, format!("admin, key {}", admin.key_index));
+        save_enrollments(transaction.connection(), &[admin]).await?;
+        transaction.commit().await?;
+        Ok(Some(renewed))
+    }
+
+    fn get_admin_expiry(&self, issued_at: UnixSeconds) -> UnixSeconds {
+        issued_at.saturating_add(self.config.admin_credential_lifetime.as_secs())
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) async fn add_admin(&mut self, name: Name, key: VerifyingKey) -> Result<AdminCertificate, Error> {
+        let record = load_record(self.connection(), &name).await?;
+        let is_taken = |row: &Enrollment| row.keys.signing != key && !row.subject.is_revoked(self.contents());
+        if record.enrollment.as_ref().is_some_and(is_taken) {
+            return Err(refuse_input(None, format!("the name {name:?} is in use; revoke it first")).into());
+        }
+        let generation = self.create_generation(&name, Some(&record));
+        let certificate = AdminCertificate::new(&self.authority, name, generation, key, self.now);
+        self.enroll_admin(certificate.to_enrollment(self.controller.get_admin_expiry(self.now)), &record).await?;
+        Ok(certificate)
+    }
+
+    async fn enroll_admin(&mut self, admin: Enrollment, record: &Record) -> Result<(), Error> {
+        let name = &admin.subject.name;
+        let kind = Kind::find_in_topology(self.contents(), name.as_str()).or(record.get_active_kind(self.contents()));
+        if let Some(kind) = kind.filter(|kind| *kind != Kind::Admin) {
+            let message = format!("{name:?} is already the name of {}", kind.get_noun_phrase());
+            return Err(refuse_input(None, message).into());
+        }
+        self.start_generation(admin.subject.clone(), admin.keys, Some(record));
+        save_enrollments(self.connection(), &[admin]).await
+    }
+}
+
+fn create_renewal_refusal(error: AdmissionError) -> Refusal {
+    refuse_input(None, format!("{error}; get another from `weir admin add-admin`, with --offline if no admin is left"))
+}

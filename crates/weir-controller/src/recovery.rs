@@ -1,0 +1,183 @@
+//! Recovery from a database that is behind the network: the catch-up, and merging the directories that nodes hold.
+
+use std::{collections::HashMap, time::Duration};
+
+use weir_directory::{Directory, KeyChain, Name, Scope, Update};
+use weir_enrollment::api::Refusal;
+
+use crate::{
+    catch_up::CatchUp,
+    controller::{CONTROLLER_ACTOR, Controller},
+    database::get_unsigned,
+    error::Error,
+    records::{has_unrecorded_restoration, record_restoration},
+    transaction::Transaction,
+};
+
+/// A replica's own copy of the directory, which exposes a restored database even when no relay is up.
+const DIRECTORY_COPY_FILE: &str = "published-directory";
+/// Versions are stored as signed integers and must be able to rise.
+const MAX_VERSION: u64 = 1 << 62;
+
+impl Controller {
+    pub(crate) async fn wait_until_caught_up(&self, timeout: Duration) -> Result<(), Refusal> {
+        let mut receiver = self.catch_up.subscribe();
+        let _ = tokio::time::timeout(timeout, async { receiver.wait_for(Option::is_none).await.is_ok() }).await;
+        self.check_caught_up()
+    }
+
+    /// Waits for as long as a catch-up normally takes, so that a person's request does not fail just after a start.
+    pub(crate) async fn wait_for_startup(&self) -> Result<(), Refusal> {
+        self.wait_until_caught_up(self.config.catch_up_period + Duration::from_secs(2)).await
+    }
+
+    /// Records that the database has everything in the directory of the node `name`.
+    pub(crate) fn record_report(&self, name: &Name) {
+        self.catch_up
+            .send_if_modified(|state| state.as_mut().is_some_and(|state| state.reporters.insert(name.clone())));
+    }
+
+    /// Ends the catch-up if there is enough evidence.
+    pub(crate) async fn advance_catch_up(&self, heartbeat_count: u64) -> Result<(), Error> {
+        if self.catch_up.borrow().is_none() {
+            return Ok(());
+        }
+        self.recover_from_own_state().await?;
+        let directory = &self.get_snapshot().directory;
+        self.catch_up.send_if_modified(|state| {
+            let period = self.config.catch_up_period;
+            let Some(source) = state.as_ref().and_then(|it| it.find_evidence(directory, heartbeat_count, period))
+            else {
+                return false;
+            };
+            tracing::info!(event = "caught_up", source, version = directory.version());
+            *state = None;
+            true
+        });
+        Ok(())
+    }
+
+    /// Ends the catch-up on an admin's word that the missing relays will not report.
+    pub(crate) async fn skip_catch_up(&self, actor: &str) -> Result<(), Error> {
+        self.recover_from_own_state().await?;
+        let mut transaction = self.begin_recovery_transaction(actor).await?;
+        if let Err(state) = self.check_caught_up() {
+            transaction.record_audit("skip-catch-up", "", state.to_string());
+            if transaction.base.directory.version() == 0 {
+                transaction.require_signature();
+            }
+            transaction.commit().await?;
+            self.catch_up.send_replace(None);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn load_directory_copy(&self) -> Option<Directory> {
+        let update = self.state_directory.load_file(DIRECTORY_COPY_FILE);
+        let update = update.inspect_err(|error| tracing::warn!(event = "directory_copy_ignored", %error));
+        self.verify_upload(update.ok()??)
+    }
+
+    pub(crate) fn save_directory_copy(&self, directory: &Directory) -> Result<(), Error> {
+        Ok(self.state_directory.save_file(DIRECTORY_COPY_FILE, &directory.create_update(0, Scope::Full))?)
+    }
+
+    pub(crate) async fn is_known_directory(&self, digest: [u8; 32]) -> Result<bool, Error> {
+        let query = sqlx::query("SELECT 1 FROM known_directories WHERE digest = $1").bind(digest.to_vec());
+        Ok(query.fetch_optional(&self.database.pool).await?.is_some())
+    }
+
+    /// Accepts a whole directory that is signed by one of this controller's keys that has not been retired.
+    pub(crate) fn verify_upload(&self, update: Update) -> Option<Directory> {
+        let (authority, head) = (&self.get_snapshot().authority, &update.head);
+        let is_trusted =
+            authority.chain().extends(&head.chain) && head.chain.newest_index() >= authority.oldest_key_index;
+        if !is_trusted || head.version > MAX_VERSION {
+            return None;
+        }
+        Directory::apply_update(None, &KeyChain::new(authority.chain().root()), Scope::Full, update).ok()
+    }
+
+    /// Makes the stored directory include everything in `other`, signing a new one only if neither includes the other.
+    pub(crate) async fn merge_directory(&self, other: &Directory, source: &str) -> Result<(), Error> {
+        Self::commit_merge(self.begin_recovery_transaction(CONTROLLER_ACTOR).await?, other, source).await
+    }
+
+    async fn commit_merge(mut transaction: Transaction<'_>, other: &Directory, source: &str) -> Result<(), Error> {
+        let mut merges = HashMap::new();
+        for row in sqlx::query("SELECT * FROM merges").fetch_all(transaction.connection()).await? {
+            merges.insert(get_unsigned(&row, "version")?, get_unsigned(&row, "merged_version")?);
+        }
+        let base = transaction.base.clone();
+        let is_newer = other.version() > base.directory.version();
+        let (newer, older) = if is_newer { (other, &base.directory) } else { (&base.directory, other) };
+        let mut contents = newer.contents().clone();
+        contents.merge_branch(older, &|version| merges.get(&version).copied().unwrap_or(version));
+
+        let authority = &mut transaction.authority;
+        authority.controllers = newer.head().controllers.clone();
+        authority.oldest_key_index = authority.oldest_key_index.max(other.head().oldest_key_index);
+        let is_fork = contents.has_edits()
+            || older.head().oldest_key_index > newer.head().oldest_key_index
+            || (older.version() == newer.version() && older.head() != newer.head());
+        let directory = if is_fork {
+            let merged = transaction.sign_directory(contents, newer.version());
+            let query = sqlx::query("INSERT INTO merges VALUES ($1, $2)");
+            query.bind(merged.version() as i64).bind(older.version() as i64).execute(transaction.connection()).await?;
+            Some(merged)
+        } else {
+            is_newer.then(|| other.clone())
+        };
+        if directory.is_some() {
+            tracing::warn!(event = "directory_recovered", source, version = other.version(), is_fork);
+            transaction.record_audit("recover", source, format!("directory version {}", other.version()));
+            transaction.record_restoration(other.version()).await?;
+        }
+        transaction.record_known_directory(other).await?;
+        transaction.commit_directory(directory).await.map(drop)
+    }
+
+    async fn recover_from_own_state(&self) -> Result<(), Error> {
+        self.merge_own_directory().await?;
+        if has_unrecorded_restoration(&mut *self.database.pool.acquire().await?).await? {
+            let mut transaction = self.begin_recovery_transaction(CONTROLLER_ACTOR).await?;
+            transaction.record_restoration(0).await?;
+            transaction.record_audit("recover", "", "the database is a restored backup");
+            transaction.commit().await?;
+        }
+        Ok(())
+    }
+
+    async fn merge_own_directory(&self) -> Result<(), Error> {
+        let get_pending = |state: &CatchUp| Some((state.own_directory.clone()?, state.is_rollback, state.started_at));
+        let pending = self.catch_up.borrow().as_ref().and_then(get_pending);
+        let Some((directory, is_rollback, started_at)) = pending else { return Ok(()) };
+        let is_known = self.is_known_directory(directory.head().compute_digest()).await?;
+        if is_rollback || !is_known {
+            // One write, since any write can hide the fall of `write_count` from another replica.
+            let mut transaction = self.begin_recovery_transaction(CONTROLLER_ACTOR).await?;
+            if is_rollback {
+                transaction.record_restoration(MAX_VERSION).await?;
+                transaction.record_audit("recover", "", "the database lost writes");
+            }
+            if is_known {
+                transaction.commit().await?;
+            } else {
+                Self::commit_merge(transaction, &directory, "").await?;
+            }
+        }
+        self.catch_up.send_modify(|state| {
+            if let Some(state) = state.as_mut().filter(|state| state.started_at == started_at) {
+                state.own_directory = None;
+            }
+        });
+        Ok(())
+    }
+}
+
+impl Transaction<'_> {
+    async fn record_restoration(&mut self, generation: u64) -> Result<(), Error> {
+        let now = self.now;
+        record_restoration(self.connection(), generation, now).await
+    }
+}
