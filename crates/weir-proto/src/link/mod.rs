@@ -9,6 +9,7 @@ mod congestion;
 pub mod credit;
 mod housekeeping;
 mod liveness;
+mod ping;
 mod receive;
 mod table;
 mod transmit;
@@ -20,12 +21,13 @@ use weir_directory::{Name, Role, SignedCredential};
 
 use self::{
     bulk_connection::BulkConnection,
-    congestion::CongestionController,
+    congestion::{BulkLimit, RateController},
     credit::{CreditPolicy, LaneReceiver, LaneSender, LinkReceiver, LinkSender, Permit, Urgency},
     liveness::Liveness,
+    ping::PingTracker,
 };
 pub use self::{
-    congestion::{Competition, SocketState},
+    congestion::{Competition, LinkEstimate, SocketState},
     receive::Incoming,
     table::{Action, Dial, LinkEvent, LinkTable},
     transmit::Fill,
@@ -38,7 +40,6 @@ use crate::{
 
 /// How many cells a bulk lane that has been quiet sends ahead of backlogged ones. It covers a 100 KB reply.
 const BURST_SIZE: u8 = 128;
-const UNPACED_BATCH_SIZE: usize = 64 << 10;
 
 slotmap::new_key_type! {
     pub struct LinkId;
@@ -170,13 +171,6 @@ struct PendingControl {
     returned: bool,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum BulkLimit {
-    None,
-    Pacing,
-    Bandwidth,
-}
-
 #[derive(Debug)]
 pub struct Link<T> {
     peer: Peer,
@@ -203,12 +197,12 @@ pub struct Link<T> {
     parked: [VecDeque<Slot>; 2],
     /// False only if no lane has cells or has sent any recently. Periodic work then leaves the circuits uncached.
     has_active_lanes: bool,
-    congestion: CongestionController,
+    rate: RateController,
     bulk_limit: BulkLimit,
     bulk_connection: BulkConnection,
     liveness: Liveness,
     peer_heartbeat_interval: Duration,
-    last_ping_at: Instant,
+    pings: PingTracker,
 
     control: PendingControl,
     circuit_control: VecDeque<(Slot, CircuitControl)>,
@@ -246,12 +240,12 @@ impl<T: Copy> Link<T> {
             schedulers: Default::default(),
             parked: Default::default(),
             has_active_lanes: false,
-            congestion: CongestionController::new(),
+            rate: RateController::new(options.tuning.pacing),
             bulk_limit: BulkLimit::None,
             bulk_connection: BulkConnection::default(),
             liveness: Liveness::new(now, options.heartbeat_interval, is_client_link),
             peer_heartbeat_interval: Duration::ZERO,
-            last_ping_at: Instant::ZERO,
+            pings: PingTracker::default(),
             control: PendingControl::default(),
             circuit_control: VecDeque::new(),
             destroyed: VecDeque::new(),
@@ -310,8 +304,12 @@ impl<T: Copy> Link<T> {
         self.liveness.rtt()
     }
 
+    pub fn get_estimate(&self, now: Instant) -> LinkEstimate {
+        self.rate.get_estimate(now)
+    }
+
     pub fn get_competition(&self) -> Competition {
-        self.congestion.get_competition()
+        self.rate.get_competition()
     }
 
     pub fn has_bulk_connection(&self) -> bool {
@@ -325,7 +323,7 @@ impl<T: Copy> Link<T> {
 
     /// How many bytes the driver should pull for one write. More would commit cells long before they can be sent.
     pub fn get_batch_size(&self, connection: Connection) -> usize {
-        let bulk_size = if self.tuning.pacing { 4 * self.congestion.get_burst_size() } else { UNPACED_BATCH_SIZE };
+        let bulk_size = self.rate.get_batch_size();
         if connection == Connection::Interactive { bulk_size.max(MAX_RECORD_SIZE) } else { bulk_size }
     }
 

@@ -134,7 +134,9 @@ impl<T: Copy> Link<T> {
                 return Ok(has_changed.then_some(Incoming::Heartbeat(interval)));
             }
             Frame::Pong { sent_at, received_at, bulk_connection_bytes } => {
-                if let Some(rtt) = self.congestion.handle_pong(now, Instant::from_micros(sent_at), received_at) {
+                let sent_at = Instant::from_micros(sent_at);
+                if let Some(rtt) = self.pings.record_pong(now, sent_at) {
+                    self.rate.record_pong(now, sent_at, received_at);
                     self.liveness.record_rtt(now, rtt);
                 }
                 if self.bulk_connection.handle_pong(now, bulk_connection_bytes) {

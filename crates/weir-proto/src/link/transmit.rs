@@ -1,7 +1,5 @@
 //! Chooses what a link sends next: control frames, then interactive cells, then paced bulk cells.
 
-use std::time::Duration;
-
 use super::{BulkLimit, CircuitControl, Connection, Link, Slot, credit::Permit, get_circuit, get_notice_bit};
 use crate::{
     Instant,
@@ -10,10 +8,6 @@ use crate::{
     wire::{CELL_SIZE, Frame, Lane, RecordWriter, RunHeader},
 };
 
-/// A link that is sending anyway adds a ping this often, to keep its RTT estimate current.
-const RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(4);
-/// The same for a record without cells, such as the answer to a heartbeat. Each ping costs this side a wakeup.
-const IDLE_RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(20);
 /// Room for any frame that has no variable-length field.
 const SMALL_FRAME_SIZE: usize = 48;
 const MAX_IDS_PER_DESTROY: usize = 128;
@@ -42,7 +36,7 @@ impl<T: Copy> Link<T> {
                 self.write_control(now, writer);
                 let mut cell_count = self.write_cells(now, Lane::Interactive, usize::MAX, writer, source);
                 if cell_count > 0 {
-                    self.congestion.record_interactive(cell_count * CELL_SIZE);
+                    self.rate.record_interactive(cell_count * CELL_SIZE);
                 }
                 self.write_gossip(writer);
                 if !self.bulk_connection.has_moved() {
@@ -109,7 +103,7 @@ impl<T: Copy> Link<T> {
         }
         if self.bulk_connection.is_move_pending() {
             self.bulk_connection.finish_move();
-            self.congestion.record_connection_change(now);
+            self.rate.record_connection_change(now);
         }
         while let Some(&(slot, control)) = self.circuit_control.front()
             && writer.remaining() >= SMALL_FRAME_SIZE
@@ -175,17 +169,14 @@ impl<T: Copy> Link<T> {
     }
 
     fn write_ping(&mut self, now: Instant, writer: &mut RecordWriter<'_>) {
-        let is_probe_due =
-            self.tuning.pacing && self.congestion.is_probe_due(now, self.bulk_limit == BulkLimit::Pacing);
-        let refresh_interval = if writer.len() < CELL_SIZE { IDLE_RTT_REFRESH_INTERVAL } else { RTT_REFRESH_INTERVAL };
-        let is_refresh_due = !writer.is_empty() && now - self.last_ping_at >= refresh_interval;
+        let is_refresh_due = !writer.is_empty() && self.pings.is_refresh_due(now, writer.len() >= CELL_SIZE);
         let heartbeat_ms = to_u32(self.liveness.heartbeat_interval.as_millis());
-        if (self.control.ping || is_probe_due || is_refresh_due)
+        if (self.control.ping || self.rate.is_ping_due(now, self.bulk_limit) || is_refresh_due)
             && writer.write_frame(&Frame::Ping { sent_at: now.as_micros(), heartbeat_ms })
         {
             self.control.ping = false;
-            self.last_ping_at = now;
-            self.congestion.record_probe(now);
+            self.pings.record_ping(now);
+            self.rate.record_ping(now);
         }
     }
 
@@ -200,22 +191,18 @@ impl<T: Copy> Link<T> {
             self.bulk_limit = BulkLimit::None;
             return 0;
         }
-        let paced_count = if self.tuning.pacing { self.congestion.get_allowance(now) / CELL_SIZE } else { usize::MAX };
+        let paced_count = self.rate.get_allowance(now) / CELL_SIZE;
         let cell_count = self.write_cells(now, Lane::Bulk, paced_count.min(allowance), writer, source);
-        if cell_count > 0 {
-            self.congestion.record_bulk(now, cell_count * CELL_SIZE);
-            self.bulk_connection.count_cells(cell_count as u32);
-        }
-        self.bulk_limit = BulkLimit::None;
-        if self.select_lane(Lane::Bulk).is_none() {
-            self.congestion.record_limit(now, false);
+        self.bulk_connection.count_cells(cell_count as u32);
+        let limit = if self.select_lane(Lane::Bulk).is_none() {
+            Some(BulkLimit::None)
         } else if cell_count == paced_count {
-            self.bulk_limit = BulkLimit::Pacing;
-            self.congestion.record_limit(now, true);
-        } else if cell_count == allowance {
-            self.bulk_limit = BulkLimit::Bandwidth;
-            self.congestion.record_limit(now, false);
-        }
+            Some(BulkLimit::Pacing)
+        } else {
+            (cell_count == allowance).then_some(BulkLimit::Bandwidth)
+        };
+        self.bulk_limit = limit.unwrap_or(BulkLimit::None);
+        self.rate.record_paced(now, cell_count * CELL_SIZE, limit);
         cell_count
     }
 

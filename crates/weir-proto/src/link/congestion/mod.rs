@@ -12,6 +12,7 @@ mod delay;
 mod drain;
 mod estimator;
 mod growth;
+mod interface;
 mod probe;
 mod setpoint;
 #[cfg(test)]
@@ -19,6 +20,8 @@ mod tests;
 
 use std::{collections::VecDeque, time::Duration};
 
+pub use self::interface::LinkEstimate;
+pub(super) use self::interface::{BulkLimit, RateController};
 use self::{
     delay::BaseDelay,
     drain::{Drain, Load},
@@ -88,7 +91,7 @@ pub enum Competition {
 }
 
 #[derive(Debug)]
-pub(super) struct CongestionController {
+struct CongestionController {
     base_delay: BaseDelay,
     estimator: Estimator,
     drain: Drain,

@@ -183,7 +183,7 @@ impl<T: Copy> LinkTable<T> {
     /// The driver reports what the kernel holds on the connection that carries bulk cells.
     pub fn record_socket_state(&mut self, now: Instant, id: LinkId, state: SocketState) {
         if let Some(link) = self.links.get_mut(id) {
-            link.congestion.record_socket_state(now, state);
+            link.rate.record_socket_state(now, state);
         }
     }
 
@@ -315,7 +315,7 @@ impl<T: Copy> LinkTable<T> {
         match link.bulk_limit {
             BulkLimit::Pacing => {
                 // A retry time in the past is a ping that waits for room on the interactive connection.
-                let retry_at = link.congestion.get_retry_time();
+                let retry_at = link.rate.get_retry_time();
                 let deadline = if retry_at > now { retry_at } else { now + BLOCKED_PING_INTERVAL };
                 self.timers.schedule(id, &mut link.queued_deadline, deadline);
             }

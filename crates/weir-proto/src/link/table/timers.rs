@@ -22,7 +22,7 @@ impl<T: Copy> Link<T> {
         }
         let coarse_deadline = self.liveness.next_deadline().min(self.housekeeping_at).round_up(COARSE_TIMER_STEP);
         let is_paced = self.bulk_limit == BulkLimit::Pacing;
-        coarse_deadline.min(if is_paced { self.congestion.get_retry_time() } else { Instant::NEVER })
+        coarse_deadline.min(if is_paced { self.rate.get_retry_time() } else { Instant::NEVER })
     }
 }
 
@@ -91,7 +91,7 @@ impl<T: Copy> LinkTable<T> {
             let is_idle = link.liveness.heartbeat_interval > IDLE_HOUSEKEEPING_INTERVAL;
             link.housekeeping_at = now + if is_idle { IDLE_HOUSEKEEPING_INTERVAL } else { HOUSEKEEPING_INTERVAL };
         }
-        if link.bulk_limit == BulkLimit::Pacing && now >= link.congestion.get_retry_time() {
+        if link.bulk_limit == BulkLimit::Pacing && now >= link.rate.get_retry_time() {
             // The next transmission sets this again. If the socket is full, no timer is needed until it has room.
             link.bulk_limit = BulkLimit::None;
             queue_transmit(&mut self.actions, id, link);
