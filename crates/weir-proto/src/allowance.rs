@@ -10,7 +10,7 @@ use crate::{Instant, TokenBucket, wire::CELL_SIZE};
 /// acknowledgements.
 pub const INTERACTIVE_RATE: usize = 600 * CELL_SIZE;
 /// Bytes of whole cells. It covers several requests that are sent at once.
-pub const INTERACTIVE_BURST: usize = 64 << 10;
+pub const INTERACTIVE_BURST: usize = 16 << 10;
 /// A transfer earns one interactive cell for this many of its own, so that its acknowledgements fit at any rate.
 const BULK_CELLS_PER_EARNED_CELL: usize = 16;
 
@@ -80,6 +80,6 @@ mod tests {
 
     #[test]
     fn the_acknowledgements_of_a_fast_transfer_fit() {
-        assert_eq!(count_allowed_cells(40, 40 * 20), 40_000);
+        assert_eq!(count_allowed_cells(14, 14 * 20), 14_000);
     }
 }

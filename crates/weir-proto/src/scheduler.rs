@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 /// Cells per turn.
-const QUANTUM: u8 = 8;
+pub(crate) const QUANTUM: u8 = 8;
 /// With more bursts at once, none would finish soon, and a flow that was idle would wait behind all of them.
 const MAX_BURST_COUNT: usize = 8;
 

@@ -1,12 +1,6 @@
 //! Takes a new connection from its TLS handshake to the worker that will own it.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use tokio::io::AsyncWriteExt;
 use weir_directory::Identity;
@@ -16,6 +10,7 @@ use weir_proto::{
     relay::RelayShared,
     wire::{CloseReason, Frame, Hello, Purpose},
 };
+use weir_runtime::Clock;
 use weir_transport::{DetachedSocket, HandshakePermit, Incoming, LinkTls, RecordLayer, SecureConnection};
 
 use crate::worker::{RelayWorker, WorkerHandle};
@@ -27,14 +22,14 @@ pub(crate) struct Admission {
     tls: LinkTls,
     shared: Arc<RelayShared>,
     workers: Arc<[WorkerHandle]>,
-    next_worker_index: AtomicUsize,
+    clock: Clock,
 }
 
 type Parts = (DetachedSocket, RecordLayer, Vec<u8>);
 
 impl Admission {
-    pub fn new(identity: &Identity, shared: Arc<RelayShared>, workers: Arc<[WorkerHandle]>) -> Self {
-        Self { tls: LinkTls::new(&identity.keys.signing), shared, workers, next_worker_index: AtomicUsize::new(0) }
+    pub fn new(identity: &Identity, shared: Arc<RelayShared>, workers: Arc<[WorkerHandle]>, clock: Clock) -> Self {
+        Self { tls: LinkTls::new(&identity.keys.signing), shared, workers, clock }
     }
 
     /// The permit is held until a worker has the connection, which bounds the workers' command queues.
@@ -61,13 +56,9 @@ impl Admission {
 
     /// Returns the connection if the worker refuses it.
     async fn hand_over(&self, hello: Hello, connection: SecureConnection) -> Option<(CloseReason, SecureConnection)> {
-        let worker_index = match hello.purpose {
-            Purpose::Link { worker_index: Some(index) } | Purpose::Bulk { worker_index: index, .. } => index.into(),
-            Purpose::Link { worker_index: None } => self.next_worker_index.fetch_add(1, Relaxed),
-        };
+        let worker = &self.workers[usize::from(self.shared.select_worker(self.clock.now(), &hello))];
         let SecureConnection { socket, records, received, peer_key } = connection;
         let parts = (socket.detach().ok()?, records, received);
-        let worker = &self.workers[worker_index % self.workers.len()];
         let (reason, (socket, records, received)) =
             worker.handle.call(move |worker| worker.accept(hello, parts)).await??;
         Some((reason, SecureConnection { socket: socket.attach().ok()?, records, received, peer_key }))

@@ -66,7 +66,7 @@ impl Relay {
 
         let (pending_handshakes, local_addresses) =
             (listener.pending_handshakes(), listener.local_addresses().to_vec());
-        let admission = Arc::new(Admission::new(&identity, shared.clone(), workers.clone()));
+        let admission = Arc::new(Admission::new(&identity, shared.clone(), workers.clone(), clock));
         state.tasks.spawn(listener.serve(move |incoming, permit| admission.clone().admit_connection(incoming, permit)));
         state.tasks.spawn(run_housekeeping(shared.clone(), workers.clone()));
         let relay_state = shared.clone();

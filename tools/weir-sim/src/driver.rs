@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use rand::RngExt;
 use weir_directory::VerifyingKey;
 use weir_proto::{
     Instant, Node,
@@ -202,14 +201,12 @@ impl Simulation {
 
     /// Admits the dialer and hands its socket to the worker that the `Hello` names.
     fn accept_connection(&mut self, socket: SocketId, record: &[u8], tls_key: VerifyingKey) -> Result<(), CloseReason> {
-        let Hello { signed_credential, purpose } = Hello::decode(record)?;
-        let mut workers = self.processes[self.network.get_host(socket).0].workers.clone();
-        let (worker_index, connection) = match purpose {
-            Purpose::Link { worker_index } => (worker_index, Connection::Interactive),
-            Purpose::Bulk { worker_index, .. } => (Some(worker_index), Connection::Bulk),
-        };
-        let worker_index = worker_index.map_or_else(|| self.rng.random_range(0..workers.len()), usize::from);
-        let worker = workers.nth(worker_index % workers.len()).expect("the index is below the worker count");
+        let hello = Hello::decode(record)?;
+        let host = self.network.get_host(socket);
+        let shared = self.get_relay_workers(host).next().expect("only relays listen").shared();
+        let worker = self.processes[host.0].workers.start + usize::from(shared.select_worker(self.clock.now, &hello));
+        let Hello { signed_credential, purpose } = hello;
+        let connection = if let Purpose::Bulk { .. } = purpose { Connection::Bulk } else { Connection::Interactive };
         let Machine::Relay(relay) = &mut self.workers[worker].machine else { unreachable!("only relays listen") };
         relay.shared().admit(&signed_credential, tls_key)?;
         let link = relay.accept_connection(self.clock.now, signed_credential.into(), purpose)?;

@@ -83,7 +83,7 @@ impl Client {
         let (initiator, request) = self.start_handshake(session, 0, &entry)?;
         let is_urgent = self.is_build_urgent(session);
         let key = self.engine.circuits.try_insert_with_key(|key| {
-            self.links.create_circuit(link, key, 0, is_urgent, &request).map(Circuit::new)
+            self.links.create_circuit(link, key, self.account, 0, is_urgent, &request).map(Circuit::new)
         })?;
         let stage = Stage::Handshaking(initiator);
         self.circuits.insert(

@@ -136,7 +136,7 @@ impl Client {
                 let timeout = self.get_roaming_hold();
                 self.interrupt_session(now, key, &Teardown::new(Reason::ClientLinkSilent), now, timeout);
             }
-            Notice::ClientSilent => {}
+            Notice::ClientSilent | Notice::Overloaded { .. } => {}
             Notice::Draining { hop_index: CONNECTOR_HOP_INDEX.. } => self.stop_accepting(now, key),
             Notice::Draining { hop_index } => {
                 state.is_draining = true;

@@ -12,7 +12,7 @@ mod spare;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use rand::{SeedableRng, rngs::StdRng};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use slotmap::SecondaryMap;
 use weir_directory::{AdmissionError, Directory, GroupId, Identity, Name, StatusTable};
 
@@ -30,7 +30,7 @@ use crate::{
     endpoint::{CircuitKey, EndpointNode, Engine, SessionKey, StreamEvent, StreamKey},
     handshake::StaticKey,
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
-    wire::{CloseReason, Lane, Message, Payload, Reason, Teardown, Violation, get_body, read_message},
+    wire::{AccountId, CloseReason, Lane, Message, Payload, Reason, Teardown, Violation, get_body, read_message},
 };
 
 /// While anything is being dialed, built or resumed.
@@ -66,6 +66,7 @@ pub struct Client {
     identity: Arc<Identity>,
     static_key: StaticKey,
     rng: StdRng,
+    account: AccountId,
     directory: Arc<Directory>,
     statuses: StatusTable,
     groups: Vec<GroupId>,
@@ -99,16 +100,18 @@ pub struct Client {
 
 impl Client {
     pub fn new(identity: Arc<Identity>, directory: Arc<Directory>, config: ClientConfig, seed: [u8; 32]) -> Self {
+        let mut rng = StdRng::from_seed(seed);
         Self {
+            account: AccountId(rng.random()),
             static_key: StaticKey::new(identity.keys.agreement),
             groups: identity.credential().groups.clone(),
             identity,
-            rng: StdRng::from_seed(seed),
+            rng,
             directory,
             statuses: StatusTable::default(),
             refusal: None,
             relay_clock: None,
-            links: LinkTable::new(None),
+            links: LinkTable::for_client(),
             engine: Engine::new(config.buffer_limit),
             entries: Entries::default(),
             circuits: SecondaryMap::new(),

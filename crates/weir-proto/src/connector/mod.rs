@@ -114,7 +114,7 @@ impl Connector {
             is_draining: false,
             unix_time: now.as_micros() / 1_000_000,
             cpu_percent: 0,
-            links: LinkTable::new(None),
+            links: LinkTable::for_connector(),
             engine: Engine::new(config.buffer_limit),
             attachments: Attachments::default(),
             services: Services::default(),
@@ -230,8 +230,8 @@ impl Node for Connector {
                     self.fail_circuit(now, circuit, reason);
                 }
             }
-            Incoming::Create { id, hop_index, is_urgent, handshake } => {
-                self.handle_create(link, id, hop_index, is_urgent, handshake)?;
+            Incoming::Create { id, hop_index, is_urgent, handshake, account } => {
+                self.handle_create(link, id, hop_index, is_urgent, handshake, account)?;
             }
             Incoming::Destroyed { circuits, teardown } => {
                 self.lost_circuits.push_back(LostCircuits { keys: circuits, teardown, lost_at: now });

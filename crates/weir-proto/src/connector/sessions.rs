@@ -11,8 +11,8 @@ use crate::{
     handshake::{CONNECTOR_HOP_INDEX, Responder},
     link::LinkId,
     wire::{
-        CircuitId, CloseReason, Introduction, Lane, Message, Outcome, Payload, Reason, Teardown, Violation, get_body,
-        read_message,
+        AccountId, CircuitId, CloseReason, Introduction, Lane, Message, Outcome, Payload, Reason, Teardown, Violation,
+        get_body, read_message,
     },
 };
 
@@ -68,6 +68,7 @@ impl Connector {
         hop_index: u8,
         is_urgent: bool,
         handshake: &[u8],
+        account: AccountId,
     ) -> Result<(), CloseReason> {
         if hop_index != CONNECTOR_HOP_INDEX {
             return Err(CloseReason::Protocol(Violation::UnexpectedFrame));
@@ -77,7 +78,7 @@ impl Connector {
         let is_available =
             self.is_synchronized() && pending_count < MAX_PENDING_HANDSHAKES / if is_urgent { 1 } else { 4 };
         let create_circuit = |key| {
-            let attachment = is_available.then(|| self.links.accept_circuit(link, id, key)).flatten();
+            let attachment = is_available.then(|| self.links.accept_circuit(link, id, key, account)).flatten();
             attachment.map(Circuit::new).ok_or(())
         };
         if let Ok(key) = self.engine.circuits.try_insert_with_key(create_circuit) {

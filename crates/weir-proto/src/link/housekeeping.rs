@@ -1,6 +1,6 @@
 //! A link's periodic work.
 
-use super::{BURST_SIZE, CircuitControl, Link, Slot};
+use super::{BURST_SIZE, CircuitControl, Link, Slot, credit::Urgency};
 use crate::{Instant, wire::Lane};
 
 impl<T: Copy> Link<T> {
@@ -13,16 +13,35 @@ impl<T: Copy> Link<T> {
         if self.has_active_lanes {
             self.review_lanes();
         }
+        if std::mem::take(&mut self.receiver.has_overdue_reports) {
+            self.queue_overdue_reports();
+        }
+        if std::mem::take(&mut self.has_removed_circuits) {
+            self.remove_stale_entries();
+        }
+    }
+
+    fn queue_overdue_reports(&mut self) {
+        let mut overdue_lanes = Vec::new();
+        for (index, circuit) in &self.circuits {
+            let (slot, credit) =
+                (Slot { index: index as u32, id: circuit.id }, &self.shares.entries[circuit.share].credit);
+            let is_overdue =
+                |&lane: &Lane| circuit.lanes[lane as usize].receiver.is_report_overdue(&self.receiver, credit, lane);
+            overdue_lanes.extend(Lane::ALL.into_iter().filter(is_overdue).map(|lane| (slot, lane)));
+        }
+        overdue_lanes.into_iter().for_each(|(slot, lane)| self.queue_report(slot, lane, Urgency::NextWrite));
+    }
+
+    fn remove_stale_entries(&mut self) {
         let circuits = &self.circuits;
         let is_live = |slot: &Slot| circuits.get(slot.index as usize).is_some_and(|circuit| circuit.id == slot.id);
         self.circuit_control.retain(|(slot, _)| is_live(slot));
         self.parked.iter_mut().for_each(|parked| parked.retain(is_live));
-        for scheduler in self.schedulers.iter_mut().filter(|scheduler| scheduler.len() > circuits.len()) {
-            scheduler.retain(is_live);
-        }
+        self.shares.remove_stale_keys(is_live);
         if self.circuits.is_empty() && self.circuits.capacity() > 4 {
             (self.circuits, self.indexes_by_id) = Default::default();
-            (self.schedulers, self.parked, self.circuit_control) = Default::default();
+            (self.shares, self.parked, self.circuit_control) = Default::default();
         }
     }
 
@@ -37,6 +56,12 @@ impl<T: Copy> Link<T> {
                 bulk.recent_cell_count = bulk.recent_cell_count.saturating_sub(BURST_SIZE);
             }
             self.has_active_lanes |= interactive.has_cells || bulk.has_cells || bulk.recent_cell_count > 0;
+        }
+        for share in self.shares.entries.values_mut().filter(|it| it.circuits[Lane::Bulk as usize].is_empty()) {
+            share.recent_cell_count =
+                share.recent_cell_count.min(2 * u32::from(BURST_SIZE)).saturating_sub(BURST_SIZE.into());
+            share.debt_count = 0;
+            self.has_active_lanes |= share.recent_cell_count > 0;
         }
     }
 

@@ -4,13 +4,16 @@
 //! download does not hold up keystrokes and control frames. A link stores no cells: it pulls each one from its node
 //! when the socket has room. Everything else that waits to be sent is state that coalesces.
 
+mod accounts;
 mod bulk_connection;
 mod congestion;
 pub mod credit;
+mod gossip_buffer;
 mod housekeeping;
 mod liveness;
 mod ping;
 mod receive;
+mod selection;
 mod table;
 mod transmit;
 
@@ -20,9 +23,11 @@ use slab::Slab;
 use weir_directory::{Name, Role, SignedCredential};
 
 use self::{
+    accounts::{Accounts, ShareKey, Shares},
     bulk_connection::BulkConnection,
     congestion::{BulkLimit, RateController},
     credit::{CreditPolicy, LaneReceiver, LaneSender, LinkReceiver, LinkSender, Permit, Urgency},
+    gossip_buffer::GossipBuffer,
     liveness::Liveness,
     ping::PingTracker,
 };
@@ -34,8 +39,8 @@ pub use self::{
 };
 use crate::{
     Instant,
-    scheduler::Scheduler,
-    wire::{CircuitId, Frame, Lane, MAX_RECORD_SIZE, Notice, Teardown},
+    budget::Budget,
+    wire::{AccountId, CircuitId, Frame, Lane, MAX_RECORD_SIZE, Notice, Teardown},
 };
 
 /// How many cells a bulk lane that has been quiet sends ahead of backlogged ones. It covers a 100 KB reply.
@@ -140,6 +145,7 @@ impl LaneState {
 struct Circuit<T> {
     id: CircuitId,
     owner: T,
+    share: ShareKey,
     lanes: [LaneState; 2],
     /// An encoded `Create` or `Created` that has not been sent.
     handshake_frame: Option<Box<[u8]>>,
@@ -173,6 +179,7 @@ struct PendingControl {
 
 #[derive(Debug)]
 pub struct Link<T> {
+    id: LinkId,
     peer: Peer,
     /// `Some` on the side that dialed.
     dial: Option<Box<Dial>>,
@@ -192,7 +199,9 @@ pub struct Link<T> {
 
     sender: LinkSender,
     receiver: LinkReceiver,
-    schedulers: [Scheduler<Slot>; 2],
+    shares: Shares,
+    /// A circuit has ended since the last housekeeping, and may have left entries in queues.
+    has_removed_circuits: bool,
     /// Lanes that wait for link credit, in order of arrival.
     parked: [VecDeque<Slot>; 2],
     /// False only if no lane has cells or has sent any recently. Periodic work then leaves the circuits uncached.
@@ -211,8 +220,7 @@ pub struct Link<T> {
     destroyed_count: usize,
     /// The encoded gossip and how much of it has been sent.
     outgoing_gossip: Option<(Vec<u8>, usize)>,
-    incoming_gossip: Vec<u8>,
-    max_gossip_size: usize,
+    incoming_gossip: GossipBuffer,
 
     housekeeping_at: Instant,
     queued_deadline: Instant,
@@ -220,9 +228,10 @@ pub struct Link<T> {
 }
 
 impl<T: Copy> Link<T> {
-    fn new(now: Instant, peer: Peer, dial: Option<Dial>, options: LinkOptions) -> Self {
+    fn new(now: Instant, id: LinkId, peer: Peer, dial: Option<Dial>, options: LinkOptions, budget: &Budget) -> Self {
         let (is_dialer, is_client_link) = (dial.is_some(), peer.role == Role::Client);
         Self {
+            id,
             peer,
             dial: dial.map(Box::new),
             is_connected: false,
@@ -237,7 +246,8 @@ impl<T: Copy> Link<T> {
             highest_peer_circuit_id: 0,
             sender: LinkSender::default(),
             receiver: LinkReceiver::new(options.credit),
-            schedulers: Default::default(),
+            shares: Shares::default(),
+            has_removed_circuits: false,
             parked: Default::default(),
             has_active_lanes: false,
             rate: RateController::new(options.tuning.pacing),
@@ -251,8 +261,7 @@ impl<T: Copy> Link<T> {
             destroyed: VecDeque::new(),
             destroyed_count: 0,
             outgoing_gossip: None,
-            incoming_gossip: Vec::new(),
-            max_gossip_size: options.max_gossip_size,
+            incoming_gossip: GossipBuffer::new(options.max_gossip_size, budget),
             housekeeping_at: now,
             queued_deadline: Instant::NEVER,
             is_transmit_queued: false,
@@ -336,7 +345,7 @@ impl<T: Copy> Link<T> {
         let bulk = Lane::Bulk as usize;
         self.bulk_connection.has_moved()
             && (self.bulk_connection.is_keepalive_due
-                || !self.schedulers[bulk].is_empty()
+                || !self.shares.schedulers[bulk].is_empty()
                 || !self.parked[bulk].is_empty())
     }
 
@@ -357,6 +366,11 @@ impl<T: Copy> Link<T> {
         (self.receiver.committed_bytes(), self.receiver.reserved_bytes())
     }
 
+    /// What an incomplete gossip has reserved.
+    pub fn count_gossip_bytes(&self) -> usize {
+        self.incoming_gossip.reserved_bytes()
+    }
+
     pub fn get_credit_balance(&self) -> credit::CreditBalance {
         credit::CreditBalance::new(&self.sender, &self.receiver)
     }
@@ -364,14 +378,15 @@ impl<T: Copy> Link<T> {
     fn count_waiting(&self, counts: &mut WaitCounts) {
         for (_, circuit) in &self.circuits {
             for lane in Lane::ALL.into_iter().filter(|&lane| circuit.lanes[lane as usize].has_cells) {
-                let state = &circuit.lanes[lane as usize];
-                let count = match (state.sender.get_permit(&self.sender, lane), self.bulk_limit) {
+                let (state, share) = (&circuit.lanes[lane as usize], &self.shares.entries[circuit.share]);
+                let is_paced = lane != Lane::Interactive || share.is_demoted;
+                let count = match (state.sender.get_permit(&self.sender, &share.credit, lane), self.bulk_limit) {
                     (Permit::WaitForLaneCredit, _) => &mut counts.circuit_credit,
                     (Permit::WaitForLinkCredit, _) => &mut counts.link_credit,
                     // A larger initial window takes effect with the lane's next `Credit`.
                     _ if !state.is_scheduled && !state.is_parked => &mut counts.circuit_credit,
-                    (_, BulkLimit::Pacing) if lane == Lane::Bulk => &mut counts.pacing,
-                    (_, BulkLimit::Bandwidth) if lane == Lane::Bulk => &mut counts.bandwidth_limit,
+                    _ if is_paced && share.is_awaiting_grant => &mut counts.bandwidth_limit,
+                    (_, BulkLimit::Pacing) if is_paced => &mut counts.pacing,
                     _ => &mut counts.socket,
                 };
                 *count += 1;
@@ -380,11 +395,12 @@ impl<T: Copy> Link<T> {
     }
 
     /// Reserves the circuit's floors, or returns `None` if memory is short.
-    fn insert_circuit(&mut self, id: CircuitId, owner: T) -> Option<Slot> {
+    fn insert_circuit(&mut self, id: CircuitId, owner: T, accounts: &mut Accounts, account: AccountId) -> Option<Slot> {
         if !self.receiver.reserve_floors() {
             return None;
         }
-        let circuit = Circuit { id, owner, lanes: Default::default(), handshake_frame: None, queued_notices: 0 };
+        let share = self.shares.add_circuit(accounts, account);
+        let circuit = Circuit { id, owner, share, lanes: Default::default(), handshake_frame: None, queued_notices: 0 };
         if self.circuits.len() == self.circuits.capacity() {
             // Most client links have one or two circuits, and the default growth would start at four.
             self.circuits.reserve_exact(self.circuits.len().div_ceil(2).max(1));
@@ -394,11 +410,26 @@ impl<T: Copy> Link<T> {
         Some(Slot { index, id })
     }
 
-    fn remove_circuit(&mut self, slot: Slot) -> Option<Circuit<T>> {
+    /// Tells the peer of a new circuit if its account's window here is not the whole one.
+    fn announce_window_parts(&mut self, slot: Slot, accounts: &Accounts) {
+        let share = &self.shares.entries[self.circuits[slot.index as usize].share];
+        if self.receiver.count_window_parts(accounts.count_window_parts(share)) > share.credit.part_count.max(1) {
+            self.queue_report(slot, Lane::Bulk, Urgency::NextWrite);
+        }
+    }
+
+    fn remove_circuit(&mut self, slot: Slot, accounts: &mut Accounts) -> Option<Circuit<T>> {
         get_circuit(&mut self.circuits, slot)?;
-        let circuit = self.circuits.remove(slot.index as usize);
+        let mut circuit = self.circuits.remove(slot.index as usize);
         self.indexes_by_id.remove(&slot.id);
         self.receiver.release_circuit(circuit.lanes.each_ref().map(|lane| &lane.receiver));
+        let credit = &mut self.shares.entries[circuit.share].credit;
+        for (lane, state) in Lane::ALL.into_iter().zip(&mut circuit.lanes) {
+            state.sender.release(credit, lane);
+            state.receiver.clear_unreported(credit, lane);
+        }
+        self.shares.remove_circuit(accounts, circuit.share);
+        self.has_removed_circuits = true;
         Some(circuit)
     }
 
@@ -446,5 +477,6 @@ fn get_notice_bit(notice: Notice) -> u8 {
     match notice {
         Notice::ClientSilent => 1,
         Notice::Draining { hop_index } => 2 << hop_index.min(3),
+        Notice::Overloaded { hop_index } => 32 << hop_index.min(2),
     }
 }

@@ -4,13 +4,18 @@ use std::time::Duration;
 
 use weir_directory::AdmissionError;
 
-use super::{Connection, Link, Slot, credit::Urgency, get_circuit};
+use super::{
+    Connection, Link, Slot,
+    accounts::Accounts,
+    credit::{LaneReport, LinkReport, Urgency},
+    get_circuit,
+};
 use crate::{
     Instant,
     handshake::{MAX_REPLY_SIZE, MAX_REQUEST_SIZE},
     wire::{
-        CircuitId, CloseReason, Frame, Gossip, Item, Lane, Notice, Payload, Purpose, RunHeader, Teardown, Violation,
-        decode_prefix,
+        AccountId, CircuitId, CloseReason, Frame, Gossip, Item, Lane, Notice, Payload, Purpose, RunHeader, Teardown,
+        Violation, decode_prefix,
     },
 };
 
@@ -35,6 +40,7 @@ pub enum Incoming<'a, T> {
         hop_index: u8,
         is_urgent: bool,
         handshake: &'a [u8],
+        account: AccountId,
     },
     Created {
         circuit: T,
@@ -77,6 +83,7 @@ impl<T: Copy> Link<T> {
         now: Instant,
         connection: Connection,
         item: Item<'a>,
+        accounts: &mut Accounts,
     ) -> Result<Option<Incoming<'a, T>>, Failure> {
         match (item, connection) {
             (Item::Run(header, payloads), _) => Ok(self.handle_run(now, connection, header, payloads)?),
@@ -86,7 +93,7 @@ impl<T: Copy> Link<T> {
                 Err(Failure::Remote(CloseReason::Refused(AdmissionError::UnsupportedVersion)))
             }
             (Item::Frame(Frame::Close(reason)), _) => Err(Failure::Remote(reason)),
-            (Item::Frame(frame), Connection::Interactive) => self.handle_frame(now, frame),
+            (Item::Frame(frame), Connection::Interactive) => self.handle_frame(now, frame, accounts),
             (Item::Frame(_), Connection::Bulk) => Err(Violation::UnexpectedFrame.into()),
         }
     }
@@ -120,7 +127,12 @@ impl<T: Copy> Link<T> {
         Ok(incoming)
     }
 
-    fn handle_frame<'a>(&mut self, now: Instant, frame: Frame<'a>) -> Result<Option<Incoming<'a, T>>, Failure> {
+    fn handle_frame<'a>(
+        &mut self,
+        now: Instant,
+        frame: Frame<'a>,
+        accounts: &mut Accounts,
+    ) -> Result<Option<Incoming<'a, T>>, Failure> {
         match frame {
             Frame::Welcome { token, worker_index, worker_count } if !self.is_welcomed => {
                 self.is_welcomed = true;
@@ -143,7 +155,9 @@ impl<T: Copy> Link<T> {
                     return Err(Failure::Local(CloseReason::ConnectionLost));
                 }
             }
-            Frame::LinkCredit { limit, initial_window } => self.sender.apply_credit(limit, initial_window),
+            Frame::LinkCredit { limit, initial_window, account_window } => {
+                self.sender.apply_credit(LinkReport { limit, initial_window, account_window });
+            }
             Frame::Reclaim { keep } => {
                 self.sender.return_credit(keep);
                 self.control.returned = true;
@@ -152,9 +166,9 @@ impl<T: Copy> Link<T> {
                 self.receiver.apply_return(total)?;
                 self.control.link_credit |= self.receiver.refill(now, self.liveness.rtt());
             }
-            Frame::Credit { circuit, lane, freed, limit } => {
+            Frame::Credit { circuit, lane, freed, limit, part_count } => {
                 if let Some(slot) = self.find_slot(circuit) {
-                    self.apply_lane_credit(slot, lane, freed, limit);
+                    self.apply_lane_credit(slot, lane, LaneReport { freed, limit, part_count });
                 }
             }
             Frame::Blocked(None) => {
@@ -166,9 +180,9 @@ impl<T: Copy> Link<T> {
                     self.queue_report(slot, lane, Urgency::Immediate);
                 }
             }
-            Frame::Create { circuit: id, hop_index, is_urgent, handshake } => {
+            Frame::Create { circuit: id, hop_index, is_urgent, handshake, account } => {
                 self.check_create(id, handshake)?;
-                return Ok(Some(Incoming::Create { id, hop_index, is_urgent, handshake }));
+                return Ok(Some(Incoming::Create { id, hop_index, is_urgent, handshake, account }));
             }
             Frame::Created { circuit: id, handshake } => {
                 if !self.is_local_id(id) || handshake.len() > MAX_REPLY_SIZE {
@@ -177,7 +191,7 @@ impl<T: Copy> Link<T> {
                 return Ok(self.find_owner(id).map(|circuit| Incoming::Created { circuit, handshake }));
             }
             Frame::Destroy { teardown, circuits } => {
-                let remove_circuit = |id| self.find_slot(id).and_then(|slot| self.remove_circuit(slot));
+                let remove_circuit = |id| self.find_slot(id).and_then(|slot| self.remove_circuit(slot, accounts));
                 let circuits = circuits.into_iter().filter_map(remove_circuit).map(|circuit| circuit.owner).collect();
                 return Ok(Some(Incoming::Destroyed { circuits, teardown }));
             }
@@ -185,7 +199,7 @@ impl<T: Copy> Link<T> {
                 return Ok(self.find_owner(circuit).map(|circuit| Incoming::Notice { circuit, notice }));
             }
             Frame::BulkMoved => self.bulk_connection.has_peer_moved = true,
-            Frame::Gossip { is_last, fragment } => return Ok(self.append_gossip(is_last, fragment)?),
+            Frame::Gossip { is_last, fragment } => return self.append_gossip(is_last, fragment),
             Frame::Welcome { .. } | Frame::Close(_) | Frame::Padding | Frame::Unknown => {
                 return Err(Violation::UnexpectedFrame.into());
             }
@@ -198,12 +212,12 @@ impl<T: Copy> Link<T> {
         get_circuit(&mut self.circuits, slot).map(|circuit| circuit.owner)
     }
 
-    fn apply_lane_credit(&mut self, slot: Slot, lane: Lane, freed: u64, limit: u64) {
+    fn apply_lane_credit(&mut self, slot: Slot, lane: Lane, report: LaneReport) {
         let Some(circuit) = get_circuit(&mut self.circuits, slot) else { return };
         let state = &mut circuit.lanes[lane as usize];
-        state.sender.apply_credit(freed, limit);
+        state.sender.apply_credit(&mut self.shares.entries[circuit.share].credit, lane, report);
         if state.has_cells && !std::mem::replace(&mut state.is_scheduled, true) {
-            self.schedulers[lane as usize].push_backlogged(slot);
+            self.shares.schedule_circuit(circuit.share, lane, slot, false);
         }
     }
 
@@ -222,15 +236,12 @@ impl<T: Copy> Link<T> {
         Ok(())
     }
 
-    fn append_gossip<'a>(&mut self, is_last: bool, fragment: &[u8]) -> Result<Option<Incoming<'a, T>>, Violation> {
-        if self.incoming_gossip.len() + fragment.len() > self.max_gossip_size {
-            return Err(Violation::InvalidGossip);
-        }
-        self.incoming_gossip.extend_from_slice(fragment);
+    fn append_gossip<'a>(&mut self, is_last: bool, fragment: &[u8]) -> Result<Option<Incoming<'a, T>>, Failure> {
+        self.incoming_gossip.append_fragment(fragment).map_err(Failure::Local)?;
         if !is_last {
             return Ok(None);
         }
-        let gossip = decode_prefix(&std::mem::take(&mut self.incoming_gossip));
-        gossip.map(|gossip| Some(Incoming::Gossip(gossip))).ok_or(Violation::InvalidGossip)
+        let gossip = decode_prefix(&self.incoming_gossip.take_bytes());
+        gossip.map(|gossip| Some(Incoming::Gossip(gossip))).ok_or(Violation::InvalidGossip.into())
     }
 }

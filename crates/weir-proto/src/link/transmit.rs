@@ -1,11 +1,16 @@
 //! Chooses what a link sends next: control frames, then interactive cells, then paced bulk cells.
 
-use super::{BulkLimit, CircuitControl, Connection, Link, Slot, credit::Permit, get_circuit, get_notice_bit};
+use super::{
+    BulkLimit, CircuitControl, Connection, Link, Slot,
+    accounts::Accounts,
+    credit::{LaneReport, LinkReport},
+    get_circuit, get_notice_bit,
+};
 use crate::{
     Instant,
     node::CellSource,
     time::to_u32,
-    wire::{CELL_SIZE, Frame, Lane, RecordWriter, RunHeader},
+    wire::{CELL_SIZE, Frame, Lane, RecordWriter},
 };
 
 /// Room for any frame that has no variable-length field.
@@ -22,40 +27,37 @@ pub enum Fill {
 }
 
 impl<T: Copy> Link<T> {
-    /// Returns the number of cells written. `allowance` is what the bandwidth limit leaves for bulk cells.
     pub(super) fn write_record(
         &mut self,
         now: Instant,
         connection: Connection,
         writer: &mut RecordWriter<'_>,
-        allowance: usize,
+        accounts: &mut Accounts,
         source: &mut impl CellSource<T>,
-    ) -> usize {
+    ) {
         match connection {
             Connection::Interactive => {
-                self.write_control(now, writer);
-                let mut cell_count = self.write_cells(now, Lane::Interactive, usize::MAX, writer, source);
+                self.write_control(now, writer, accounts);
+                let cell_count = self.write_cells(now, (Lane::Interactive, usize::MAX), writer, accounts, source);
                 if cell_count > 0 {
                     self.rate.record_interactive(cell_count * CELL_SIZE);
                 }
                 self.write_gossip(writer);
                 if !self.bulk_connection.has_moved() {
-                    cell_count += self.write_bulk_cells(now, writer, allowance, source);
+                    self.write_bulk_cells(now, writer, accounts, source);
                 }
                 self.write_ping(now, writer);
-                cell_count
             }
             Connection::Bulk if self.bulk_connection.has_moved() => {
-                let cell_count = self.write_bulk_cells(now, writer, allowance, source);
+                self.write_bulk_cells(now, writer, accounts, source);
                 if std::mem::take(&mut self.bulk_connection.is_keepalive_due) && writer.is_empty() {
                     writer.write_frame(&Frame::Padding);
                 }
                 if !writer.is_empty() {
                     self.bulk_connection.record_sent(now, writer.len());
                 }
-                cell_count
             }
-            Connection::Bulk => 0,
+            Connection::Bulk => {}
         }
     }
 
@@ -78,12 +80,12 @@ impl<T: Copy> Link<T> {
             || control.circuit_credit
     }
 
-    fn write_control(&mut self, now: Instant, writer: &mut RecordWriter<'_>) {
+    fn write_control(&mut self, now: Instant, writer: &mut RecordWriter<'_>, accounts: &Accounts) {
         // The writer starts with room for a cell, so these fixed-size frames fit.
         let control = &mut self.control;
-        control.link_credit |= self.receiver.get_report_urgency().is_some();
+        let (LinkReport { limit, initial_window, account_window }, is_new) = self.receiver.create_report();
+        control.link_credit |= is_new;
         control.circuit_credit = false;
-        let (limit, initial_window) = self.receiver.create_report();
         let bulk_connection_bytes = self.bulk_connection.received_bytes;
         let frames = [
             control.welcome.take(),
@@ -92,7 +94,11 @@ impl<T: Copy> Link<T> {
                 received_at: received_at.as_micros(),
                 bulk_connection_bytes,
             }),
-            std::mem::take(&mut control.link_credit).then_some(Frame::LinkCredit { limit, initial_window }),
+            std::mem::take(&mut control.link_credit).then_some(Frame::LinkCredit {
+                limit,
+                initial_window,
+                account_window,
+            }),
             std::mem::take(&mut control.link_blocked).then_some(Frame::Blocked(None)),
             std::mem::take(&mut control.returned).then_some(Frame::Returned { total: self.sender.returned() }),
             control.reclaim.take().map(|keep| Frame::Reclaim { keep }),
@@ -107,7 +113,7 @@ impl<T: Copy> Link<T> {
         }
         while let Some(&(slot, control)) = self.circuit_control.front()
             && writer.remaining() >= SMALL_FRAME_SIZE
-            && self.write_circuit_control(now, slot, control, writer)
+            && self.write_circuit_control(now, slot, control, writer, accounts)
         {
             self.circuit_control.pop_front();
         }
@@ -121,6 +127,7 @@ impl<T: Copy> Link<T> {
         slot: Slot,
         control: CircuitControl,
         writer: &mut RecordWriter<'_>,
+        accounts: &Accounts,
     ) -> bool {
         let Some(circuit) = get_circuit(&mut self.circuits, slot) else { return true };
         match control {
@@ -133,8 +140,11 @@ impl<T: Copy> Link<T> {
             CircuitControl::Credit(lane) => {
                 let state = &mut circuit.lanes[lane as usize];
                 state.is_report_queued = false;
-                let (freed, limit) = state.receiver.create_report(&self.receiver, lane, now, self.liveness.rtt());
-                writer.write_frame(&Frame::Credit { circuit: slot.id, lane, freed, limit })
+                let share = &mut self.shares.entries[circuit.share];
+                let (part_count, rtt) = (accounts.count_window_parts(share), self.liveness.rtt());
+                let LaneReport { freed, limit, part_count } =
+                    state.receiver.create_report(&self.receiver, (&mut share.credit, part_count), lane, now, rtt);
+                writer.write_frame(&Frame::Credit { circuit: slot.id, lane, freed, limit, part_count })
             }
             CircuitControl::Blocked(lane) => writer.write_frame(&Frame::Blocked(Some((slot.id, lane)))),
             CircuitControl::Notice(notice) => {
@@ -184,114 +194,21 @@ impl<T: Copy> Link<T> {
         &mut self,
         now: Instant,
         writer: &mut RecordWriter<'_>,
-        allowance: usize,
+        accounts: &mut Accounts,
         source: &mut impl CellSource<T>,
-    ) -> usize {
-        if self.select_lane(Lane::Bulk).is_none() {
-            self.bulk_limit = BulkLimit::None;
-            return 0;
+    ) {
+        self.bulk_limit = BulkLimit::None;
+        if self.select_turn(now, Lane::Bulk, accounts).is_none() {
+            return;
         }
         let paced_count = self.rate.get_allowance(now) / CELL_SIZE;
-        let cell_count = self.write_cells(now, Lane::Bulk, paced_count.min(allowance), writer, source);
+        let cell_count = self.write_cells(now, (Lane::Bulk, paced_count), writer, accounts, source);
         self.bulk_connection.count_cells(cell_count as u32);
-        let limit = if self.select_lane(Lane::Bulk).is_none() {
-            Some(BulkLimit::None)
-        } else if cell_count == paced_count {
-            Some(BulkLimit::Pacing)
-        } else {
-            (cell_count == allowance).then_some(BulkLimit::Bandwidth)
+        let limit = match self.select_turn(now, Lane::Bulk, accounts) {
+            None => Some(BulkLimit::None),
+            Some(_) => (cell_count == paced_count).then_some(BulkLimit::Pacing),
         };
         self.bulk_limit = limit.unwrap_or(BulkLimit::None);
         self.rate.record_paced(now, cell_count * CELL_SIZE, limit);
-        cell_count
-    }
-
-    /// Returns the number of cells written.
-    fn write_cells(
-        &mut self,
-        now: Instant,
-        lane: Lane,
-        max_count: usize,
-        writer: &mut RecordWriter<'_>,
-        source: &mut impl CellSource<T>,
-    ) -> usize {
-        let mut cell_count = 0;
-        while cell_count < max_count
-            && writer.has_room_for_cell()
-            && let Some((slot, uses_floor)) = self.select_lane(lane)
-        {
-            let circuit = &mut self.circuits[slot.index as usize];
-            let state = &mut circuit.lanes[lane as usize];
-            let header = RunHeader { circuit: slot.id, lane, uses_floor };
-            let scheduler = &mut self.schedulers[lane as usize];
-            // Parked lanes rejoin one per selection, and must not wait longer because this lane sends a run.
-            let run_limit = if uses_floor || !self.parked[lane as usize].is_empty() {
-                1
-            } else {
-                state.sender.count_link_permits(&self.sender, lane).min(scheduler.count_turn_cells().into()) as usize
-            };
-            let mut run_length = 0;
-            for payload in writer.get_cell_space(header).iter_mut().take(run_limit.min(max_count - cell_count)) {
-                let fill = source.write_cell(now, circuit.owner, lane, payload);
-                state.has_cells = fill == Fill::More;
-                if fill != Fill::Nothing {
-                    state.sender.spend(&mut self.sender, uses_floor);
-                    state.recent_cell_count = state.recent_cell_count.saturating_add(1);
-                    scheduler.charge_current(state.is_in_burst(lane));
-                    run_length += 1;
-                }
-                if !state.has_cells {
-                    break;
-                }
-            }
-            if run_length > 0 {
-                writer.commit_cells(header, run_length);
-                cell_count += run_length;
-            }
-        }
-        cell_count
-    }
-
-    /// Returns the circuit whose turn it is, and whether its cell must use the floor. Each step removes an entry
-    /// that some earlier event added, so the cost per cell is constant on average.
-    fn select_lane(&mut self, lane: Lane) -> Option<(Slot, bool)> {
-        let (scheduler, parked) = (&mut self.schedulers[lane as usize], &mut self.parked[lane as usize]);
-        // Lanes that waited for link credit rejoin one per cell, so a grant does not cost a pass over all of them.
-        while self.sender.has_credit()
-            && let Some(slot) = parked.pop_front()
-        {
-            let Some(circuit) = get_circuit(&mut self.circuits, slot) else { continue };
-            let state = &mut circuit.lanes[lane as usize];
-            state.is_parked = false;
-            if let (true, Permit::LinkCredit) = (state.has_cells, state.sender.get_permit(&self.sender, lane))
-                && !std::mem::replace(&mut state.is_scheduled, true)
-            {
-                scheduler.push_backlogged(slot);
-                break;
-            }
-        }
-        loop {
-            let slot = scheduler.current()?;
-            let Some(circuit) = get_circuit(&mut self.circuits, slot) else {
-                scheduler.remove_current();
-                continue;
-            };
-            let state = &mut circuit.lanes[lane as usize];
-            if !state.has_cells {
-                state.is_scheduled = !scheduler.retire_current(state.is_in_burst(lane));
-                continue;
-            }
-            match state.sender.get_permit(&self.sender, lane) {
-                Permit::LinkCredit => return Some((slot, false)),
-                Permit::Floor => return Some((slot, true)),
-                permit => {
-                    scheduler.remove_current();
-                    state.is_scheduled = false;
-                    if permit == Permit::WaitForLinkCredit && !std::mem::replace(&mut state.is_parked, true) {
-                        parked.push_back(slot);
-                    }
-                }
-            }
-        }
     }
 }

@@ -1,6 +1,9 @@
 //! The life of a circuit at a relay: creation, extension and teardown.
 
-use std::{cmp::Reverse, collections::VecDeque, time::Duration};
+use std::{
+    collections::{VecDeque, hash_map::Entry},
+    time::Duration,
+};
 
 use weir_directory::{Name, Role};
 
@@ -8,9 +11,9 @@ use super::{CircuitKey, CircuitSide, Relay, Side, queue::CellQueue};
 use crate::{
     Instant,
     handshake::{CONNECTOR_HOP_INDEX, MAX_REQUEST_SIZE, Responder},
-    link::{Attachment, LinkId, credit::CreditPool},
+    link::{Attachment, LinkId, credit::FLOOR_COST},
     onion::Layer,
-    wire::{CircuitId, CloseReason, Lane, Message, Notice, Reason, Teardown, Violation, read_message},
+    wire::{AccountId, CircuitId, CloseReason, Lane, Message, Notice, Reason, Teardown, Violation, read_message},
 };
 
 const HANDSHAKE_COST: Duration = Duration::from_micros(125);
@@ -18,14 +21,10 @@ const HANDSHAKE_COST: Duration = Duration::from_micros(125);
 const MAX_PENDING_HANDSHAKES: usize = 8192;
 const BUSY_RETRY_MS: u32 = 500;
 const FULL_RETRY_MS: u32 = 2000;
-/// A circuit counts as stalled when no cell has left it for this long. An entry reports a silent client within 4.5 s,
-/// and without that report a connector would reset the evicted streams of a client that is only asleep.
-const STALL_THRESHOLD: Duration = Duration::from_secs(5);
-/// The time for a `ClientSilent` to leave, since a circuit's end discards its queued notices.
-const NOTICE_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) struct Circuit {
     pub hop_index: u8,
+    account: AccountId,
     pub previous: Attachment,
     next: Option<Attachment>,
     /// The next hop has answered.
@@ -38,9 +37,6 @@ pub(super) struct Circuit {
     pub has_grown_queue: bool,
     /// This relay's own encoded message to the client. A newer one replaces it.
     pub reply: Option<Box<[u8]>>,
-    pub last_progress_at: Instant,
-    /// When `ClientSilent` passed, or `NEVER` if a cell has come from the client since.
-    pub client_silent_at: Instant,
 }
 
 impl Circuit {
@@ -51,21 +47,15 @@ impl Circuit {
     pub fn count_queued_cells(&self) -> usize {
         self.queues.as_flattened().iter().map(CellQueue::len).sum()
     }
-
-    /// A lower bound, since one cell of each queue may be on its floor.
-    fn count_pool_cells(&self) -> usize {
-        self.queues.as_flattened().iter().map(|queue| queue.len().saturating_sub(1)).sum()
-    }
 }
 
 impl Relay {
     pub(super) fn handle_create(
         &mut self,
-        now: Instant,
         link: LinkId,
         id: CircuitId,
-        hop_index: u8,
-        is_urgent: bool,
+        (hop_index, is_urgent): (u8, bool),
+        account: AccountId,
         handshake: &[u8],
     ) -> Result<(), CloseReason> {
         let Some(peer) = self.links.get(link).map(|link| link.peer().clone()) else { return Ok(()) };
@@ -77,16 +67,23 @@ impl Relay {
         if !is_valid_position {
             return Err(CloseReason::Protocol(Violation::UnexpectedFrame));
         }
+        // An identity has one account for as long as it has a link, whatever its later circuits ask for.
+        let account = self.client_links.get_mut(&peer.name).map_or(account, |it| *it.account.get_or_insert(account));
         let pending_count: usize = self.handshake_queues.iter().map(VecDeque::len).sum();
+        // Standbys leave half of the limit to circuits that streams wait for.
+        let max_circuit_count = self.shared.config.max_circuits_per_identity.div_ceil(if is_urgent { 1 } else { 2 });
         let (reason, retry_after_ms) = if self.shared.is_draining() {
             (Reason::Draining, FULL_RETRY_MS)
         } else if !self.shared.is_synchronized()
             || pending_count >= MAX_PENDING_HANDSHAKES / if is_urgent { 1 } else { 4 }
         {
             (Reason::Busy, BUSY_RETRY_MS)
-        } else if self.count_client_circuits(&peer.name) >= self.shared.config.max_circuits_per_identity {
+        } else if self.count_client_circuits(&peer.name) >= max_circuit_count {
             (Reason::IdentityLimit, FULL_RETRY_MS)
-        } else if let Ok(key) = self.insert_circuit(now, link, id, hop_index, handshake) {
+        } else if self.has_room_for_circuit(account)
+            && let Ok(key) = self.insert_circuit(link, id, hop_index, account, handshake)
+        {
+            *self.circuit_counts.entry(account).or_default() += 1;
             self.handshake_queues[usize::from(!is_urgent)].push_back(key);
             self.note_circuit_added(link);
             return Ok(());
@@ -99,18 +96,26 @@ impl Relay {
         Ok(())
     }
 
+    /// An account's floors may take no more than they leave, so that one client cannot fill a relay with circuits.
+    fn has_room_for_circuit(&self, account: AccountId) -> bool {
+        let circuit_count = self.circuit_counts.get(&account).copied().unwrap_or(0);
+        circuit_count * 2 * FLOOR_COST <= self.shared.credit_pool.count_admissible_bytes()
+    }
+
     fn insert_circuit(
         &mut self,
-        now: Instant,
         link: LinkId,
         id: CircuitId,
         hop_index: u8,
+        account: AccountId,
         handshake: &[u8],
     ) -> Result<CircuitKey, ()> {
         self.circuits.try_insert_with_key(|key| {
+            let owner = CircuitSide { key, side: Side::Previous };
             Ok(Box::new(Circuit {
                 hop_index,
-                previous: self.links.accept_circuit(link, id, CircuitSide { key, side: Side::Previous }).ok_or(())?,
+                account,
+                previous: self.links.accept_circuit(link, id, owner, account).ok_or(())?,
                 next: None,
                 is_extended: false,
                 request: Some(handshake.into()),
@@ -118,8 +123,6 @@ impl Relay {
                 queues: Default::default(),
                 has_grown_queue: false,
                 reply: None,
-                last_progress_at: now,
-                client_silent_at: Instant::NEVER,
             }))
         })
     }
@@ -180,7 +183,7 @@ impl Relay {
         handshake: &[u8],
     ) -> Result<(), Reason> {
         let circuit = &self.circuits[key];
-        let hop_index = circuit.hop_index + 1;
+        let (hop_index, account) = (circuit.hop_index + 1, circuit.account);
         let expected_role = if hop_index == CONNECTOR_HOP_INDEX { Role::Connector } else { Role::Relay };
         let role = self.directory.as_ref().and_then(|it| it.get_node(next_hop.as_str())).map(|(role, _)| role);
         let is_loop = *next_hop == self.shared.name
@@ -193,7 +196,8 @@ impl Relay {
             _ => self.connect_to_relay(now, next_hop).ok_or(Reason::RelayUnreachable)?,
         };
         let owner = CircuitSide { key, side: Side::Next };
-        self.circuits[key].next = Some(self.links.create_circuit(link, owner, hop_index, is_urgent, handshake)?);
+        self.circuits[key].next =
+            Some(self.links.create_circuit(link, owner, account, hop_index, is_urgent, handshake)?);
         self.note_circuit_added(link);
         Ok(())
     }
@@ -224,6 +228,12 @@ impl Relay {
     /// Drops the circuit's cells and tells each side that still has it.
     fn destroy_circuit(&mut self, key: CircuitKey, teardown: &Teardown) {
         let Some(circuit) = self.circuits.remove(key) else { return };
+        if let Entry::Occupied(mut entry) = self.circuit_counts.entry(circuit.account) {
+            *entry.get_mut() -= 1;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
         self.forwarder.queued_cell_count -= circuit.count_queued_cells();
         *self.statistics.destroyed_circuit_counts.entry(teardown.reason.code()).or_default() += 1;
         for attachment in [Some(circuit.previous), circuit.next].into_iter().flatten() {
@@ -241,51 +251,10 @@ impl Relay {
             return self.unreported_silent_links.push(id);
         }
         for key in keys {
-            let Some(circuit) = self.circuits.get_mut(key) else { continue };
-            circuit.client_silent_at = now;
+            let Some(circuit) = self.circuits.get(key) else { continue };
             for attachment in [Some(circuit.previous), circuit.next].into_iter().flatten() {
                 self.links.send_notice(attachment, Notice::ClientSilent);
             }
-        }
-    }
-
-    /// The last resort when stalled circuits hold the memory that others need. Their streams resume.
-    pub(super) fn evict_stalled_circuits(&mut self, now: Instant) {
-        let worker_count = self.shared.config.worker_count.into();
-        // These are known not to drain, and their streams are already interrupted, so they go first and more freely.
-        let is_silent = |circuit: &Circuit| now - circuit.client_silent_at >= NOTICE_DELAY;
-        self.evict_circuits(is_silent, |pool, _| pool.count_shortfall() / worker_count);
-        let is_stalled = |circuit: &Circuit| now - circuit.last_progress_at >= STALL_THRESHOLD;
-        self.evict_circuits(is_stalled, |pool, stalled_count| pool.count_excess_cells(stalled_count, worker_count));
-    }
-
-    /// Closes the largest candidates. `count_cells_to_free` gets the number of cells that all of them hold.
-    fn evict_circuits(
-        &mut self,
-        is_candidate: impl Fn(&Circuit) -> bool,
-        count_cells_to_free: impl Fn(&CreditPool, usize) -> usize,
-    ) {
-        let pool = &self.shared.credit_pool;
-        if !pool.is_nearly_exhausted() {
-            return;
-        }
-        let mut stalled: Vec<_> = self
-            .circuits
-            .iter()
-            .filter(|(_, circuit)| is_candidate(circuit))
-            .map(|(key, circuit)| (circuit.count_pool_cells(), Reverse(circuit.last_progress_at), key))
-            .filter(|&(cell_count, ..)| cell_count > 0)
-            .collect();
-        let mut cells_to_free = count_cells_to_free(pool, stalled.iter().map(|(cell_count, ..)| cell_count).sum());
-        if cells_to_free > 0 {
-            stalled.sort_unstable();
-        }
-        let teardown = Teardown::reported_by(Reason::BufferLimit, &self.shared.name);
-        while cells_to_free > 0
-            && let Some((cell_count, _, key)) = stalled.pop()
-        {
-            cells_to_free = cells_to_free.saturating_sub(cell_count);
-            self.destroy_circuit(key, &teardown);
         }
     }
 }

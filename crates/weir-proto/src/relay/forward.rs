@@ -75,7 +75,7 @@ struct Source<'a> {
 impl CellSource<CircuitSide> for Source<'_> {
     fn write_cell(
         &mut self,
-        now: Instant,
+        _: Instant,
         CircuitSide { key, side }: CircuitSide,
         lane: Lane,
         payload: &mut Payload,
@@ -88,7 +88,6 @@ impl CellSource<CircuitSide> for Source<'_> {
             get_body_mut(payload)[..reply.len()].copy_from_slice(&reply);
         } else if let (Some(freed_count), Some(source)) = (queue.pop_cell(payload, &mut self.forwarder.pool), source) {
             self.forwarder.forwarded_cell_count += 1;
-            circuit.last_progress_at = now;
             if freed_count > 0 {
                 self.forwarder.record_freed_cells(source, lane, freed_count);
             }
@@ -117,16 +116,12 @@ impl Relay {
             && let Some(circuit) = self.circuits.get_mut(key)
         {
             let own_index = check_cells(circuit, side, lane, payloads)?;
-            if side == Side::Previous {
-                circuit.client_silent_at = Instant::NEVER;
-            }
             let (passing, rest) = payloads.split_at_mut(own_index);
             if !passing.is_empty() {
                 let destination = circuit.get_attachment(side.opposite()).filter(|_| circuit.is_extended);
                 let destination = destination.ok_or(Violation::UnexpectedMessage)?;
                 let queue = &mut circuit.queues[side.opposite() as usize][lane as usize];
                 if queue.is_empty() {
-                    circuit.last_progress_at = now;
                     self.links.wake_lane(destination, lane);
                 }
                 queue.push_cells(passing, &mut self.forwarder.pool);

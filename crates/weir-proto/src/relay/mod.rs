@@ -4,6 +4,7 @@ mod circuits;
 mod forward;
 mod gossip;
 mod neighbors;
+mod placement;
 mod queue;
 mod shared;
 mod statuses;
@@ -22,7 +23,7 @@ use weir_directory::{Directory, Name, Status, StatusBody};
 use self::{
     circuits::Circuit,
     forward::Forwarder,
-    neighbors::{LinkState, Neighbor},
+    neighbors::{ClientLinks, LinkState, Neighbor},
 };
 pub(crate) use self::{
     gossip::{STATUS_REFRESH_INTERVAL, get_uptime, insert_statuses},
@@ -34,7 +35,7 @@ use crate::{
     Instant, Node,
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning, WaitCounts},
     round_quota::RoundQuota,
-    wire::{CELL_SIZE, CloseReason, Notice, Teardown},
+    wire::{AccountId, CELL_SIZE, CloseReason, Notice, Teardown},
 };
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -51,9 +52,7 @@ pub struct RelayConfig {
     pub worker_count: u8,
     /// Bytes per second, for all workers together.
     pub bandwidth_limit: Option<u64>,
-    /// Counted by each worker.
     pub max_links_per_identity: usize,
-    /// Counted by each worker.
     pub max_circuits_per_identity: usize,
     /// How long a silent client keeps its link and circuits.
     pub client_link_timeout: Duration,
@@ -130,12 +129,13 @@ pub struct Relay {
     link_states: SecondaryMap<LinkId, LinkState>,
     /// Relays and connectors.
     neighbors: BTreeMap<Name, Neighbor>,
-    client_links: BTreeMap<Name, Vec<LinkId>>,
+    client_links: BTreeMap<Name, ClientLinks>,
     /// Links to relays and connectors, so that a tick need not visit every client.
     infrastructure_links: Vec<LinkId>,
     unreported_silent_links: Vec<LinkId>,
     /// Boxed so that the table stays small after a peak.
     circuits: SlotMap<CircuitKey, Box<Circuit>>,
+    circuit_counts: foldhash::HashMap<AccountId, usize>,
     forwarder: Forwarder,
     /// Circuits that wait for their handshake: first those that streams are waiting on, then standbys.
     handshake_queues: [VecDeque<CircuitKey>; 2],
@@ -150,18 +150,19 @@ pub struct Relay {
 
 impl Relay {
     pub fn new(shared: Arc<RelayShared>, worker_index: u8, seed: [u8; 32]) -> Self {
-        let config = &shared.config;
+        let bandwidth_limit = shared.config.bandwidth_limit.map(|limit| limit / u64::from(shared.config.worker_count));
         Self {
             worker_index,
             rng: StdRng::from_seed(seed),
             directory: shared.get_directory(),
-            links: LinkTable::new(config.bandwidth_limit.map(|limit| limit / u64::from(config.worker_count))),
+            links: LinkTable::for_relay(shared.budget().clone(), bandwidth_limit),
             link_states: SecondaryMap::new(),
             neighbors: BTreeMap::new(),
             client_links: BTreeMap::new(),
             infrastructure_links: Vec::new(),
             unreported_silent_links: Vec::new(),
             circuits: SlotMap::with_key(),
+            circuit_counts: Default::default(),
             forwarder: Forwarder::default(),
             handshake_queues: Default::default(),
             handshake_quota: RoundQuota::default(),
@@ -226,7 +227,6 @@ impl Relay {
         for id in std::mem::take(&mut self.unreported_silent_links) {
             self.report_silent_client(now, id);
         }
-        self.evict_stalled_circuits(now);
         if now >= self.sweep_at {
             let cell_count = self.forwarder.forwarded_cell_count - self.swept_cell_count;
             let interval = now - self.sweep_at + SWEEP_INTERVAL;
@@ -284,20 +284,16 @@ impl Node for Relay {
                     self.fail_circuit(circuit.key, reason);
                 }
             }
-            Incoming::Create { id, hop_index, is_urgent, handshake } => {
-                self.handle_create(now, link, id, hop_index, is_urgent, handshake)?;
+            Incoming::Create { id, hop_index, is_urgent, handshake, account } => {
+                self.handle_create(link, id, (hop_index, is_urgent), account, handshake)?;
             }
             Incoming::Created { circuit, handshake } => self.handle_created(circuit.key, handshake),
             Incoming::Destroyed { circuits, teardown } => self.destroy_circuits(circuits, &teardown),
             Incoming::Violated { circuit, violation } => self.fail_circuit(circuit.key, violation.into()),
             Incoming::Notice { circuit: CircuitSide { key, side }, notice } => {
                 // A client cannot speak for its entry relay.
-                let circuit = self.circuits.get_mut(key).filter(|circuit| side == Side::Next || circuit.hop_index > 0);
-                let Some(circuit) = circuit else { return Ok(()) };
-                if side == Side::Previous && matches!(notice, Notice::ClientSilent) {
-                    circuit.client_silent_at = now;
-                }
-                if let Some(attachment) = circuit.get_attachment(side.opposite()) {
+                let circuit = self.circuits.get(key).filter(|circuit| side == Side::Next || circuit.hop_index > 0);
+                if let Some(attachment) = circuit.and_then(|circuit| circuit.get_attachment(side.opposite())) {
                     self.links.send_notice(attachment, notice);
                 }
             }

@@ -8,9 +8,9 @@ use super::{CircuitSide, Relay, gossip::GossipState};
 use crate::{
     Instant, Node,
     budget::Reservation,
-    link::{Dial, Link, LinkId, LinkOptions, Peer, credit::CreditPolicy},
+    link::{Dial, Link, LinkId, LinkOptions, LinkTable, Peer, credit::CreditPolicy},
     time::Backoff,
-    wire::{CELL_SIZE, CloseReason, Purpose, Reason, Teardown},
+    wire::{AccountId, CELL_SIZE, CloseReason, Purpose, Reason, Teardown},
 };
 
 /// With the liveness timeout, this finds a silent neighbor within 2.3 s.
@@ -23,6 +23,10 @@ const DIAL_TIMEOUT: Duration = Duration::from_millis(2500);
 const MAX_IDLE_SWEEPS: u32 = 300;
 /// For the smallest write on each connection, which must be possible however full the budget is, and a client's query.
 const LINK_RESERVATION: usize = 4 * CELL_SIZE;
+/// What one relay or connector may dial to all workers together. A peer has at most 255 workers, with a link each.
+const MAX_LINKS_PER_NEIGHBOR: usize = 256;
+/// The same for one worker at least, since links that have failed can outlast their replacements' dials.
+const MIN_LINKS_PER_NEIGHBOR: usize = 8;
 pub(crate) const MAX_GOSSIP_SIZE: usize = 64 << 20;
 const MAX_CLIENT_GOSSIP_SIZE: usize = CELL_SIZE;
 
@@ -30,6 +34,14 @@ pub(super) struct LinkState {
     pub gossip: GossipState,
     idle_sweep_count: u32,
     reservation: Option<Reservation>,
+}
+
+/// What one client identity has at this relay.
+#[derive(Default)]
+pub(super) struct ClientLinks {
+    ids: Vec<LinkId>,
+    /// From its first `Create`.
+    pub account: Option<AccountId>,
 }
 
 #[derive(Default)]
@@ -47,6 +59,15 @@ pub(super) fn select_unreachable_relays<'a>(
 ) -> impl Iterator<Item = &'a Name> {
     let down = neighbors.iter().filter(|(_, neighbor)| neighbor.is_down).map(|(name, _)| name);
     down.filter(|name| directory.contents().relays.get(name.as_str()).is_some())
+}
+
+/// A link over the limit replaces the quietest one, so that a peer that has changed address is never locked out.
+fn make_room_for_link(links: &mut LinkTable<CircuitSide>, ids: &[LinkId], limit: usize) {
+    if ids.len() >= limit
+        && let Some(&quietest) = ids.iter().min_by_key(|&&id| links.get(id).map(Link::last_received_at))
+    {
+        links.close(quietest, CloseReason::Replaced);
+    }
 }
 
 impl Relay {
@@ -71,6 +92,7 @@ impl Relay {
         if role == Role::Client {
             self.register_client_link(name, id);
         } else {
+            self.limit_neighbor_links(&name, id);
             self.handle_link_ready(now, id);
         }
         self.process_link_events(now);
@@ -79,7 +101,8 @@ impl Relay {
 
     /// What this worker's links reserve apart from credit.
     pub fn count_link_overhead_bytes(&self) -> usize {
-        self.link_states.values().filter_map(|state| state.reservation.as_ref()).map(Reservation::size).sum()
+        let reservations = self.link_states.values().filter_map(|state| state.reservation.as_ref());
+        reservations.map(Reservation::size).chain(self.links.iter().map(|(_, link)| link.count_gossip_bytes())).sum()
     }
 
     fn create_link_options(&self, role: Role) -> LinkOptions {
@@ -101,19 +124,25 @@ impl Relay {
         }
     }
 
-    /// A link over the limit replaces the quietest one, so a client that has changed address is never locked out.
     fn register_client_link(&mut self, name: Name, id: LinkId) {
-        let ids = self.client_links.entry(name).or_insert_with(|| Vec::with_capacity(1));
-        if ids.len() >= self.shared.config.max_links_per_identity
-            && let Some(&quietest) = ids.iter().min_by_key(|&&id| self.links.get(id).map(Link::last_received_at))
-        {
-            self.links.close(quietest, CloseReason::Replaced);
-        }
+        let ids = &mut self.client_links.entry(name).or_default().ids;
+        make_room_for_link(&mut self.links, ids, self.shared.config.max_links_per_identity);
+        ids.reserve_exact(1);
         ids.push(id);
+        ids.iter().for_each(|&id| self.links.set_sibling_count(id, ids.len()));
+    }
+
+    fn limit_neighbor_links(&mut self, name: &Name, new_id: LinkId) {
+        let is_other = |&id: &LinkId| {
+            id != new_id && self.links.get(id).is_some_and(|link| link.peer().name == *name && !link.is_dialer())
+        };
+        let ids: Vec<_> = self.infrastructure_links.iter().copied().filter(is_other).collect();
+        let limit = MAX_LINKS_PER_NEIGHBOR.div_ceil(self.shared.config.worker_count.into());
+        make_room_for_link(&mut self.links, &ids, limit.max(MIN_LINKS_PER_NEIGHBOR));
     }
 
     pub(super) fn count_client_circuits(&self, name: &Name) -> usize {
-        let ids = self.client_links.get(name).into_iter().flatten();
+        let ids = self.client_links.get(name).into_iter().flat_map(|links| &links.ids);
         ids.filter_map(|&id| self.links.get(id)).map(Link::circuit_count).sum()
     }
 
@@ -189,8 +218,9 @@ impl Relay {
             tracing::warn!(event = "link_closed", peer = %name, %role, %reason, is_remote, circuits = link.circuit_count());
         }
         self.link_states.remove(id);
-        if let Some(ids) = self.client_links.get_mut(name) {
+        if let Some(ClientLinks { ids, .. }) = self.client_links.get_mut(name) {
             ids.retain(|&other| other != id);
+            ids.iter().for_each(|&id| self.links.set_sibling_count(id, ids.len()));
             if ids.is_empty() {
                 self.client_links.remove(name);
             }
@@ -262,6 +292,12 @@ impl Relay {
                 Some(signed) if unix_time >= signed.credential.expires_at => Some(AdmissionError::Expired),
                 _ => (is_directory_expired && peer.role == Role::Client).then_some(AdmissionError::DirectoryExpired),
             });
+        }
+        if unix_time.is_multiple_of(16) {
+            self.shared
+                .placements
+                .lock()
+                .remove_unused(now, self.worker_index, |it| self.client_links.contains_key(it));
         }
         // Clients avoid a relay that is listed as down, so no extension would ever show that it has returned.
         let down = self.neighbors.iter().filter(|(_, neighbor)| neighbor.is_down).map(|(name, _)| name.clone());

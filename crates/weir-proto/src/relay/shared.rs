@@ -16,10 +16,17 @@ use weir_directory::{
 
 use super::{
     RelayConfig,
+    placement::Placements,
     statuses::StatusStore,
     synchronization::{MAJORITY_DELAY, Synchronization},
 };
-use crate::{Instant, budget::Budget, handshake::StaticKey, link::credit::CreditPool, wire::CloseReason};
+use crate::{
+    Instant,
+    budget::Budget,
+    handshake::StaticKey,
+    link::credit::CreditPool,
+    wire::{CloseReason, Hello},
+};
 
 type DirectoryObserver = Box<dyn Fn(&Arc<Directory>) + Send + Sync>;
 
@@ -31,6 +38,7 @@ pub struct RelayShared {
     pub(super) statuses: Mutex<StatusStore>,
     pub(super) publication: Mutex<super::gossip::Publication>,
     pub(super) credit_pool: CreditPool,
+    pub(super) placements: Mutex<Placements>,
     directory: RwLock<Option<Arc<Directory>>>,
     /// The last delta of each scope. After a change nearly every peer needs the same one, and each takes a full scan.
     last_updates: Mutex<[Option<Update>; 2]>,
@@ -55,6 +63,7 @@ impl RelayShared {
             static_key: StaticKey::new(identity.keys.agreement),
             identity,
             credit_pool: CreditPool::new(config.total_buffer_limit),
+            placements: Mutex::default(),
             config,
             statuses: Mutex::default(),
             publication: Mutex::default(),
@@ -165,6 +174,13 @@ impl RelayShared {
         let memory_percent = (u32::from(self.budget().used_percent()) * 4 / 3).min(100) as u8;
         let percents = self.bandwidth_percents.iter().chain([&self.cpu_percent]);
         percents.map(|percent| percent.load(Relaxed)).fold(memory_percent, u8::max)
+    }
+
+    /// Returns the index of the worker that must get an admitted connection.
+    pub fn select_worker(&self, now: Instant, hello: &Hello) -> u8 {
+        let credential = &hello.signed_credential.credential;
+        let peer = (&credential.name, credential.role);
+        self.placements.lock().select_worker(now, peer, hello.purpose, self.config.worker_count)
     }
 
     /// Decides whether a dialer that proved `tls_key` may have a link. It verifies a signature, so a driver calls it

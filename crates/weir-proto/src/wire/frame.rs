@@ -46,12 +46,21 @@ impl Hello {
     }
 }
 
+/// Marks the circuits of one client, among which no hop divides anything. The client draws it at random, so it tells a
+/// later hop nothing about the identity. The entry relay gives all of an identity's circuits the same one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AccountId(pub u64);
+
 /// A warning about a circuit that still works. It travels hop by hop.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
     ClientSilent,
     /// The node at this hop index is shutting down.
     Draining {
+        hop_index: u8,
+    },
+    /// The relay at this hop index has more traffic than it can carry, and asks that the circuit move if it can.
+    Overloaded {
         hop_index: u8,
     },
 }
@@ -77,6 +86,7 @@ pub enum Frame<'a> {
     LinkCredit {
         limit: u64,
         initial_window: u32,
+        account_window: u32,
     },
     Reclaim {
         keep: u32,
@@ -89,6 +99,8 @@ pub enum Frame<'a> {
         lane: Lane,
         freed: u64,
         limit: u64,
+        /// The circuit's account has one such part of `account_window` on this link.
+        part_count: u32,
     },
     /// The sender is waiting for credit. `None` stands for link credit.
     Blocked(Option<(CircuitId, Lane)>),
@@ -98,6 +110,7 @@ pub enum Frame<'a> {
         is_urgent: bool,
         #[serde(serialize_with = "super::serialize_bytes")]
         handshake: &'a [u8],
+        account: AccountId,
     },
     Created {
         circuit: CircuitId,

@@ -11,7 +11,7 @@ mod run;
 mod tests;
 
 pub use cell::{BODY_SIZE, CELL_SIZE, CircuitId, HOP_COUNT, Lane, Payload, TAG_SIZE, get_body, get_body_mut};
-pub use frame::{Frame, Gossip, Hello, Item, MAX_RECORD_SIZE, Notice, Purpose, RecordWriter, read_item};
+pub use frame::{AccountId, Frame, Gossip, Hello, Item, MAX_RECORD_SIZE, Notice, Purpose, RecordWriter, read_item};
 pub use message::{BodyWriter, Introduction, Message, read_message};
 pub use reason::{CloseReason, Outcome, Reason, Teardown, Violation};
 pub use run::{MAX_RUN_LENGTH, RUN_HEADER_SIZE, RunHeader};

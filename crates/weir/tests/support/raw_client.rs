@@ -6,8 +6,8 @@ use weir_proto::{
     handshake::{CONNECTOR_HOP_INDEX, Initiator, StaticKey},
     onion::Layer,
     wire::{
-        CELL_SIZE, CircuitId, CloseReason, Frame, Hello, Introduction, Item, Lane, Message, Purpose, Reason, RunHeader,
-        get_body, get_body_mut, read_item, read_message,
+        AccountId, CELL_SIZE, CircuitId, CloseReason, Frame, Hello, Introduction, Item, Lane, Message, Purpose, Reason,
+        RunHeader, get_body, get_body_mut, read_item, read_message,
     },
 };
 use weir_transport::{Dialer, DialerConfig, LinkTls, SecureConnection};
@@ -57,7 +57,9 @@ impl RawClient {
         let mut client = Self { connection: connection.unwrap(), runtime, circuit: CircuitId(1), layers: Vec::new() };
         client.send_record(hello);
         client.read_reply()?;
-        client.send_record(&Frame::LinkCredit { limit: u64::MAX, initial_window: u32::MAX }.encode_record());
+        client.send_record(
+            &Frame::LinkCredit { limit: u64::MAX, initial_window: u32::MAX, account_window: u32::MAX }.encode_record(),
+        );
         Ok(client)
     }
 
@@ -88,7 +90,9 @@ impl RawClient {
             Initiator::start(hop_index, &static_key, &keys.agreement, payload, &mut rand::rng()).unwrap();
         let handshake = request.as_slice();
         if self.layers.is_empty() {
-            self.send_record(&Frame::Create { circuit, hop_index, is_urgent, handshake }.encode_record());
+            self.send_record(
+                &Frame::Create { circuit, hop_index, is_urgent, handshake, account: AccountId(0) }.encode_record(),
+            );
         } else {
             let body =
                 weir_directory::encode(&Message::Extend { next_hop: name.parse().unwrap(), is_urgent, handshake });

@@ -1,7 +1,7 @@
 //! Who may connect, and where a circuit may go.
 
 use weir_directory::{AdmissionError, Authority, Credential, Identity, Role, SigningKey};
-use weir_proto::wire::{CloseReason, Frame, Outcome, Reason, Violation};
+use weir_proto::wire::{AccountId, CloseReason, Frame, Outcome, Reason, Violation};
 use weir_sim::{AccessLink, Fault, HostId, Simulation, StreamPlan};
 
 use crate::support::{raw_client::RawClient, *};
@@ -57,7 +57,10 @@ fn a_credential_serves_only_its_own_role() -> TestResult {
     for (host, hop_index) in [(client, 1), (client, 3), (spare_relay, 0), (spare_relay, 3), (spare_connector, 0)] {
         let mut peer = RawClient::connect_as_host(&mut simulation, host);
         let circuit = weir_proto::wire::CircuitId(1);
-        peer.send_frame(&mut simulation, &Frame::Create { circuit, hop_index, is_urgent: true, handshake: &[] });
+        peer.send_frame(
+            &mut simulation,
+            &Frame::Create { circuit, hop_index, is_urgent: true, handshake: &[], account: AccountId(0) },
+        );
         peer.await_replies(&mut simulation);
         assert_eq!(peer.close_reason, Some(CloseReason::Protocol(Violation::UnexpectedFrame)), "hop {hop_index}");
     }

@@ -87,14 +87,19 @@ fn backlogged_circuits_cause_neither_evictions_nor_refusals() -> TestResult {
     };
     let handles: Vec<_> = (0..400).map(add_upload).collect();
     simulation.run_for(seconds(14))?;
-    let start_bytes = count_read_bytes(&simulation, &handles);
+    let read_counts = |it: &Simulation| handles.iter().map(|&handle| count_read_bytes(it, &[handle])).collect();
+    let start_counts: Vec<_> = read_counts(&simulation);
     simulation.run_for(seconds(10))?;
-    let bits_per_second = (count_read_bytes(&simulation, &handles) - start_bytes) * 8 / 10;
+    let counts: Vec<_> = read_counts(&simulation).iter().zip(start_counts).map(|(end, start)| end - start).collect();
+    let bits_per_second = counts.iter().sum::<u64>() * 8 / 10;
     println!("{bits_per_second} bit/s");
     assert_eq!((count_memory_failures(&simulation), count_interruptions(&simulation)), ([0, 0], 0));
     // Headers leave 7 Mbit/s, and streams that wait seconds for their turn spend some of that on probes.
     assert!(bits_per_second > 5_600_000);
-    assert!(handles.iter().all(|&handle| simulation.get_stream(handle).count_read_bytes() > 16 << 10));
+    let mean_count = counts.iter().sum::<u64>() / clients.len() as u64;
+    let count_client_bytes = |index| counts[index..].iter().step_by(clients.len()).sum::<u64>();
+    assert!((0..clients.len()).all(|index| count_client_bytes(index) > mean_count * 9 / 10));
+    assert!(counts.iter().all(|&count| count > 3 << 10), "{counts:?}");
     Ok(())
 }
 

@@ -4,7 +4,7 @@ use weir_directory::Role;
 use weir_proto::{
     connector::ServiceLimits,
     link::WaitCounts,
-    wire::{CloseReason, Outcome, Reason},
+    wire::{CloseReason, Hello, Outcome, Purpose, Reason},
 };
 use weir_sim::{
     AccessLink, Expectation, Failure, Fault, HostId, Simulation, Source, StreamPlan, Topology, get_service_name,
@@ -71,7 +71,7 @@ fn one_identity_at_its_stream_limit_does_not_affect_another() -> TestResult {
 fn relays_and_connectors_limit_the_circuits_of_one_identity() -> TestResult {
     for (relay_limit, connector_limit) in [(2, 100), (100, 2)] {
         let mut topology = create_topology(3);
-        topology.relay_config.max_circuits_per_identity = relay_limit;
+        (topology.relay_config.max_circuits_per_identity, topology.relay_config.worker_count) = (relay_limit, 4);
         topology.connector_config.max_circuits_per_identity = connector_limit;
         let other_host = topology.add_client(0, AccessLink::BROADBAND);
         let (mut simulation, host) = start_simulation(topology, 1)?;
@@ -88,12 +88,35 @@ fn relays_and_connectors_limit_the_circuits_of_one_identity() -> TestResult {
 #[test]
 fn a_link_beyond_an_identitys_limit_replaces_its_quietest_one() -> TestResult {
     let mut topology = create_topology(3);
-    topology.relay_config.max_links_per_identity = 2;
+    (topology.relay_config.max_links_per_identity, topology.relay_config.worker_count) = (2, 4);
     let (mut simulation, host) = start_simulation(topology, 1)?;
     simulation.inject_fault(Fault::Crash(host))?;
     let mut peers = [(); 3].map(|()| RawClient::connect_as_host(&mut simulation, host));
     peers.iter_mut().for_each(|peer| peer.await_replies(&mut simulation));
     assert_eq!(peers.map(|peer| peer.close_reason), [Some(CloseReason::Replaced), None, None]);
+    Ok(())
+}
+
+#[test]
+fn a_relay_or_connector_has_a_limit_on_its_links_too() -> TestResult {
+    let mut topology = create_topology(3);
+    topology.relay_config.worker_count = 16;
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    let connector = simulation.topology().select_hosts(Role::Connector)[0];
+    simulation.inject_fault(Fault::Crash(connector))?;
+    (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 1000);
+    let (relay, identity) =
+        (simulation.topology().select_hosts(Role::Relay)[0], simulation.enrollment().get_identity(connector).clone());
+    let hello = Hello {
+        signed_credential: identity.signed_credential.clone(),
+        purpose: Purpose::Link { worker_index: Some(5) },
+    };
+    for _ in 0..20 {
+        let socket = simulation.open_raw_socket(connector, relay, identity.keys.signing.verifying_key());
+        simulation.write_raw_record(socket, hello.encode());
+    }
+    simulation.run_for(millis(100))?;
+    assert_eq!(simulation.get_relay_workers(relay).nth(5).unwrap().collect_statistics().other_link_count, 16);
     Ok(())
 }
 

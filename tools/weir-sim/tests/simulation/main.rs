@@ -14,4 +14,5 @@ mod memory;
 mod paths;
 mod robustness;
 mod seeds;
+mod shares;
 mod support;

@@ -5,7 +5,7 @@ use weir_proto::{
     endpoint::StreamId,
     link::credit::CELL_COST,
     relay::{Relay, RelayConfig},
-    wire::{Frame, Message, Reason},
+    wire::{CloseReason, Frame, Message, Reason},
 };
 use weir_sim::{AccessLink, Expectation, Fault, StreamPlan, get_service_name};
 
@@ -44,7 +44,7 @@ fn a_paused_client_fills_no_relay_beyond_its_limits() -> TestResult {
     simulation.run_for(seconds(1))?;
     simulation.inject_fault(Fault::Pause(client))?;
     simulation.run_for(seconds(5))?;
-    assert!(sum_over_relays(&simulation, Relay::queued_cell_count) * CELL_COST > 1 << 20, "nothing is stalled");
+    assert!(sum_over_relays(&simulation, Relay::queued_cell_count) * CELL_COST > 256 << 10, "nothing is stalled");
     let handle = simulation.add_stream(StreamPlan::download(other_client, 0, 2_000_000));
     simulation.run_for(seconds(5))?;
     assert!(simulation.get_stream(handle).is_complete());
@@ -55,8 +55,7 @@ fn a_paused_client_fills_no_relay_beyond_its_limits() -> TestResult {
 }
 
 #[test]
-fn a_paused_clients_streams_survive_their_eviction() -> TestResult {
-    let mut eviction_count = 0;
+fn a_paused_client_keeps_its_circuits_on_small_relays() -> TestResult {
     // The pause falls at different times between two heartbeats.
     for pause_ms in (0..1000).step_by(200) {
         let mut topology = create_topology(3);
@@ -68,15 +67,12 @@ fn a_paused_clients_streams_survive_their_eviction() -> TestResult {
         }
         simulation.run_for(millis(1000 + pause_ms))?;
         simulation.inject_fault(Fault::Pause(client))?;
-        // Only the report of the silence allows an eviction this early.
-        simulation.run_for(millis(4500))?;
-        eviction_count += count_memory_failures(&simulation)[1];
-        simulation.run_for(millis(7500))?;
+        simulation.run_for(seconds(12))?;
+        assert_eq!(count_memory_failures(&simulation), [0, 0]);
         simulation.inject_fault(Fault::Recover(client))?;
         simulation.run_until_idle(seconds(20))?;
         assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "pause_ms = {pause_ms}");
     }
-    assert!(eviction_count > 0);
     Ok(())
 }
 
@@ -102,10 +98,27 @@ fn a_peer_that_grants_unlimited_credit_and_never_reads_harms_no_other() -> TestR
         simulation.run_for(seconds(1))?;
         peak_cell_count = peak_cell_count.max(sum_over_relays(&simulation, Relay::queued_cell_count));
     }
-    assert!(peak_cell_count * CELL_COST > 1 << 20, "only {peak_cell_count} cells were stalled");
+    assert!(peak_cell_count * CELL_COST > 256 << 10, "only {peak_cell_count} cells were stalled");
     assert!(simulation.get_stream(handle).is_complete());
     simulation.close_raw_socket(peer.socket);
     simulation.run_until_idle(seconds(20))
+}
+
+#[test]
+fn an_endless_gossip_ends_its_link_within_the_limit() -> TestResult {
+    const LIMIT: usize = 4 << 20;
+    let mut topology = create_topology(3);
+    topology.relay_config.total_buffer_limit = LIMIT;
+    let raw_host = topology.add_relay(0);
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    simulation.inject_fault(Fault::Crash(raw_host))?;
+    let mut peer = RawClient::connect_as_host(&mut simulation, raw_host);
+    for _ in 0..LIMIT / 2 / 16_000 {
+        peer.send_frame(&mut simulation, &Frame::Gossip { is_last: false, fragment: &[0; 16_000] });
+    }
+    (0..10).for_each(|_| peer.await_replies(&mut simulation));
+    assert!(matches!(peer.close_reason, Some(CloseReason::Unavailable { .. })), "{:?}", peer.close_reason);
+    Ok(())
 }
 
 #[test]

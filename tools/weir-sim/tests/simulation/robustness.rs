@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use weir_proto::{
     endpoint::EndpointNode,
-    wire::{CircuitId, CloseReason, Frame, Lane, Message, Reason, RunHeader, Violation},
+    wire::{AccountId, CircuitId, CloseReason, Frame, Lane, Message, Reason, RunHeader, Violation},
 };
 use weir_sim::{AccessLink, Expectation, HostId, Simulation, Source, StreamPlan, get_service_name};
 
@@ -30,8 +30,10 @@ fn run_beside_honest_stream(misbehave: impl FnOnce(&mut Simulation, HostId)) -> 
 
 #[test]
 fn a_malformed_or_over_credit_link_is_closed() -> TestResult {
-    let create =
-        |id| Frame::Create { circuit: CircuitId(id), hop_index: 0, is_urgent: true, handshake: &[] }.encode_record();
+    let create = |id| {
+        Frame::Create { circuit: CircuitId(id), hop_index: 0, is_urgent: true, handshake: &[], account: AccountId(0) }
+            .encode_record()
+    };
     let cases = [
         (vec![vec![0x80; 100]], Violation::MalformedFrame),
         (vec![vec![0, 1, 2]], Violation::MalformedFrame),

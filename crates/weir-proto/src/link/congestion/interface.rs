@@ -23,7 +23,6 @@ pub struct LinkEstimate {
 pub(in crate::link) enum BulkLimit {
     None,
     Pacing,
-    Bandwidth,
 }
 
 /// Decides how many bytes of paced cells a link may write. Interactive cells and frames never wait for it.

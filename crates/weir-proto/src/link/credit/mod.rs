@@ -3,27 +3,33 @@
 //! A cell needs credit on its lane and memory at the receiver. The memory is either the lane's floor, one cell that
 //! is reserved for as long as the circuit lives, or link credit, which all circuits of a link share. Floors guarantee
 //! progress. Link credit lets a new transfer start at full speed although idle circuits pin almost nothing.
+//! A cell on link credit also needs room in its account's window, so that no client can hold the pool.
 
 mod pool;
+mod share;
 
 use std::time::Duration;
 
-pub use self::pool::CreditPool;
-use self::pool::Use;
+pub use self::pool::{CreditPool, Pressure};
+pub(super) use self::share::ShareCredit;
+use self::{pool::PoolUsage, share::get_share_window};
 use crate::{
     Instant,
     budget::Reservation,
+    scheduler::QUANTUM,
     window::WindowEstimator,
-    wire::{CELL_SIZE, Lane, Violation},
+    wire::{CELL_SIZE, Lane, RunHeader, Violation},
 };
 
 /// What one queued cell costs, with the allocator's header and the queue's pointer.
 pub const CELL_COST: usize = CELL_SIZE + 32;
-/// The two floors of one side of a circuit.
-const FLOOR_COST: usize = 2 * CELL_COST;
+/// The floors of one side of a circuit.
+pub(crate) const FLOOR_COST: usize = Lane::ALL.len() * CELL_COST;
 /// Covers a 100 KB reply while a quarter of the window is unreported.
-const INITIAL_BULK_WINDOW: u64 = 160;
-const INITIAL_INTERACTIVE_WINDOW: u64 = 64;
+const INITIAL_BULK_WINDOW: u64 = (160 << 10) / CELL_SIZE as u64;
+const INITIAL_INTERACTIVE_WINDOW: u64 = (64 << 10) / CELL_SIZE as u64;
+/// A lane that drains at all gets one turn of the scheduler. With less it would fall behind the lanes that have one.
+const MIN_EARNED_WINDOW: u64 = QUANTUM as u64;
 /// Windows are sized for at least this RTT, which covers batching and scheduling delay on a fast link.
 const MIN_RTT: Duration = Duration::from_millis(4);
 
@@ -64,7 +70,7 @@ pub struct CreditPolicy {
     initial_window: u64,
     /// Link credit to keep outstanding on an idle link, while memory is plentiful.
     idle_link_window: u64,
-    /// Caps what the link's circuits hold together, for a peer that is not trusted to respect `initial_window`.
+    /// Enforces the account's window with link credit, for a peer that is not trusted to respect it.
     is_capped: bool,
 }
 
@@ -99,14 +105,6 @@ impl CreditPolicy {
             Lane::Bulk => self.direction_cells - interactive_cells,
         }
     }
-
-    /// Falls to zero as memory runs low, which caps what stalled circuits can take together.
-    fn get_initial_window(&self) -> u64 {
-        let full_window = self.initial_window.min(self.get_max_window(Lane::Bulk));
-        // Powers of two, so that small changes in available memory cost no frames.
-        let affordable = self.pool.count_spare_cells(Use::InitialWindow) / 64;
-        if affordable >= full_window { full_window } else { affordable.checked_ilog2().map_or(0, |log| 1 << log) }
-    }
 }
 
 /// What a lane may have outstanding without a grant of its own.
@@ -115,6 +113,22 @@ fn get_lane_initial_window(initial_window: u64, lane: Lane) -> u64 {
         Lane::Interactive => initial_window.div_ceil(8).max(initial_window / 3).min(INITIAL_INTERACTIVE_WINDOW),
         Lane::Bulk => initial_window,
     }
+}
+
+/// The values of a `Credit` frame.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct LaneReport {
+    pub freed: u64,
+    pub limit: u64,
+    pub part_count: u32,
+}
+
+/// The values of a `LinkCredit` frame.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct LinkReport {
+    pub limit: u64,
+    pub initial_window: u32,
+    pub account_window: u32,
 }
 
 /// The sending side of one lane.
@@ -137,8 +151,8 @@ pub(super) enum Permit {
 
 impl LaneSender {
     /// Link credit is preferred, because a cell on the floor is reported at once and that costs a packet.
-    pub fn get_permit(&self, link: &LinkSender, lane: Lane) -> Permit {
-        let has_lane_credit = self.count_lane_credit(link, lane) > 0;
+    pub fn get_permit(&self, link: &LinkSender, share: &ShareCredit, lane: Lane) -> Permit {
+        let has_lane_credit = self.count_lane_credit(link, share, lane) > 0;
         if has_lane_credit && link.has_credit() {
             Permit::LinkCredit
         } else if self.freed >= self.floor_end {
@@ -150,27 +164,45 @@ impl LaneSender {
         }
     }
 
-    fn count_lane_credit(&self, link: &LinkSender, lane: Lane) -> u64 {
-        self.limit.max(self.freed + get_lane_initial_window(link.initial_window, lane)).saturating_sub(self.sent)
+    /// A lane that waits for its account's window needs no wake-up of its own. Its floor is occupied, so a `Credit`
+    /// for it will come.
+    fn count_lane_credit(&self, link: &LinkSender, share: &ShareCredit, lane: Lane) -> u64 {
+        let limit = self.limit.max(self.freed + get_lane_initial_window(link.initial_window, lane));
+        limit.saturating_sub(self.sent).min(share.count_room(link.account_window, lane, self.count_unfreed()))
     }
 
     /// Returns how many cells in a row would get [`Permit::LinkCredit`].
-    pub fn count_link_permits(&self, link: &LinkSender, lane: Lane) -> u64 {
-        self.count_lane_credit(link, lane).min(link.limit - link.spent)
+    pub fn count_link_permits(&self, link: &LinkSender, share: &ShareCredit, lane: Lane) -> u64 {
+        self.count_lane_credit(link, share, lane).min(link.limit - link.spent)
     }
 
-    pub fn spend(&mut self, link: &mut LinkSender, uses_floor: bool) {
-        self.sent += 1;
-        if uses_floor {
+    /// `cell_count` is 1 on the floor.
+    pub fn spend(&mut self, link: &mut LinkSender, share: &mut ShareCredit, header: RunHeader, cell_count: usize) {
+        self.sent += cell_count as u64;
+        if header.uses_floor {
             self.floor_end = self.sent;
         } else {
-            link.spent += 1;
+            link.spent += cell_count as u64;
+            share.unfreed_counts[header.lane as usize] += cell_count as u32;
         }
     }
 
-    pub fn apply_credit(&mut self, freed: u64, limit: u64) {
-        self.freed = self.freed.max(freed.min(self.sent));
-        self.limit = self.limit.max(limit);
+    pub fn apply_credit(&mut self, share: &mut ShareCredit, lane: Lane, report: LaneReport) {
+        self.release(share, lane);
+        self.freed = self.freed.max(report.freed.min(self.sent));
+        self.limit = self.limit.max(report.limit);
+        share.unfreed_counts[lane as usize] += self.count_unfreed() as u32;
+        share.peer_part_count = report.part_count;
+    }
+
+    /// A cell on the floor takes nothing from the pool, and is not counted.
+    fn count_unfreed(&self) -> u64 {
+        self.sent - self.freed - u64::from(self.floor_end > self.freed)
+    }
+
+    /// Takes the lane's cells out of its account's total.
+    pub fn release(&self, share: &mut ShareCredit, lane: Lane) {
+        share.unfreed_counts[lane as usize] -= self.count_unfreed() as u32;
     }
 
     pub fn sent(&self) -> u64 {
@@ -186,6 +218,7 @@ pub(super) struct LinkSender {
     spent: u64,
     returned: u64,
     initial_window: u64,
+    account_window: u64,
 }
 
 impl LinkSender {
@@ -193,9 +226,10 @@ impl LinkSender {
         self.spent < self.limit
     }
 
-    pub fn apply_credit(&mut self, limit: u64, initial_window: u32) {
+    pub fn apply_credit(&mut self, LinkReport { limit, initial_window, account_window }: LinkReport) {
         if limit >= self.limit {
-            (self.limit, self.initial_window) = (limit, initial_window.into());
+            (self.limit, self.initial_window, self.account_window) =
+                (limit, initial_window.into(), account_window.into());
         }
     }
 
@@ -211,7 +245,7 @@ impl LinkSender {
 }
 
 /// When credit must be sent. A write that holds only credit costs each side as much CPU time as ten cells.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Urgency {
     /// The sender knows of at least half of its window. A busy link has several pongs per round trip to join.
     NextWrite,
@@ -230,6 +264,7 @@ pub(super) struct LaneReceiver {
     report_at: u64,
     /// How far `freed` may pass `report_at` while the report waits for another write.
     report_slack: u32,
+    unreported_count: u32,
     estimator: WindowEstimator,
 }
 
@@ -271,33 +306,63 @@ impl LaneReceiver {
 
     /// Returns the urgency of a report, if one is due.
     #[must_use]
-    pub fn free_cells(&mut self, link: &mut LinkReceiver, lane: Lane, cell_count: u64) -> Option<Urgency> {
+    pub fn free_cells(
+        &mut self,
+        link: &mut LinkReceiver,
+        share: &mut ShareCredit,
+        lane: Lane,
+        cell_count: u64,
+    ) -> Option<Urgency> {
         let (held_before, was_floor_occupied) = (self.held_on_link_credit(), self.floor_end > self.freed);
-        self.freed += cell_count.min(self.held());
+        let cell_count = cell_count.min(self.held());
+        self.freed += cell_count;
+        self.unreported_count += cell_count as u32;
+        share.unreported_counts[lane as usize] += cell_count as u32;
         link.held -= held_before - self.held_on_link_credit();
         if self.report_at == 0 {
             self.report_at = get_lane_initial_window(link.initial_window, lane) / 4;
         }
         let is_floor_freed = was_floor_occupied && self.floor_end <= self.freed;
+        let share_urgency = share.get_report_urgency(link.account_window, lane);
+        link.has_overdue_reports |= share_urgency.is_some();
         if is_floor_freed || self.freed >= self.report_at + u64::from(self.report_slack) {
             Some(Urgency::Immediate)
         } else {
-            (self.freed >= self.report_at).then_some(Urgency::NextWrite)
+            (self.freed >= self.report_at).then_some(Urgency::NextWrite).max(share_urgency)
         }
     }
 
-    /// Returns `freed` and `limit` for a `Credit` frame.
-    pub fn create_report(&mut self, link: &LinkReceiver, lane: Lane, now: Instant, rtt: Duration) -> (u64, u64) {
+    /// Whether the lane has freed cells that, unreported, keep its account's other lanes from the window.
+    pub fn is_report_overdue(&self, link: &LinkReceiver, share: &ShareCredit, lane: Lane) -> bool {
+        self.unreported_count > 0 && share.get_report_urgency(link.account_window, lane).is_some()
+    }
+
+    /// For a report, and for a circuit that has ended.
+    pub fn clear_unreported(&mut self, share: &mut ShareCredit, lane: Lane) {
+        share.unreported_counts[lane as usize] -= std::mem::take(&mut self.unreported_count);
+    }
+
+    pub fn create_report(
+        &mut self,
+        link: &LinkReceiver,
+        (share, part_count): (&mut ShareCredit, u32),
+        lane: Lane,
+        now: Instant,
+        rtt: Duration,
+    ) -> LaneReport {
+        self.clear_unreported(share, lane);
+        share.part_count = link.count_window_parts(part_count);
         let window = self
             .estimator
             .update(now, self.freed, rtt.max(MIN_RTT))
-            .min(link.policy.pool.count_spare_cells(Use::EarnedWindow) / 8)
+            .max(if self.freed > 0 { MIN_EARNED_WINDOW } else { 0 })
+            .min(get_share_window(link.account_window, share.part_count, lane))
             // The floor comes on top of the window.
             .min(link.policy.get_max_window(lane) - 1);
         self.limit = self.limit.max(self.freed + window);
         let quarter_window = window.max(get_lane_initial_window(link.initial_window, lane)) / 4;
         (self.report_at, self.report_slack) = (self.freed + quarter_window.max(1), quarter_window as u32);
-        (self.freed, self.limit)
+        LaneReport { freed: self.freed, limit: self.limit, part_count: share.part_count }
     }
 }
 
@@ -308,7 +373,7 @@ pub(super) struct LinkReceiver {
     policy: CreditPolicy,
     reservation: Reservation,
     /// The part of `reservation` that is not for floors.
-    pool_usage: Reservation,
+    pool_usage: PoolUsage,
     circuit_count: usize,
     limit: u64,
     received: u64,
@@ -318,8 +383,12 @@ pub(super) struct LinkReceiver {
     estimator: WindowEstimator,
     initial_window: u64,
     full_initial_window: u64,
-    /// The values of the last `LinkCredit` frame.
-    last_report: (u64, u32),
+    account_window: u64,
+    /// The links that the peer's identity has to this relay, if it is a client.
+    pub sibling_count: u32,
+    /// Some lane may have [`LaneReceiver::is_report_overdue`].
+    pub has_overdue_reports: bool,
+    last_report: LinkReport,
 }
 
 impl LinkReceiver {
@@ -332,9 +401,10 @@ impl LinkReceiver {
             full_initial_window -= 1;
         }
         policy.initial_window = full_initial_window;
+        let account_window = policy.pool.compute_grants().account_window;
         Self {
             reservation: policy.pool.budget().create_reservation(),
-            pool_usage: policy.pool.create_usage_counter(),
+            pool_usage: policy.pool.create_usage(),
             policy,
             circuit_count: 0,
             limit: 0,
@@ -345,7 +415,10 @@ impl LinkReceiver {
             estimator: WindowEstimator::default(),
             initial_window: 0,
             full_initial_window,
-            last_report: (0, 0),
+            account_window,
+            sibling_count: 1,
+            has_overdue_reports: false,
+            last_report: LinkReport::default(),
         }
     }
 
@@ -362,6 +435,11 @@ impl LinkReceiver {
         (self.outstanding() + self.held) as usize * CELL_COST
     }
 
+    /// Returns into how many parts to divide the window of an account whose links need `part_count`.
+    pub fn count_window_parts(&self, part_count: u32) -> u32 {
+        if self.account_window == u32::MAX.into() { 1 } else { part_count.max(self.sibling_count) }
+    }
+
     pub fn reserved_bytes(&self) -> usize {
         self.reservation.size()
     }
@@ -376,7 +454,7 @@ impl LinkReceiver {
     }
 
     /// The one path by which a circuit's memory is released, however the circuit ended.
-    pub fn release_circuit(&mut self, lanes: [&LaneReceiver; 2]) {
+    pub fn release_circuit(&mut self, lanes: [&LaneReceiver; Lane::ALL.len()]) {
         self.held -= lanes.iter().map(|lane| lane.held_on_link_credit()).sum::<u64>();
         self.circuit_count -= 1;
         self.release_surplus();
@@ -384,7 +462,14 @@ impl LinkReceiver {
 
     pub fn release_surplus(&mut self) {
         self.reservation.shrink_to(self.committed_bytes());
-        self.pool_usage.shrink_to(self.count_pool_bytes());
+        self.record_pool_usage();
+    }
+
+    fn record_pool_usage(&mut self) {
+        let unreturned_count = self.outstanding().saturating_sub(self.policy.idle_link_window);
+        let account_count = self.held + if self.policy.is_capped { unreturned_count } else { 0 };
+        self.pool_usage.total.resize(self.count_pool_bytes());
+        self.pool_usage.by_accounts.resize(account_count as usize * CELL_COST);
     }
 
     /// Counts a cell before its circuit is looked up, so that cells for destroyed circuits leak no credit.
@@ -415,13 +500,16 @@ impl LinkReceiver {
     pub fn refill(&mut self, now: Instant, rtt: Duration) -> bool {
         self.release_surplus();
         let policy = &self.policy;
-        // The gap between the thresholds keeps reclaimed credit from being granted again at once.
-        let idle_use = if self.window >= policy.idle_link_window { Use::IdleCredit } else { Use::IdleCreditGrowth };
-        let is_plentiful = policy.pool.count_spare_cells(idle_use) > 0;
-        let idle_window = if is_plentiful { policy.idle_link_window } else { policy.idle_link_window / 8 };
+        let grants = policy.pool.compute_grants();
+        self.account_window = grants.account_window;
+        let idle_window = policy.idle_link_window / grants.idle_credit_divisor;
         self.window = self.estimator.update(now, self.received, rtt.max(MIN_RTT)).max(idle_window);
-        let spare_cells = policy.pool.count_spare_cells(Use::LinkCredit);
-        let allowed = if policy.is_capped { (spare_cells / 8).saturating_sub(self.held) } else { spare_cells / 4 };
+        let mut allowed = grants.link_window;
+        if policy.is_capped {
+            let share_windows = Lane::ALL.map(|lane| get_share_window(self.account_window, self.sibling_count, lane));
+            allowed = allowed.min(share_windows.iter().sum::<u64>().saturating_sub(self.held));
+        }
+        let initial_window = grants.initial_window.min(policy.initial_window);
         let growth = self.window.min(allowed).saturating_sub(self.outstanding());
         let headroom = policy.pool.get_transport_headroom();
         // Small grants are skipped while plenty is outstanding, or a short budget would cost a frame per cell.
@@ -429,25 +517,26 @@ impl LinkReceiver {
             && self.reservation.try_resize(self.committed_bytes() + growth as usize * CELL_COST, headroom);
         if has_grown {
             self.limit += growth;
-            self.pool_usage.resize(self.count_pool_bytes());
+            self.record_pool_usage();
         }
-        let initial_window = policy.get_initial_window();
         std::mem::replace(&mut self.initial_window, initial_window) != initial_window || has_grown
     }
 
     /// Returns the urgency of a `LinkCredit` frame, if the peer does not have the current values.
     pub fn get_report_urgency(&self) -> Option<Urgency> {
-        let (limit, initial_window) = self.last_report;
+        let LinkReport { limit, initial_window, .. } = self.last_report;
         let has_window_changed = u64::from(initial_window) != self.initial_window;
         let is_sender_short = limit.saturating_sub(self.received + self.returned) * 2 <= self.window;
         let urgency = if has_window_changed || is_sender_short { Urgency::Immediate } else { Urgency::NextWrite };
         (has_window_changed || limit < self.limit).then_some(urgency)
     }
 
-    /// Returns `limit` and `initial_window` for a `LinkCredit` frame.
-    pub fn create_report(&mut self) -> (u64, u32) {
-        self.last_report = (self.limit, self.initial_window as u32);
-        self.last_report
+    /// Returns the values of a `LinkCredit` frame, and whether the peer lacks them. A change of `account_window` alone
+    /// causes no write, since a link that it concerns has other frames to send.
+    pub fn create_report(&mut self) -> (LinkReport, bool) {
+        let (initial_window, account_window) = (self.initial_window as u32, self.account_window as u32);
+        let report = LinkReport { limit: self.limit, initial_window, account_window };
+        (report, std::mem::replace(&mut self.last_report, report) != report)
     }
 
     /// Returns how much the sender should keep, if it holds far more credit than it uses.

@@ -1,90 +1,200 @@
-//! How a relay divides its memory between floors and link credit. `journal/credit.md` has the reasons.
+//! How a relay divides its memory. `journal/credit.md` and `journal/identity-shares.md` have the reasons.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use super::CELL_COST;
 use crate::budget::{Budget, Reservation};
+
+/// The most that one account's bulk lanes may hold of an empty pool.
+const ACCOUNT_POOL_DIVISOR: f64 = 8.0;
 
 /// The memory that backs link credit: whatever floors, links and transport buffers leave of the budget.
 ///
 /// Every threshold is a fraction of the pool and not of the budget. A relay that is full of circuits therefore grants
 /// credit by the same rules as an empty one, from a smaller pool.
 #[derive(Debug, Clone)]
-pub struct CreditPool {
+pub struct CreditPool(Arc<Counters>);
+
+#[derive(Debug)]
+struct Counters {
     budget: Budget,
-    /// Counts the part of `budget` that is outstanding link credit or cells held on it. It has no limit of its own.
+    /// The part of `budget` that is outstanding link credit or cells held on it. It has no limit of its own.
     usage: Budget,
+    /// The part of `usage` that accounts decide about: held cells, and credit that a client may or may not return.
+    account_usage: Budget,
+    /// For each row of `GRANT_TABLE`, whether the pool has passed `enter_below` and not yet `leave_above`.
+    has_reached: [AtomicBool; GRANT_TABLE.len()],
 }
 
-/// What pool memory is for. Each use stops while a part of the pool is still free for the more urgent ones.
+/// How full the pool is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pressure {
+    Low,
+    Moderate,
+    High,
+}
+
+/// What is granted in advance at one level of pressure. Thresholds are free sixteenths of the pool.
+struct GrantRow {
+    pressure: Pressure,
+    enter_below: usize,
+    leave_above: usize,
+    /// An idle link keeps this part of its full credit.
+    idle_credit_divisor: u64,
+    /// A lane with no record of draining may hold this part of the pool. With `None` it starts on its floor.
+    initial_window_divisor: Option<u64>,
+}
+
+/// Lanes that have never drained stop at half of the pool, however many there are. The rest is for those that do.
+const GRANT_TABLE: [GrantRow; 3] = [
+    GrantRow {
+        pressure: Pressure::Low,
+        enter_below: 17,
+        leave_above: 17,
+        idle_credit_divisor: 1,
+        initial_window_divisor: Some(128),
+    },
+    GrantRow {
+        pressure: Pressure::Moderate,
+        enter_below: 10,
+        leave_above: 12,
+        idle_credit_divisor: 8,
+        initial_window_divisor: Some(1024),
+    },
+    GrantRow {
+        pressure: Pressure::High,
+        enter_below: 8,
+        leave_above: 9,
+        idle_credit_divisor: 8,
+        initial_window_divisor: None,
+    },
+];
+
+/// What a link may grant now, in cells.
 #[derive(Debug, Clone, Copy)]
-pub(super) enum Use {
-    /// Raising an idle link's credit to its full amount.
-    IdleCreditGrowth,
-    IdleCredit,
-    /// Windows of lanes that have no record of draining.
-    InitialWindow,
-    /// Windows that follow a lane's drain rate.
-    EarnedWindow,
-    LinkCredit,
+pub(super) struct Grants {
+    pub pressure: Pressure,
+    pub idle_credit_divisor: u64,
+    pub initial_window: u64,
+    /// What one account's bulk lanes may have in flight and queued, on all links together.
+    pub account_window: u64,
+    /// The most link credit to have outstanding.
+    pub link_window: u64,
+}
+
+/// A link's entries in the pool's counters.
+#[derive(Debug)]
+pub(super) struct PoolUsage {
+    pub total: Reservation,
+    pub by_accounts: Reservation,
 }
 
 impl CreditPool {
     pub fn new(limit: usize) -> Self {
-        Self { budget: Budget::new(limit), usage: Budget::new(usize::MAX) }
+        let (usage, account_usage) = (Budget::new(usize::MAX), Budget::new(usize::MAX));
+        Self(Arc::new(Counters { budget: Budget::new(limit), usage, account_usage, has_reached: Default::default() }))
     }
 
     pub fn budget(&self) -> &Budget {
-        &self.budget
+        &self.0.budget
     }
 
     /// What credit and floors leave of the budget, for TLS buffers and handshakes.
     pub(super) fn get_transport_headroom(&self) -> usize {
-        self.budget.limit() / 8
+        self.budget().limit() / 8
     }
 
     /// What a new circuit or client link must leave available, so that the pool keeps an eighth of the budget.
     pub fn get_admission_headroom(&self) -> usize {
-        self.get_transport_headroom() + (self.budget.limit() / 8).saturating_sub(self.usage.reserved())
+        self.get_transport_headroom() + (self.budget().limit() / 8).saturating_sub(self.0.usage.reserved())
     }
 
-    pub(super) fn create_usage_counter(&self) -> Reservation {
-        self.usage.create_reservation()
+    /// Returns how many more bytes of floors and links would fit if the pool gave up what it can.
+    pub fn count_admissible_bytes(&self) -> usize {
+        (self.budget().available() + self.0.usage.reserved()).saturating_sub(self.budget().limit() / 4)
     }
 
-    /// Returns the free cells and all cells.
-    fn count_cells(&self) -> (usize, usize) {
-        let free_count = self.budget.available().saturating_sub(self.get_transport_headroom()) / CELL_COST;
-        (free_count, free_count + self.usage.reserved() / CELL_COST)
+    pub(super) fn create_usage(&self) -> PoolUsage {
+        PoolUsage { total: self.0.usage.create_reservation(), by_accounts: self.0.account_usage.create_reservation() }
     }
 
-    pub(super) fn count_spare_cells(&self, purpose: Use) -> u64 {
-        let free_eighths = match purpose {
-            Use::IdleCreditGrowth => 6,
-            Use::IdleCredit => 5,
-            Use::InitialWindow => 4,
-            Use::EarnedWindow => 1,
-            Use::LinkCredit => 0,
-        };
-        let (free_count, total_count) = self.count_cells();
-        free_count.saturating_sub(total_count / 8 * free_eighths) as u64
+    pub fn get_pressure(&self) -> Pressure {
+        self.compute_grants().pressure
     }
 
-    /// Whether stalled circuits may be holding the memory that others need.
-    pub fn is_nearly_exhausted(&self) -> bool {
-        let (free_count, total_count) = self.count_cells();
-        free_count < total_count / 4
+    pub(super) fn compute_grants(&self) -> Grants {
+        let free_count = self.budget().available().saturating_sub(self.get_transport_headroom()) / CELL_COST;
+        let total_count = (free_count + self.0.usage.reserved() / CELL_COST).max(1);
+        let mut row = &GRANT_TABLE[0];
+        for (candidate, has_reached) in GRANT_TABLE.iter().zip(&self.0.has_reached) {
+            let was_reached = has_reached.load(Relaxed);
+            let threshold = if was_reached { candidate.leave_above } else { candidate.enter_below };
+            let is_reached = free_count * 16 < total_count * threshold;
+            if is_reached != was_reached {
+                has_reached.store(is_reached, Relaxed);
+            }
+            row = if is_reached { candidate } else { row };
+        }
+        // The cube leaves a newcomer about as much as each of any number of accounts that stalled together.
+        let unused_fraction = 1.0 - (self.0.account_usage.reserved() / CELL_COST) as f64 / total_count as f64;
+        let account_window = total_count as f64 / ACCOUNT_POOL_DIVISOR * unused_fraction.powi(3);
+        Grants {
+            pressure: row.pressure,
+            idle_credit_divisor: row.idle_credit_divisor,
+            initial_window: row.initial_window_divisor.map_or(0, |it| round_down(total_count as u64 / it)),
+            account_window: round_down(account_window as u64).min(u32::MAX.into()),
+            link_window: free_count as u64 / 4,
+        }
+    }
+}
+
+/// Keeps three significant bits, so that small changes in available memory cost no frames.
+fn round_down(cell_count: u64) -> u64 {
+    let shift = cell_count.checked_ilog2().unwrap_or(0).saturating_sub(2);
+    cell_count >> shift << shift
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: usize = 128 << 20;
+    const POOL_CELLS: usize = LIMIT / 8 * 7 / CELL_COST;
+
+    fn hold_cells(pool: &CreditPool, cell_count: usize) -> (Reservation, PoolUsage) {
+        let (mut reservation, mut usage) = (pool.budget().create_reservation(), pool.create_usage());
+        for counter in [&mut reservation, &mut usage.total, &mut usage.by_accounts] {
+            counter.resize(cell_count * CELL_COST);
+        }
+        (reservation, usage)
     }
 
-    /// Returns how many cells must be released before lanes get initial windows again.
-    pub fn count_shortfall(&self) -> usize {
-        let (free_count, total_count) = self.count_cells();
-        (total_count / 2).saturating_sub(free_count)
+    #[test]
+    fn pressure_falls_later_than_it_rises() {
+        let pool = CreditPool::new(LIMIT);
+        let pressures = [30, 40, 30, 24, 48, 52, 48, 42, 0].map(|used_percent| {
+            let _held = hold_cells(&pool, POOL_CELLS * used_percent / 100);
+            pool.get_pressure()
+        });
+        let (low, moderate, high) = (Pressure::Low, Pressure::Moderate, Pressure::High);
+        assert_eq!(pressures, [low, moderate, moderate, low, moderate, high, high, moderate, low]);
     }
 
-    /// Returns how many of `stalled_count` cells one of `worker_count` workers must drop. Initial windows stop at half
-    /// of the pool, so this is 0 unless many circuits with large windows have stalled together.
-    pub fn count_excess_cells(&self, stalled_count: usize, worker_count: usize) -> usize {
-        let (free_count, total_count) = self.count_cells();
-        let shortfall = (total_count / 4).saturating_sub(free_count);
-        stalled_count.saturating_sub(total_count / 4 * 3 / worker_count).min(shortfall)
+    /// Each account takes a cell in turn, until none is below the window.
+    #[test]
+    fn accounts_that_stall_together_leave_a_newcomer_as_much_as_each_holds() {
+        for account_count in [1, 10, 100, 3000] {
+            let pool = CreditPool::new(LIMIT);
+            let get_window = |held_count| {
+                let _held = hold_cells(&pool, held_count * account_count);
+                pool.compute_grants().account_window as usize
+            };
+            let held_count = (0..).find(|&held_count| held_count >= get_window(held_count)).unwrap();
+            assert!(held_count * account_count < POOL_CELLS * 9 / 10 && held_count <= POOL_CELLS / 8);
+            assert!(get_window(held_count) * 4 >= held_count * 3, "account_count = {account_count}");
+        }
     }
 }

@@ -7,8 +7,8 @@ use weir_directory::Role;
 use super::{LinkTable, queue_transmit};
 use crate::{
     Instant,
-    link::{Attachment, BulkLimit, CircuitControl, Link, LinkId, credit::Urgency, get_circuit, get_notice_bit},
-    wire::{CircuitId, CloseReason, Frame, Lane, Notice, Reason, Teardown},
+    link::{Attachment, BulkLimit, CircuitControl, LinkId, credit::Urgency, get_circuit, get_notice_bit},
+    wire::{AccountId, CircuitId, CloseReason, Frame, Lane, Notice, Reason, Teardown},
 };
 
 /// A write to a client, and the handling of the pings and activations that it causes.
@@ -19,6 +19,7 @@ impl<T: Copy> LinkTable<T> {
         &mut self,
         id: LinkId,
         owner: T,
+        account: AccountId,
         hop_index: u8,
         is_urgent: bool,
         handshake: &[u8],
@@ -29,18 +30,27 @@ impl<T: Copy> LinkTable<T> {
             self.remove_link(id, CloseReason::Idle, false);
             return Err(Reason::RelayUnreachable);
         }
-        let create_slot = |link: &mut Link<T>| {
-            let slot = link.insert_circuit(circuit, owner)?;
-            link.next_circuit_id += 2;
-            link.queue_handshake(slot, &Frame::Create { circuit, hop_index, is_urgent, handshake });
-            Some(Attachment { link: id, slot })
-        };
-        self.update_link(id, create_slot).flatten().ok_or(Reason::BufferLimit)
+        let link = &mut self.links[id];
+        let slot = link.insert_circuit(circuit, owner, &mut self.accounts, account).ok_or(Reason::BufferLimit)?;
+        link.next_circuit_id += 2;
+        link.queue_handshake(slot, &Frame::Create { circuit, hop_index, is_urgent, handshake, account });
+        link.announce_window_parts(slot, &self.accounts);
+        self.update_link(id, |_| {});
+        Ok(Attachment { link: id, slot })
     }
 
     /// Returns `None` if the circuit's floors cannot be reserved.
-    pub(crate) fn accept_circuit(&mut self, id: LinkId, circuit: CircuitId, owner: T) -> Option<Attachment> {
-        Some(Attachment { link: id, slot: self.links.get_mut(id)?.insert_circuit(circuit, owner)? })
+    pub(crate) fn accept_circuit(
+        &mut self,
+        id: LinkId,
+        circuit: CircuitId,
+        owner: T,
+        account: AccountId,
+    ) -> Option<Attachment> {
+        let link = self.links.get_mut(id)?;
+        let slot = link.insert_circuit(circuit, owner, &mut self.accounts, account)?;
+        link.announce_window_parts(slot, &self.accounts);
+        Some(Attachment { link: id, slot })
     }
 
     pub(crate) fn refuse_circuit(&mut self, id: LinkId, circuit: CircuitId, teardown: &Teardown) {
@@ -56,7 +66,8 @@ impl<T: Copy> LinkTable<T> {
         let Some(link) = self.links.get_mut(id) else { return };
         let was_queued = link.destroyed_count > 0;
         // A peer that never got the `Create` needs no `Destroy`.
-        if link.remove_circuit(slot).is_some_and(|it| it.handshake_frame.is_none() || !link.is_local_id(it.id)) {
+        let circuit = link.remove_circuit(slot, &mut self.accounts);
+        if circuit.is_some_and(|it| it.handshake_frame.is_none() || !link.is_local_id(it.id)) {
             link.queue_destroy(slot.id, teardown);
         }
         if link.peer.role != Role::Client {
@@ -95,7 +106,7 @@ impl<T: Copy> LinkTable<T> {
         }
         link.has_active_lanes = true;
         if !std::mem::replace(&mut state.is_scheduled, true) {
-            link.schedulers[lane as usize].push_sparse(slot);
+            link.shares.schedule_circuit(circuit.share, lane, slot, true);
         }
         if lane == Lane::Interactive || link.bulk_limit == BulkLimit::None {
             queue_transmit(&mut self.actions, id, link);
@@ -106,7 +117,11 @@ impl<T: Copy> LinkTable<T> {
     pub(crate) fn free_cells(&mut self, Attachment { link: id, slot }: Attachment, lane: Lane, cell_count: u64) {
         let Some(link) = self.links.get_mut(id) else { return };
         let Some(circuit) = get_circuit(&mut link.circuits, slot) else { return };
-        if let Some(urgency) = circuit.lanes[lane as usize].receiver.free_cells(&mut link.receiver, lane, cell_count) {
+        let (receiver, share) = (&mut circuit.lanes[lane as usize].receiver, &mut link.shares.entries[circuit.share]);
+        if lane != Lane::Interactive {
+            self.accounts.record_bulk_cells(share, cell_count as usize);
+        }
+        if let Some(urgency) = receiver.free_cells(&mut link.receiver, &mut share.credit, lane, cell_count) {
             link.queue_report(slot, lane, urgency);
             if urgency == Urgency::Immediate {
                 queue_transmit(&mut self.actions, id, link);
@@ -122,7 +137,7 @@ mod tests {
 
     #[test]
     fn teardowns_reach_many_clients_over_several_rounds_without_a_timer() {
-        let (mut table, now) = (LinkTable::<()>::new(None), Instant::ZERO + Duration::from_secs(1));
+        let (mut table, now) = (LinkTable::<()>::for_client(), Instant::ZERO + Duration::from_secs(1));
         let take_transmits = |table: &mut LinkTable<()>| {
             let actions = std::iter::from_fn(|| table.poll_action());
             actions
@@ -139,7 +154,7 @@ mod tests {
                 tuning: Tuning::default(),
             };
             let id = table.accept(now, peer, options, (0, 1));
-            table.accept_circuit(id, CircuitId(1), ()).unwrap()
+            table.accept_circuit(id, CircuitId(1), (), AccountId(0)).unwrap()
         };
         let attachments: Vec<_> = (0..100).map(accept_circuit).collect();
         table.handle_timeout(now);

@@ -1,6 +1,5 @@
 //! All links of one node or worker, and the actions that the driver owes them.
 
-mod bandwidth;
 mod circuits;
 mod timers;
 
@@ -9,19 +8,24 @@ use std::{collections::VecDeque, time::Duration};
 use slotmap::{Key, KeyData, SlotMap};
 use weir_directory::{Directory, Name, Role, VerifyingKey};
 
-use self::{bandwidth::BandwidthLimiter, timers::COARSE_TIMER_STEP};
+use self::timers::COARSE_TIMER_STEP;
 use super::{
-    BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, Peer, SocketState, WaitCounts, receive::Failure,
+    BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, Peer, SocketState, WaitCounts, accounts::Accounts,
+    receive::Failure,
 };
 use crate::{
     Instant,
+    allowance::InteractiveAllowance,
+    budget::Budget,
     node::CellSource,
     round_quota::RoundQuota,
     time::{TimerQueue, to_u32},
-    wire::{CloseReason, Frame, Gossip, Lane, Purpose, Reason, RecordWriter, Teardown, read_item},
+    wire::{CloseReason, Frame, Gossip, Purpose, Reason, RecordWriter, Teardown, read_item},
 };
 
 const BLOCKED_PING_INTERVAL: Duration = Duration::from_millis(5);
+/// For the incomplete gossip of all of an endpoint's links. One of them may take 7/16 of it.
+const ENDPOINT_GOSSIP_BUDGET: usize = 64 << 20;
 
 /// A connection for the driver to open. It must report the result with `handle_connected` or `handle_failure`.
 #[derive(Debug, Clone)]
@@ -94,12 +98,25 @@ pub struct LinkTable<T> {
     timers: TimerQueue<LinkId>,
     silence_suppressed_until: Instant,
     timers_handled_at: Instant,
-    bandwidth: Option<BandwidthLimiter>,
+    accounts: Accounts,
+    gossip_budget: Budget,
 }
 
 impl<T: Copy> LinkTable<T> {
+    pub fn for_client() -> Self {
+        Self::new(Accounts::new(None, None), Budget::new(ENDPOINT_GOSSIP_BUDGET))
+    }
+
+    pub fn for_connector() -> Self {
+        Self::new(Accounts::new(Some(InteractiveAllowance::default()), None), Budget::new(ENDPOINT_GOSSIP_BUDGET))
+    }
+
     /// `bandwidth_limit`, in bytes per second, covers the cells of all links together.
-    pub fn new(bandwidth_limit: Option<u64>) -> Self {
+    pub fn for_relay(budget: Budget, bandwidth_limit: Option<u64>) -> Self {
+        Self::new(Accounts::new(Some(InteractiveAllowance::for_directions(2)), bandwidth_limit), budget)
+    }
+
+    fn new(accounts: Accounts, gossip_budget: Budget) -> Self {
         Self {
             links: SlotMap::with_key(),
             actions: VecDeque::new(),
@@ -109,7 +126,8 @@ impl<T: Copy> LinkTable<T> {
             timers: TimerQueue::default(),
             silence_suppressed_until: Instant::ZERO,
             timers_handled_at: Instant::ZERO,
-            bandwidth: bandwidth_limit.map(BandwidthLimiter::new),
+            accounts,
+            gossip_budget,
         }
     }
 
@@ -191,15 +209,19 @@ impl<T: Copy> LinkTable<T> {
         self.events.pop_front()
     }
 
+    fn insert_link(&mut self, now: Instant, peer: Peer, dial: Option<Dial>, options: LinkOptions) -> LinkId {
+        self.links.insert_with_key(|id| Box::new(Link::new(now, id, peer, dial, options, &self.gossip_budget)))
+    }
+
     pub(crate) fn dial(&mut self, now: Instant, dial: Dial, options: LinkOptions) -> LinkId {
         let peer = Peer { name: dial.relay.clone(), role: Role::Relay, signed_credential: None };
-        let id = self.links.insert(Box::new(Link::new(now, peer, Some(dial.clone()), options)));
+        let id = self.insert_link(now, peer, Some(dial.clone()), options);
         self.actions.push_back(Action::Dial(id, Connection::Interactive, Box::new(dial)));
         id
     }
 
     pub(crate) fn accept(&mut self, now: Instant, peer: Peer, options: LinkOptions, worker: (u8, u8)) -> LinkId {
-        let id = self.links.insert(Box::new(Link::new(now, peer, None, options)));
+        let id = self.insert_link(now, peer, None, options);
         let (worker_index, worker_count) = worker;
         self.links[id].control.welcome = Some(Frame::Welcome { token: id.data().as_ffi(), worker_index, worker_count });
         self.handle_connected(now, id, Connection::Interactive);
@@ -219,7 +241,8 @@ impl<T: Copy> LinkTable<T> {
     }
 
     fn remove_link(&mut self, id: LinkId, reason: CloseReason, is_remote: bool) {
-        let Some(link) = self.links.remove(id) else { return };
+        let Some(mut link) = self.links.remove(id) else { return };
+        link.shares.clear(&mut self.accounts);
         self.actions.push_back(Action::Close(id, (!is_remote).then(|| Frame::Close(reason).encode_record())));
         self.events.push_back((id, LinkEvent::Closed { link, reason, is_remote }));
     }
@@ -232,6 +255,13 @@ impl<T: Copy> LinkTable<T> {
         self.timers.schedule(id, &mut link.queued_deadline, deadline);
         queue_transmit(&mut self.actions, id, link);
         Some(result)
+    }
+
+    /// Divides a client's memory among the `link_count` links that its identity has.
+    pub(crate) fn set_sibling_count(&mut self, id: LinkId, link_count: usize) {
+        if let Some(link) = self.links.get_mut(id) {
+            link.receiver.sibling_count = link_count as u32;
+        }
     }
 
     /// Returns whether the interval changed.
@@ -274,7 +304,8 @@ impl<T: Copy> LinkTable<T> {
         while !record.is_empty() {
             let link = self.links.get_mut(id)?;
             let could_receive = link.can_receive(Connection::Bulk);
-            match read_item(record).map_err(Failure::from).and_then(|item| link.handle_item(now, connection, item)) {
+            let item = read_item(record).map_err(Failure::from);
+            match item.and_then(|item| link.handle_item(now, connection, item, &mut self.accounts)) {
                 Ok(None) if !could_receive && link.can_receive(Connection::Bulk) => {
                     self.actions.push_back(Action::Receive(id));
                 }
@@ -289,7 +320,8 @@ impl<T: Copy> LinkTable<T> {
         let heartbeat_at = link.liveness.next_deadline().round_up(COARSE_TIMER_STEP);
         self.timers.schedule(id, &mut link.queued_deadline, heartbeat_at);
         // A frame may have brought credit or opened the congestion window.
-        let has_cells = link.schedulers.iter().any(|it| !it.is_empty()) || link.parked.iter().any(|it| !it.is_empty());
+        let has_cells =
+            link.shares.schedulers.iter().any(|it| !it.is_empty()) || link.parked.iter().any(|it| !it.is_empty());
         if link.has_urgent_output() || (has_cells && connection == Connection::Interactive) {
             queue_transmit(&mut self.actions, id, link);
         }
@@ -307,20 +339,16 @@ impl<T: Copy> LinkTable<T> {
     ) -> usize {
         let Some(link) = self.links.get_mut(id).filter(|link| link.is_connected) else { return 0 };
         let mut writer = RecordWriter::new(buffer);
-        let allowance = self.bandwidth.as_mut().map_or(usize::MAX, |limiter| limiter.get_allowance(now, id));
-        let cell_count = link.write_record(now, connection, &mut writer, allowance, source);
-        if let Some(limiter) = &mut self.bandwidth {
-            limiter.record_cells(id, cell_count, !link.schedulers[Lane::Bulk as usize].is_empty());
+        link.write_record(now, connection, &mut writer, &mut self.accounts, source);
+        if link.bulk_limit == BulkLimit::Pacing {
+            // A retry time in the past is a ping that waits for room on the interactive connection.
+            let retry_at = link.rate.get_retry_time();
+            let deadline = if retry_at > now { retry_at } else { now + BLOCKED_PING_INTERVAL };
+            self.timers.schedule(id, &mut link.queued_deadline, deadline);
         }
-        match link.bulk_limit {
-            BulkLimit::Pacing => {
-                // A retry time in the past is a ping that waits for room on the interactive connection.
-                let retry_at = link.rate.get_retry_time();
-                let deadline = if retry_at > now { retry_at } else { now + BLOCKED_PING_INTERVAL };
-                self.timers.schedule(id, &mut link.queued_deadline, deadline);
-            }
-            BulkLimit::Bandwidth => self.bandwidth.iter_mut().for_each(|limiter| limiter.enqueue_link(now, id)),
-            _ => {}
+        // A share may have moved to the lane of the other connection, or of this one after that lane was served.
+        if std::mem::take(&mut link.shares.has_changed_lane) {
+            queue_transmit(&mut self.actions, id, link);
         }
         start_bulk_dial(&mut self.actions, now, id, link);
         writer.len()

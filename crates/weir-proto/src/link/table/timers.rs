@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use super::{BandwidthLimiter, LinkEvent, LinkTable, queue_transmit};
+use super::{LinkEvent, LinkTable, queue_transmit};
 use crate::{
     Instant,
     link::{BulkLimit, Link, LinkId},
-    wire::{CloseReason, Lane},
+    wire::CloseReason,
 };
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ impl<T: Copy> LinkTable<T> {
         if !self.pending_teardowns.is_empty() {
             return Instant::ZERO;
         }
-        self.timers.next_deadline().min(self.bandwidth.as_ref().map_or(Instant::NEVER, BandwidthLimiter::next_deadline))
+        self.timers.next_deadline().min(self.accounts.next_deadline())
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Instant) {
@@ -51,13 +51,11 @@ impl<T: Copy> LinkTable<T> {
     }
 
     fn grant_bandwidth(&mut self, now: Instant) {
-        let Some(limiter) = &mut self.bandwidth else { return };
-        let count_circuits = |link: &Link<T>| link.schedulers[Lane::Bulk as usize].len();
-        while let Some(id) = limiter.grant_turn(now, |id| self.links.get(id).map_or(0, |link| count_circuits(link))) {
-            if let Some(link) = self.links.get_mut(id) {
-                queue_transmit(&mut self.actions, id, link);
-            }
-        }
+        self.accounts.grant_turns(now, |id, share, cell_count| {
+            let Some(link) = self.links.get_mut(id) else { return false };
+            queue_transmit(&mut self.actions, id, link);
+            link.shares.grant_cells(share, cell_count)
+        });
     }
 
     fn handle_link_timeout(&mut self, now: Instant, id: LinkId) {
@@ -117,7 +115,7 @@ mod tests {
 
     #[test]
     fn silence_is_detected_after_a_stall_while_the_link_is_in_use() {
-        let mut table = LinkTable::<()>::new(None);
+        let mut table = LinkTable::<()>::for_client();
         let peer = Peer { name: "peer".parse().unwrap(), role: Role::Relay, signed_credential: None };
         let options = LinkOptions {
             credit: CreditPolicy::for_endpoint(),

@@ -3,7 +3,8 @@
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use weir_directory::{AdmissionError, Name};
 use weir_proto::wire::{
-    BODY_SIZE, BodyWriter, CircuitId, CloseReason, Frame, Gossip, Lane, Message, Notice, Outcome, Reason, Teardown,
+    AccountId, BODY_SIZE, BodyWriter, CircuitId, CloseReason, Frame, Gossip, Lane, Message, Notice, Outcome, Reason,
+    Teardown,
 };
 
 /// Mostly small, so that it often names a circuit, stream or offset that exists.
@@ -67,12 +68,18 @@ pub fn draw_frame(rng: &mut StdRng) -> Vec<u8> {
         1 => Frame::Close(CloseReason::Unavailable { retry_after_ms: first as u32 }),
         2 => Frame::Ping { sent_at: first, heartbeat_ms: second as u32 },
         3 => Frame::Pong { sent_at: first, received_at: second, bulk_connection_bytes: third },
-        4 => Frame::LinkCredit { limit: first, initial_window: second as u32 },
+        4 => Frame::LinkCredit { limit: first, initial_window: second as u32, account_window: first as u32 },
         5 => Frame::Reclaim { keep: first as u32 },
         6 => Frame::Returned { total: first },
-        7 => Frame::Credit { circuit, lane, freed: first, limit: second },
+        7 => Frame::Credit { circuit, lane, freed: first, limit: second, part_count: first as u32 },
         8 => Frame::Blocked(flag.then_some((circuit, lane))),
-        9 => Frame::Create { circuit, hop_index: first as u8, is_urgent: flag, handshake: &bytes },
+        9 => Frame::Create {
+            circuit,
+            hop_index: first as u8,
+            is_urgent: flag,
+            handshake: &bytes,
+            account: AccountId(second),
+        },
         10 => Frame::Created { circuit, handshake: &bytes },
         11 => Frame::Destroy { teardown, circuits: vec![circuit; second as usize % 3] },
         12 => Frame::Notice { circuit, notice: Notice::ClientSilent },

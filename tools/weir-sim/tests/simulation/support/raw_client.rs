@@ -8,8 +8,8 @@ use weir_proto::{
     handshake::{CONNECTOR_HOP_INDEX, Initiator, StaticKey},
     onion::{self, Layer},
     wire::{
-        CELL_SIZE, CircuitId, CloseReason, Frame, Hello, Introduction, Item, Lane, Message, Purpose, Reason, RunHeader,
-        get_body, get_body_mut, read_item, read_message,
+        AccountId, CELL_SIZE, CircuitId, CloseReason, Frame, Hello, Introduction, Item, Lane, Message, Purpose, Reason,
+        RunHeader, get_body, get_body_mut, read_item, read_message,
     },
 };
 use weir_sim::{HostId, Simulation, SocketId};
@@ -43,7 +43,10 @@ impl RawClient {
         simulation.write_raw_record(socket, Hello { signed_credential, purpose }.encode());
         let (circuits, rng) = (BTreeMap::new(), StdRng::seed_from_u64(0));
         let mut client = Self { socket, identity, close_reason: None, cell_count: 0, circuits, rng };
-        client.send_frame(simulation, &Frame::LinkCredit { limit: u64::MAX, initial_window: u32::MAX });
+        client.send_frame(
+            simulation,
+            &Frame::LinkCredit { limit: u64::MAX, initial_window: u32::MAX, account_window: u32::MAX },
+        );
         client.await_replies(simulation);
         client
     }
@@ -137,7 +140,10 @@ impl RawClient {
             let (initiator, handshake) = Initiator::start(hop_index, &static_key, &key, payload, &mut self.rng)?;
             let (handshake, is_urgent, next_hop) = (handshake.as_slice(), true, name.parse().unwrap());
             if index == 0 {
-                self.send_frame(simulation, &Frame::Create { circuit: id, hop_index, is_urgent, handshake });
+                self.send_frame(
+                    simulation,
+                    &Frame::Create { circuit: id, hop_index, is_urgent, handshake, account: AccountId(0) },
+                );
                 self.await_replies(simulation);
             } else {
                 self.send_message(simulation, id, index - 1, &Message::Extend { next_hop, is_urgent, handshake });

@@ -91,7 +91,10 @@ impl ScriptedPath {
                 self.client.links().handle_connected(self.now, link, connection);
                 self.link = Some((link, dial.relay));
                 self.replies.push_back(Frame::Welcome { token: 0, worker_index: 0, worker_count: 1 }.encode_record());
-                self.replies.push_back(Frame::LinkCredit { limit: 1 << 20, initial_window: 1 << 20 }.encode_record());
+                self.replies.push_back(
+                    Frame::LinkCredit { limit: 1 << 20, initial_window: 1 << 20, account_window: u32::MAX }
+                        .encode_record(),
+                );
             }
             Action::Transmit(link) => {
                 let mut buffer = vec![0; MAX_RECORD_SIZE];

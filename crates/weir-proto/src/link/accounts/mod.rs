@@ -1,0 +1,131 @@
+//! Accounts: the unit among which a node divides memory, priority and bandwidth.
+//!
+//! All circuits of one client carry the same [`AccountId`], so that opening more of them gains it nothing. An
+//! [`Account`] is what a worker keeps for all its links, and a [`Share`] what one link keeps.
+//! `journal/identity-shares.md` has the reasons.
+
+mod bandwidth;
+mod shares;
+
+use slotmap::SlotMap;
+
+use self::bandwidth::{BandwidthLimiter, BandwidthState};
+pub(super) use self::shares::{Share, ShareKey, Shares};
+use super::LinkId;
+use crate::{Instant, allowance::InteractiveAllowance, wire::AccountId};
+
+slotmap::new_key_type! {
+    pub(super) struct AccountKey;
+}
+
+#[derive(Debug)]
+struct Account {
+    id: AccountId,
+    /// The links on which it has circuits.
+    link_count: u32,
+    /// `None` at a client, which has only its own traffic.
+    allowance: Option<InteractiveAllowance>,
+    bandwidth: BandwidthState,
+}
+
+/// The accounts that have circuits at one node or worker.
+#[derive(Debug)]
+pub(super) struct Accounts {
+    accounts: SlotMap<AccountKey, Account>,
+    keys_by_id: foldhash::HashMap<AccountId, AccountKey>,
+    initial_allowance: Option<InteractiveAllowance>,
+    limiter: Option<BandwidthLimiter>,
+}
+
+impl Accounts {
+    pub fn new(initial_allowance: Option<InteractiveAllowance>, bandwidth_limit: Option<u64>) -> Self {
+        let (accounts, keys_by_id) = Default::default();
+        Self { accounts, keys_by_id, initial_allowance, limiter: bandwidth_limit.map(BandwidthLimiter::new) }
+    }
+
+    fn add_link(&mut self, id: AccountId) -> AccountKey {
+        let key = *self.keys_by_id.entry(id).or_insert_with(|| {
+            let allowance = self.initial_allowance.clone();
+            self.accounts.insert(Account { id, link_count: 0, allowance, bandwidth: BandwidthState::default() })
+        });
+        self.accounts[key].link_count += 1;
+        key
+    }
+
+    fn remove_link(&mut self, share: &mut Share) {
+        self.return_grant(share);
+        let account = &mut self.accounts[share.account];
+        account.link_count -= 1;
+        if account.link_count == 0 {
+            self.keys_by_id.remove(&account.id);
+            self.accounts.remove(share.account);
+        }
+    }
+
+    /// Returns into how many parts the account's memory is divided. A circuit has two links, one for each direction.
+    pub fn count_window_parts(&self, share: &Share) -> u32 {
+        self.accounts[share.account].link_count.div_ceil(2)
+    }
+
+    /// Returns how many interactive cells the account may send ahead of all bulk cells.
+    pub fn count_priority_cells(&mut self, now: Instant, share: &Share) -> usize {
+        let Account { allowance, bandwidth, .. } = &mut self.accounts[share.account];
+        let limiter_count = self.limiter.as_mut().map_or(usize::MAX, |it| it.count_priority_cells(now, bandwidth));
+        allowance.as_mut().map_or(usize::MAX, |allowance| allowance.count_cells(now)).min(limiter_count)
+    }
+
+    pub fn spend_priority_cells(&mut self, now: Instant, share: &Share, cell_count: usize) {
+        let account = &mut self.accounts[share.account];
+        if let Some(allowance) = &mut account.allowance {
+            allowance.spend_cells(now, cell_count);
+        }
+        if let Some(limiter) = &mut self.limiter {
+            limiter.spend_priority_cells(&mut account.bandwidth, cell_count);
+        }
+    }
+
+    /// Bulk cells of the account have passed this node.
+    pub fn record_bulk_cells(&mut self, share: &Share, cell_count: usize) {
+        if let Some(allowance) = &mut self.accounts[share.account].allowance {
+            allowance.record_bulk_cells(cell_count);
+        }
+    }
+
+    /// Returns how many cells without priority the bandwidth limit lets `share` send.
+    pub fn count_bandwidth_cells(&mut self, now: Instant, share: &Share) -> usize {
+        self.limiter.as_mut().map_or(usize::MAX, |limiter| share.granted_count + limiter.count_spare_cells(now))
+    }
+
+    pub fn spend_bandwidth_cells(&mut self, share: &mut Share, cell_count: usize) {
+        if let Some(limiter) = &mut self.limiter {
+            let granted_count = cell_count.min(share.granted_count);
+            share.granted_count -= granted_count;
+            limiter.spend_cells(cell_count - granted_count);
+        }
+    }
+
+    /// For a share that has nothing left to send.
+    pub fn return_grant(&mut self, share: &mut Share) {
+        if let Some(limiter) = &mut self.limiter {
+            limiter.refund_cells(std::mem::take(&mut share.granted_count));
+        }
+    }
+
+    /// Queues `share` for a turn at the bandwidth limit.
+    pub fn request_grant(&mut self, now: Instant, share: &Share, recipient: (LinkId, ShareKey)) {
+        if let Some(limiter) = &mut self.limiter {
+            limiter.enqueue_share(now, share.account, &mut self.accounts[share.account].bandwidth, recipient);
+        }
+    }
+
+    /// Calls `grant_cells` for each share whose turn has come. It returns whether the share still exists.
+    pub fn grant_turns(&mut self, now: Instant, grant_cells: impl FnMut(LinkId, ShareKey, usize) -> bool) {
+        if let Some(limiter) = &mut self.limiter {
+            limiter.grant_turns(now, &mut self.accounts, grant_cells);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Instant {
+        self.limiter.as_ref().map_or(Instant::NEVER, BandwidthLimiter::next_deadline)
+    }
+}

@@ -1,0 +1,128 @@
+//! One link's accounts. A lane's turn goes to an account first, and then to one of its circuits.
+
+use slotmap::SlotMap;
+
+use super::{AccountKey, Accounts};
+use crate::{
+    link::{Slot, credit::ShareCredit},
+    scheduler::Scheduler,
+    wire::{AccountId, Lane},
+};
+
+const LANE_COUNT: usize = Lane::ALL.len();
+
+slotmap::new_key_type! {
+    pub(in crate::link) struct ShareKey;
+}
+
+/// One account's state on one link. It exists while the account has a circuit there.
+#[derive(Debug)]
+pub(in crate::link) struct Share {
+    pub(super) account: AccountKey,
+    id: AccountId,
+    pub credit: ShareCredit,
+    /// The account's circuits that may have cells, by lane.
+    pub circuits: [Scheduler<Slot>; LANE_COUNT],
+    /// Whether the share is in each of the link's schedulers.
+    pub is_scheduled: [bool; LANE_COUNT],
+    /// Interactive cells wait beyond the allowance, and the account's next bulk turn is to pay for them.
+    pub is_demoted: bool,
+    /// The last bulk turn did so. Bulk cells get the next one.
+    pub has_just_prepaid: bool,
+    pub is_awaiting_grant: bool,
+    /// Interactive cells that bulk turns have paid for.
+    pub prepaid_count: u32,
+    /// Interactive cells that went ahead of others' bulk cells, which bulk turns have yet to pay for.
+    pub debt_count: u32,
+    /// Cells sent, less a burst for each housekeeping that found the bulk lanes empty.
+    pub recent_cell_count: u32,
+    /// Cells that the bandwidth limit has granted.
+    pub granted_count: usize,
+}
+
+#[derive(Debug, Default)]
+pub(in crate::link) struct Shares {
+    /// Boxed because most links have one, and the table starts with room for four.
+    pub entries: SlotMap<ShareKey, Box<Share>>,
+    keys_by_id: foldhash::HashMap<AccountId, ShareKey>,
+    /// By lane. Keys of removed shares are dropped when their turn comes.
+    pub schedulers: [Scheduler<ShareKey>; LANE_COUNT],
+    /// A share has been demoted or has prepaid, so the link must be asked for records again.
+    pub has_changed_lane: bool,
+}
+
+impl Shares {
+    pub fn add_circuit(&mut self, accounts: &mut Accounts, id: AccountId) -> ShareKey {
+        let key = *self.keys_by_id.entry(id).or_insert_with(|| {
+            self.entries.insert(Box::new(Share {
+                account: accounts.add_link(id),
+                id,
+                credit: ShareCredit::default(),
+                circuits: Default::default(),
+                is_scheduled: Default::default(),
+                is_demoted: false,
+                has_just_prepaid: false,
+                is_awaiting_grant: false,
+                prepaid_count: 0,
+                debt_count: 0,
+                recent_cell_count: 0,
+                granted_count: 0,
+            }))
+        });
+        self.entries[key].credit.circuit_count += 1;
+        key
+    }
+
+    pub fn remove_circuit(&mut self, accounts: &mut Accounts, key: ShareKey) {
+        let share = &mut self.entries[key];
+        share.credit.circuit_count -= 1;
+        if share.credit.circuit_count == 0 {
+            accounts.remove_link(share);
+            self.keys_by_id.remove(&share.id);
+            self.entries.remove(key);
+        }
+    }
+
+    /// For a link that has closed.
+    pub fn clear(&mut self, accounts: &mut Accounts) {
+        std::mem::take(self).entries.values_mut().for_each(|share| accounts.remove_link(share));
+    }
+
+    /// Queues a circuit's lane. `is_sparse` is false for one that was waiting for credit, and so was not idle.
+    pub fn schedule_circuit(&mut self, key: ShareKey, lane: Lane, slot: Slot, is_sparse: bool) {
+        let circuits = &mut self.entries[key].circuits[lane as usize];
+        if is_sparse {
+            circuits.push_sparse(slot)
+        } else {
+            circuits.push_backlogged(slot)
+        }
+        self.schedule_share(key, lane, is_sparse);
+    }
+
+    pub fn schedule_share(&mut self, key: ShareKey, lane: Lane, is_sparse: bool) {
+        let (share, scheduler) = (&mut self.entries[key], &mut self.schedulers[lane as usize]);
+        let is_blocked = lane != Lane::Interactive && share.is_awaiting_grant;
+        if !is_blocked && !std::mem::replace(&mut share.is_scheduled[lane as usize], true) {
+            if is_sparse { scheduler.push_sparse(key) } else { scheduler.push_backlogged(key) }
+        }
+    }
+
+    /// Hands a turn at the bandwidth limit to a share. Returns whether it still exists.
+    pub fn grant_cells(&mut self, key: ShareKey, cell_count: usize) -> bool {
+        let Some(share) = self.entries.get_mut(key) else { return false };
+        (share.is_awaiting_grant, share.granted_count) = (false, share.granted_count + cell_count);
+        self.schedule_share(key, Lane::Bulk, false);
+        true
+    }
+
+    /// Drops the keys of removed shares and circuits, so that they cannot pile up while the link is blocked.
+    pub fn remove_stale_keys(&mut self, is_live: impl Fn(&Slot) -> bool) {
+        for scheduler in self.schedulers.iter_mut().filter(|scheduler| scheduler.len() > self.entries.len()) {
+            scheduler.retain(|&key| self.entries.contains_key(key));
+        }
+        for share in self.entries.values_mut() {
+            let circuit_count = share.credit.circuit_count as usize;
+            share.circuits.iter_mut().filter(|it| it.len() > circuit_count).for_each(|it| it.retain(&is_live));
+        }
+    }
+}
