@@ -2,9 +2,12 @@
 
 use std::{collections::BTreeMap, task::Context, time::Duration};
 
-use prometheus_client::registry::Registry;
+use prometheus_client::{
+    metrics::{family::Family, gauge::Gauge},
+    registry::Registry,
+};
 use tokio::task::{AbortHandle, JoinSet};
-use weir_directory::{AdmissionError, DirectoryError, Name, Role, StateDirectory, Update};
+use weir_directory::{AdmissionError, DirectoryError, Name, Role, ServiceHealth, StateDirectory, Update};
 use weir_proto::{
     Instant,
     connector::ConnectorConfig,
@@ -26,6 +29,8 @@ use crate::{
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(300);
 const MEASUREMENT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+type ServiceGauges = Family<[(&'static str, String); 1], Gauge>;
 
 pub struct ConnectorOptions {
     pub state_directory: StateDirectory,
@@ -59,7 +64,8 @@ impl Connector {
         let endpoint = Endpoint::new(node, clock, state, dialer, socket_thread_count);
         let mut worker = ConnectorWorker {
             endpoint,
-            targets: Targets::default(),
+            targets: Targets::new().map_err(StartError::Thread)?,
+            is_audit_log_blocked: || false,
             measured_at: Instant::ZERO,
             measurement: None,
             heap_trimmer: HeapTrimmer::default(),
@@ -84,6 +90,11 @@ impl Connector {
         self.handle.send(|worker| worker.set_targets(targets));
     }
 
+    /// Asks `is_blocked` about once a second, and refuses new streams while it says that they could not be logged.
+    pub fn watch_audit_log(&self, is_blocked: fn() -> bool) {
+        self.handle.send(move |worker| worker.is_audit_log_blocked = is_blocked);
+    }
+
     pub async fn collect_metrics(&self) -> Registry {
         let control_plane = self.control_plane.clone();
         let collect = move |worker: &mut ConnectorWorker| {
@@ -101,9 +112,21 @@ impl Connector {
             let is_synchronized =
                 node.is_synchronized() && control_plane.is_member(!node.get_attached_relays().is_empty());
             metrics.add_gauge("synchronized", "1 while the directory is known to be current", is_synchronized);
+            metrics.add_gauge("accepting_streams", "0 while draining or unable to log", node.is_accepting_streams());
+            let (healthy, configured) = (ServiceGauges::default(), ServiceGauges::default());
+            for (service, health) in node.list_service_health() {
+                let label = [("service", service.to_string())];
+                configured.get_or_create(&label).set((health != ServiceHealth::NotConfigured).into());
+                if let ServiceHealth::Healthy | ServiceHealth::Down = health {
+                    healthy.get_or_create(&label).set((health == ServiceHealth::Healthy).into());
+                }
+            }
             let directory = node.directory().cloned();
             worker.endpoint.add_metrics(&mut metrics, directory.as_deref());
-            metrics.into_registry()
+            let mut registry = metrics.into_registry();
+            registry.register("service_healthy", "1 if the last connection or probe succeeded", healthy);
+            registry.register("service_configured", "1 if the connector has a target for the service", configured);
+            registry
         };
         self.handle.call(collect).await.unwrap_or_default()
     }
@@ -126,6 +149,7 @@ impl Connector {
 struct ConnectorWorker {
     endpoint: Endpoint<weir_proto::connector::Connector>,
     targets: Targets,
+    is_audit_log_blocked: fn() -> bool,
     measured_at: Instant,
     measurement: Option<AbortHandle>,
     heap_trimmer: HeapTrimmer,
@@ -208,7 +232,8 @@ impl Worker for ConnectorWorker {
         if let Some(CloseReason::Refused(AdmissionError::Expired | AdmissionError::RetiredKey)) = node.take_refusal() {
             state.renew_now.notify_one();
         }
-        self.targets.run_health_checks(node, clock.now());
+        node.set_audit_log_blocked((self.is_audit_log_blocked)());
+        self.targets.update_health(node);
         self.measure_regions_if_due();
     }
 }

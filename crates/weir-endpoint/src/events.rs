@@ -14,6 +14,8 @@ use weir_proto::endpoint::{ReportKind, StreamReport};
 /// A subscriber that falls this far behind is disconnected, so that it cannot miss events unknowingly.
 const SUBSCRIBER_CAPACITY: usize = 1 << 16;
 const HISTORY_LENGTH: usize = 64;
+/// The `tracing` target of the lines that a log must not drop: a connector's record of each stream's start and end.
+pub const AUDIT_LOG_TARGET: &str = "weir::audit";
 
 /// The addresses of an application's socket, as this endpoint sees them.
 #[derive(Debug, Clone, Copy)]
@@ -79,20 +81,32 @@ impl Reporter {
         if is_routine && !self.is_auditing {
             return;
         }
-        tracing::info!(
-            event = report.kind.event_name(),
-            stream_id = %report.stream_id,
-            service = report.service.as_str(),
-            peer = report.peer.as_ref().map(Name::as_str),
-            reason = report.cause.as_ref().map(|cause| cause.reason.code()),
-            detail = report.cause.as_ref().map(display),
-            sent_offset = report.sent_offset,
-            confirmed_offset = report.confirmed_offset,
-            received_offset = report.received_offset,
-            age_ms = report.age.as_millis() as u64,
-            local_address = addresses.map(|addresses| display(addresses.local)),
-            peer_address = addresses.map(|addresses| display(addresses.peer)),
-        );
+        // A target must be a constant.
+        macro_rules! log_report {
+            ($target:expr) => {
+                tracing::info!(
+                    target: $target,
+                    event = report.kind.event_name(),
+                    stream_id = %report.stream_id,
+                    service = report.service.as_str(),
+                    peer = report.peer.as_ref().map(Name::as_str),
+                    reason = report.cause.as_ref().map(|cause| cause.reason.code()),
+                    detail = report.cause.as_ref().map(display),
+                    sent_offset = report.sent_offset,
+                    confirmed_offset = report.confirmed_offset,
+                    received_offset = report.received_offset,
+                    age_ms = report.age.as_millis() as u64,
+                    local_address = addresses.map(|addresses| display(addresses.local)),
+                    peer_address = addresses.map(|addresses| display(addresses.peer)),
+                )
+            };
+        }
+        // One stream can have any number of breaks, so refusing new streams would not bound their lines.
+        if self.is_auditing && !matches!(report.kind, ReportKind::Interrupted | ReportKind::Resumed) {
+            log_report!(AUDIT_LOG_TARGET);
+        } else {
+            log_report!(module_path!());
+        }
         if !self.is_auditing {
             let event = Event::from(report);
             self.subscribers.retain(|subscriber| subscriber.try_send(event.clone()).is_ok());

@@ -16,6 +16,7 @@
 //! # }
 //! ```
 
+mod background;
 mod client;
 mod connector;
 mod endpoint;
@@ -25,9 +26,10 @@ mod regions;
 mod stream;
 mod targets;
 
+pub use background::BackgroundRuntime;
 pub use client::{AttachError, AttachRequest, Attached, Client, ClientOptions, ClientStatus};
 pub use connector::{Connector, ConnectorOptions};
-pub use events::Event;
+pub use events::{AUDIT_LOG_TARGET, Event};
 pub use pump::{InputFilter, Verdict, get_default_socket_thread_count};
 pub use stream::{Stream, StreamError};
 pub use targets::Target;

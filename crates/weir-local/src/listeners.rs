@@ -8,14 +8,15 @@ use tokio::{
     task::JoinSet,
 };
 use weir_directory::{Name, StateDirectory};
-use weir_endpoint::Client;
+use weir_endpoint::{BackgroundRuntime, Client};
+use weir_transport::local_socket;
 
 use crate::{
     LocalConfig,
     browser::HostPolicy,
     control::{ControlFile, ControlServer, Publication},
     gateway::{Gateway, Tunnel},
-    http::{ProxyRuntime, proxy},
+    http::proxy,
     socks,
     target::Target,
 };
@@ -48,7 +49,8 @@ pub struct ListenAddresses {
 
 enum Interface {
     Socks,
-    Http(ProxyRuntime),
+    /// Plain requests are parsed and copied on their own thread, which leaves the client's to the cells.
+    Http(BackgroundRuntime),
     Control(Publication),
     Forward(Name),
 }
@@ -84,7 +86,7 @@ impl Listeners {
         };
         addresses.socks = config.socks.map(|address| add_listener("socks", Interface::Socks, address)).transpose()?;
         if let Some(address) = config.http {
-            let runtime = ProxyRuntime::start().map_err(BindError::Thread)?;
+            let runtime = BackgroundRuntime::start("http-proxy").map_err(BindError::Thread)?;
             let handle = runtime.handle().clone();
             // The listener registers with the runtime that is current when it is bound.
             let _context = handle.enter();
@@ -136,7 +138,7 @@ pub(crate) fn bind_address(address: SocketAddr) -> io::Result<(TcpListener, Sock
     // On Windows the option would let another process share the port.
     socket.set_reuseaddr(cfg!(unix))?;
     // Before `listen`, so there is no moment at which killing this process sends a FIN.
-    weir_transport::local_socket::configure_socket((&socket).into())?;
+    local_socket::configure_socket((&socket).into())?;
     socket.bind(address)?;
     let listener = socket.listen(BACKLOG)?;
     let address = listener.local_addr()?;
@@ -157,9 +159,16 @@ where
         };
         match accepted {
             Ok((socket, _)) => {
-                is_failing = false;
+                let is_reserved = local_socket::is_descriptor_reserved((&socket).into());
                 if socket.set_zero_linger().and_then(|()| socket.set_nodelay(true)).is_ok() {
                     connections.spawn(serve_connection(socket));
+                }
+                if !std::mem::replace(&mut is_failing, is_reserved) && is_reserved {
+                    tracing::warn!(event = "accept_failed", error = "the last descriptors are kept for links");
+                }
+                // Further connections wait in the backlog.
+                while is_reserved && !has_spare_descriptor() {
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 }
             }
             Err(error) if matches!(error.kind(), io::ErrorKind::ConnectionAborted | io::ErrorKind::ConnectionReset) => {
@@ -173,6 +182,10 @@ where
             }
         }
     }
+}
+
+fn has_spare_descriptor() -> bool {
+    TcpSocket::new_v4().is_ok_and(|socket| !local_socket::is_descriptor_reserved((&socket).into()))
 }
 
 async fn serve_forward(gateway: Gateway, service: Name, socket: TcpStream) {

@@ -50,7 +50,7 @@ impl From<Reason> for ReplyCode {
             Reason::Denied | Reason::Refused(_) => Self::NotAllowed,
             Reason::SiteOffline | Reason::NetworkUnavailable => Self::NetworkUnreachable,
             Reason::UnknownService => Self::HostUnreachable,
-            Reason::ServiceDown => Self::ConnectionRefused,
+            Reason::ServiceDown | Reason::ServiceNotConfigured => Self::ConnectionRefused,
             Reason::Timeout => Self::TtlExpired,
             _ => Self::GeneralFailure,
         }

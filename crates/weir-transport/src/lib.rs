@@ -15,7 +15,9 @@ mod socket;
 mod tls;
 mod websocket;
 
-pub use dialer::{ConfigError, DialError, Dialer, DialerConfig, Interception, Mode, ModeSetting};
+pub use dialer::{
+    Address, Answer, ConfigError, DialError, Dialer, DialerConfig, Interception, Mode, ModeSetting, Resolver,
+};
 pub use listener::{
     HandshakePermit, Incoming, ListenError, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes,
 };

@@ -22,6 +22,34 @@ pub fn configure_socket(socket: SockRef<'_>) -> io::Result<()> {
     socket.set_out_of_band_inline(true)
 }
 
+/// Whether `socket` has one of the highest descriptors, which are kept for links, so that streams cannot leave an
+/// endpoint unable to replace a relay. The kernel gives out the lowest free number, so all below are then in use.
+pub fn is_descriptor_reserved(socket: SockRef<'_>) -> bool {
+    #[cfg(unix)]
+    {
+        const MAX_RESERVED_COUNT: u64 = 256;
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&*socket) as u64;
+        platform::get_descriptor_limit().is_ok_and(|limit| descriptor >= limit - (limit / 4).min(MAX_RESERVED_COUNT))
+    }
+    #[cfg(not(unix))]
+    {
+        let _ = socket;
+        false
+    }
+}
+
+/// Makes a `connect` hold back its last ACK for up to 200 ms, so that a reset within that time ends the connection
+/// before the service can accept it. Only Linux can.
+pub fn defer_handshake_ack(socket: SockRef<'_>) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    return socket.set_tcp_quickack(false);
+    #[cfg(not(target_os = "linux"))]
+    {
+        let _ = socket;
+        Ok(())
+    }
+}
+
 /// Tokio's `poll_read` takes a short read for an empty socket and waits for new data, but a read also stops at the
 /// urgent mark. This waits only after the kernel has said that the socket is empty.
 pub fn poll_read(socket: &TcpStream, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {

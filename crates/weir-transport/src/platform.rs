@@ -158,6 +158,12 @@ pub fn raise_descriptor_limit() -> io::Result<u64> {
     Ok(u64::MAX)
 }
 
+/// Returns the soft limit on file descriptors.
+#[cfg(unix)]
+pub fn get_descriptor_limit() -> io::Result<u64> {
+    unix::get_descriptor_limits().map(|limit| limit.rlim_cur as _)
+}
+
 /// Sizes the kernel's table for `descriptor_count` descriptors, up to 32,768. Linux doubles it on demand, which in a
 /// process with threads blocks the caller for an RCU grace period of 10 to 40 ms.
 pub fn reserve_descriptor_table(descriptor_count: u64) {
@@ -321,12 +327,16 @@ mod unix {
         check_status(unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, length) })
     }
 
+    pub fn get_descriptor_limits() -> io::Result<libc::rlimit> {
+        let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+        // SAFETY: `limit` is valid for writes.
+        check_status(unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &raw mut limit) }).map(|()| limit)
+    }
+
     pub fn raise_descriptor_limit() -> io::Result<u64> {
         // macOS reports an infinite hard limit, but may reject a soft limit above OPEN_MAX.
         const OPEN_MAX: libc::rlim_t = 10_240;
-        let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-        // SAFETY: `limit` is valid for writes.
-        check_status(unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &raw mut limit) })?;
+        let limit = get_descriptor_limits()?;
         let is_accepted = |soft_limit: &libc::rlim_t| {
             let raised = libc::rlimit { rlim_cur: *soft_limit, ..limit };
             // SAFETY: `raised` is valid for reads.

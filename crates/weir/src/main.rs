@@ -65,9 +65,7 @@ fn main() -> ExitCode {
     logging::install_panic_hook();
     let exit_code = run_command(CommandLine::parse()).unwrap_or_else(|error| {
         tracing::error!(event = "failed", error = format!("{error:#}"));
-        logging::flush();
-        _ = writeln!(io::stderr(), "error: {error:#}");
-        ExitCode::FAILURE
+        logging::exit_with_error(1, || _ = writeln!(io::stderr(), "error: {error:#}"))
     });
     logging::flush();
     exit_code

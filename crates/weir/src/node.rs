@@ -3,7 +3,10 @@
 use std::{convert::Infallible, future::pending, pin::pin};
 
 use anyhow::{Context, Result, bail};
-use prometheus_client::registry::Registry;
+use prometheus_client::{
+    encoding::text::{encode, encode_registry},
+    registry::Registry,
+};
 use tokio::net::TcpListener;
 use weir_endpoint::{Client, ClientOptions, Connector, ConnectorOptions};
 
@@ -44,6 +47,7 @@ pub async fn run_connector(config: Config) -> Result<()> {
         socket_thread_count: config.connector.socket_threads,
     })
     .await?;
+    connector.watch_audit_log(logging::is_audit_blocked);
     let reload_services = async {
         loop {
             reload_signal.receive().await;
@@ -124,7 +128,8 @@ impl Process {
     ) -> Result<()> {
         let encode_metrics = async || {
             let mut text = String::new();
-            prometheus_client::encoding::text::encode(&mut text, collect_metrics().await.borrow())
+            encode_registry(&mut text, collect_metrics().await.borrow())
+                .and_then(|()| encode(&mut text, &logging::collect_metrics()))
                 .expect("writing to a String cannot fail");
             text
         };

@@ -5,6 +5,7 @@ mod support;
 mod interfaces {
     mod bursts;
     mod commands;
+    mod connector_state;
     mod doctor;
     mod fixture;
     mod guards;

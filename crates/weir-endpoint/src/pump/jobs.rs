@@ -4,7 +4,6 @@
 //! the runtime's blocking threads, which exist only while there is work. See `journal/stream-opens.md`.
 
 use std::{
-    io,
     pin::Pin,
     task::{Context, Poll, Waker},
 };
@@ -18,13 +17,14 @@ use super::{
     ApplicationSocket,
     transfer::{Connection, Plan, Transfer},
 };
+use crate::targets::ConnectError;
 
 /// Waking a thread and being woken by it costs about as much as this many jobs, so fewer run on the event loop.
 const MIN_BATCH_LENGTH: usize = 4;
 /// Bounds the copies of data that a thread holds, and how long the first job's result waits for the last.
 const MAX_BATCH_LENGTH: usize = 32;
 
-pub(crate) type ConnectFuture = Pin<Box<dyn Future<Output = io::Result<ApplicationSocket>> + Send>>;
+pub(crate) type ConnectFuture = Pin<Box<dyn Future<Output = Result<ApplicationSocket, ConnectError>> + Send>>;
 
 pub(super) enum Job {
     Connect { key: StreamKey, future: ConnectFuture, waker: Waker },
@@ -34,7 +34,7 @@ pub(super) enum Job {
 
 pub(super) enum Completion {
     ConnectPending { key: StreamKey, future: ConnectFuture },
-    Connected { key: StreamKey, result: io::Result<ApplicationSocket> },
+    Connected { key: StreamKey, result: Result<ApplicationSocket, ConnectError> },
     Transferred { key: StreamKey, connection: Box<Connection>, plan: Plan, transfer: Transfer, input: Vec<u8> },
     Closed,
 }

@@ -13,7 +13,6 @@ mod transfer;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    io,
     task::Context,
 };
 
@@ -42,7 +41,7 @@ pub use self::{
     attachment::{InputFilter, Verdict},
     jobs::get_default_socket_thread_count,
 };
-use crate::events::Reporter;
+use crate::{events::Reporter, targets::ConnectError};
 
 /// A stream that has this much to read or write is served with the bulk ones.
 const INTERACTIVE_SIZE: usize = 16 << 10;
@@ -74,7 +73,7 @@ struct Closing {
 pub(crate) struct ConnectResult {
     pub key: StreamKey,
     pub service: Name,
-    pub socket: io::Result<ApplicationSocket>,
+    pub socket: Result<ApplicationSocket, ConnectError>,
 }
 
 pub(crate) struct StreamPump {

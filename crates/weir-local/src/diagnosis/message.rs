@@ -179,6 +179,9 @@ impl Diagnosis {
             Reason::ServiceDown => {
                 format!("The service {service} is down, although its site is online; tell the service's operator.")
             }
+            Reason::ServiceNotConfigured => format!(
+                "The service {service} is in the topology but not in its connector's file; tell the site's operator."
+            ),
             Reason::SiteOffline => format!(
                 "The site of {service} is offline: none of its connectors is reachable; tell the site's operator."
             ),

@@ -2,14 +2,11 @@
 
 pub mod pages;
 pub mod proxy;
-mod runtime;
 pub mod server;
 mod upstream;
 
 use http_body_util::{BodyExt, Full, combinators::UnsyncBoxBody};
 use hyper::{Response, StatusCode, body::Bytes, header};
-
-pub use self::runtime::ProxyRuntime;
 
 pub type Body = UnsyncBoxBody<Bytes, hyper::Error>;
 

@@ -43,7 +43,7 @@ fn get_status(reason: Reason) -> StatusCode {
     match reason {
         Reason::UnknownService => StatusCode::NOT_FOUND,
         Reason::Denied | Reason::Refused(_) => StatusCode::FORBIDDEN,
-        Reason::ServiceDown => StatusCode::BAD_GATEWAY,
+        Reason::ServiceDown | Reason::ServiceNotConfigured => StatusCode::BAD_GATEWAY,
         Reason::Timeout => StatusCode::GATEWAY_TIMEOUT,
         _ => StatusCode::SERVICE_UNAVAILABLE,
     }

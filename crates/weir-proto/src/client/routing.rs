@@ -178,12 +178,10 @@ impl Client {
         index: u64,
         outcome: Outcome,
     ) -> bool {
-        let Outcome::Refused(
-            reason @ (Reason::ServiceDown | Reason::ServiceLimit | Reason::BufferLimit | Reason::Draining),
-        ) = outcome
-        else {
+        let Outcome::Refused(reason) = outcome else { return false };
+        if !reason.is_specific_to_connector() {
             return false;
-        };
+        }
         let Some(session_key) = self.engine.circuits.get(circuit).and_then(|circuit| circuit.session) else {
             return false;
         };

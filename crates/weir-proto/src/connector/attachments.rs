@@ -213,10 +213,10 @@ impl Connector {
             age < STATUS_REFRESH_INTERVAL
                 && !has_load_changed
                 && last.body == body
-                && last.is_draining == self.is_draining
+                && last.is_draining != self.is_accepting_streams()
         });
         if !is_current {
-            let (name, is_draining) = (self.identity.name().clone(), self.is_draining);
+            let (name, is_draining) = (self.identity.name().clone(), !self.is_accepting_streams());
             let status = Status { name, sequence: now.as_micros(), load_percent, is_draining, body };
             self.attachments.published = Some((now, Arc::new(SignedStatus::new(&self.identity, status))));
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use weir_directory::{AdmissionError, Credential, Name};
+use weir_directory::{AdmissionError, Credential, Name, ServiceHealth};
 
 use super::Connector;
 use crate::{
@@ -27,7 +27,9 @@ impl Default for ServiceLimits {
 #[derive(Default)]
 pub(super) struct Services {
     states: BTreeMap<Name, ServiceState>,
+    healthy: BTreeSet<Name>,
     pub unhealthy: BTreeSet<Name>,
+    is_audit_log_blocked: bool,
 }
 
 #[derive(Default)]
@@ -80,10 +82,12 @@ impl Connector {
     }
 
     fn check_limits(&self, credential: &Credential, service: &Name) -> Result<(), Reason> {
-        let limits = self.config.services.get(service).ok_or(Reason::ServiceDown)?;
+        let limits = self.config.services.get(service).ok_or(Reason::ServiceNotConfigured)?;
         let identity_stream_count = self.clients.get(&credential.name).map_or(0, |client| client.stream_count);
         if self.is_draining {
             Err(Reason::Draining)
+        } else if self.services.is_audit_log_blocked {
+            Err(Reason::AuditLogBlocked)
         } else if self.services.states.get(service).map_or(0, |state| state.stream_count) >= limits.max_streams {
             Err(Reason::ServiceLimit)
         } else if identity_stream_count >= self.config.max_streams_per_identity
@@ -142,24 +146,56 @@ impl Connector {
 
     /// Clients prefer a replica that does not list the service as unhealthy. Streams are still attempted.
     pub fn set_service_health(&mut self, service: &Name, is_healthy: bool) {
-        let unhealthy = &mut self.services.unhealthy;
-        if if is_healthy { unhealthy.remove(service) } else { unhealthy.insert(service.clone()) } {
+        let Services { healthy, unhealthy, .. } = &mut self.services;
+        let (current, previous) = if is_healthy { (healthy, unhealthy) } else { (unhealthy, healthy) };
+        if self.config.services.contains_key(service)
+            && current.insert(service.clone())
+            && (previous.remove(service) || !is_healthy)
+        {
             tracing::warn!(event = "service_health", %service, is_healthy);
         }
     }
 
     /// Streams of services that are left out keep running, and new ones are refused.
     pub fn set_services(&mut self, services: BTreeMap<Name, ServiceLimits>) {
+        self.services.healthy.retain(|service| services.contains_key(service));
         self.services.unhealthy.retain(|service| services.contains_key(service));
         self.config.services = services;
     }
 
-    pub fn is_service_healthy(&self, service: &Name) -> bool {
-        !self.services.unhealthy.contains(service)
+    /// Lists the services that the directory has at this connector's site.
+    pub fn list_service_health(&self) -> impl Iterator<Item = (&Name, ServiceHealth)> {
+        let contents = self.directory.as_ref().map(|directory| directory.contents());
+        let site = contents.and_then(|it| it.connectors.get(self.identity.name().as_str())).map(|entry| &entry.site);
+        let services = contents.into_iter().flat_map(|contents| contents.services.iter());
+        services.filter(move |(_, service)| Some(&service.site) == site).map(|(name, _)| {
+            let health = if !self.config.services.contains_key(name) {
+                ServiceHealth::NotConfigured
+            } else if self.services.unhealthy.contains(name) {
+                ServiceHealth::Down
+            } else if self.services.healthy.contains(name) {
+                ServiceHealth::Healthy
+            } else {
+                ServiceHealth::Unknown
+            };
+            (name, health)
+        })
     }
 
     pub fn count_unhealthy_services(&self) -> usize {
         self.services.unhealthy.len()
+    }
+
+    /// While a stream could not be recorded, new ones are refused. Open ones continue.
+    pub fn set_audit_log_blocked(&mut self, is_blocked: bool) {
+        if std::mem::replace(&mut self.services.is_audit_log_blocked, is_blocked) != is_blocked {
+            tracing::warn!(event = "audit_log_blocked", is_blocked);
+        }
+    }
+
+    /// If not, the connector's status sends clients to a replica.
+    pub fn is_accepting_streams(&self) -> bool {
+        !self.is_draining && !self.services.is_audit_log_blocked
     }
 
     pub(super) fn release_stream(&mut self, key: StreamKey, report: &StreamReport) {

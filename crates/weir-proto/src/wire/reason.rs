@@ -114,9 +114,19 @@ pub enum Reason {
     ApplicationReset,
     #[error("the far endpoint no longer holds the stream")]
     StreamUnknown,
+    #[error("the connector has no target for the service")]
+    ServiceNotConfigured,
+    #[error("the connector cannot write its log")]
+    AuditLogBlocked,
 }
 
 impl Reason {
+    /// Whether a replica may accept a stream that one connector has refused for this reason.
+    pub fn is_specific_to_connector(self) -> bool {
+        use Reason::*;
+        matches!(self, ServiceDown | ServiceLimit | ServiceNotConfigured | BufferLimit | Draining | AuditLogBlocked)
+    }
+
     /// The stable name that logs and metrics use.
     pub fn code(self) -> &'static str {
         match self {
@@ -147,6 +157,8 @@ impl Reason {
             Self::NetworkUnavailable => "network_unavailable",
             Self::ApplicationReset => "application_reset",
             Self::StreamUnknown => "stream_unknown",
+            Self::ServiceNotConfigured => "service_not_configured",
+            Self::AuditLogBlocked => "audit_log_blocked",
         }
     }
 }

@@ -20,11 +20,11 @@ use tokio::{net::TcpSocket, time::Instant};
 pub use self::{
     config::{ConfigError, DialerConfig, Mode, ModeSetting},
     error::{DialError, Interception},
+    resolver::{Address, Answer, Resolver},
 };
 use self::{
     proxy::Proxy,
     race::{Attempt, Race, Timing},
-    resolver::{Address, Resolver},
 };
 use crate::{HandshakeError, Socket, platform};
 
@@ -68,7 +68,7 @@ impl Dialer {
             setting: config.mode,
             congestion_control: config.congestion_control.as_deref().map(Arc::from),
             step_timeout: DEFAULT_STEP_TIMEOUT,
-            resolver: Resolver::from_system(),
+            resolver: Resolver::new(Answer::query_system),
             history: Arc::default(),
         })
     }

@@ -4,15 +4,20 @@ use std::{
     collections::HashMap,
     fmt, io,
     net::{IpAddr, SocketAddr, ToSocketAddrs},
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 use url::Host;
 
-/// How long to wait for the system resolver when an earlier answer is known.
+/// How long to wait for a lookup when an earlier answer is known.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+/// Without an earlier answer, a lookup this old gets a second one, since it may have started on another network.
+const RESTART_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A validated `HOST:PORT`, which is safe to put in an HTTP header.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -42,49 +47,107 @@ impl fmt::Display for Address {
     }
 }
 
-type Lookup = dyn Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync;
+/// The result of one lookup. No addresses means that the name is known not to exist.
+#[derive(Debug, Clone)]
+pub struct Answer {
+    pub addresses: Vec<IpAddr>,
+    pub ttl: Duration,
+}
 
-/// The system resolver, backed by the last good answer for each name.
+impl Answer {
+    /// Blocks. The system resolver gives no TTL.
+    pub fn query_system(name: &str) -> io::Result<Self> {
+        Ok(Self { addresses: (name, 0).to_socket_addrs()?.map(|address| address.ip()).collect(), ttl: Duration::ZERO })
+    }
+}
+
+type Lookup = dyn Fn(&str) -> io::Result<Answer> + Send + Sync;
+type LookupResult = Result<Vec<IpAddr>, Arc<io::Error>>;
+
+/// Keeps each name's answer for its TTL, and beyond that while lookups fail or hang.
+///
+/// A lookup blocks a thread of its own, which all callers for that name share. In the runtime's blocking pool, hung
+/// lookups would hold up unrelated work.
 pub struct Resolver {
     lookup: Box<Lookup>,
-    answers: Mutex<HashMap<String, Vec<IpAddr>>>,
+    entries: Mutex<HashMap<String, Entry>>,
+}
+
+#[derive(Default)]
+struct Entry {
+    /// With its expiry.
+    answer: Option<(Vec<IpAddr>, Instant)>,
+    /// The lookup in progress, and its start.
+    refresh: Option<(watch::Receiver<Option<LookupResult>>, Instant)>,
 }
 
 impl Resolver {
-    pub fn new(lookup: impl Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync + 'static) -> Arc<Self> {
-        Arc::new(Self { lookup: Box::new(lookup), answers: Mutex::default() })
-    }
-
-    pub fn from_system() -> Arc<Self> {
-        Self::new(|name| Ok((name, 0).to_socket_addrs()?.map(|address| address.ip()).collect()))
+    pub fn new(lookup: impl Fn(&str) -> io::Result<Answer> + Send + Sync + 'static) -> Arc<Self> {
+        Arc::new(Self { lookup: Box::new(lookup), entries: Mutex::default() })
     }
 
     /// Returns at least one socket address, with the families alternating.
     pub async fn resolve(self: &Arc<Self>, address: &Address, lookup_timeout: Duration) -> io::Result<Vec<SocketAddr>> {
-        if let Some(ip) = address.ip() {
-            return Ok(vec![(ip, address.port).into()]);
-        }
-        let name = address.host.to_string();
-        let previous = self.answers.lock().expect("no code panics while it holds the answers").get(&name).cloned();
-        let resolver = self.clone();
-        // The thread stores the answer itself, so that an answer that comes after the timeout serves the next dial.
-        let lookup = spawn_blocking(move || resolver.refresh_answer(name));
-        let answer = match timeout(if previous.is_some() { REFRESH_TIMEOUT } else { lookup_timeout }, lookup).await {
-            Ok(joined) => joined?,
-            Err(_) => Err(io::ErrorKind::TimedOut.into()),
+        let addresses = match address.ip() {
+            Some(ip) => vec![ip],
+            None => self.resolve_name(address.host.to_string(), lookup_timeout).await?,
         };
-        let answer = answer.or_else(|error| previous.ok_or(error))?;
-        Ok(answer.into_iter().map(|ip| (ip, address.port).into()).collect())
+        if addresses.is_empty() {
+            return Err(io::Error::new(io::ErrorKind::NotFound, format!("{} has no address", address.host)));
+        }
+        Ok(addresses.into_iter().map(|ip| (ip, address.port).into()).collect())
     }
 
-    fn refresh_answer(&self, name: String) -> io::Result<Vec<IpAddr>> {
-        let answer = (self.lookup)(&name)?;
-        let first = *answer.first().ok_or_else(|| io::Error::other("the name has no addresses"))?;
-        // RFC 8305, section 4: keep the resolver's order within each family, and start with its first family.
-        let (preferred, others): (Vec<_>, Vec<_>) = answer.iter().partition(|ip| ip.is_ipv4() == first.is_ipv4());
-        let pairs = (0..answer.len()).flat_map(|index| [preferred.get(index), others.get(index)]);
-        let answer: Vec<IpAddr> = pairs.flatten().copied().collect();
-        self.answers.lock().expect("no code panics while it holds the answers").insert(name, answer.clone());
-        Ok(answer)
+    /// Makes every name be looked up again. The old answers still serve if that fails.
+    pub fn expire_answers(&self) {
+        let now = Instant::now();
+        self.lock_entries().values_mut().flat_map(|entry| &mut entry.answer).for_each(|(_, expiry)| *expiry = now);
     }
+
+    async fn resolve_name(self: &Arc<Self>, name: String, lookup_timeout: Duration) -> io::Result<Vec<IpAddr>> {
+        let now = Instant::now();
+        let (previous, (mut receiver, started_at)) = {
+            let mut entries = self.lock_entries();
+            let entry = entries.entry(name.clone()).or_default();
+            let previous = match entry.answer.clone() {
+                Some((addresses, expiry)) if now < expiry => return Ok(addresses),
+                answer => answer.map(|(addresses, _)| addresses).filter(|addresses| !addresses.is_empty()),
+            };
+            let running = entry.refresh.take().filter(|(_, at)| previous.is_some() || now < *at + RESTART_INTERVAL);
+            let refresh = running.map_or_else(|| self.start_lookup(name).map(|receiver| (receiver, now)), Ok)?;
+            (previous, entry.refresh.insert(refresh).clone())
+        };
+        let deadline = if previous.is_some() { started_at + REFRESH_TIMEOUT } else { now + lookup_timeout };
+        let result = timeout_at(deadline, receiver.wait_for(Option::is_some)).await;
+        match result.ok().and_then(|result| result.ok()?.clone()) {
+            Some(Ok(addresses)) => Ok(addresses),
+            Some(Err(error)) => previous.ok_or_else(|| io::Error::new(error.kind(), error)),
+            None => previous.ok_or(io::ErrorKind::TimedOut.into()),
+        }
+    }
+
+    /// The thread stores the answer itself, so that one that comes after the timeout serves the next caller.
+    fn start_lookup(self: &Arc<Self>, name: String) -> io::Result<watch::Receiver<Option<LookupResult>>> {
+        let (resolver, (sender, receiver)) = (self.clone(), watch::channel(None));
+        std::thread::Builder::new().name("lookup".into()).spawn(move || {
+            let result =
+                (resolver.lookup)(&name).map(|it| (alternate_families(&it.addresses), Instant::now() + it.ttl));
+            let mut entries = resolver.lock_entries();
+            let entry = entries.entry(name).or_default();
+            entry.refresh.take_if(|(running, _)| running.same_channel(&sender.subscribe()));
+            let result = result.map(|answer| entry.answer.insert(answer).0.clone());
+            sender.send_replace(Some(result.map_err(Arc::new)));
+        })?;
+        Ok(receiver)
+    }
+
+    fn lock_entries(&self) -> MutexGuard<'_, HashMap<String, Entry>> {
+        self.entries.lock().expect("no code panics while it holds the entries")
+    }
+}
+
+/// RFC 8305, section 4: keeps the order within each family, and starts with the family of the first address.
+fn alternate_families(addresses: &[IpAddr]) -> Vec<IpAddr> {
+    let (preferred, others): (Vec<_>, Vec<_>) = addresses.iter().partition(|ip| ip.is_ipv4() == addresses[0].is_ipv4());
+    (0..addresses.len()).flat_map(|index| [preferred.get(index), others.get(index)]).flatten().copied().collect()
 }

@@ -15,7 +15,8 @@ fn parse_address(text: &str) -> Address {
 }
 
 fn build_dialer(lookup: impl Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync + 'static) -> Dialer {
-    Dialer { resolver: Resolver::new(lookup), ..Dialer::new(&DialerConfig::default()).unwrap() }
+    let resolver = Resolver::new(move |name| Ok(Answer { addresses: lookup(name)?, ttl: Duration::ZERO }));
+    Dialer { resolver, ..Dialer::new(&DialerConfig::default()).unwrap() }
 }
 
 async fn dial_peer_address(dialer: &Dialer, address: String) -> Result<SocketAddr, DialError> {
@@ -49,6 +50,23 @@ async fn the_last_answer_is_used_when_dns_fails_or_stalls() {
 }
 
 #[tokio::test]
+async fn callers_share_one_lookup_whose_answer_lasts_for_its_ttl_or_until_the_name_is_gone() {
+    let lookup_count = Arc::new(AtomicUsize::new(0));
+    let counter = lookup_count.clone();
+    let resolver = Resolver::new(move |_| {
+        let addresses = (counter.fetch_add(1, Ordering::Relaxed) == 0).then_some([127, 0, 0, 1].into());
+        Ok(Answer { addresses: addresses.into_iter().collect(), ttl: Duration::from_secs(3600) })
+    });
+    let address = parse_address("service.test:80");
+    let resolve = || resolver.resolve(&address, DEFAULT_STEP_TIMEOUT);
+    futures_util::future::try_join_all((0..1000).map(|_| resolve())).await.unwrap();
+    resolve().await.unwrap();
+    assert_eq!(lookup_count.load(Ordering::Relaxed), 1);
+    resolver.expire_answers();
+    assert_eq!(resolve().await.unwrap_err().kind(), io::ErrorKind::NotFound);
+}
+
+#[tokio::test]
 async fn a_name_falls_back_to_its_other_family() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
@@ -59,7 +77,7 @@ async fn a_name_falls_back_to_its_other_family() {
 #[tokio::test]
 async fn resolved_families_alternate() {
     let answer = ["::1", "::2", "::3", "127.0.0.1", "127.0.0.2"].map(|ip| ip.parse().unwrap());
-    let resolver = Resolver::new(move |_| Ok(answer.to_vec()));
+    let resolver = build_dialer(move |_| Ok(answer.to_vec())).resolver;
     let resolved = resolver.resolve(&parse_address("relay.test:443"), DEFAULT_STEP_TIMEOUT).await.unwrap();
     assert_eq!(resolved, [0, 3, 1, 4, 2].map(|index| SocketAddr::new(answer[index], 443)));
 }

@@ -65,7 +65,7 @@ pub fn parse_text<'de, T: FromStr<Err: Display>, D: Deserializer<'de>>(deseriali
     String::deserialize(deserializer)?.parse().map_err(Error::custom)
 }
 
-/// A `HOST:PORT` whose host is resolved at each connect.
+/// A `HOST:PORT` whose host may be a name.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct HostPort {
     pub host: String,

@@ -1,60 +1,96 @@
-//! JSON-line logs, written by a background thread so that a slow disk does not delay forwarding.
+//! JSON-line logs, written by a background thread so that a slow or blocked output delays no stream.
 
 mod json;
+mod queue;
 
 use std::{
     fs::{self, File},
     io::{self, Write},
     path::Path,
-    sync::{Mutex, MutexGuard, PoisonError},
     thread::{self, Thread},
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result};
+use prometheus_client::{metrics::counter::ConstCounter, registry::Registry};
 use tracing::{Event, Subscriber, level_filters::LevelFilter};
 use tracing_subscriber::{
     Layer,
     filter::Targets,
     layer::{self, SubscriberExt},
 };
+use weir_endpoint::AUDIT_LOG_TARGET;
 
+use self::queue::LineQueue;
 use crate::config::LogSettings;
 
-/// Above this, the thread that logs waits for the output, which bounds memory without dropping a line.
-const MAX_PENDING_BYTES: usize = 8 << 20;
 /// The writer pauses this long after each write, so that a busy node's lines share a write and never wake a thread.
 const WRITE_INTERVAL: Duration = Duration::from_millis(1);
+/// How long a process that ends waits for an output that is slow but not blocked.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+const PRINT_TIMEOUT: Duration = Duration::from_secs(2);
 
-static PENDING_LINES: Mutex<Vec<u8>> = Mutex::new(Vec::new());
-/// Locked before `PENDING_LINES` and for the whole write, so that lines stay in order.
-static OUTPUT: Mutex<Option<Box<dyn Write + Send>>> = Mutex::new(None);
+static QUEUE: LineQueue = LineQueue::new();
 
 /// Starts logging to the configured file, or to standard error.
 pub fn start(settings: &LogSettings) -> Result<()> {
-    *lock_mutex(&OUTPUT) = Some(match &settings.file {
+    let output: Box<dyn Write + Send> = match &settings.file {
         Some(path) => Box::new(open_file(path).with_context(|| format!("cannot open log.file {}", path.display()))?),
         None => Box::new(io::stderr()),
-    });
-    let writer_thread = thread::Builder::new().name("log".into()).spawn(|| {
-        loop {
-            thread::park();
-            flush();
-            thread::sleep(WRITE_INTERVAL);
-        }
-    })?;
+    };
+    let is_file = settings.file.is_some();
+    let writer_thread = thread::Builder::new().name("log".into()).spawn(move || run_writer(output, is_file))?;
     let layer = JsonLines(writer_thread.thread().clone());
     let filter = Targets::new().with_default(settings.level.min(LevelFilter::WARN)).with_target("weir", settings.level);
     Ok(tracing::subscriber::set_global_default(tracing_subscriber::registry().with(layer).with(filter))?)
 }
 
-/// Returns once every line that has been logged is written.
-pub fn flush() {
-    let mut output = lock_mutex(&OUTPUT);
-    let lines = std::mem::take(&mut *lock_mutex(&PENDING_LINES));
-    if let Some(Err(error)) = output.as_mut().map(|output| output.write_all(&lines)) {
-        _ = writeln!(io::stderr(), "cannot write {} bytes to the log: {error}", lines.len());
+fn run_writer(mut output: impl Write, is_file: bool) {
+    let mut reported_count = 0;
+    loop {
+        thread::park();
+        QUEUE.write_lines(&mut output, |error| {
+            if is_file {
+                _ = writeln!(io::stderr(), "cannot write to log.file, and will keep trying: {error}");
+            }
+        });
+        let line_count = QUEUE.get_dropped_count() - reported_count;
+        if line_count > 0 {
+            reported_count += line_count;
+            tracing::error!(target: AUDIT_LOG_TARGET, event = "log_lines_dropped", line_count);
+        }
+        thread::sleep(WRITE_INTERVAL);
     }
+}
+
+/// Whether a connector's record of who reached what is turned on, and is not being written.
+pub fn is_audit_blocked() -> bool {
+    LevelFilter::current() >= LevelFilter::INFO && QUEUE.is_audit_blocked()
+}
+
+pub fn collect_metrics() -> Registry {
+    let (mut registry, counter) = (Registry::default(), ConstCounter::new(QUEUE.get_dropped_count()));
+    registry.register("weir_log_dropped_lines", "Diagnostic lines that a blocked log could not take", counter);
+    registry
+}
+
+/// Returns once every line that has been logged is written, or the output has turned out to be blocked.
+pub fn flush() {
+    let deadline = Instant::now() + FLUSH_TIMEOUT;
+    while !QUEUE.is_empty() && !QUEUE.is_stalled() && Instant::now() < deadline {
+        thread::sleep(WRITE_INTERVAL);
+    }
+}
+
+/// Ends the process after the log and `print_error`, even if standard error is blocked.
+pub fn exit_with_error(status: i32, print_error: impl FnOnce()) -> ! {
+    flush();
+    _ = thread::Builder::new().spawn(move || {
+        thread::sleep(PRINT_TIMEOUT);
+        std::process::exit(status)
+    });
+    print_error();
+    std::process::exit(status)
 }
 
 /// Makes a panic on any thread end the process. A node that has lost a thread could look alive and forward nothing.
@@ -62,9 +98,7 @@ pub fn install_panic_hook() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         tracing::error!(event = "panicked", thread = thread::current().name(), error = %panic);
-        flush();
-        print_panic(panic);
-        std::process::exit(101);
+        exit_with_error(101, || print_panic(panic));
     }));
 }
 
@@ -73,25 +107,14 @@ fn open_file(path: &Path) -> io::Result<File> {
     File::options().create(true).append(true).open(path)
 }
 
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 /// Queues lines for the thread that it holds.
 struct JsonLines(Thread);
 
 impl<S: Subscriber> Layer<S> for JsonLines {
     fn on_event(&self, event: &Event<'_>, _: layer::Context<'_, S>) {
         let line = json::format_event(event, SystemTime::now().max(SystemTime::UNIX_EPOCH));
-        let mut pending_lines = lock_mutex(&PENDING_LINES);
-        pending_lines.extend_from_slice(&line);
-        let is_full = pending_lines.len() > MAX_PENDING_BYTES;
-        drop(pending_lines);
-        if is_full {
-            flush();
-        } else {
-            self.0.unpark();
-        }
+        QUEUE.push_line(&line, event.metadata().target() == AUDIT_LOG_TARGET);
+        self.0.unpark();
     }
 }
 
@@ -107,7 +130,7 @@ mod tests {
         if let Some(path) = std::env::var_os(FILE_VARIABLE) {
             install_panic_hook();
             start(&LogSettings { file: Some(path.into()), ..LogSettings::default() }).unwrap();
-            let padding = "x".repeat(2 * MAX_PENDING_BYTES / LINE_COUNT);
+            let padding = "x".repeat(queue::MAX_UNWRITTEN_BYTES / 2 / LINE_COUNT);
             (0..LINE_COUNT).for_each(|index| tracing::info!(event = "counted", index, padding));
             let (text, absent) = ("\"quoted\"\n\\ é", None::<u64>);
             tracing::warn!(text, shown = %text, debugged = ?Some(1), negative = -1, ratio = 0.5, is_set = true, absent);

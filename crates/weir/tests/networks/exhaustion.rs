@@ -106,6 +106,33 @@ fn connector_without_descriptors_refuses_new_streams_only() {
 }
 
 #[test]
+fn endpoints_whose_streams_hold_every_descriptor_still_replace_their_relays() {
+    const LIMIT: u64 = 200;
+    require_lab!();
+    let mut deployment = start_deployment(6);
+    let client = deployment.start_client("laptop");
+    let mut stream = open_echo_stream(&client);
+    for node in [&client, &deployment.connector] {
+        let limits = Rlimit { current: Some(LIMIT), maximum: Some(LIMIT) };
+        prlimit(Pid::from_raw(node.pid.try_into().unwrap()), Resource::Nofile, limits).unwrap();
+    }
+    let handshake = b"\x05\x01\0\x05\x01\0\x03\x04echo\0\0";
+    let other_client = deployment.start_client("second-laptop");
+    let mut connections = open_connections(&client.host, SOCKS_ADDRESS, 2 * LIMIT as usize, handshake);
+    client.wait_for_events("accept_failed", 1);
+    for relay in &mut deployment.relays {
+        // These take each descriptor that a lost link has freed.
+        relay.kill();
+        connections.extend(std::iter::from_fn(|| other_client.open_stream("echo", ECHO_PORT).ok()));
+        relay.start();
+        relay.wait_for_metric("weir_relay_synchronized", 1.0);
+        deployment.connector.wait_for_metric("weir_connector_attached_relays", 4.0);
+        assert_echo(&mut stream, b"after a relay's restart");
+    }
+    assert!(deployment.connector.read_events("service_connect_failed").len() >= 6);
+}
+
+#[test]
 fn connector_uses_every_local_port_and_then_refuses_new_streams_only() {
     const PORT_COUNT: usize = 32;
     require_lab!();
@@ -131,7 +158,7 @@ fn client_without_descriptors_keeps_its_streams() {
     let mut stream = open_echo_stream(&client);
     let limit = lower_descriptor_limit(&client);
     let connections = open_connections(&client.host, SOCKS_ADDRESS, limit, b"");
-    wait_for_exhaustion(&client, limit);
+    client.wait_for_events("accept_failed", 1);
     assert_stable(std::slice::from_ref(&client), &mut stream);
     drop(connections);
     open_echo_stream(&client);

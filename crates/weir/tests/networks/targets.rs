@@ -1,8 +1,17 @@
 //! How a connector finds and watches its services.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::{
+    fs,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket},
+    sync::{Arc, Mutex},
+    thread,
+    time::Duration,
+};
 
-use crate::{fixture::*, support::deployment::*};
+use crate::{
+    fixture::*,
+    support::{deployment::*, *},
+};
 
 const SERVICE_DOWN_CODE: u8 = 5;
 const LOOPBACK_ADDRESSES: [IpAddr; 2] = [IpAddr::V4(Ipv4Addr::LOCALHOST), IpAddr::V6(Ipv6Addr::LOCALHOST)];
@@ -10,24 +19,128 @@ const LOOPBACK_ADDRESSES: [IpAddr; 2] = [IpAddr::V4(Ipv4Addr::LOCALHOST), IpAddr
 /// Gives `echo` another target, and restarts the connector.
 fn set_echo_target(deployment: &mut Deployment, target: &str) {
     let connector = &mut deployment.connector;
-    let text = std::fs::read_to_string(&connector.config).unwrap();
-    std::fs::write(&connector.config, text.replace(&format!("'127.0.0.1:{ECHO_PORT}'"), &format!("'{target}'")))
-        .unwrap();
+    let text = fs::read_to_string(&connector.config).unwrap();
+    fs::write(&connector.config, text.replace(&format!("'127.0.0.1:{ECHO_PORT}'"), &format!("'{target}'"))).unwrap();
     connector.start();
     connector.wait_for_metric("weir_connector_attached_relays", 3.0);
+}
+
+/// Makes `dual.example` mean both loopback addresses on the connector's host.
+fn add_dual_stack_name(deployment: &Deployment) {
+    let relays: Vec<_> =
+        deployment.relays.iter().map(|relay| (format!("{}.example", relay.name), relay.host.get_address())).collect();
+    let entries = relays.iter().map(|(name, address)| (name.as_str(), *address));
+    let entries: Vec<_> = entries.chain(LOOPBACK_ADDRESSES.map(|address| ("dual.example", address))).collect();
+    deployment.connector.host.set_hosts_entries(&entries).unwrap();
+}
+
+#[derive(Default)]
+struct DnsState {
+    /// `None` is an outage.
+    address: Option<Ipv4Addr>,
+    ttl_seconds: u32,
+    query_count: usize,
+}
+
+/// Answers A queries for `echo.example` on the connector's host, where the lab sends its queries, and no others.
+fn start_dns_server(connector: &HostedNode) -> Arc<Mutex<DnsState>> {
+    let socket = connector.host.run(|| UdpSocket::bind("127.0.0.1:53").unwrap());
+    let (state, mut query) = (Arc::<Mutex<DnsState>>::default(), [0; 512]);
+    let server_state = state.clone();
+    thread::spawn(move || {
+        while let Ok((_, peer)) = socket.recv_from(&mut query) {
+            const NAME: &[u8] = b"\x04echo\x07example\0";
+            let (mut state, question) = (server_state.lock().unwrap(), &query[12..][..NAME.len() + 4]);
+            let Some(address) = state.address.filter(|_| question.starts_with(NAME)) else { continue };
+            let is_ipv4 = question.ends_with(&[0, 1, 0, 1]);
+            let mut reply = [&query[..2], &[0x81, 0x80, 0, 1, 0, is_ipv4.into(), 0, 0, 0, 0], question].concat();
+            if is_ipv4 {
+                state.query_count += 1;
+                let ttl = state.ttl_seconds.to_be_bytes();
+                reply.extend([&[0xc0, 12, 0, 1, 0, 1], &ttl[..], &[0, 4], &address.octets()].concat());
+            }
+            socket.send_to(&reply, peer).unwrap();
+        }
+    });
+    state
+}
+
+#[test]
+fn answers_are_cached_for_their_ttl_and_outlast_a_dns_outage() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    let dns = start_dns_server(&deployment.connector);
+    let set_answer = |address, ttl_seconds| *dns.lock().unwrap() = DnsState { address, ttl_seconds, query_count: 0 };
+    // The service listens on 127.0.0.1 only.
+    set_answer(Some(Ipv4Addr::new(127, 0, 0, 2)), 1);
+    set_echo_target(&mut deployment, &format!("echo.example:{ECHO_PORT}"));
+    let client = deployment.start_client("laptop");
+    assert_eq!(client.open_stream("echo", ECHO_PORT).err(), Some(SERVICE_DOWN_CODE));
+
+    set_answer(Some(Ipv4Addr::LOCALHOST), 300);
+    wait_until("the new address is used", || client.open_stream("echo", ECHO_PORT).is_ok());
+    thread::sleep(Duration::from_secs(2));
+    (0..20).for_each(|_| drop(open_echo_stream(&client)));
+    assert_eq!(dns.lock().unwrap().query_count, 1);
+
+    // A reload ends every TTL.
+    set_answer(None, 0);
+    deployment.connector.send_signal(Signal::HUP);
+    deployment.connector.wait_for_events("services_reloaded", 1);
+    (0..20).for_each(|_| drop(open_echo_stream(&client)));
+}
+
+#[test]
+fn streams_that_wait_for_a_silent_resolver_share_one_thread() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    start_dns_server(&deployment.connector);
+    set_echo_target(&mut deployment, "silent.example:7");
+    let (client, connector) = (deployment.start_client("laptop"), &deployment.connector);
+    thread::scope(|scope| {
+        (0..100).for_each(|_| _ = scope.spawn(|| client.open_stream("echo", ECHO_PORT).unwrap_err()));
+        connector.wait_for_metric("weir_connector_streams", 100.0);
+        assert_download(&deployment, &client, 1 << 20);
+        assert!(connector.read_process_field("Threads").unwrap().parse::<usize>().unwrap() < 20);
+    });
+}
+
+#[test]
+fn either_address_of_a_target_may_be_silent() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    add_dual_stack_name(&deployment);
+    let _listener = deployment.connector.host.run(|| std::net::TcpListener::bind("[::]:8").unwrap());
+    let client = deployment.start_client("laptop");
+    for family in ["ipv4", "ipv6"] {
+        let chain = format!("type filter hook input priority 0; meta nfproto {family} tcp dport 8 drop;");
+        let script = format!(
+            "table inet silence\ndelete table inet silence\ntable inet silence {{ chain input {{ {chain} }}; }}"
+        );
+        deployment.connector.host.run_nftables(&script).unwrap();
+        set_echo_target(&mut deployment, "dual.example:8");
+        wait_until("a stream opens", || client.open_stream("echo", ECHO_PORT).is_ok());
+        assert_eq!(deployment.connector.read_events("service_connect_failed").len(), 0, "{family}");
+    }
+}
+
+#[test]
+fn service_sockets_have_keepalive() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let client = deployment.start_client("laptop");
+    let _stream = open_echo_stream(&client);
+    let mut command = deployment.connector.host.command("ss");
+    command.args(["-Htno", &format!("dport = :{ECHO_PORT}")]);
+    wait_until("the keepalive timer runs", || read_output(&mut command).contains("timer:(keepalive,"));
 }
 
 #[test]
 fn dead_service_on_a_host_without_ipv6_is_down() {
     require_lab!();
     let mut deployment = start_deployment(3);
-    let host = &deployment.connector.host;
-    host.set_sysctl("net.ipv6.conf.all.disable_ipv6", "1").unwrap();
-    let relays: Vec<_> =
-        deployment.relays.iter().map(|it| (format!("{}.example", it.name), it.host.get_address())).collect();
-    let relays = relays.iter().map(|(name, address)| (name.as_str(), *address));
-    host.set_hosts_entries(&relays.chain(LOOPBACK_ADDRESSES.map(|it| ("dual.example", it))).collect::<Vec<_>>())
-        .unwrap();
+    deployment.connector.host.set_sysctl("net.ipv6.conf.all.disable_ipv6", "1").unwrap();
+    add_dual_stack_name(&deployment);
     set_echo_target(&mut deployment, "dual.example:9");
     let client = deployment.start_client("laptop");
     assert_eq!(client.open_stream("echo", ECHO_PORT).err(), Some(SERVICE_DOWN_CODE));

@@ -1,0 +1,104 @@
+//! What a connector knows about its services and its log, and what it tells applications.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    net::{TcpListener, TcpStream},
+    process::{Command, Stdio},
+};
+
+use super::fixture::*;
+use crate::support::*;
+
+fn edit_config(node: &Node, edit: impl FnOnce(&mut toml::Table)) {
+    let mut config = fs::read_to_string(&node.config).unwrap().parse().unwrap();
+    edit(&mut config);
+    fs::write(&node.config, config.to_string()).unwrap();
+}
+
+fn read_service_gauge(node: &Node, metric: &str, service: &str) -> Option<f64> {
+    node.read_metrics().get(&format!("weir_connector_service_{metric}{{service=\"{service}\"}}")).copied()
+}
+
+#[test]
+fn health_is_known_before_any_stream_and_the_service_sees_no_probe() {
+    let (service, down) = (TcpListener::bind("127.0.0.1:0").unwrap(), ClosedPort::reserve());
+    let app_argument = format!("--service=app={}", service.local_addr().unwrap());
+    let network = DevNetwork::start(&[&app_argument, &format!("--service=down={}", down.address)]);
+    let connector = network.get_node("connector-0");
+    let read_health = || ["app", "down"].map(|service| read_service_gauge(connector, "healthy", service));
+    wait_until("both are probed", || read_health() == [Some(1.0), Some(0.0)]);
+    service.set_nonblocking(true).unwrap();
+    assert_eq!(service.accept().unwrap_err().kind(), io::ErrorKind::WouldBlock);
+    drop(service);
+    wait_until("the failure is found", || read_health() == [Some(0.0); 2]);
+}
+
+#[test]
+fn service_without_a_target_is_reported_as_that() {
+    let fixture = Fixture::start(&[]);
+    let connector = fixture.network.get_node("connector-0");
+    edit_config(connector, |config| drop(config["connector"]["services"].as_table_mut().unwrap().remove("other")));
+    connector.send_signal(Signal::HUP);
+    assert_eq!(connector.wait_for_events("service_not_configured", 1)[0]["service"], "other");
+    assert_eq!(["app", "other"].map(|it| read_service_gauge(connector, "configured", it)), [Some(1.0), Some(0.0)]);
+    let (status, page) = read_response(&mut send_request(fixture.client.http, "GET http://other/ HTTP/1.1\r\n\r\n"));
+    assert!(status == 502 && page.contains("not in its connector's file"), "{status} {page}");
+}
+
+/// Starts `connector-0` again with standard error as its log.
+fn restart_with_log(fixture: &Fixture, log: impl Into<Stdio>) -> Process {
+    let connector = fixture.network.get_node("connector-0");
+    if connector.is_running() {
+        connector.kill();
+    }
+    edit_config(connector, |config| drop(config.remove("log")));
+    let process = Process::spawn(Command::new(&connector.command[0]).args(&connector.command[1..]).stderr(log));
+    wait_until("it serves metrics", || fetch_document(connector.metrics, "/metrics").is_ok());
+    process
+}
+
+fn wait_for_acceptance(fixture: &Fixture, expected: f64) {
+    let connector = fixture.network.get_node("connector-0");
+    wait_until("the gauge changes", || connector.read_metric("weir_connector_accepting_streams") == expected);
+}
+
+#[test]
+fn unread_log_refuses_new_streams_only_and_loses_no_audit_line() {
+    let (fixture, (mut log_reader, log_writer)) = (Fixture::start(&[]), io::pipe().unwrap());
+    let mut process = restart_with_log(&fixture, log_writer);
+    let mut application = wait_for_value("a stream opens", || fixture.network.open_stream(0, "app").ok());
+    let mut service = fixture.app.accept_connection();
+    let open_and_close = |stream: TcpStream| drop((fixture.other.accept_connection(), stream));
+    let opened_count = std::iter::from_fn(|| fixture.network.open_stream(0, "other").ok().map(open_and_close)).count();
+    wait_for_acceptance(&fixture, 0.0);
+    let head = read_head(&mut send_request(fixture.client.http, CONNECT_REQUEST));
+    assert!(head.contains("Weir-Reason: audit_log_blocked"), "{head}");
+    application.write_all(b"alive").unwrap();
+    assert_received(&mut service, "alive");
+
+    let reader = std::thread::spawn(move || read_until_eof(&mut log_reader));
+    wait_for_acceptance(&fixture, 1.0);
+    drop((application, service, fixture.open_tunnel(Interface::Socks)));
+    process.send_signal(Signal::TERM);
+    let log = String::from_utf8(reader.join().unwrap()).unwrap();
+    assert_eq!(log.matches(r#""event":"stream_opened""#).count(), opened_count + 2);
+}
+
+#[test]
+fn replica_takes_the_streams_of_a_connector_that_cannot_log_and_that_one_still_stops() {
+    let fixture = Fixture::start(&["--connectors", "2"]);
+    let (_log_reader, mut log_writer) = io::pipe().unwrap();
+    log_writer.write_all(&[b'\n'; 64 << 10]).unwrap();
+    for log in [Stdio::from(log_writer), File::create("/dev/full").unwrap().into()] {
+        let mut process = restart_with_log(&fixture, log);
+        wait_for_acceptance(&fixture, 0.0);
+        let count_streams = || fixture.network.get_node("connector-1").read_metric("weir_connector_streams");
+        wait_until("earlier streams have ended", || count_streams() == 0.0);
+        let tunnels = [Interface::Socks; 8].map(|interface| fixture.open_tunnel(interface));
+        assert_eq!(count_streams(), 8.0);
+        process.send_signal(Signal::TERM);
+        assert!(process.wait_for_exit().success());
+        drop(tunnels);
+    }
+}
