@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
-use weir_proto::wire::{BODY_SIZE, HOP_COUNT, Lane};
+use weir_proto::wire::{HOP_COUNT, Lane, MAX_BODY_SIZE};
 
 /// Keeps the slowest input within a small multiple of the fastest.
 const MAX_STEP_COUNT: usize = 64;
@@ -21,7 +21,7 @@ pub fn encode_steps<T: Serialize>(steps: impl IntoIterator<Item = T>) -> Vec<u8>
     steps.into_iter().flat_map(|step| weir_directory::encode(&step)).collect()
 }
 
-/// The plaintext of a cell, which a target seals with the circuit's real keys.
+/// The plaintext of a chunk, which a target seals with the circuit's real keys.
 #[derive(Serialize, Deserialize)]
 pub struct Cell {
     pub hop_index: u8,
@@ -39,7 +39,7 @@ impl Cell {
     }
 
     pub fn get_body(&self) -> &[u8] {
-        &self.body[..self.body.len().min(BODY_SIZE)]
+        &self.body[..self.body.len().min(MAX_BODY_SIZE)]
     }
 }
 

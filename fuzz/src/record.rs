@@ -26,7 +26,7 @@ pub fn run_input(input: &[u8]) {
             }
             Ok(Item::Frame(frame)) => assert_eq!(decode(&encode(&frame)), Some(frame)),
             Ok(Item::Run(header, cells)) => {
-                let mut run = header.encode_run(&cells[0]);
+                let mut run = header.encode_runs(&cells[..1]);
                 assert!(matches!(read_item(&mut run.as_mut_slice()), Ok(Item::Run(decoded, _)) if decoded == header));
             }
             Err(_) => return,

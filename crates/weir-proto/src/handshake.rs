@@ -12,13 +12,14 @@ use snow::{
 };
 
 use crate::{
-    onion::{Cipher as LayerCipher, Layer},
-    wire::{BODY_SIZE, HOP_COUNT, Violation},
+    onion::{Cipher as LayerCipher, Layer, MAX_RELAY_MESSAGE_SIZE},
+    wire::{HOP_COUNT, Violation},
 };
 
 pub const CONNECTOR_HOP_INDEX: u8 = HOP_COUNT as u8 - 1;
-/// The longest first message, which leaves room for the rest of an `Extend` in a cell.
-pub const MAX_REQUEST_SIZE: usize = BODY_SIZE - 80;
+/// The longest first message, which leaves room for the rest of an `Extend` in a message to a relay.
+pub const MAX_REQUEST_SIZE: usize = 880;
+const _: () = assert!(MAX_REQUEST_SIZE + 80 <= MAX_RELAY_MESSAGE_SIZE);
 pub const MAX_REPLY_SIZE: usize = 128;
 
 /// A node's X25519 key pair, parsed once, and the fastest cipher that the node offers or accepts.
@@ -122,7 +123,7 @@ fn create_state(
         CONNECTOR_HOP_INDEX => ("Noise_IK_25519_ChaChaPoly_SHA256", true, true),
         _ => ("Noise_NK_25519_ChaChaPoly_SHA256", true, false),
     };
-    let prologue = [b"weir/1 hop ".as_slice(), &[hop_index]].concat();
+    let prologue = [b"weir/2 hop ".as_slice(), &[hop_index]].concat();
     let mut seed = [0; 32];
     rng.fill_bytes(&mut seed);
     let build_state = || {

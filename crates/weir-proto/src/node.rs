@@ -25,7 +25,7 @@ pub trait Node {
 
     fn next_deadline(&self) -> Instant;
 
-    /// Writes the plaintext of one record to `buffer`, which holds at least a run of one cell, and returns its length.
+    /// Writes the plaintext of one record to `buffer`, of at least `MIN_RECORD_CAPACITY` bytes, and returns its length.
     fn poll_transmit(&mut self, now: Instant, link: LinkId, connection: Connection, buffer: &mut [u8]) -> usize;
 
     /// Handles what [`Node::handle_record`] found in a record. An error closes the link.
@@ -57,5 +57,6 @@ pub trait Node {
 
 /// Produces a circuit's cells when its link has room for them, so that scheduling decisions are made late.
 pub(crate) trait CellSource<T> {
-    fn write_cell(&mut self, now: Instant, circuit: T, lane: Lane, payload: &mut Payload) -> Fill;
+    /// Fills the start of `cells`, which is not empty. The link asks again if it has room left.
+    fn write_cells(&mut self, now: Instant, circuit: T, lane: Lane, cells: &mut [Payload]) -> Fill;
 }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 /// Cells per turn.
-pub(crate) const QUANTUM: u8 = 8;
+pub(crate) const QUANTUM: u8 = ((8 << 10) / crate::wire::CELL_SIZE) as u8;
 /// With more bursts at once, none would finish soon, and a flow that was idle would wait behind all of them.
 const MAX_BURST_COUNT: usize = 8;
 
@@ -56,18 +56,19 @@ impl<K: Copy> Scheduler<K> {
         }
     }
 
-    /// Charges one cell to the current flow.
-    pub fn charge_current(&mut self, is_in_burst: bool) {
+    /// Charges `cell_count` cells to the current flow. What exceeds its turn is not carried over.
+    pub fn charge_current(&mut self, cell_count: usize, is_in_burst: bool) {
+        let cell_count = cell_count.min(QUANTUM.into()) as u8;
         let is_sparse_turn = self.is_sparse_turn();
         let spent = if is_sparse_turn { &mut self.sparse_spent } else { &mut self.backlogged_spent };
-        *spent += 1;
-        if *spent == QUANTUM {
+        *spent += cell_count;
+        if *spent >= QUANTUM {
             let key = self.remove_current();
             let stays_sparse = is_in_burst && self.sparse.len() < MAX_BURST_COUNT;
             if stays_sparse { self.sparse.extend(key) } else { self.backlogged.extend(key) }
         }
         if is_sparse_turn && is_in_burst {
-            self.burst_spent = self.burst_spent.saturating_add(1);
+            self.burst_spent = self.burst_spent.saturating_add(cell_count);
         }
     }
 
@@ -135,7 +136,7 @@ mod tests {
                 }
                 let flow = scheduler.current().unwrap();
                 (backlogs[flow], sent_counts[flow]) = (backlogs[flow] - 1, sent_counts[flow] + 1);
-                scheduler.charge_current(false);
+                scheduler.charge_current(1, false);
                 prop_assert_eq!(scheduler.len(), is_queued.iter().filter(|&&is_queued| is_queued).count());
             }
             let (lowest, quantum) = (*sent_counts[..BACKLOGGED_COUNT].iter().min().unwrap(), usize::from(QUANTUM));
@@ -153,7 +154,7 @@ mod tests {
             for _ in 0..100 * usize::from(QUANTUM) {
                 let is_in_burst = scheduler.current().unwrap() < burst_count;
                 burst_cell_count += usize::from(is_in_burst);
-                scheduler.charge_current(is_in_burst);
+                scheduler.charge_current(1, is_in_burst);
             }
             prop_assert_eq!(burst_cell_count, 50 * usize::from(QUANTUM));
         }
@@ -162,7 +163,7 @@ mod tests {
         fn an_idle_flow_goes_next(flow_count in 1..50usize, cell_count in 0..500usize) {
             let mut scheduler = Scheduler::default();
             (0..flow_count).for_each(|flow| scheduler.push_backlogged(flow));
-            (0..cell_count).for_each(|_| scheduler.charge_current(false));
+            (0..cell_count).for_each(|_| scheduler.charge_current(1, false));
             scheduler.push_sparse(flow_count);
             prop_assert_eq!(scheduler.current(), Some(flow_count));
         }

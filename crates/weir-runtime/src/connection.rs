@@ -7,7 +7,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use weir_proto::{
     Instant,
     link::{Competition, Connection, LinkId, SocketState},
-    wire::CELL_SIZE,
+    wire::MIN_RECORD_CAPACITY,
 };
 use weir_transport::{
     MAX_RECORD_PLAINTEXT, MAX_RECORD_SIZE, PENDING_HANDSHAKE_BYTES, RECORD_HEADER_SIZE, RECORD_TRAILER_SIZE,
@@ -20,8 +20,9 @@ use crate::{
 };
 
 pub(crate) const RECORD_OVERHEAD: usize = RECORD_HEADER_SIZE + RECORD_TRAILER_SIZE;
-/// Holds any one cell or frame.
-pub(crate) const MIN_BATCH_SIZE: usize = CELL_SIZE + 256 + RECORD_OVERHEAD;
+pub(crate) const MIN_BATCH_SIZE: usize = MIN_RECORD_CAPACITY + RECORD_OVERHEAD;
+/// A transfer of up to this size leaves nothing worth measuring in the kernel.
+const SMALL_TRANSFER_SIZE: usize = 2 << 10;
 
 pub(crate) type Token = (LinkId, Connection);
 
@@ -110,7 +111,7 @@ impl ConnectionIo {
             return Ok(ReadResult::default());
         }
         let byte_count = buffer.filled().len();
-        self.was_busy |= byte_count > 2 * CELL_SIZE;
+        self.was_busy |= byte_count > SMALL_TRANSFER_SIZE;
         scratch[..carried_size].copy_from_slice(&self.partial_record);
         let mut remaining = &mut scratch[..carried_size + byte_count];
         while let Some(record) = self.records.open(remaining).map_err(io::Error::other)? {
@@ -165,8 +166,8 @@ impl ConnectionIo {
             }
         };
         if size > 0 {
-            self.was_busy |= size > 2 * CELL_SIZE;
-            self.may_have_backlog |= size > 2 * CELL_SIZE;
+            self.was_busy |= size > SMALL_TRANSFER_SIZE;
+            self.may_have_backlog |= size > SMALL_TRANSFER_SIZE;
             let written = write_available(&mut self.socket, &self.waker, &batch[..size])?;
             self.unsent = batch[written..size].to_vec();
             self.needs_flush = true;

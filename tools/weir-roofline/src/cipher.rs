@@ -5,24 +5,24 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use weir_proto::{
     onion::{Cipher, Layer},
-    wire::{CELL_SIZE, Lane, get_body_mut},
+    wire::{CELL_SIZE, Lane},
 };
 
 use crate::{RUN_DURATION, compute_cost_per_kibibyte};
 
-const BATCH_CELL_COUNT: usize = 32;
+const BATCH_CELL_COUNT: usize = 31;
 const MIDDLE_HOP_INDEX: u8 = 1;
 
-/// Returns the mean of seal and open, because a relay does one of the two to each cell.
+/// Runs have about the length of a turn, and do not start where a keystream does.
 pub fn measure_layer() -> Result<f64> {
     let key = rand::random();
     let mut layer = Layer::new(MIDDLE_HOP_INDEX, Cipher::detect_fastest(), &key, &key);
     let mut plaintext = [[0; CELL_SIZE]; BATCH_CELL_COUNT];
-    plaintext.iter_mut().for_each(|cell| rand::fill(get_body_mut(cell)));
+    plaintext.iter_mut().for_each(|cell| rand::fill(&mut cell[..]));
     let (mut cells, start, mut byte_count) = (plaintext, Instant::now(), 0);
     while start.elapsed() < RUN_DURATION {
-        cells.iter_mut().for_each(|cell| layer.seal(Lane::Bulk, cell));
-        cells.iter_mut().try_for_each(|cell| layer.open(Lane::Bulk, cell))?;
+        layer.encrypt_cells(Lane::Bulk, &mut cells);
+        layer.decrypt_cells(Lane::Bulk, &mut cells);
         byte_count += 2 * size_of_val(&cells);
     }
     let duration = start.elapsed();

@@ -6,7 +6,7 @@ use weir_directory::VerifyingKey;
 use weir_proto::{
     Instant, Node,
     link::{Action, Connection, Dial, LinkId},
-    wire::{CELL_SIZE, CloseReason, Frame, Hello, Item, MAX_RECORD_SIZE, Purpose, RUN_HEADER_SIZE, read_item},
+    wire::{CloseReason, Frame, Hello, Item, MAX_RECORD_SIZE, MIN_RECORD_CAPACITY, Purpose, read_item},
 };
 
 use crate::{
@@ -230,7 +230,7 @@ impl Simulation {
 
     fn write_records(&mut self, worker: usize, link: LinkId, connection: Connection, socket: SocketId) {
         while let capacity @ 1.. = self.network.poll_send_capacity(&mut self.clock, socket) {
-            let capacity = capacity.clamp(RUN_HEADER_SIZE + CELL_SIZE, MAX_RECORD_SIZE);
+            let capacity = capacity.clamp(MIN_RECORD_CAPACITY, MAX_RECORD_SIZE);
             let (now, buffer) = (self.clock.now, &mut self.record_buffer[..capacity]);
             let length =
                 with_node!(self.workers[worker].machine, it => it.poll_transmit(now, link, connection, buffer));

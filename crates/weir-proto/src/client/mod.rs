@@ -30,7 +30,7 @@ use crate::{
     endpoint::{CircuitKey, EndpointNode, Engine, SessionKey, StreamEvent, StreamKey},
     handshake::StaticKey,
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
-    wire::{AccountId, CloseReason, Lane, Message, Payload, Reason, Teardown, Violation, get_body, read_message},
+    wire::{AccountId, CloseReason, Lane, Message, Payload, Reason, Teardown, Violation, read_message},
 };
 
 /// While anything is being dialed, built or resumed.
@@ -183,10 +183,16 @@ impl Client {
     }
 
     /// An error ends the circuit.
-    fn handle_cell(&mut self, now: Instant, key: CircuitKey, lane: Lane, payload: &mut Payload) -> Result<(), Reason> {
-        let hop_index = self.engine.open_cell(&mut self.links, key, lane, payload)?;
+    fn handle_cells(&mut self, now: Instant, key: CircuitKey, lane: Lane, cells: &mut [Payload]) -> Result<(), Reason> {
+        let mut run = self.engine.start_run(&mut self.links, key, lane, cells)?;
+        while let Some(body) = self.engine.read_body(key, &mut run)? {
+            self.handle_body(now, key, body.layer_index, &body.bytes)?;
+        }
+        Ok(())
+    }
+
+    fn handle_body(&mut self, now: Instant, key: CircuitKey, hop_index: usize, mut body: &[u8]) -> Result<(), Reason> {
         let is_from_connector = hop_index == usize::from(crate::handshake::CONNECTOR_HOP_INDEX);
-        let mut body = get_body(payload);
         while let Some((message, data)) = read_message(&mut body)? {
             match message {
                 Message::Pong { sent_at } if self.record_pong(now, key, hop_index, sent_at) || !is_from_connector => {}
@@ -252,8 +258,7 @@ impl Node for Client {
         let mut failure = None;
         match incoming {
             Incoming::Cells { circuit, lane, payloads } => {
-                let result = payloads.iter_mut().try_for_each(|it| self.handle_cell(now, circuit, lane, it));
-                failure = result.err().map(|reason| (circuit, reason));
+                failure = self.handle_cells(now, circuit, lane, payloads).err().map(|reason| (circuit, reason));
             }
             Incoming::Created { circuit, handshake } => {
                 failure = self.handle_reply(now, circuit, 0, handshake).err().map(|reason| (circuit, reason));

@@ -226,7 +226,7 @@ impl Node for Connector {
     ) -> Result<(), CloseReason> {
         match incoming {
             Incoming::Cells { circuit, lane, payloads } => {
-                if let Err(reason) = payloads.iter_mut().try_for_each(|it| self.handle_cell(now, circuit, lane, it)) {
+                if let Err(reason) = self.handle_cells(now, circuit, lane, payloads) {
                     self.fail_circuit(now, circuit, reason);
                 }
             }

@@ -12,7 +12,7 @@ use crate::{
     link::LinkId,
     wire::{
         AccountId, CircuitId, CloseReason, Introduction, Lane, Message, Outcome, Payload, Reason, Teardown, Violation,
-        get_body, read_message,
+        read_message,
     },
 };
 
@@ -136,7 +136,7 @@ impl Connector {
         client.circuit_count += 1;
         let session = client.sessions.get(&session).copied();
         let circuit = &mut self.engine.circuits[key];
-        circuit.layers = vec![layer];
+        circuit.layers.push(layer);
         self.links.send_created(circuit.attachment, &reply);
         self.circuits.insert(key, CircuitState::Established(signed));
         if let Some(session) = session {
@@ -147,15 +147,21 @@ impl Connector {
     }
 
     /// An error ends the circuit.
-    pub(super) fn handle_cell(
+    pub(super) fn handle_cells(
         &mut self,
         now: Instant,
         key: CircuitKey,
         lane: Lane,
-        payload: &mut Payload,
+        cells: &mut [Payload],
     ) -> Result<(), Reason> {
-        self.engine.open_cell(&mut self.links, key, lane, payload)?;
-        let mut body = get_body(payload);
+        let mut run = self.engine.start_run(&mut self.links, key, lane, cells)?;
+        while let Some(body) = self.engine.read_body(key, &mut run)? {
+            self.handle_body(now, key, &body.bytes)?;
+        }
+        Ok(())
+    }
+
+    fn handle_body(&mut self, now: Instant, key: CircuitKey, mut body: &[u8]) -> Result<(), Reason> {
         while let Some((message, data)) = read_message(&mut body)? {
             match message {
                 Message::Activate { session, epoch, is_new, rtt_us, cause } => {

@@ -29,11 +29,13 @@ struct Request {
     sent_at: Instant,
 }
 
-/// All counts are bulk cells. The totals continue across the session's circuits.
+/// All counts are KiB of bulk data, which this module calls cells. The totals continue across the session's circuits.
 #[derive(Debug)]
 pub(crate) struct BulkWindow {
     size: u64,
     sent: u64,
+    /// Bytes that do not yet add up to a unit of `sent`.
+    remainder: usize,
     acknowledged: u64,
     /// The value of `sent` in the last request.
     requested: u64,
@@ -51,6 +53,7 @@ impl Default for BulkWindow {
         Self {
             size: INITIAL_SIZE,
             sent: 0,
+            remainder: 0,
             acknowledged: 0,
             requested: 0,
             requested_at: Instant::ZERO,
@@ -76,8 +79,14 @@ impl BulkWindow {
         self.count_in_flight() >= self.size && !self.requests.is_empty()
     }
 
-    /// Counts a cell that is about to be sent, and returns the `cell_count` of an `AckRequest` if it must carry one.
-    pub fn record_cell(&mut self, now: Instant) -> Option<u64> {
+    /// Counts data that is about to be sent, and returns the `cell_count` of an `AckRequest` if it must carry one.
+    pub fn record_bytes(&mut self, now: Instant, size: usize) -> Option<u64> {
+        let total = self.remainder + size;
+        self.remainder = total % 1024;
+        (0..total / 1024).fold(None, |request, _| self.record_cell(now).or(request))
+    }
+
+    fn record_cell(&mut self, now: Instant) -> Option<u64> {
         if self.size < INITIAL_SIZE && now - self.limited_at > self.get_target_delay() + RESTART_DELAY {
             self.size = INITIAL_SIZE;
         }

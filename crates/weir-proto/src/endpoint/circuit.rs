@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use super::{CircuitKey, Engine, SessionKey};
 use crate::{
     link::{Attachment, LinkTable},
-    onion::{self, Layer},
+    onion::{Body, LayerStack, ReceivedRun},
     wire::{Lane, Message, Payload, Reason, Teardown},
 };
 
@@ -14,12 +14,11 @@ const MAX_OUTBOX_LENGTH: usize = 8;
 
 pub(crate) struct Circuit {
     pub attachment: Attachment,
-    /// Outermost first. A client has one per hop, and a connector has only its own.
-    pub layers: Vec<Layer>,
+    pub layers: LayerStack,
     /// The session that this circuit carries now. Stream messages on any other circuit are fenced off.
     pub session: Option<SessionKey>,
     /// Encoded messages, each with the index of its innermost layer.
-    pub(super) outbox: VecDeque<(usize, Box<[u8]>)>,
+    pub(super) outbox: VecDeque<(usize, Vec<u8>)>,
 }
 
 impl std::fmt::Debug for Circuit {
@@ -30,39 +29,47 @@ impl std::fmt::Debug for Circuit {
 
 impl Circuit {
     pub fn new(attachment: Attachment) -> Self {
-        Self { attachment, layers: Vec::new(), session: None, outbox: VecDeque::new() }
+        Self { attachment, layers: LayerStack::default(), session: None, outbox: VecDeque::new() }
     }
 
-    pub(super) fn seal_cell(&mut self, layer_index: usize, lane: Lane, payload: &mut Payload) {
-        onion::clear_slots(payload);
-        self.layers[..=layer_index].iter_mut().rev().for_each(|layer| layer.seal(lane, payload));
+    /// Returns whether the outbox had anything for `cell`.
+    pub(super) fn write_outbox_cell(&mut self, cell: &mut Payload) -> bool {
+        let Some((layer_index, message)) = self.outbox.front_mut() else { return false };
+        let size = self.layers.seal_message(*layer_index, message, cell);
+        message.drain(..size);
+        self.outbox.pop_front_if(|(_, message)| message.is_empty());
+        true
     }
 }
 
 impl Engine {
-    /// Returns the cell's credit at once, removes its layers and returns the index of the innermost one.
-    pub(crate) fn open_cell(
+    /// Returns the cells' credit at once. The caller passes the result to [`Self::read_body`] until that returns `None`.
+    pub(crate) fn start_run<'a>(
         &mut self,
         links: &mut LinkTable<CircuitKey>,
         key: CircuitKey,
         lane: Lane,
-        payload: &mut Payload,
-    ) -> Result<usize, Reason> {
+        cells: &'a mut [Payload],
+    ) -> Result<ReceivedRun<'a>, Reason> {
         let circuit = self.circuits.get_mut(key).ok_or(Reason::Finished)?;
-        links.free_cells(circuit.attachment, lane, 1);
-        for (layer_index, layer) in circuit.layers.iter_mut().enumerate() {
-            layer.open(lane, payload).map_err(|_| Reason::IntegrityFailure)?;
-            if onion::is_innermost(payload) {
-                return Ok(layer_index);
-            }
-        }
-        Err(Reason::IntegrityFailure)
+        links.free_cells(circuit.attachment, lane, cells.len() as u64);
+        Ok(circuit.layers.start_run(lane, cells))
     }
 
-    /// Sends a message in a cell of its own.
+    /// Returns `None` also if an earlier body has ended the circuit.
+    pub(crate) fn read_body<'a>(
+        &mut self,
+        key: CircuitKey,
+        run: &mut ReceivedRun<'a>,
+    ) -> Result<Option<Body<'a>>, Reason> {
+        let Some(circuit) = self.circuits.get_mut(key) else { return Ok(None) };
+        circuit.layers.read_body(run).map_err(|_| Reason::IntegrityFailure)
+    }
+
+    /// Sends a message in cells of its own.
     pub(crate) fn send_to_hop(&mut self, key: CircuitKey, layer_index: usize, message: &Message<'_>) {
         if let Some(circuit) = self.circuits.get_mut(key).filter(|circuit| circuit.outbox.len() < MAX_OUTBOX_LENGTH) {
-            circuit.outbox.push_back((layer_index, weir_directory::encode(message).into()));
+            circuit.outbox.push_back((layer_index, weir_directory::encode(message)));
             self.wakes.push((circuit.attachment, Lane::Interactive));
         }
     }

@@ -6,11 +6,11 @@ use super::{CircuitKey, Engine, Phase, SessionKey, StreamKey};
 use crate::{
     Instant,
     time::to_u32,
-    wire::{BODY_SIZE, Lane, Message, Outcome, Reason, Violation},
+    wire::{Lane, Message, Outcome, Reason, Violation, count_chunk_cells, get_body_size},
 };
 
-/// What a full cell carries at least, beside its `Data` header and an `AckRequest`.
-const MIN_FULL_DATA_SIZE: usize = BODY_SIZE - 48;
+/// What a full chunk holds at most beside its data: a `Data` header and an `AckRequest`.
+const MAX_HEADER_SIZE: usize = 48;
 
 impl Engine {
     /// Handles a message from the far endpoint's layer that both roles treat alike. An error ends the circuit.
@@ -116,7 +116,8 @@ impl Engine {
         match message {
             Message::Data { offset, .. } => {
                 stream.receive.insert(offset, data)?;
-                stream.is_in_transfer = offset > 0 && data.len() >= MIN_FULL_DATA_SIZE;
+                stream.is_in_transfer =
+                    offset > 0 && get_body_size(count_chunk_cells(data.len())) - data.len() <= MAX_HEADER_SIZE;
                 // The driver's response to the event schedules the stream, once for a whole batch of cells.
                 self.signal_ready(key);
             }

@@ -7,7 +7,7 @@ use crate::{
     Instant,
     link::Fill,
     node::CellSource,
-    wire::{BodyWriter, Lane, Message, Payload, get_body_mut},
+    wire::{BodyWriter, Lane, Message, Payload, count_chunk_cells, get_body_mut},
 };
 
 /// While a transfer needs credit, the RTT that sizes its window is measured this often.
@@ -24,6 +24,7 @@ impl Stream {
             Lane::Interactive => {
                 pending.open || pending.probe || pending.end || (pending.ack && self.phase == Phase::Open)
             }
+            Lane::Short => false,
             Lane::Bulk => pending.bulk_probe,
         };
         has_control || (self.is_live() && self.send.get_pending_lane() == Some(lane))
@@ -81,7 +82,7 @@ impl Engine {
                 let session = &mut self.sessions[session_key];
                 match lane {
                     Lane::Interactive => session.interactive_queue.push_back(key),
-                    Lane::Bulk => session.bulk_scheduler.push_sparse(key),
+                    Lane::Short | Lane::Bulk => session.bulk_scheduler.push_sparse(key),
                 }
             }
             self.wake_session(session_key, lane);
@@ -142,7 +143,6 @@ impl Engine {
             }
             return false;
         }
-        let mut is_counted = false;
         while let session = &mut self.sessions[session_key]
             && let Some(key) = session.bulk_scheduler.current().filter(|_| session.is_bulk_allowed)
         {
@@ -154,15 +154,14 @@ impl Engine {
                 stream.is_queued[Lane::Bulk as usize] = !session.bulk_scheduler.retire_current(false);
                 continue;
             }
-            if !std::mem::replace(&mut is_counted, true)
-                && let Some(cell_count) = session.bulk_window.record_cell(now)
-            {
+            let size = stream.send.get_pending_range(Lane::Bulk).1.min(writer.remaining());
+            if let Some(cell_count) = session.bulk_window.record_bytes(now, size) {
                 writer.write_message(&Message::AckRequest { stream: stream.id.index, cell_count });
             }
             let probe = Message::Probe { stream: stream.id.index };
             stream.pending.bulk_probe = stream.pending.bulk_probe && !writer.write_message(&probe);
             stream.write_data(Lane::Bulk, writer);
-            session.bulk_scheduler.charge_current(false);
+            session.bulk_scheduler.charge_current(count_chunk_cells(size), false);
             let (is_cell_full, is_fin_left) = (stream.has_output(Lane::Bulk), stream.send.get_pending_fin().is_some());
             if stream.take_read_wakeup() {
                 self.signal_ready(key);
@@ -179,26 +178,21 @@ impl Engine {
 }
 
 impl CellSource<CircuitKey> for Engine {
-    fn write_cell(&mut self, now: Instant, key: CircuitKey, lane: Lane, payload: &mut Payload) -> Fill {
-        let Some(circuit) = self.circuits.get_mut(key) else { return Fill::Nothing };
-        let body = get_body_mut(payload);
-        if let Some((layer_index, message)) = circuit.outbox.pop_front_if(|_| lane == Lane::Interactive) {
-            body[..message.len()].copy_from_slice(&message);
-            body[message.len()..].fill(0);
-            circuit.seal_cell(layer_index, lane, payload);
-            return if circuit.outbox.is_empty() && circuit.session.is_none() { Fill::Last } else { Fill::More };
+    fn write_cells(&mut self, now: Instant, key: CircuitKey, lane: Lane, cells: &mut [Payload]) -> Fill {
+        let Some(circuit) = self.circuits.get_mut(key) else { return Fill::NOTHING };
+        if lane == Lane::Interactive && circuit.write_outbox_cell(&mut cells[0]) {
+            return Fill { cell_count: 1, has_more: !circuit.outbox.is_empty() || circuit.session.is_some() };
         }
-        let Some(session) = circuit.session else { return Fill::Nothing };
-        let mut writer = BodyWriter::new(body);
+        let Some(session) = circuit.session else { return Fill::NOTHING };
+        let mut writer = BodyWriter::new(get_body_mut(cells));
         let has_more = match lane {
             Lane::Interactive => self.write_interactive_messages(now, session, &mut writer),
+            Lane::Short => false,
             Lane::Bulk => self.write_bulk_messages(now, session, &mut writer),
         };
-        if !writer.finish() {
-            return Fill::Nothing;
+        match writer.finish() {
+            0 => Fill::NOTHING,
+            body_size => Fill { cell_count: self.circuits[key].layers.seal_chunk(lane, cells, body_size), has_more },
         }
-        let circuit = &mut self.circuits[key];
-        circuit.seal_cell(circuit.layers.len() - 1, lane, payload);
-        if has_more { Fill::More } else { Fill::Last }
     }
 }

@@ -1,7 +1,7 @@
 //! The sending half of a stream. It keeps every byte until the far endpoint has received it.
 
 use super::ring_buffer::RingBuffer;
-use crate::wire::{BODY_SIZE, Lane, Violation};
+use crate::wire::{Lane, MIN_BODY_SIZE, Violation};
 
 /// With this much unacknowledged, holding back less than a cell costs no throughput.
 const MIN_HOLDING_BYTES: u64 = 64 << 10;
@@ -130,7 +130,7 @@ impl SendHalf {
     /// come, which usually raises the limit.
     fn is_tail_held(&self) -> bool {
         self.is_at_limit()
-            && self.unsent() < BODY_SIZE - MAX_DATA_HEADER_SIZE
+            && self.unsent() < MIN_BODY_SIZE - MAX_DATA_HEADER_SIZE
             && self.next - self.acknowledged >= MIN_HOLDING_BYTES
     }
 
@@ -138,6 +138,7 @@ impl SendHalf {
     pub fn get_pending_range(&self, lane: Lane) -> (u64, usize) {
         let end = match lane {
             Lane::Interactive => self.interactive_end,
+            Lane::Short => 0,
             Lane::Bulk if self.next < self.interactive_end => 0,
             Lane::Bulk => self.end(),
         };

@@ -119,7 +119,7 @@ impl Engine {
         if let Some(session) = stream.session.take().and_then(|session| self.sessions.get_mut(session)) {
             session.streams.remove(&stream.id.index);
         }
-        stream.is_queued = [false; 2];
+        stream.is_queued = [false; _];
     }
 
     /// Client only: makes a stream that no service has seen ready for another session.
@@ -170,7 +170,7 @@ impl Engine {
         let is_client = !self.sessions[key].is_bulk_allowed;
         for stream_key in self.get_stream_keys(key) {
             let stream = &mut self.streams[stream_key];
-            stream.is_queued = [false; 2];
+            stream.is_queued = [false; _];
             match stream.phase {
                 Phase::Unsent | Phase::Opening => stream.pending.open = is_client,
                 Phase::Open => stream.pending.ack = true,

@@ -43,7 +43,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
 struct Channel {
     send: SendHalf,
     receive: ReceiveHalf,
-    lanes: [VecDeque<(u64, Option<Vec<u8>>)>; 2],
+    lanes: [VecDeque<(u64, Option<Vec<u8>>)>; Lane::ALL.len()],
 }
 
 impl Channel {

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use crate::{Instant, wire::Purpose};
+use crate::{
+    Instant,
+    wire::{CELL_SIZE, Purpose},
+};
 
 /// A client dials the second connection after this many bulk cells. One small reply is not worth a TLS handshake.
-const DIAL_THRESHOLD_CELLS: u32 = 32;
+const DIAL_THRESHOLD_CELLS: u32 = ((32 << 10) / CELL_SIZE) as u32;
 const REDIAL_INTERVAL: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// The connection has failed if the peer, although it answers pings, receives nothing on it for this long.

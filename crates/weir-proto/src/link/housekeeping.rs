@@ -1,6 +1,9 @@
 //! A link's periodic work.
 
-use super::{BURST_SIZE, CircuitControl, Link, Slot, credit::Urgency};
+use super::{
+    BURST_SIZE, CircuitControl, Class, Link, Slot,
+    credit::{Permit, Urgency},
+};
 use crate::{Instant, wire::Lane};
 
 impl<T: Copy> Link<T> {
@@ -51,13 +54,13 @@ impl<T: Copy> Link<T> {
             self.probe_blocked_lanes();
         }
         self.has_active_lanes = false;
-        for [interactive, bulk] in self.circuits.iter_mut().map(|(_, circuit)| &mut circuit.lanes) {
-            if !bulk.has_cells {
-                bulk.recent_cell_count = bulk.recent_cell_count.saturating_sub(BURST_SIZE);
+        for (_, circuit) in &mut self.circuits {
+            if !circuit.has_cells(Class::Paced) {
+                circuit.recent_cell_count = circuit.recent_cell_count.min(2 * BURST_SIZE).saturating_sub(BURST_SIZE);
             }
-            self.has_active_lanes |= interactive.has_cells || bulk.has_cells || bulk.recent_cell_count > 0;
+            self.has_active_lanes |= circuit.lanes.iter().any(|lane| lane.has_cells) || circuit.recent_cell_count > 0;
         }
-        for share in self.shares.entries.values_mut().filter(|it| it.circuits[Lane::Bulk as usize].is_empty()) {
+        for share in self.shares.entries.values_mut().filter(|it| it.circuits[Class::Paced as usize].is_empty()) {
             share.recent_cell_count =
                 share.recent_cell_count.min(2 * u32::from(BURST_SIZE)).saturating_sub(BURST_SIZE.into());
             share.debt_count = 0;
@@ -69,13 +72,18 @@ impl<T: Copy> Link<T> {
         for (index, circuit) in &mut self.circuits {
             let slot = Slot { index: index as u32, id: circuit.id };
             for (lane, state) in Lane::ALL.into_iter().zip(&mut circuit.lanes) {
-                if !state.has_cells || state.is_scheduled {
+                let class = Class::from(lane) as usize;
+                // A circuit stays scheduled for as long as one of its paced lanes can send.
+                let get_permit =
+                    || state.sender.get_permit(&self.sender, &self.shares.entries[circuit.share].credit, lane);
+                if !state.has_cells || (circuit.is_scheduled[class] && get_permit() != Permit::WaitForLaneCredit) {
                     continue;
                 }
                 let sent_count = state.sender.sent() as u16;
-                self.control.link_blocked |= state.is_parked;
+                // Before the first `LinkCredit` the account's window is 0 too, so the circuit is not parked.
+                self.control.link_blocked |= circuit.is_parked[class] || !self.sender.has_credit();
                 // A receiver that has missed a return takes that credit for outstanding, and grants no more.
-                self.control.returned |= state.is_parked && self.sender.returned() > 0;
+                self.control.returned |= circuit.is_parked[class] && self.sender.returned() > 0;
                 if std::mem::replace(&mut state.checked_sent_count, sent_count) == sent_count {
                     self.circuit_control.push_back((slot, CircuitControl::Blocked(lane)));
                 }

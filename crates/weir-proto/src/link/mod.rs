@@ -30,6 +30,7 @@ use self::{
     gossip_buffer::GossipBuffer,
     liveness::Liveness,
     ping::PingTracker,
+    selection::Class,
 };
 pub use self::{
     congestion::{Competition, LinkEstimate, SocketState},
@@ -40,11 +41,11 @@ pub use self::{
 use crate::{
     Instant,
     budget::Budget,
-    wire::{AccountId, CircuitId, Frame, Lane, MAX_RECORD_SIZE, Notice, Teardown},
+    wire::{AccountId, CELL_SIZE, CircuitId, Frame, Lane, MAX_RECORD_SIZE, Notice, Teardown},
 };
 
-/// How many cells a bulk lane that has been quiet sends ahead of backlogged ones. It covers a 100 KB reply.
-const BURST_SIZE: u8 = 128;
+/// How many cells a circuit whose paced lanes have been quiet sends ahead of backlogged ones. It covers a 100 KB reply.
+const BURST_SIZE: u16 = ((128 << 10) / CELL_SIZE) as u16;
 
 slotmap::new_key_type! {
     pub struct LinkId;
@@ -126,19 +127,9 @@ struct LaneState {
     sender: LaneSender,
     receiver: LaneReceiver,
     has_cells: bool,
-    is_scheduled: bool,
-    is_parked: bool,
     is_report_queued: bool,
     /// The low bits of the sent count at the last housekeeping, to notice a lane that stays blocked.
     checked_sent_count: u16,
-    /// Cells sent, less `BURST_SIZE` for each housekeeping that found the lane empty.
-    recent_cell_count: u8,
-}
-
-impl LaneState {
-    fn is_in_burst(&self, lane: Lane) -> bool {
-        lane == Lane::Bulk && self.recent_cell_count < BURST_SIZE
-    }
 }
 
 #[derive(Debug)]
@@ -146,7 +137,12 @@ struct Circuit<T> {
     id: CircuitId,
     owner: T,
     share: ShareKey,
-    lanes: [LaneState; 2],
+    lanes: [LaneState; Lane::ALL.len()],
+    /// By class.
+    is_scheduled: [bool; Class::COUNT],
+    is_parked: [bool; Class::COUNT],
+    /// Paced cells sent, less `BURST_SIZE` for each housekeeping that found those lanes empty.
+    recent_cell_count: u16,
     /// An encoded `Create` or `Created` that has not been sent.
     handshake_frame: Option<Box<[u8]>>,
     /// One bit per kind of notice that is queued.
@@ -203,7 +199,7 @@ pub struct Link<T> {
     /// A circuit has ended since the last housekeeping, and may have left entries in queues.
     has_removed_circuits: bool,
     /// Lanes that wait for link credit, in order of arrival.
-    parked: [VecDeque<Slot>; 2],
+    parked: [VecDeque<Slot>; Class::COUNT],
     /// False only if no lane has cells or has sent any recently. Periodic work then leaves the circuits uncached.
     has_active_lanes: bool,
     rate: RateController,
@@ -342,7 +338,7 @@ impl<T: Copy> Link<T> {
 
     /// Whether the bulk connection may have something to send.
     pub fn has_bulk_output(&self) -> bool {
-        let bulk = Lane::Bulk as usize;
+        let bulk = Class::Paced as usize;
         self.bulk_connection.has_moved()
             && (self.bulk_connection.is_keepalive_due
                 || !self.shares.schedulers[bulk].is_empty()
@@ -379,12 +375,13 @@ impl<T: Copy> Link<T> {
         for (_, circuit) in &self.circuits {
             for lane in Lane::ALL.into_iter().filter(|&lane| circuit.lanes[lane as usize].has_cells) {
                 let (state, share) = (&circuit.lanes[lane as usize], &self.shares.entries[circuit.share]);
+                let class = Class::from(lane) as usize;
                 let is_paced = lane != Lane::Interactive || share.is_demoted;
                 let count = match (state.sender.get_permit(&self.sender, &share.credit, lane), self.bulk_limit) {
                     (Permit::WaitForLaneCredit, _) => &mut counts.circuit_credit,
                     (Permit::WaitForLinkCredit, _) => &mut counts.link_credit,
                     // A larger initial window takes effect with the lane's next `Credit`.
-                    _ if !state.is_scheduled && !state.is_parked => &mut counts.circuit_credit,
+                    _ if !circuit.is_scheduled[class] && !circuit.is_parked[class] => &mut counts.circuit_credit,
                     _ if is_paced && share.is_awaiting_grant => &mut counts.bandwidth_limit,
                     (_, BulkLimit::Pacing) if is_paced => &mut counts.pacing,
                     _ => &mut counts.socket,
@@ -400,7 +397,18 @@ impl<T: Copy> Link<T> {
             return None;
         }
         let share = self.shares.add_circuit(accounts, account);
-        let circuit = Circuit { id, owner, share, lanes: Default::default(), handshake_frame: None, queued_notices: 0 };
+        let (lanes, is_scheduled, is_parked, recent_cell_count, handshake_frame, queued_notices) = Default::default();
+        let circuit = Circuit {
+            id,
+            owner,
+            share,
+            lanes,
+            is_scheduled,
+            is_parked,
+            recent_cell_count,
+            handshake_frame,
+            queued_notices,
+        };
         if self.circuits.len() == self.circuits.capacity() {
             // Most client links have one or two circuits, and the default growth would start at four.
             self.circuits.reserve_exact(self.circuits.len().div_ceil(2).max(1));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_directory::AdmissionError;
 
 use super::{
-    Connection, Link, Slot,
+    Class, Connection, Link, Slot,
     accounts::Accounts,
     credit::{LaneReport, LinkReport, Urgency},
     get_circuit,
@@ -105,17 +105,18 @@ impl<T: Copy> Link<T> {
         RunHeader { circuit: id, lane, uses_floor }: RunHeader,
         payloads: &'a mut [Payload],
     ) -> Result<Option<Incoming<'a, T>>, Violation> {
-        if (connection == Connection::Bulk) != (lane == Lane::Bulk && self.bulk_connection.has_peer_moved) {
+        let (is_paced, cell_count) = (lane != Lane::Interactive, payloads.len() as u64);
+        if (connection == Connection::Bulk) != (is_paced && self.bulk_connection.has_peer_moved) {
             return Err(Violation::UnexpectedFrame);
         }
-        self.bulk_connection.count_cells(if lane == Lane::Bulk { payloads.len() as u32 } else { 0 });
+        self.bulk_connection.count_cells(if is_paced { cell_count as u32 } else { 0 });
         if !uses_floor {
-            payloads.iter().try_for_each(|_| self.receiver.count_cell())?;
+            self.receiver.count_cells(cell_count)?;
         }
         let incoming = self.find_slot(id).and_then(|slot| get_circuit(&mut self.circuits, slot)).map(|circuit| {
             let receiver = &mut circuit.lanes[lane as usize].receiver;
             receiver.skip_idle_time(now, self.liveness.rtt());
-            match payloads.iter().try_for_each(|_| receiver.accept_cell(&mut self.receiver, lane, uses_floor)) {
+            match receiver.accept_cells(&mut self.receiver, lane, uses_floor, cell_count) {
                 Ok(()) => Incoming::Cells { circuit: circuit.owner, lane, payloads },
                 Err(violation) => Incoming::Violated { circuit: circuit.owner, violation },
             }
@@ -216,8 +217,9 @@ impl<T: Copy> Link<T> {
         let Some(circuit) = get_circuit(&mut self.circuits, slot) else { return };
         let state = &mut circuit.lanes[lane as usize];
         state.sender.apply_credit(&mut self.shares.entries[circuit.share].credit, lane, report);
-        if state.has_cells && !std::mem::replace(&mut state.is_scheduled, true) {
-            self.shares.schedule_circuit(circuit.share, lane, slot, false);
+        let class = Class::from(lane);
+        if state.has_cells && !std::mem::replace(&mut circuit.is_scheduled[class as usize], true) {
+            self.shares.schedule_circuit(circuit.share, class, slot, false);
         }
     }
 

@@ -2,13 +2,13 @@
 //!
 //! Interactive cells within their account's allowance go first, and are paid for by the account's later bulk turns.
 //! Beyond the allowance they wait for a bulk turn to pay in advance. Either way an account gets one share in all.
+//! A circuit's paced turn goes to its short lane before its bulk lane, so that lane takes nothing from other circuits.
 
 use super::{
-    BURST_SIZE, BulkLimit, Link, Slot,
+    BURST_SIZE, BulkLimit, Circuit, Link, Slot,
     accounts::{Accounts, Share, ShareKey},
-    credit::Permit,
+    credit::{LinkSender, Permit, ShareCredit},
     get_circuit,
-    transmit::Fill,
 };
 use crate::{
     Instant,
@@ -21,30 +21,75 @@ use crate::{
 const MAX_DEBT_CELLS: u32 = ((32 << 10) / CELL_SIZE) as u32;
 /// What one turn pays for in advance when no other cells wait, so that an unopposed flood makes full writes.
 const MAX_PREPAID_CELLS: usize = (64 << 10) / CELL_SIZE;
+/// The longest run while other circuits wait for link credit.
+const CONTENDED_RUN_LENGTH: usize = (1 << 10) / CELL_SIZE;
+
+/// The lanes that share a circuit's turns.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Class {
+    Interactive,
+    Paced,
+}
+
+impl Class {
+    pub const COUNT: usize = 2;
+
+    /// In order of priority.
+    fn get_lanes(self) -> &'static [Lane] {
+        if self == Self::Interactive { &[Lane::Interactive] } else { &[Lane::Short, Lane::Bulk] }
+    }
+}
+
+impl From<Lane> for Class {
+    fn from(lane: Lane) -> Self {
+        if lane == Lane::Interactive { Self::Interactive } else { Self::Paced }
+    }
+}
 
 /// Whose turn it is.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Turn {
     share: ShareKey,
-    /// The circuit, and whether its cell must use the floor. `None` if the turn pays for interactive cells.
-    circuit: Option<(Slot, bool)>,
+    /// The circuit and its next run. `None` if the turn pays for interactive cells.
+    circuit: Option<(Slot, RunHeader)>,
     /// What the allowance or the bandwidth limit permits. It is at least 1.
     max_count: usize,
 }
 
 impl Share {
-    fn is_in_burst(&self, lane: Lane) -> bool {
-        lane == Lane::Bulk && self.recent_cell_count < BURST_SIZE.into()
+    fn is_in_burst(&self, class: Class) -> bool {
+        class == Class::Paced && self.recent_cell_count < BURST_SIZE.into()
+    }
+}
+
+impl<T> Circuit<T> {
+    fn is_in_burst(&self, class: Class) -> bool {
+        class == Class::Paced && self.recent_cell_count < BURST_SIZE
+    }
+
+    pub(super) fn has_cells(&self, class: Class) -> bool {
+        class.get_lanes().iter().any(|&lane| self.lanes[lane as usize].has_cells)
+    }
+
+    /// Returns the permit of each lane that has cells, in order of priority.
+    fn list_permits(
+        &self,
+        class: Class,
+        link: &LinkSender,
+        share: &ShareCredit,
+    ) -> impl Iterator<Item = (Lane, Permit)> {
+        let lanes = class.get_lanes().iter().filter(|&&lane| self.lanes[lane as usize].has_cells);
+        lanes.map(|&lane| (lane, self.lanes[lane as usize].sender.get_permit(link, share, lane)))
     }
 }
 
 impl<T: Copy> Link<T> {
-    /// Returns the number of cells to charge to the lane. Prepaid cells count when a bulk turn pays for them, and not
+    /// Returns the number of cells to charge to the class. Prepaid cells count when a bulk turn pays for them, and not
     /// when they are written.
     pub(super) fn write_cells(
         &mut self,
         now: Instant,
-        (lane, max_count): (Lane, usize),
+        (class, max_count): (Class, usize),
         writer: &mut RecordWriter<'_>,
         accounts: &mut Accounts,
         source: &mut impl CellSource<T>,
@@ -52,23 +97,21 @@ impl<T: Copy> Link<T> {
         let mut cell_count = 0;
         while cell_count < max_count
             && writer.has_room_for_cell()
-            && let Some(turn) = self.select_turn(now, lane, accounts)
+            && let Some(turn) = self.select_turn(now, class, accounts)
         {
             let max_count = turn.max_count.min(max_count - cell_count);
-            let turn_count = usize::from(self.shares.schedulers[lane as usize].count_turn_cells());
+            let turn_count = usize::from(self.shares.schedulers[class as usize].count_turn_cells());
             let run_length = match turn.circuit {
-                Some((slot, uses_floor)) => {
-                    let header = RunHeader { circuit: slot.id, lane, uses_floor };
-                    self.write_run(now, (slot, header), max_count.min(turn_count), writer, source)
-                }
+                Some(run) => self.write_run(now, run, max_count.min(turn_count), writer, source),
                 None => self.prepay_cells(turn.share, max_count, turn_count),
             };
-            let (share, scheduler) = (&mut self.shares.entries[turn.share], &mut self.shares.schedulers[lane as usize]);
-            for _ in 0..run_length.min(turn_count) {
-                share.recent_cell_count = share.recent_cell_count.saturating_add((lane == Lane::Bulk).into());
-                scheduler.charge_current(share.is_in_burst(lane));
+            let (share, scheduler) =
+                (&mut self.shares.entries[turn.share], &mut self.shares.schedulers[class as usize]);
+            if class == Class::Paced {
+                share.recent_cell_count = share.recent_cell_count.saturating_add(run_length.min(turn_count) as u32);
             }
-            if lane == Lane::Interactive {
+            scheduler.charge_current(run_length.min(turn_count), share.is_in_burst(class));
+            if class == Class::Interactive {
                 let prepaid_count = run_length.min(share.prepaid_count as usize);
                 let priority_count = run_length - prepaid_count;
                 share.prepaid_count -= prepaid_count as u32;
@@ -93,61 +136,57 @@ impl<T: Copy> Link<T> {
         writer: &mut RecordWriter<'_>,
         source: &mut impl CellSource<T>,
     ) -> usize {
-        let (circuit, lane) = (&mut self.circuits[slot.index as usize], header.lane);
+        let (circuit, lane, class) = (&mut self.circuits[slot.index as usize], header.lane, Class::from(header.lane));
         let (state, share) = (&mut circuit.lanes[lane as usize], &mut *self.shares.entries[circuit.share]);
-        let scheduler = &mut share.circuits[lane as usize];
-        // Parked lanes rejoin one per selection, and must not wait longer because this lane sends a run.
-        let run_limit = if header.uses_floor || !self.parked[lane as usize].is_empty() {
-            1
-        } else {
-            let permit_count = state.sender.count_link_permits(&self.sender, &share.credit, lane);
-            permit_count.min(scheduler.count_turn_cells().into()) as usize
-        };
+        let scheduler = &mut share.circuits[class as usize];
+        let permit_count =
+            if header.uses_floor { 1 } else { state.sender.count_link_permits(&self.sender, &share.credit, lane) };
+        // Parked circuits rejoin one per selection, and must not wait longer because this one sends a long run.
+        let turn_count = usize::from(scheduler.count_turn_cells());
+        let fair_count = if self.parked[class as usize].is_empty() { usize::MAX } else { CONTENDED_RUN_LENGTH };
+        let space = writer.get_cell_space(header);
+        let run_limit = space.len().min(max_count).min(turn_count).min(fair_count).min(permit_count as usize);
         let mut run_length = 0;
-        for payload in writer.get_cell_space(header).iter_mut().take(run_limit.min(max_count)) {
-            let fill = source.write_cell(now, circuit.owner, lane, payload);
-            state.has_cells = fill == Fill::More;
-            if fill != Fill::Nothing {
-                state.recent_cell_count = state.recent_cell_count.saturating_add(1);
-                scheduler.charge_current(state.is_in_burst(lane));
-                run_length += 1;
-            }
-            if !state.has_cells {
-                break;
-            }
+        while run_length < run_limit && state.has_cells {
+            let fill = source.write_cells(now, circuit.owner, lane, &mut space[run_length..run_limit]);
+            (run_length, state.has_cells) = (run_length + fill.cell_count, fill.has_more);
         }
         if run_length > 0 {
             state.sender.spend(&mut self.sender, &mut share.credit, header, run_length);
             writer.commit_cells(header, run_length);
+            if class == Class::Paced {
+                circuit.recent_cell_count = circuit.recent_cell_count.saturating_add(run_length as u16);
+            }
+            scheduler.charge_current(run_length, circuit.is_in_burst(class));
         }
         run_length
     }
 
     /// Spends a bulk turn on the share's interactive cells, and returns how many it has paid for.
     fn prepay_cells(&mut self, key: ShareKey, max_count: usize, turn_count: usize) -> usize {
-        let (share, bulk) = (&mut self.shares.entries[key], Lane::Bulk as usize);
+        let (share, bulk) = (&mut self.shares.entries[key], Class::Paced as usize);
         let is_unopposed = self.shares.schedulers[bulk].len() == 1 && share.circuits[bulk].is_empty();
         let cell_count = max_count.min(if is_unopposed { MAX_PREPAID_CELLS } else { turn_count });
         (share.is_demoted, share.prepaid_count) = (false, share.prepaid_count + cell_count as u32);
-        self.shares.schedule_share(key, Lane::Interactive, false);
+        self.shares.schedule_share(key, Class::Interactive, false);
         self.shares.has_changed_lane = true;
         cell_count
     }
 
     /// Each step removes an entry or a debt that some earlier event added, so the cost per cell is constant on average.
-    pub(super) fn select_turn(&mut self, now: Instant, lane: Lane, accounts: &mut Accounts) -> Option<Turn> {
-        self.unpark_lane(lane);
+    pub(super) fn select_turn(&mut self, now: Instant, class: Class, accounts: &mut Accounts) -> Option<Turn> {
+        self.unpark_circuit(class);
         loop {
-            let key = self.shares.schedulers[lane as usize].current()?;
+            let key = self.shares.schedulers[class as usize].current()?;
             if !self.shares.entries.contains_key(key) {
-                self.shares.schedulers[lane as usize].remove_current();
+                self.shares.schedulers[class as usize].remove_current();
                 continue;
             }
-            let circuit = self.select_circuit(key, lane);
-            let (share, scheduler) = (&mut *self.shares.entries[key], &mut self.shares.schedulers[lane as usize]);
-            if lane == Lane::Interactive {
+            let circuit = self.select_circuit(key, class);
+            let (share, scheduler) = (&mut *self.shares.entries[key], &mut self.shares.schedulers[class as usize]);
+            if class == Class::Interactive {
                 if circuit.is_none() {
-                    (share.is_scheduled[lane as usize], share.is_demoted) = (!scheduler.retire_current(false), false);
+                    (share.is_scheduled[class as usize], share.is_demoted) = (!scheduler.retire_current(false), false);
                     continue;
                 }
                 let max_count = accounts.count_priority_cells(now, share).saturating_add(share.prepaid_count as usize);
@@ -155,13 +194,13 @@ impl<T: Copy> Link<T> {
                     return Some(Turn { share: key, circuit, max_count });
                 }
                 scheduler.remove_current();
-                (share.is_scheduled[lane as usize], share.is_demoted) = (false, true);
-                self.shares.schedule_share(key, Lane::Bulk, true);
+                (share.is_scheduled[class as usize], share.is_demoted) = (false, true);
+                self.shares.schedule_share(key, Class::Paced, true);
                 self.shares.has_changed_lane |= self.bulk_limit == BulkLimit::None;
             } else if circuit.is_none() && !share.is_demoted {
-                share.is_scheduled[lane as usize] = !scheduler.retire_current(share.is_in_burst(lane));
+                share.is_scheduled[class as usize] = !scheduler.retire_current(share.is_in_burst(class));
                 accounts.return_grant(share);
-            } else if share.debt_count >= QUANTUM.into() && !share.is_in_burst(lane) {
+            } else if share.debt_count >= QUANTUM.into() && !share.is_in_burst(class) {
                 share.debt_count -= u32::from(QUANTUM);
                 scheduler.remove_current();
                 scheduler.push_backlogged(key);
@@ -170,55 +209,113 @@ impl<T: Copy> Link<T> {
                 return Some(Turn { share: key, circuit, max_count });
             } else {
                 scheduler.remove_current();
-                (share.is_scheduled[lane as usize], share.is_awaiting_grant) = (false, true);
+                (share.is_scheduled[class as usize], share.is_awaiting_grant) = (false, true);
                 accounts.request_grant(now, share, (self.id, key));
             }
         }
     }
 
-    /// Lanes that waited for link credit rejoin one per cell, so a grant does not cost a pass over all of them.
-    fn unpark_lane(&mut self, lane: Lane) {
+    /// Circuits that waited for link credit rejoin one per run, so a grant does not cost a pass over all of them.
+    fn unpark_circuit(&mut self, class: Class) {
         while self.sender.has_credit()
-            && let Some(slot) = self.parked[lane as usize].pop_front()
+            && let Some(slot) = self.parked[class as usize].pop_front()
         {
             let Some(circuit) = get_circuit(&mut self.circuits, slot) else { continue };
-            let (state, share) = (&mut circuit.lanes[lane as usize], &self.shares.entries[circuit.share]);
-            state.is_parked = false;
-            if state.has_cells
-                && state.sender.get_permit(&self.sender, &share.credit, lane) == Permit::LinkCredit
-                && !std::mem::replace(&mut state.is_scheduled, true)
+            let credit = &self.shares.entries[circuit.share].credit;
+            circuit.is_parked[class as usize] = false;
+            if circuit.list_permits(class, &self.sender, credit).any(|(_, permit)| permit == Permit::LinkCredit)
+                && !std::mem::replace(&mut circuit.is_scheduled[class as usize], true)
             {
-                return self.shares.schedule_circuit(circuit.share, lane, slot, false);
+                return self.shares.schedule_circuit(circuit.share, class, slot, false);
             }
         }
     }
 
-    /// Returns the share's circuit whose turn it is, and whether its cell must use the floor.
-    fn select_circuit(&mut self, key: ShareKey, lane: Lane) -> Option<(Slot, bool)> {
+    /// Returns the share's circuit whose turn it is, and the header of its next run.
+    fn select_circuit(&mut self, key: ShareKey, class: Class) -> Option<(Slot, RunHeader)> {
         let share = &mut *self.shares.entries[key];
-        let scheduler = &mut share.circuits[lane as usize];
+        let scheduler = &mut share.circuits[class as usize];
         loop {
             let slot = scheduler.current()?;
             let Some(circuit) = get_circuit(&mut self.circuits, slot) else {
                 scheduler.remove_current();
                 continue;
             };
-            let state = &mut circuit.lanes[lane as usize];
-            if !state.has_cells {
-                state.is_scheduled = !scheduler.retire_current(state.is_in_burst(lane));
+            if !circuit.has_cells(class) {
+                circuit.is_scheduled[class as usize] = !scheduler.retire_current(circuit.is_in_burst(class));
                 continue;
             }
-            match state.sender.get_permit(&self.sender, &share.credit, lane) {
-                Permit::LinkCredit => return Some((slot, false)),
-                Permit::Floor => return Some((slot, true)),
-                permit => {
-                    scheduler.remove_current();
-                    state.is_scheduled = false;
-                    if permit == Permit::WaitForLinkCredit && !std::mem::replace(&mut state.is_parked, true) {
-                        self.parked[lane as usize].push_back(slot);
-                    }
+            let mut needs_link_credit = false;
+            for (lane, permit) in circuit.list_permits(class, &self.sender, &share.credit) {
+                if let Permit::LinkCredit | Permit::Floor = permit {
+                    return Some((slot, RunHeader { circuit: slot.id, lane, uses_floor: permit == Permit::Floor }));
                 }
+                needs_link_credit |= permit == Permit::WaitForLinkCredit;
             }
+            scheduler.remove_current();
+            circuit.is_scheduled[class as usize] = false;
+            if needs_link_credit && !std::mem::replace(&mut circuit.is_parked[class as usize], true) {
+                self.parked[class as usize].push_back(slot);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use weir_directory::Role;
+
+    use super::*;
+    use crate::{
+        link::{Connection, Fill, LinkOptions, LinkTable, Peer, Tuning, credit::CreditPolicy},
+        wire::{AccountId, CircuitId, Frame, MAX_RECORD_SIZE, Payload},
+    };
+
+    /// Every lane always has cells. It counts those taken, by circuit and lane.
+    #[derive(Default)]
+    struct EndlessSource([[usize; Lane::ALL.len()]; 2]);
+
+    impl CellSource<usize> for EndlessSource {
+        fn write_cells(&mut self, _: Instant, circuit: usize, lane: Lane, cells: &mut [Payload]) -> Fill {
+            self.0[circuit][lane as usize] += cells.len();
+            Fill { cell_count: cells.len(), has_more: true }
+        }
+    }
+
+    #[test]
+    fn a_short_lane_passes_its_own_bulk_lane_and_takes_nothing_from_another_circuit() {
+        for second_account in [AccountId(0), AccountId(1)] {
+            let (mut table, now) = (LinkTable::for_client(), Instant::ZERO + Duration::from_secs(1));
+            let peer = Peer { name: "peer".parse().unwrap(), role: Role::Relay, signed_credential: None };
+            let options = LinkOptions {
+                credit: CreditPolicy::for_endpoint(),
+                heartbeat_interval: Duration::from_secs(1),
+                silence_grace: Duration::ZERO,
+                max_gossip_size: 0,
+                tuning: Tuning { pacing: false, ..Tuning::default() },
+            };
+            let id = table.accept(now, peer, options, (0, 1));
+            let first = table.accept_circuit(id, CircuitId(1), 0, AccountId(0)).unwrap();
+            let second = table.accept_circuit(id, CircuitId(3), 1, second_account).unwrap();
+            let credit = Frame::LinkCredit { limit: u64::MAX, initial_window: u32::MAX, account_window: u32::MAX };
+            table.read_incoming(now, id, Connection::Interactive, &mut credit.encode_record().as_mut_slice());
+            for (attachment, lane) in [(first, Lane::Bulk), (second, Lane::Bulk), (first, Lane::Short)] {
+                table.wake_lane(attachment, lane);
+            }
+            let mut source = EndlessSource::default();
+            let mut send_records = |record_count| {
+                for _ in 0..record_count {
+                    table.poll_transmit(now, id, Connection::Interactive, &mut [0; MAX_RECORD_SIZE], &mut source);
+                }
+                source.0
+            };
+            let [[_, short, bulk], [.., other]] = send_records(8);
+            assert!(bulk == 0 && short.abs_diff(other) <= QUANTUM.into(), "{short}, {bulk} and {other} cells");
+            // The short lane has used its window, which holds up neither the bulk lane nor the other circuit.
+            let [[_, short, bulk], [.., other]] = send_records(100);
+            assert!(bulk > short && (short + bulk).abs_diff(other) <= other / 10, "{short}, {bulk} and {other} cells");
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Chooses what a link sends next: control frames, then interactive cells, then paced bulk cells.
 
 use super::{
-    BulkLimit, CircuitControl, Connection, Link, Slot,
+    BulkLimit, CircuitControl, Class, Connection, Link, Slot,
     accounts::Accounts,
     credit::{LaneReport, LinkReport},
     get_circuit, get_notice_bit,
@@ -10,7 +10,7 @@ use crate::{
     Instant,
     node::CellSource,
     time::to_u32,
-    wire::{CELL_SIZE, Frame, Lane, RecordWriter},
+    wire::{CELL_SIZE, Frame, RecordWriter},
 };
 
 /// Room for any frame that has no variable-length field.
@@ -18,12 +18,16 @@ const SMALL_FRAME_SIZE: usize = 48;
 const MAX_IDS_PER_DESTROY: usize = 128;
 const MAX_GOSSIP_FRAGMENT_SIZE: usize = 4096;
 
-/// What a node did when it was asked for a cell.
+/// What a node did when it was asked for cells.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Fill {
-    Nothing,
-    Last,
-    More,
+pub struct Fill {
+    pub cell_count: usize,
+    /// It may be true only if `cell_count` is not 0.
+    pub has_more: bool,
+}
+
+impl Fill {
+    pub const NOTHING: Self = Self { cell_count: 0, has_more: false };
 }
 
 impl<T: Copy> Link<T> {
@@ -38,7 +42,7 @@ impl<T: Copy> Link<T> {
         match connection {
             Connection::Interactive => {
                 self.write_control(now, writer, accounts);
-                let cell_count = self.write_cells(now, (Lane::Interactive, usize::MAX), writer, accounts, source);
+                let cell_count = self.write_cells(now, (Class::Interactive, usize::MAX), writer, accounts, source);
                 if cell_count > 0 {
                     self.rate.record_interactive(cell_count * CELL_SIZE);
                 }
@@ -81,7 +85,7 @@ impl<T: Copy> Link<T> {
     }
 
     fn write_control(&mut self, now: Instant, writer: &mut RecordWriter<'_>, accounts: &Accounts) {
-        // The writer starts with room for a cell, so these fixed-size frames fit.
+        // The writer starts with `MIN_RECORD_CAPACITY` bytes, so these fixed-size frames fit.
         let control = &mut self.control;
         let (LinkReport { limit, initial_window, account_window }, is_new) = self.receiver.create_report();
         control.link_credit |= is_new;
@@ -198,13 +202,13 @@ impl<T: Copy> Link<T> {
         source: &mut impl CellSource<T>,
     ) {
         self.bulk_limit = BulkLimit::None;
-        if self.select_turn(now, Lane::Bulk, accounts).is_none() {
+        if self.select_turn(now, Class::Paced, accounts).is_none() {
             return;
         }
         let paced_count = self.rate.get_allowance(now) / CELL_SIZE;
-        let cell_count = self.write_cells(now, (Lane::Bulk, paced_count), writer, accounts, source);
+        let cell_count = self.write_cells(now, (Class::Paced, paced_count), writer, accounts, source);
         self.bulk_connection.count_cells(cell_count as u32);
-        let limit = match self.select_turn(now, Lane::Bulk, accounts) {
+        let limit = match self.select_turn(now, Class::Paced, accounts) {
             None => Some(BulkLimit::None),
             Some(_) => (cell_count == paced_count).then_some(BulkLimit::Pacing),
         };

@@ -1,9 +1,10 @@
-//! The AEAD of a layer. The two ends of a hop use the fastest one that both CPUs accelerate.
+//! The cipher of a layer. The two ends of a hop use the fastest one that both CPUs accelerate.
 //! `journal/layer-cipher.md` has the measurements.
 
 use aegis::{aegis128l::Aegis128L, aegis128x4::Aegis128X4};
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
+use super::IntegrityError;
 use crate::wire::TAG_SIZE;
 
 /// In order of the instructions that each needs. The discriminant is the encoding in a handshake.
@@ -61,17 +62,26 @@ impl Key {
         match self {
             Self::ChaCha20Poly1305(key) => {
                 let tag = key.seal_in_place_separate_tag(shorten_nonce(nonce), Aad::empty(), message);
-                tag.expect("a cell is within the size limit").as_ref().try_into().expect("a Poly1305 tag has 16 bytes")
+                tag.expect("a chunk is within the size limit").as_ref().try_into().expect("a Poly1305 tag has 16 bytes")
             }
             Self::Aegis128L(key) => Aegis128L::new(key, &nonce.to_le_bytes()).encrypt_in_place(message, &[]),
             Self::Aegis128X4(key) => Aegis128X4::new(key, &nonce.to_le_bytes()).encrypt_in_place(message, &[]),
         }
     }
 
-    /// Decrypts `message` in place, and returns whether it is authentic.
-    #[must_use]
-    pub fn open(&self, nonce: u128, message: &mut [u8], tag: &[u8; TAG_SIZE]) -> bool {
+    /// XORs `bytes` with the keystream of `nonce`, which must have no other use.
+    pub fn apply_keystream(&self, nonce: u128, bytes: &mut [u8]) {
         match self {
+            // The AEAD's ciphertext is the plaintext XOR ChaCha20, and aws-lc has no ChaCha20 without the tag.
+            Self::ChaCha20Poly1305(_) => _ = self.seal(nonce, bytes),
+            Self::Aegis128L(key) => Aegis128L::<TAG_SIZE>::new(key, &nonce.to_le_bytes()).stream_xor_in_place(bytes),
+            Self::Aegis128X4(key) => Aegis128X4::<TAG_SIZE>::new(key, &nonce.to_le_bytes()).stream_xor_in_place(bytes),
+        }
+    }
+
+    /// Decrypts `message` in place.
+    pub fn open(&self, nonce: u128, message: &mut [u8], tag: &[u8; TAG_SIZE]) -> Result<(), IntegrityError> {
+        let is_authentic = match self {
             Self::ChaCha20Poly1305(key) => {
                 key.open_in_place_separate_tag(shorten_nonce(nonce), Aad::empty(), tag, message).is_ok()
             }
@@ -81,7 +91,8 @@ impl Key {
             Self::Aegis128X4(key) => {
                 Aegis128X4::new(key, &nonce.to_le_bytes()).decrypt_in_place(message, tag, &[]).is_ok()
             }
-        }
+        };
+        is_authentic.then_some(()).ok_or(IntegrityError)
     }
 }
 

@@ -1,190 +1,169 @@
-//! Onion layers. The layer of hop `i` covers the body and every deeper tag slot, and puts its tag in slot `i`.
-//! Shallower slots must be zero, so no bit of a cell is unauthenticated. The nonce is the lane and that lane's
-//! cell counter, so a dropped, replayed, reordered or relabelled cell fails like an altered one.
+//! Onion layers. A relay's layer is a stream cipher, which costs no space and covers a whole run in one pass. The
+//! connector's is an AEAD over each chunk, so the endpoints detect every change that a relay makes.
+//!
+//! Every nonce holds the lane and that lane's cell counter, so a dropped, replayed, reordered or relabelled cell fails
+//! like an altered one.
 
 mod cipher;
+mod layer;
+#[cfg(test)]
+mod tests;
 
-pub use self::cipher::Cipher;
-use self::cipher::Key;
-use crate::wire::{HOP_COUNT, Lane, Payload, TAG_SIZE};
+use std::borrow::Cow;
 
-/// AEGIS allows 2^48 messages per key. A layer that reaches this fails, and its streams resume under new keys.
-const MAX_CELL_COUNT: u64 = 1 << 47;
+pub use self::{
+    cipher::Cipher,
+    layer::{Layer, MAX_RELAY_MESSAGE_SIZE, Recipient},
+};
+use crate::wire::{CHUNK_HEADER_SIZE, Lane, Payload, count_chunk_cells, get_body_mut, get_body_size};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("a cell failed authentication")]
 pub struct IntegrityError;
 
-/// The keys and counters that the client shares with one hop.
-pub struct Layer {
-    hop_index: u8,
-    sealing: Direction,
-    opening: Direction,
+/// An endpoint's layers, outermost first. A client has one per hop, and a connector has only its own.
+#[derive(Default)]
+pub struct LayerStack {
+    layers: Vec<Layer>,
+    /// By lane, the start of a chunk that a relay has split between runs.
+    partial_chunks: [Vec<Payload>; Lane::ALL.len()],
 }
 
-struct Direction {
-    key: Key,
-    cell_counts: [u64; 2],
+/// The received cells that [`LayerStack::read_body`] has not consumed.
+pub struct ReceivedRun<'a> {
+    lane: Lane,
+    cells: &'a mut [Payload],
 }
 
-impl Direction {
-    fn take_nonce(&mut self, lane: Lane) -> u128 {
-        let cell_count = &mut self.cell_counts[lane as usize];
-        let nonce = u128::from(lane as u8) << 64 | u128::from(*cell_count);
-        *cell_count += 1;
-        nonce
-    }
+/// An authenticated sequence of messages.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Body<'a> {
+    pub layer_index: usize,
+    pub bytes: Cow<'a, [u8]>,
 }
 
-impl Layer {
-    pub fn new(hop_index: u8, cipher: Cipher, sealing_key: &[u8; 32], opening_key: &[u8; 32]) -> Self {
-        assert!(usize::from(hop_index) < HOP_COUNT, "hop_index {hop_index} is out of range");
-        let create_direction = |key| Direction { key: Key::new(cipher, key), cell_counts: [0; 2] };
-        Self { hop_index, sealing: create_direction(sealing_key), opening: create_direction(opening_key) }
+impl LayerStack {
+    pub fn len(&self) -> usize {
+        self.layers.len()
     }
 
-    fn covered_offset(&self) -> usize {
-        (usize::from(self.hop_index) + 1) * TAG_SIZE
+    pub fn is_empty(&self) -> bool {
+        self.layers.is_empty()
     }
 
-    /// Adds this layer. Cells must be sent in the order in which they are sealed, within each lane.
-    pub fn seal(&mut self, lane: Lane, payload: &mut Payload) {
-        let (slots, covered) = payload.split_at_mut(self.covered_offset());
-        let nonce = self.sealing.take_nonce(lane);
-        *slots.last_chunk_mut().expect("a layer has a slot") = self.sealing.key.seal(nonce, covered);
+    pub fn push(&mut self, layer: Layer) {
+        self.layers.reserve_exact(1);
+        self.layers.push(layer);
     }
 
-    /// Removes this layer and clears its slot.
-    pub fn open(&mut self, lane: Lane, payload: &mut Payload) -> Result<(), IntegrityError> {
-        let (slots, covered) = payload.split_at_mut(self.covered_offset());
-        let (unused_slots, slot) = slots.split_last_chunk_mut().expect("a layer has a slot");
-        if !is_zero(unused_slots) || self.opening.cell_counts[lane as usize] >= MAX_CELL_COUNT {
+    /// Seals the first `body_size` bytes of [`get_body_mut`] for the far endpoint, and returns how many cells they
+    /// take. Cells must be sent in the order in which they are sealed, within each lane.
+    ///
+    /// # Panics
+    /// Unless the last layer is the connector's.
+    pub fn seal_chunk(&mut self, lane: Lane, cells: &mut [Payload], body_size: usize) -> usize {
+        let chunk = &mut cells[..count_chunk_cells(body_size)];
+        get_body_mut(chunk)[body_size..].fill(0);
+        let Some((inner, relay_layers)) = self.layers.split_last_mut().filter(|(inner, _)| !inner.is_relay()) else {
+            panic!("a chunk needs the connector's layer")
+        };
+        inner.seal_chunk(lane, chunk);
+        relay_layers.iter_mut().for_each(|layer| layer.encrypt_cells(lane, chunk));
+        chunk.len()
+    }
+
+    /// Fills one interactive cell with the start of `message` for the hop at `layer_index`, and returns the number
+    /// of bytes taken. Only a message to a relay may need further cells.
+    pub fn seal_message(&mut self, layer_index: usize, message: &[u8], cell: &mut Payload) -> usize {
+        let cells = std::slice::from_mut(cell);
+        if !self.layers[layer_index].is_relay() {
+            get_body_mut(cells)[..message.len()].copy_from_slice(message);
+            self.seal_chunk(Lane::Interactive, cells, message.len());
+            return message.len();
+        }
+        let size = self.layers[layer_index].seal_fragment(message, &mut cells[0]);
+        self.layers[..layer_index].iter_mut().for_each(|layer| layer.encrypt_cells(Lane::Interactive, cells));
+        size
+    }
+
+    /// Returns the cells that carry `body`, for a peer that has no link to schedule them. A body for a relay is always
+    /// sealed for the interactive lane.
+    pub fn seal_body(&mut self, layer_index: usize, lane: Lane, mut body: &[u8]) -> Vec<Payload> {
+        let mut cells = Vec::new();
+        if !self.layers[layer_index].is_relay() {
+            cells.resize(count_chunk_cells(body.len()), [0; _]);
+            get_body_mut(&mut cells)[..body.len()].copy_from_slice(body);
+            self.seal_chunk(lane, &mut cells, body.len());
+            return cells;
+        }
+        while cells.is_empty() || !body.is_empty() {
+            body = &body[self.seal_message(layer_index, body, cells.push_mut([0; _]))..];
+        }
+        cells
+    }
+
+    /// The caller must pass the result to [`Self::read_body`] until that returns `None`.
+    pub fn start_run<'a>(&mut self, lane: Lane, cells: &'a mut [Payload]) -> ReceivedRun<'a> {
+        if lane != Lane::Interactive {
+            self.layers.iter_mut().filter(|layer| layer.is_relay()).for_each(|layer| layer.decrypt_cells(lane, cells));
+        }
+        ReceivedRun { lane, cells }
+    }
+
+    /// Returns the next body that `run` completes. An error must end the circuit.
+    pub fn read_body<'a>(&mut self, run: &mut ReceivedRun<'a>) -> Result<Option<Body<'a>>, IntegrityError> {
+        while !run.cells.is_empty() {
+            let body = if run.lane == Lane::Interactive {
+                self.read_interactive_cell(run.cells.split_off_first_mut().expect("the run is not empty"))?
+            } else {
+                self.read_chunk(run.lane, &mut run.cells)?
+            };
+            if body.is_some() {
+                return Ok(body);
+            }
+        }
+        Ok(None)
+    }
+
+    /// A relay's own cell can arrive between any two cells of this lane, and has none of the deeper layers.
+    fn read_interactive_cell<'a>(&mut self, cell: &'a mut Payload) -> Result<Option<Body<'a>>, IntegrityError> {
+        for (layer_index, layer) in self.layers.iter_mut().enumerate().filter(|(_, layer)| layer.is_relay()) {
+            if let Recipient::ThisLayer(message) = layer.open_interactive_cell(cell)? {
+                return Ok(message.map(|bytes| Body { layer_index, bytes: bytes.into() }));
+            }
+        }
+        self.read_chunk(Lane::Interactive, &mut std::slice::from_mut(cell))
+    }
+
+    /// Consumes `cells` up to the end of the current chunk, and returns its body if that end is among them.
+    fn read_chunk<'a>(
+        &mut self,
+        lane: Lane,
+        cells: &mut &'a mut [Payload],
+    ) -> Result<Option<Body<'a>>, IntegrityError> {
+        let layer_index = self.layers.len().checked_sub(1).ok_or(IntegrityError)?;
+        let (layer, partial) = (&mut self.layers[layer_index], &mut self.partial_chunks[lane as usize]);
+        if layer.is_relay() {
             return Err(IntegrityError);
         }
-        let (nonce, tag) = (self.opening.take_nonce(lane), std::mem::take(slot));
-        if self.opening.key.open(nonce, covered, &tag) { Ok(()) } else { Err(IntegrityError) }
-    }
-}
-
-/// Returns whether the body is in the clear. Otherwise the cell belongs to a deeper hop.
-pub fn is_innermost(payload: &Payload) -> bool {
-    is_zero(&payload[..HOP_COUNT * TAG_SIZE])
-}
-
-/// Prepares a payload for its first layer.
-pub fn clear_slots(payload: &mut Payload) {
-    payload[..HOP_COUNT * TAG_SIZE].fill(0);
-}
-
-/// Checks what a relay can check of a backward cell: that the slots up to its own are still unused.
-pub fn are_slots_unused(payload: &Payload, hop_index: u8) -> bool {
-    is_zero(&payload[..(usize::from(hop_index) + 1) * TAG_SIZE])
-}
-
-fn is_zero(slots: &[u8]) -> bool {
-    slots.as_chunks::<TAG_SIZE>().0.iter().all(|slot| u128::from_ne_bytes(*slot) == 0)
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::{collection::vec, prelude::*, sample::select};
-
-    use super::*;
-    use crate::wire::{BODY_SIZE, CELL_SIZE, get_body, get_body_mut};
-
-    /// Returns the sealing side and the opening side of each hop.
-    fn create_layers(key: [u8; 32], cipher: Cipher) -> (Vec<Layer>, Vec<Layer>) {
-        let create_pair = |hop_index| {
-            let key = key.map(|byte| byte ^ hop_index);
-            (Layer::new(hop_index, cipher, &key, &[0; 32]), Layer::new(hop_index, cipher, &[0; 32], &key))
+        let length = match partial.first() {
+            Some(first) => layer::get_chunk_length(first),
+            None => layer.open_first_cell(lane, &mut cells[0])?,
         };
-        (0..HOP_COUNT as u8).map(create_pair).unzip()
-    }
-
-    fn seal_body(layers: &mut [Layer], lane: Lane, body: &[u8]) -> Payload {
-        let mut payload = [0; CELL_SIZE];
-        get_body_mut(&mut payload).copy_from_slice(body);
-        layers.iter_mut().rev().for_each(|layer| layer.seal(lane, &mut payload));
-        payload
-    }
-
-    /// Every cipher, hop index and bit index.
-    fn list_bit_flips() -> impl Iterator<Item = (Cipher, usize, usize)> {
-        let hops = Cipher::ALL.into_iter().flat_map(|cipher| (0..HOP_COUNT).map(move |hop| (cipher, hop)));
-        hops.flat_map(|(cipher, hop)| (0..8 * CELL_SIZE).map(move |bit| (cipher, hop, bit)))
-    }
-
-    fn flip_bit(payload: &mut Payload, bit: usize) {
-        payload[bit / 8] ^= 1 << (bit % 8);
-    }
-
-    #[test]
-    fn the_next_hop_catches_every_flipped_bit_of_a_forward_cell() {
-        for (cipher, hop, bit) in list_bit_flips() {
-            let (mut sealing, mut opening) = create_layers([1; 32], cipher);
-            let mut payload = seal_body(&mut sealing[hop..], Lane::Bulk, &[7; BODY_SIZE]);
-            flip_bit(&mut payload, bit);
-            assert_eq!(
-                opening[hop].open(Lane::Bulk, &mut payload),
-                Err(IntegrityError),
-                "{cipher:?}, bit {bit} at hop {hop}"
-            );
+        let arrived = cells.split_off_mut(..cells.len().min(length - partial.len())).expect("the range is in bounds");
+        if arrived.len() == length {
+            layer.open_further_cells(lane, &mut arrived[1..])?;
+            return Ok(Some(Body { layer_index, bytes: Cow::Borrowed(get_body_mut(arrived)) }));
         }
-    }
-
-    #[test]
-    fn a_relay_or_the_client_catches_every_flipped_bit_of_a_backward_cell() {
-        for (cipher, hop, bit) in list_bit_flips() {
-            let (mut sealing, mut opening) = create_layers([1; 32], cipher);
-            let mut payload = seal_body(&mut sealing[hop..], Lane::Bulk, &[7; BODY_SIZE]);
-            flip_bit(&mut payload, bit);
-            let is_forwarded = sealing[..hop].iter_mut().rev().all(|layer| {
-                let is_valid = are_slots_unused(&payload, layer.hop_index);
-                layer.seal(Lane::Bulk, &mut payload);
-                is_valid
-            });
-            let mut results =
-                opening.iter_mut().map(|it| it.open(Lane::Bulk, &mut payload).map(|()| is_innermost(&payload)));
-            let result = results.find(|result| *result != Ok(false));
-            assert!(!is_forwarded || result == Some(Err(IntegrityError)), "{cipher:?}, bit {bit} after hop {hop}");
+        partial.reserve_exact(length - partial.len());
+        partial.extend_from_slice(arrived);
+        if partial.len() < length {
+            return Ok(None);
         }
-    }
-
-    proptest! {
-        #![proptest_config(crate::create_property_config(300))]
-
-        #[test]
-        fn a_cell_is_clear_at_its_own_hop_only(
-            key: [u8; 32],
-            cipher in select(&Cipher::ALL),
-            body in vec(any::<u8>(), BODY_SIZE),
-            cells in vec((0..HOP_COUNT, 0..2usize), 1..20),
-        ) {
-            let (mut sealing, mut opening) = create_layers(key, cipher);
-            for (last_hop, lane) in cells.into_iter().map(|(hop, lane_index)| (hop, Lane::ALL[lane_index])) {
-                let mut payload = seal_body(&mut sealing[..=last_hop], lane, &body);
-                for (hop, layer) in opening[..=last_hop].iter_mut().enumerate() {
-                    prop_assert_eq!(layer.open(lane, &mut payload), Ok(()));
-                    prop_assert_eq!([is_innermost(&payload), get_body(&payload) == body], [hop == last_hop; 2]);
-                }
-            }
-        }
-
-        #[test]
-        fn only_the_next_cell_of_its_lane_opens(
-            key: [u8; 32],
-            cipher in select(&Cipher::ALL),
-            opened_count in 0..4usize,
-            index in 0..5usize,
-            lane_index in 0..2usize,
-        ) {
-            let (mut sealing, mut opening) = create_layers(key, cipher);
-            let cells = [(); 5].map(|()| seal_body(&mut sealing, Lane::Interactive, &[7; BODY_SIZE]));
-            for mut cell in cells.into_iter().take(opened_count) {
-                prop_assert_eq!(opening[0].open(Lane::Interactive, &mut cell), Ok(()));
-            }
-            let is_opened = opening[0].open(Lane::ALL[lane_index], &mut cells[index].clone()).is_ok();
-            prop_assert_eq!(is_opened, index == opened_count && lane_index == 0);
-        }
+        layer.open_further_cells(lane, &mut partial[1..])?;
+        let mut bytes = std::mem::take(partial).into_flattened();
+        bytes.drain(..CHUNK_HEADER_SIZE);
+        bytes.truncate(get_body_size(length));
+        Ok(Some(Body { layer_index, bytes: bytes.into() }))
     }
 }

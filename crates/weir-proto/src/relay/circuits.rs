@@ -33,7 +33,7 @@ pub(super) struct Circuit {
     request: Option<Box<[u8]>>,
     pub layer: Option<Layer>,
     /// Cells by the side that they leave through, then by lane.
-    pub queues: [[CellQueue; 2]; 2],
+    pub queues: [[CellQueue; Lane::ALL.len()]; 2],
     pub has_grown_queue: bool,
     /// This relay's own encoded message to the client. A newer one replaces it.
     pub reply: Option<Box<[u8]>>,
@@ -151,8 +151,8 @@ impl Relay {
         self.handshake_queues.iter().any(|queue| !queue.is_empty())
     }
 
-    /// Handles a cell that the client addressed to this relay.
-    pub(super) fn handle_own_cell(&mut self, now: Instant, key: CircuitKey, mut body: &[u8]) -> Result<(), Reason> {
+    /// Handles a message that the client addressed to this relay.
+    pub(super) fn handle_own_message(&mut self, now: Instant, key: CircuitKey, mut body: &[u8]) -> Result<(), Reason> {
         match read_message(&mut body)? {
             Some((Message::Ping { sent_at }, _)) => self.send_reply(key, &Message::Pong { sent_at }),
             Some((Message::Extend { next_hop, is_urgent, handshake }, _))

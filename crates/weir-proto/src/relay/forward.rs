@@ -7,8 +7,8 @@ use crate::{
     Instant,
     link::{Attachment, Connection, Fill, LinkId, LinkTable},
     node::CellSource,
-    onion,
-    wire::{Lane, Payload, Reason, Violation, get_body, get_body_mut},
+    onion::{Layer, Recipient},
+    wire::{Lane, Payload, Reason, Violation},
 };
 
 /// An empty queue keeps this much capacity, so that a busy circuit does not allocate.
@@ -73,32 +73,34 @@ struct Source<'a> {
 }
 
 impl CellSource<CircuitSide> for Source<'_> {
-    fn write_cell(
+    fn write_cells(
         &mut self,
         _: Instant,
         CircuitSide { key, side }: CircuitSide,
         lane: Lane,
-        payload: &mut Payload,
+        cells: &mut [Payload],
     ) -> Fill {
-        let Some(circuit) = self.circuits.get_mut(key) else { return Fill::Nothing };
+        let Some(circuit) = self.circuits.get_mut(key) else { return Fill::NOTHING };
         let source = circuit.get_attachment(side.opposite());
         let queue = &mut circuit.queues[side as usize][lane as usize];
-        if let Some(reply) = circuit.reply.take_if(|_| (side, lane) == (Side::Previous, Lane::Interactive)) {
-            payload.fill(0);
-            get_body_mut(payload)[..reply.len()].copy_from_slice(&reply);
-        } else if let (Some(freed_count), Some(source)) = (queue.pop_cell(payload, &mut self.forwarder.pool), source) {
-            self.forwarder.forwarded_cell_count += 1;
-            if freed_count > 0 {
-                self.forwarder.record_freed_cells(source, lane, freed_count);
-            }
-        } else {
-            return Fill::Nothing;
+        // Backward cells gain the layer as they leave, so that this relay's own replies take their turn in the counter.
+        let mut layer = circuit.layer.as_mut().filter(|_| side == Side::Previous);
+        if let Some(layer) = &mut layer
+            && let Some(reply) = circuit.reply.take_if(|_| lane == Lane::Interactive)
+        {
+            let size = layer.seal_fragment(&reply, &mut cells[0]);
+            debug_assert_eq!(size, reply.len(), "every reply fits in one cell");
+            return Fill { cell_count: 1, has_more: !queue.is_empty() };
         }
-        // Backward cells are sealed as they leave, so that this relay's own replies take their turn in the counter.
-        if let (Side::Previous, Some(layer)) = (side, &mut circuit.layer) {
-            layer.seal(lane, payload);
+        let (cell_count, freed_count) = queue.pop_cells(cells, &mut self.forwarder.pool);
+        self.forwarder.forwarded_cell_count += cell_count as u64;
+        if let (Some(source), 1..) = (source, freed_count) {
+            self.forwarder.record_freed_cells(source, lane, freed_count);
         }
-        if queue.is_empty() { Fill::Last } else { Fill::More }
+        if let Some(layer) = layer {
+            layer.encrypt_cells(lane, &mut cells[..cell_count]);
+        }
+        Fill { cell_count, has_more: !queue.is_empty() }
     }
 }
 
@@ -111,48 +113,51 @@ impl Relay {
         lane: Lane,
         mut payloads: &mut [Payload],
     ) -> Result<(), Reason> {
-        // A cell for this relay may end the circuit.
+        // A message for this relay may end the circuit.
         while !payloads.is_empty()
             && let Some(circuit) = self.circuits.get_mut(key)
         {
-            let own_index = check_cells(circuit, side, lane, payloads)?;
-            let (passing, rest) = payloads.split_at_mut(own_index);
-            if !passing.is_empty() {
+            let (passing_count, recipient) = match (side, &mut circuit.layer) {
+                (Side::Next, _) => (payloads.len(), Recipient::DeeperLayer),
+                (Side::Previous, Some(layer)) => remove_layer(layer, lane, payloads)?,
+                (Side::Previous, None) => return Err(Violation::UnexpectedMessage.into()),
+            };
+            if passing_count > 0 {
+                // Without a next hop, this is a cell for this relay whose marker was altered.
                 let destination = circuit.get_attachment(side.opposite()).filter(|_| circuit.is_extended);
-                let destination = destination.ok_or(Violation::UnexpectedMessage)?;
+                let destination = destination.ok_or(Reason::IntegrityFailure)?;
                 let queue = &mut circuit.queues[side.opposite() as usize][lane as usize];
                 if queue.is_empty() {
                     self.links.wake_lane(destination, lane);
                 }
-                queue.push_cells(passing, &mut self.forwarder.pool);
-                self.forwarder.queued_cell_count += passing.len();
+                queue.push_cells(&payloads[..passing_count], &mut self.forwarder.pool);
+                self.forwarder.queued_cell_count += passing_count;
                 if queue.capacity() > RETAINED_QUEUE_CAPACITY && !std::mem::replace(&mut circuit.has_grown_queue, true)
                 {
                     self.forwarder.grown_circuits.push(key);
                 }
             }
-            let Some((own_cell, rest)) = rest.split_first_mut() else { break };
+            let Recipient::ThisLayer(message) = recipient else { break };
             self.links.free_cells(circuit.previous, lane, 1);
-            self.handle_own_cell(now, key, get_body(own_cell))?;
-            payloads = rest;
+            message.map_or(Ok(()), |message| self.handle_own_message(now, key, &message))?;
+            payloads = &mut payloads[passing_count + 1..];
         }
         Ok(())
     }
 }
 
-/// Checks cells from `side` and opens forward ones, up to and including the first that is addressed to this relay.
-/// Returns that cell's index, or the number of cells if there is none.
-fn check_cells(circuit: &mut Circuit, side: Side, lane: Lane, payloads: &mut [Payload]) -> Result<usize, Reason> {
-    if side == Side::Next {
-        let is_valid = |payload| onion::are_slots_unused(payload, circuit.hop_index) && !onion::is_innermost(payload);
-        return if payloads.iter().all(is_valid) { Ok(payloads.len()) } else { Err(Reason::IntegrityFailure) };
+/// Removes the layer from forward cells, up to and including the first that is addressed to this relay. Returns the
+/// number of cells before that one, and its contents.
+fn remove_layer(layer: &mut Layer, lane: Lane, cells: &mut [Payload]) -> Result<(usize, Recipient), Reason> {
+    if lane != Lane::Interactive {
+        layer.decrypt_cells(lane, cells);
+        return Ok((cells.len(), Recipient::DeeperLayer));
     }
-    let layer = circuit.layer.as_mut().ok_or(Violation::UnexpectedMessage)?;
-    for (index, payload) in payloads.iter_mut().enumerate() {
-        layer.open(lane, payload).map_err(|_| Reason::IntegrityFailure)?;
-        if onion::is_innermost(payload) {
-            return Ok(index);
+    for (index, cell) in cells.iter_mut().enumerate() {
+        let recipient = layer.open_interactive_cell(cell).map_err(|_| Reason::IntegrityFailure)?;
+        if recipient != Recipient::DeeperLayer {
+            return Ok((index, recipient));
         }
     }
-    Ok(payloads.len())
+    Ok((cells.len(), Recipient::DeeperLayer))
 }

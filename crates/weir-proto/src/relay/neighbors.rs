@@ -10,7 +10,7 @@ use crate::{
     budget::Reservation,
     link::{Dial, Link, LinkId, LinkOptions, LinkTable, Peer, credit::CreditPolicy},
     time::Backoff,
-    wire::{AccountId, CELL_SIZE, CloseReason, Purpose, Reason, Teardown},
+    wire::{AccountId, CloseReason, Purpose, Reason, Teardown},
 };
 
 /// With the liveness timeout, this finds a silent neighbor within 2.3 s.
@@ -22,13 +22,13 @@ const DIAL_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A link between relays that carries neither circuits nor gossip closes after this many sweeps.
 const MAX_IDLE_SWEEPS: u32 = 300;
 /// For the smallest write on each connection, which must be possible however full the budget is, and a client's query.
-const LINK_RESERVATION: usize = 4 * CELL_SIZE;
+const LINK_RESERVATION: usize = 4 << 10;
 /// What one relay or connector may dial to all workers together. A peer has at most 255 workers, with a link each.
 const MAX_LINKS_PER_NEIGHBOR: usize = 256;
 /// The same for one worker at least, since links that have failed can outlast their replacements' dials.
 const MIN_LINKS_PER_NEIGHBOR: usize = 8;
 pub(crate) const MAX_GOSSIP_SIZE: usize = 64 << 20;
-const MAX_CLIENT_GOSSIP_SIZE: usize = CELL_SIZE;
+const MAX_CLIENT_GOSSIP_SIZE: usize = 1 << 10;
 
 pub(super) struct LinkState {
     pub gossip: GossipState,

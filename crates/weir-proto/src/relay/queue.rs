@@ -6,14 +6,19 @@
 
 use std::collections::VecDeque;
 
-use crate::wire::Payload;
+use crate::{
+    scheduler::QUANTUM,
+    wire::{CELL_SIZE, Payload},
+};
 
 /// One turn of the scheduler.
-const MAX_BLOCK_LENGTH: usize = 8;
-/// A shorter queue stores single cells, so that a lane with a small window gets its credit back without delay.
-const MIN_LENGTH_FOR_BLOCKS: usize = 2 * MAX_BLOCK_LENGTH;
+const MAX_BLOCK_LENGTH: usize = QUANTUM as usize;
+/// A short queue stores blocks of this length, so that a lane with a small window gets its credit back without delay.
+const SHORT_BLOCK_LENGTH: usize = MAX_BLOCK_LENGTH / 4;
+/// How much of the next block is loaded ahead. The hardware follows from there.
+const PREFETCH_SIZE: usize = 1 << 10;
 /// Enough for a few batches. More would keep memory after a peak.
-const MAX_SPARE_CELL_COUNT: usize = 2048;
+const MAX_SPARE_CELL_COUNT: usize = (2 << 20) / CELL_SIZE;
 
 type Block = Box<[Payload]>;
 
@@ -45,28 +50,29 @@ impl CellQueue {
 
     pub fn push_cells(&mut self, mut payloads: &[Payload], pool: &mut BlockPool) {
         while !payloads.is_empty() {
-            let length = if self.len() < MIN_LENGTH_FOR_BLOCKS { 1 } else { payloads.len().min(MAX_BLOCK_LENGTH) };
+            let length = self.len().clamp(SHORT_BLOCK_LENGTH, MAX_BLOCK_LENGTH).min(payloads.len());
             self.blocks.push_back(pool.copy_to_block(&payloads[..length]));
             self.cell_count += length as u32;
             payloads = &payloads[length..];
         }
     }
 
-    /// Copies the next cell to `payload`. Returns how many cells that has freed, or `None` if the queue is empty.
-    pub fn pop_cell(&mut self, payload: &mut Payload, pool: &mut BlockPool) -> Option<usize> {
-        let block = self.blocks.front()?;
-        let (index, length) = (usize::from(self.sent_count), block.len());
-        *payload = block[index];
-        if let Some(next) = block.get(index + 1).or_else(|| self.blocks.get(1)?.first()) {
-            prefetch_cell(next);
+    /// Copies cells to the start of `output`. Returns how many it has copied, and how many that has freed.
+    pub fn pop_cells(&mut self, output: &mut [Payload], pool: &mut BlockPool) -> (usize, usize) {
+        let (mut copied_count, mut freed_count) = (0, 0);
+        while copied_count < output.len()
+            && let Some(block) = self.blocks.front()
+        {
+            self.blocks.get(1).into_iter().for_each(|next| prefetch_block(next));
+            let count = copy_cells(&mut output[copied_count..], &block[self.sent_count.into()..]);
+            (copied_count, self.sent_count) = (copied_count + count, self.sent_count + count as u8);
+            if let Some(block) = self.blocks.pop_front_if(|block| block.len() == self.sent_count.into()) {
+                (freed_count, self.sent_count) = (freed_count + block.len(), 0);
+                pool.recycle_block(block);
+            }
         }
-        if index + 1 < length {
-            self.sent_count += 1;
-            return Some(0);
-        }
-        (self.sent_count, self.cell_count) = (0, self.cell_count - length as u32);
-        pool.recycle_block(self.blocks.pop_front()?);
-        Some(length)
+        self.cell_count -= freed_count as u32;
+        (copied_count, freed_count)
     }
 }
 
@@ -89,12 +95,9 @@ impl BlockPool {
         };
         self.cell_count -= block.len();
         if let Some(next) = self.blocks[payloads.len() - 1].last() {
-            prefetch_cell(&next[0]);
+            prefetch_block(next);
         }
-        // One large copy would use `rep movsb`, which some CPUs run 15 times slower at some alignments.
-        for (destination, source) in block.iter_mut().zip(payloads) {
-            *std::hint::black_box(destination) = *source;
-        }
+        copy_cells(&mut block, payloads);
         block
     }
 
@@ -106,16 +109,25 @@ impl BlockPool {
     }
 }
 
-/// Starts loading `payload`, so that its cache misses overlap the work on the previous cell.
-fn prefetch_cell(payload: &Payload) {
+/// Returns the number of cells copied. One large copy would use `rep movsb`, which some CPUs run 15 times slower at
+/// some alignments.
+fn copy_cells(destination: &mut [Payload], source: &[Payload]) -> usize {
+    for (destination, source) in destination.iter_mut().zip(source) {
+        *std::hint::black_box(destination) = *source;
+    }
+    destination.len().min(source.len())
+}
+
+/// Starts loading `block`, so that its cache misses overlap the work on the previous one.
+fn prefetch_block(block: &[Payload]) {
     #[cfg(target_arch = "x86_64")]
-    for line in payload.chunks(64) {
+    for line in block.as_flattened().chunks(64).take(PREFETCH_SIZE / 64) {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         // SAFETY: a prefetch has no effect on the program's state, and every x86-64 CPU has it.
         unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = payload;
+    let _ = (block, PREFETCH_SIZE);
 }
 
 #[cfg(test)]
@@ -123,26 +135,23 @@ mod tests {
     use proptest::{collection::vec, prelude::*};
 
     use super::*;
-    use crate::wire::CELL_SIZE;
 
     proptest! {
         #![proptest_config(crate::create_property_config(100))]
 
         #[test]
-        fn cells_leave_in_order_and_are_counted_until_their_memory_is_freed(steps in vec((0..16usize, 0..16usize), 200)) {
+        fn cells_leave_in_order_and_are_counted_until_their_memory_is_freed(steps in vec((0..64usize, 0..64usize), 200)) {
             let (mut queue, mut pool) = (CellQueue::default(), BlockPool::default());
             let (mut expected, mut pushed_count, mut freed_count) = (VecDeque::new(), 0, 0);
-            for (push_count, pop_count) in steps.into_iter().chain([(0, 16 * 200)]) {
+            for (push_count, pop_count) in steps.into_iter().chain([(0, 64 * 200)]) {
                 let payloads: Vec<_> = (0..push_count).map(|index| [(pushed_count + index) as u8; CELL_SIZE]).collect();
                 queue.push_cells(&payloads, &mut pool);
                 expected.extend(payloads);
                 pushed_count += push_count;
-                for _ in 0..pop_count {
-                    let mut payload = [0; CELL_SIZE];
-                    let result = queue.pop_cell(&mut payload, &mut pool);
-                    prop_assert_eq!(result.map(|_| payload), expected.pop_front());
-                    freed_count += result.unwrap_or(0);
-                }
+                let mut output = vec![[0; CELL_SIZE]; pop_count];
+                let (copied_count, newly_freed_count) = queue.pop_cells(&mut output, &mut pool);
+                prop_assert!(expected.drain(..pop_count.min(expected.len())).eq(output.drain(..copied_count)));
+                freed_count += newly_freed_count;
                 let allocated_count: usize = queue.blocks.iter().map(|block| block.len()).sum();
                 prop_assert_eq!([queue.len(), pushed_count - freed_count], [allocated_count; 2]);
                 prop_assert_eq!(queue.is_empty(), expected.is_empty());

@@ -12,6 +12,8 @@ use super::{
 
 /// The largest TLS plaintext.
 pub const MAX_RECORD_SIZE: usize = 16384;
+/// Holds any one frame.
+pub const MIN_RECORD_CAPACITY: usize = 1280;
 /// The variant indexes of the frames that end with an enumeration which a later release may extend.
 const CLOSE_INDEX: u8 = 1;
 const NOTICE_INDEX: u8 = 12;

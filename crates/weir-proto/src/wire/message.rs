@@ -1,4 +1,4 @@
-//! What a cell's body carries, under all its layers: a sequence of messages, then zero padding.
+//! What a chunk's body carries, under all its layers: a sequence of messages, then zero padding.
 
 use serde::{Deserialize, Serialize};
 use weir_directory::{Name, SignedCredential};
@@ -119,7 +119,7 @@ pub fn read_message<'a>(body: &mut &'a [u8]) -> Result<Option<(Message<'a>, &'a 
     Ok(Some((message, data)))
 }
 
-/// Appends messages to a cell's body.
+/// Appends messages to a chunk's body.
 pub struct BodyWriter<'a> {
     body: &'a mut [u8],
     length: usize,
@@ -130,6 +130,10 @@ impl<'a> BodyWriter<'a> {
         Self { body, length: 0 }
     }
 
+    pub fn remaining(&self) -> usize {
+        self.body.len() - self.length
+    }
+
     /// Returns whether the message fitted.
     pub fn write_message(&mut self, message: &Message<'_>) -> bool {
         postcard::to_slice(message, &mut self.body[self.length..]).map(|encoded| self.length += encoded.len()).is_ok()
@@ -137,7 +141,7 @@ impl<'a> BodyWriter<'a> {
 
     /// Writes a `Data` message for up to `available` bytes, and returns the space that the caller must fill.
     pub fn write_data(&mut self, stream: u64, offset: u64, available: usize) -> Option<&mut [u8]> {
-        let remaining = self.body.len() - self.length;
+        let remaining = self.remaining();
         let create_header = |length: usize| Message::Data { stream, offset, length: length as u16 };
         let header_size = postcard::serialized_size(&create_header(available.min(remaining))).ok()?;
         let length = available.min(remaining.checked_sub(header_size)?);
@@ -148,11 +152,8 @@ impl<'a> BodyWriter<'a> {
         Some(&mut self.body[self.length - length..self.length])
     }
 
-    /// Pads the body, and returns whether it holds any message.
-    pub fn finish(self) -> bool {
-        if self.length > 0 {
-            self.body[self.length..].fill(0);
-        }
-        self.length > 0
+    /// Returns the number of bytes written.
+    pub fn finish(self) -> usize {
+        self.length
     }
 }

@@ -3,6 +3,7 @@
 //! A decoder skips what a later release has appended, so such additions need no new [`PROTOCOL_VERSION`].
 
 mod cell;
+mod chunk;
 mod frame;
 mod message;
 mod reason;
@@ -10,8 +11,15 @@ mod run;
 #[cfg(test)]
 mod tests;
 
-pub use cell::{BODY_SIZE, CELL_SIZE, CircuitId, HOP_COUNT, Lane, Payload, TAG_SIZE, get_body, get_body_mut};
-pub use frame::{AccountId, Frame, Gossip, Hello, Item, MAX_RECORD_SIZE, Notice, Purpose, RecordWriter, read_item};
+pub use cell::{CELL_SIZE, CircuitId, HOP_COUNT, Lane, Payload};
+pub(crate) use chunk::CHUNK_HEADER_SIZE;
+pub use chunk::{
+    MAX_BODY_SIZE, MAX_CHUNK_LENGTH, MIN_BODY_SIZE, TAG_SIZE, count_chunk_cells, get_body_mut, get_body_size,
+};
+pub use frame::{
+    AccountId, Frame, Gossip, Hello, Item, MAX_RECORD_SIZE, MIN_RECORD_CAPACITY, Notice, Purpose, RecordWriter,
+    read_item,
+};
 pub use message::{BodyWriter, Introduction, Message, read_message};
 pub use reason::{CloseReason, Outcome, Reason, Teardown, Violation};
 pub use run::{MAX_RUN_LENGTH, RUN_HEADER_SIZE, RunHeader};

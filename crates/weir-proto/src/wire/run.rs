@@ -2,15 +2,14 @@
 
 use super::{CELL_SIZE, CircuitId, Lane, MAX_RECORD_SIZE, Payload};
 
-pub const RUN_HEADER_SIZE: usize = 5;
+pub const RUN_HEADER_SIZE: usize = 6;
 pub const MAX_RUN_LENGTH: usize = (MAX_RECORD_SIZE - RUN_HEADER_SIZE) / CELL_SIZE;
 
 /// Distinguishes a run from a control frame, whose length prefix never has this bit.
 pub(super) const RUN_BIT: u8 = 0x80;
-const BULK_BIT: u8 = 0x40;
-/// Replaces the cell count for one cell on the floor. It differs from every count in at least three bits.
-const FLOOR_CODE: u8 = 0x30;
-const _: () = assert!(MAX_RUN_LENGTH < 16);
+/// Replaces the cell count for one cell on the floor. It differs from every count in at least two bits.
+const FLOOR_CODE: u8 = 0xc0;
+const _: () = assert!(MAX_RUN_LENGTH < 64);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct RunHeader {
@@ -23,24 +22,23 @@ pub struct RunHeader {
 impl RunHeader {
     pub(super) fn encode(self, cell_count: usize) -> [u8; RUN_HEADER_SIZE] {
         debug_assert!((1..=if self.uses_floor { 1 } else { MAX_RUN_LENGTH }).contains(&cell_count));
-        let lane_bit = if self.lane == Lane::Bulk { BULK_BIT } else { 0 };
-        let mut bytes = [RUN_BIT | lane_bit | if self.uses_floor { FLOOR_CODE } else { cell_count as u8 }; _];
-        bytes[1..].copy_from_slice(&self.circuit.0.to_be_bytes());
+        let mut bytes = [RUN_BIT | self.lane as u8; _];
+        bytes[1] = if self.uses_floor { FLOOR_CODE } else { cell_count as u8 };
+        bytes[2..].copy_from_slice(&self.circuit.0.to_be_bytes());
         bytes
     }
 
     /// Returns the header and the number of cells that follow it.
-    pub(super) fn decode([first, id @ ..]: [u8; RUN_HEADER_SIZE]) -> Option<(Self, usize)> {
-        let code = first & !(RUN_BIT | BULK_BIT);
+    pub(super) fn decode([first, code, id @ ..]: [u8; RUN_HEADER_SIZE]) -> Option<(Self, usize)> {
         let uses_floor = code == FLOOR_CODE;
         let cell_count = if uses_floor { 1 } else { usize::from(code) };
-        let lane = if first & BULK_BIT == 0 { Lane::Interactive } else { Lane::Bulk };
+        let lane = *Lane::ALL.get(usize::from(first & !RUN_BIT))?;
         let header = Self { circuit: CircuitId(u32::from_be_bytes(id)), lane, uses_floor };
         (1..=MAX_RUN_LENGTH).contains(&cell_count).then_some((header, cell_count))
     }
 
-    /// Encodes a run of one cell.
-    pub fn encode_run(self, payload: &Payload) -> Vec<u8> {
-        [self.encode(1).as_slice(), payload].concat()
+    /// Encodes each of `cells` as a run of its own.
+    pub fn encode_runs(self, cells: &[Payload]) -> Vec<u8> {
+        cells.iter().flat_map(|cell| self.encode(1).into_iter().chain(*cell)).collect()
     }
 }

@@ -7,7 +7,7 @@ use super::*;
 use crate::{
     create_property_config,
     handshake::{Initiator, Responder, StaticKey},
-    onion::Cipher,
+    onion::{Cipher, Recipient},
 };
 
 /// Small bytes are variant indexes and short lengths, so they lead deep into a decoder.
@@ -38,7 +38,7 @@ proptest! {
     }
 
     #[test]
-    fn a_decoded_message_is_written_and_read_back(bytes in generate_bytes(BODY_SIZE)) {
+    fn a_decoded_message_is_written_and_read_back(bytes in generate_bytes(1000)) {
         let mut rest = bytes.as_slice();
         while let Ok(Some((message, data))) = read_message(&mut rest) {
             let encoded = [encode(&message).as_slice(), data].concat();
@@ -47,8 +47,8 @@ proptest! {
     }
 
     #[test]
-    fn data_messages_fill_a_body_exactly(writes in vec((any::<u64>(), any::<u64>(), 0..1500usize), 1..8)) {
-        let (mut body, mut expected) = ([0xff; BODY_SIZE], Vec::new());
+    fn data_messages_fill_a_body_exactly(writes in vec((any::<u64>(), any::<u64>(), 0..6000usize), 1..8)) {
+        let (mut body, mut expected) = ([0xff; MAX_BODY_SIZE], Vec::new());
         let mut writer = BodyWriter::new(&mut body);
         for (stream, offset, available) in writes {
             if let Some(space) = writer.write_data(stream, offset, available) {
@@ -57,20 +57,20 @@ proptest! {
                 expected.push((Message::Data { stream, offset, length: space.len() as u16 }, space.to_vec()));
             }
         }
-        prop_assume!(writer.finish());
-        let mut rest = body.as_slice();
+        let length = writer.finish();
+        let mut rest = &body[..length];
         let messages = std::iter::from_fn(|| read_message(&mut rest).unwrap().map(|(it, data)| (it, data.to_vec())));
         prop_assert_eq!(messages.collect::<Vec<_>>(), expected);
     }
 
     #[test]
-    fn cells_and_frames_are_read_back_in_order(items in vec(prop::option::weighted(0.9, (0..2u32, 0..8u8)), 1..30)) {
+    fn cells_and_frames_are_read_back_in_order(items in vec(prop::option::weighted(0.9, (0..2u32, 0..8u8)), 1..100)) {
         let mut record = vec![0; MAX_RECORD_SIZE];
         let (mut writer, mut expected, mut actual) = (RecordWriter::new(&mut record), Vec::new(), Vec::new());
         for (item, byte) in items.into_iter().zip(0..) {
             match item {
                 Some((id, kind)) if writer.has_room_for_cell() => {
-                    let lane = Lane::ALL[usize::from(kind == 0)];
+                    let lane = Lane::ALL[usize::from(kind.saturating_sub(5))];
                     let header = RunHeader { circuit: CircuitId(id), lane, uses_floor: kind == 1 };
                     writer.get_cell_space(header)[0].fill(byte);
                     writer.commit_cells(header, 1);
@@ -184,8 +184,8 @@ fn both_ends_of_a_hop_use_the_lower_of_their_ciphers() -> Result<(), Violation> 
         let (initiator, request) = Initiator::start(0, &client_key, &keys.public_keys().agreement, b"", rng)?;
         let (mut hop_layer, reply) = Responder::start(0, &hop_key, &request, rng)?.0.finish(b"")?;
         let mut payload = [0; CELL_SIZE];
-        initiator.finish(&reply)?.0.seal(Lane::Bulk, &mut payload);
-        assert_eq!(hop_layer.open(Lane::Bulk, &mut payload.clone()), Ok(()), "{client_cipher:?}, {hop_cipher:?}");
+        initiator.finish(&reply)?.0.seal_fragment(&[], &mut payload);
+        assert!(matches!(hop_layer.open_interactive_cell(&mut payload.clone()), Ok(Recipient::ThisLayer(Some(_)))));
         Ok(payload)
     };
     let mut cells_by_cipher = std::collections::BTreeSet::new();

@@ -13,12 +13,12 @@ use std::{
 use tokio::{io::AsyncReadExt, net::TcpSocket};
 use weir_lab::{DuplexLink, LinkConfig};
 use weir_load::{Access, History, Network, Report, Workload, report::StreamClass, run_workload};
-use weir_proto::wire::{BODY_SIZE, CELL_SIZE, Frame, Message};
+use weir_proto::wire::{CELL_SIZE, Frame, MAX_BODY_SIZE, MAX_CHUNK_LENGTH, Message};
 
 use crate::{
     scenario::*,
     support::{
-        raw_client::{RawClient, create_runtime, encode_floor_cell},
+        raw_client::{RawClient, create_runtime, encode_cells},
         *,
     },
 };
@@ -134,7 +134,7 @@ fn measure_shares(direction: &'static str) {
         thread::sleep(Duration::from_secs(2));
 
         let streams: Vec<_> = loads.into_iter().map(|load| load.finish().streams).collect();
-        let share_mbit = RATE_MBIT / 50.0 * BODY_SIZE as f64 / CELL_SIZE as f64;
+        let share_mbit = RATE_MBIT / 50.0 * MAX_BODY_SIZE as f64 / (MAX_CHUNK_LENGTH * CELL_SIZE) as f64;
         let format_lowest = |streams: &Vec<weir_load::report::StreamReport>| {
             format!("{:.3}", streams.iter().map(|it| it.goodput_mbit_s / share_mbit).fold(f64::MAX, f64::min))
         };
@@ -320,9 +320,10 @@ fn measure_peers_that_never_read() {
                     let activate = Message::Activate { session, epoch: 1, is_new: true, rtt_us: 0, cause: None };
                     let open = Message::Open { stream: 0, service: service.parse().unwrap(), limit: u64::MAX };
                     let bulk_ack = Message::BulkAck { cell_count: u64::MAX, rtt_us: 0 };
-                    peer.send_record(&encode_floor_cell(
+                    peer.send_record(&encode_cells(
                         circuit,
                         &mut layers,
+                        true,
                         &weir_directory::encode(&(activate, bulk_ack, open)),
                     ));
                     thread::sleep(Duration::from_millis(15));

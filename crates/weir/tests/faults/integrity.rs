@@ -10,10 +10,10 @@ use crate::{
 };
 
 const TAMPERINGS: [Tampering; 7] = [
-    // The first and the last tag slot, and both ends of the body.
+    // In a chunk's first cell: both ends of the tag, the cell count, and the end of the body.
     Tampering::FlipBit(0),
-    Tampering::FlipBit(63),
-    Tampering::FlipBit(64),
+    Tampering::FlipBit(15),
+    Tampering::FlipBit(16),
     Tampering::FlipBit(CELL_SIZE - 1),
     Tampering::Drop,
     Tampering::Replay,
@@ -35,7 +35,8 @@ fn check_tampering(hop_index: u8, is_forward: bool) {
         scenario.wait_for_streams(0, STREAM_COUNT);
 
         let (client, connector) = (scenario.get_client(0), scenario.get_node("connector-0"));
-        let cases = Lane::ALL.into_iter().flat_map(|lane| TAMPERINGS.map(|tampering| (lane, tampering)));
+        let cases =
+            [Lane::Interactive, Lane::Bulk].into_iter().flat_map(|lane| TAMPERINGS.map(|tampering| (lane, tampering)));
         for (index, (lane, tampering)) in cases.enumerate() {
             let instruction = Instruction { hop_index, is_forward, lane, tampering };
             *pending.lock().unwrap() = Some(instruction);

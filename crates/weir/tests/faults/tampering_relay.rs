@@ -11,7 +11,8 @@ use weir_proto::{
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable},
     relay::{Relay, RelayConfig, RelayShared},
     wire::{
-        CELL_SIZE, CircuitId, CloseReason, Hello, Item, Lane, Payload, Purpose, RUN_HEADER_SIZE, RunHeader, read_item,
+        CELL_SIZE, CircuitId, CloseReason, Hello, Item, Lane, MIN_RECORD_CAPACITY, Payload, Purpose, RUN_HEADER_SIZE,
+        RunHeader, read_item,
     },
 };
 use weir_runtime::{Clock, LinkDriver, LinkDriverOptions, NodeState, Worker, create_channel, run_worker};
@@ -60,7 +61,7 @@ impl TamperingNode {
             let is_at = |(hop_index, previous)| hop_index == it.hop_index && it.is_forward == (link != previous);
             self.position.is_some_and(is_at) && header.lane == it.lane
         };
-        let Some(instruction) = pending.filter(is_target) else { return output.extend(header.encode_run(cell)) };
+        let Some(instruction) = pending.filter(is_target) else { return output.extend(header.encode_runs(&[*cell])) };
         let mut late_run = Vec::new();
         match (instruction.tampering, self.saved_cell.take()) {
             (Tampering::FlipBit(index), _) => cell[index] ^= 1 << (index % 8),
@@ -68,13 +69,13 @@ impl TamperingNode {
             (Tampering::Drop, _) => header.circuit = CircuitId::MAX,
             (Tampering::Replay, None) => {
                 self.saved_cell = Some((header, *cell));
-                return output.extend(header.encode_run(cell));
+                return output.extend(header.encode_runs(&[*cell]));
             }
             (Tampering::Replay, Some((_, saved))) => *cell = saved,
             (Tampering::Reorder, None) => return self.saved_cell = Some((header, *cell)),
-            (Tampering::Reorder, Some((saved_header, saved))) => late_run = saved_header.encode_run(&saved),
+            (Tampering::Reorder, Some((saved_header, saved))) => late_run = saved_header.encode_runs(&[saved]),
         }
-        output.extend([header.encode_run(cell), late_run].concat());
+        output.extend([header.encode_runs(&[*cell]), late_run].concat());
         *pending = None;
     }
 }
@@ -97,7 +98,7 @@ impl Node for TamperingNode {
     fn poll_transmit(&mut self, now: Instant, link: LinkId, connection: Connection, buffer: &mut [u8]) -> usize {
         // Leaves room for a late cell, and for a header before every cell.
         let capacity = buffer.len().saturating_sub(CELL_SIZE + (buffer.len() / CELL_SIZE + 1) * RUN_HEADER_SIZE);
-        if capacity < RUN_HEADER_SIZE + CELL_SIZE {
+        if capacity < MIN_RECORD_CAPACITY {
             return self.relay.poll_transmit(now, link, connection, buffer);
         }
         let length = self.relay.poll_transmit(now, link, connection, &mut buffer[..capacity]);

@@ -4,10 +4,10 @@ use tokio::runtime::Runtime;
 use weir_directory::{Identity, PublicKeys, SigningKey};
 use weir_proto::{
     handshake::{CONNECTOR_HOP_INDEX, Initiator, StaticKey},
-    onion::Layer,
+    onion::LayerStack,
     wire::{
-        AccountId, CELL_SIZE, CircuitId, CloseReason, Frame, Hello, Introduction, Item, Lane, Message, Purpose, Reason,
-        RunHeader, get_body, get_body_mut, read_item, read_message,
+        AccountId, CircuitId, CloseReason, Frame, Hello, Introduction, Item, Lane, Message, Purpose, Reason, RunHeader,
+        read_item, read_message,
     },
 };
 use weir_transport::{Dialer, DialerConfig, LinkTls, SecureConnection};
@@ -24,7 +24,7 @@ pub struct RawClient {
     connection: SecureConnection,
     runtime: Runtime,
     circuit: CircuitId,
-    layers: Vec<Layer>,
+    layers: LayerStack,
 }
 
 pub fn create_runtime() -> Runtime {
@@ -35,12 +35,10 @@ pub fn create_dialer() -> Dialer {
     Dialer::new(&DialerConfig::default()).unwrap()
 }
 
-/// Returns a record with one interactive cell for the innermost of `layers`.
-pub fn encode_floor_cell(circuit: CircuitId, layers: &mut [Layer], body: &[u8]) -> Vec<u8> {
-    let (mut payload, lane) = ([0; CELL_SIZE], Lane::Interactive);
-    get_body_mut(&mut payload)[..body.len()].copy_from_slice(body);
-    layers.iter_mut().rev().for_each(|layer| layer.seal(lane, &mut payload));
-    RunHeader { circuit, lane, uses_floor: true }.encode_run(&payload)
+/// Returns a record with the interactive cells of `body` for the innermost of `layers`.
+pub fn encode_cells(circuit: CircuitId, layers: &mut LayerStack, uses_floor: bool, body: &[u8]) -> Vec<u8> {
+    let lane = Lane::Interactive;
+    RunHeader { circuit, lane, uses_floor }.encode_runs(&layers.seal_body(layers.len() - 1, lane, body))
 }
 
 impl RawClient {
@@ -54,7 +52,8 @@ impl RawClient {
         let (runtime, tls, addresses) = (create_runtime(), LinkTls::new(key), [relay.listen.unwrap().to_string()]);
         let relay_key = relay.load_identity().credential().keys.signing;
         let connection = runtime.block_on(create_dialer().dial(&addresses, |socket| tls.connect(socket, relay_key)));
-        let mut client = Self { connection: connection.unwrap(), runtime, circuit: CircuitId(1), layers: Vec::new() };
+        let mut client =
+            Self { connection: connection.unwrap(), runtime, circuit: CircuitId(1), layers: LayerStack::default() };
         client.send_record(hello);
         client.read_reply()?;
         client.send_record(
@@ -75,7 +74,7 @@ impl RawClient {
     }
 
     /// Returns the current circuit, so that the next hop starts a new one.
-    pub fn take_circuit(&mut self) -> (CircuitId, Vec<Layer>) {
+    pub fn take_circuit(&mut self) -> (CircuitId, LayerStack) {
         let next_circuit = CircuitId(self.circuit.0 + 2);
         (std::mem::replace(&mut self.circuit, next_circuit), std::mem::take(&mut self.layers))
     }
@@ -96,7 +95,7 @@ impl RawClient {
         } else {
             let body =
                 weir_directory::encode(&Message::Extend { next_hop: name.parse().unwrap(), is_urgent, handshake });
-            let record = encode_floor_cell(circuit, &mut self.layers, &body);
+            let record = encode_cells(circuit, &mut self.layers, false, &body);
             self.send_record(&record);
         }
         let reply = self.read_reply()?;
@@ -124,9 +123,9 @@ impl RawClient {
                     }
                     Item::Frame(_) => {}
                     Item::Run(header, payloads) => {
-                        let payload = &mut payloads[0];
-                        self.layers.iter_mut().for_each(|layer| layer.open(header.lane, payload).unwrap());
-                        match read_message(&mut get_body(payload)).unwrap() {
+                        let mut run = self.layers.start_run(header.lane, payloads);
+                        let body = self.layers.read_body(&mut run).unwrap().unwrap();
+                        match read_message(&mut &*body.bytes).unwrap() {
                             Some((Message::Extended { handshake }, _)) => return Ok(handshake.to_vec()),
                             message => panic!("expected Extended, got {message:?}"),
                         }

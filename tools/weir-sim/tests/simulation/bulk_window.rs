@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_directory::Role;
-use weir_proto::relay::Relay;
+use weir_proto::{relay::Relay, wire::CELL_SIZE};
 use weir_sim::{AccessLink, Failure, StreamPlan};
 
 use crate::{credit::count_read_bytes, support::*};
@@ -58,8 +58,11 @@ fn measure_replies(slow_link: AccessLink, is_download: bool) -> Result<Outcome, 
 fn a_short_transfer_passes_its_sessions_backlog() -> TestResult {
     for is_download in [true, false] {
         let outcome = measure_replies(AccessLink::new(1_000_000, millis(40)), is_download)?;
-        // The hops' windows alone would queue 480 cells, which take 4 s.
-        assert!(outcome.longest_reply_time < seconds(1) && outcome.peak_queued_cell_count < 64, "{outcome:?}");
+        // The hops' windows alone would queue 480 KiB, which take 4 s.
+        assert!(
+            outcome.longest_reply_time < seconds(1) && outcome.peak_queued_cell_count * CELL_SIZE < 64 << 10,
+            "{outcome:?}"
+        );
         assert!(outcome.goodput_ratio > 0.82 && outcome.reverse_ratio < 0.1, "{outcome:?}");
     }
     Ok(())

@@ -1,11 +1,7 @@
 //! Promise 4: a stalled stream or circuit never lowers another circuit below its fair share.
 
 use weir_directory::Role;
-use weir_proto::{
-    link::Tuning,
-    relay::Relay,
-    wire::{BODY_SIZE, CELL_SIZE},
-};
+use weir_proto::{link::Tuning, relay::Relay};
 use weir_sim::{AccessLink, Expectation, Fault, StreamPlan};
 
 use crate::support::*;
@@ -47,7 +43,8 @@ fn measure_shares(is_download: bool, pacing: bool) -> Result<Vec<f64>, weir_sim:
     simulation.run_for(seconds(MEASURED_SECONDS))?;
     let compute_share = |index: usize| {
         let read_bytes = simulation.get_stream(handles[index]).count_read_bytes() - start_bytes[index];
-        let share_bytes = clients[index].1 / 8 * MEASURED_SECONDS * BODY_SIZE as u64 / CELL_SIZE as u64;
+        // The rest is for headers, tags and control frames.
+        let share_bytes = clients[index].1 / 8 * MEASURED_SECONDS * 15 / 16;
         read_bytes as f64 / share_bytes as f64
     };
     Ok((0..clients.len()).map(compute_share).collect())

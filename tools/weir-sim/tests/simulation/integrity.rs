@@ -12,7 +12,8 @@ use weir_sim::{AccessLink, Expectation, Failure, HostId, Simulation, Source, Str
 
 use crate::support::{scripted_path::ScriptedPath, *};
 
-/// Too large for the interactive lane, and ten cells long.
+const STREAM_LANES: [Lane; 2] = [Lane::Interactive, Lane::Bulk];
+/// Too large for the interactive lane.
 const BULK_WRITE_SIZE: u64 = 9000;
 
 #[derive(Debug, Clone, Copy)]
@@ -154,7 +155,7 @@ fn a_flipped_bit_in_any_byte_of_a_backward_bulk_cell_ends_the_circuit() -> TestR
 
 #[test]
 fn any_flipped_bit_of_a_run_header_ends_the_circuit() -> TestResult {
-    for target in Lane::ALL.into_iter().flat_map(list_targets) {
+    for target in STREAM_LANES.into_iter().flat_map(list_targets) {
         let mut fixture = Fixture::start(target, 20)?;
         // The bits of the first byte can close the link, so they come last.
         for bit_index in (0..8 * RUN_HEADER_SIZE).rev() {
@@ -166,7 +167,7 @@ fn any_flipped_bit_of_a_run_header_ends_the_circuit() -> TestResult {
 
 #[test]
 fn a_dropped_replayed_or_reordered_cell_ends_the_circuit() -> TestResult {
-    for target in Lane::ALL.into_iter().flat_map(list_targets) {
+    for target in STREAM_LANES.into_iter().flat_map(list_targets) {
         for tampering in [Tampering::Drop(0), Tampering::Replay, Tampering::Reorder] {
             let reason = Fixture::start(target, 20)?.tamper_and_resume(tampering)?;
             assert_eq!(reason, Reason::IntegrityFailure, "{tampering:?} at {target:?}");
@@ -177,11 +178,21 @@ fn a_dropped_replayed_or_reordered_cell_ends_the_circuit() -> TestResult {
 
 #[test]
 fn a_dropped_last_cell_of_a_lane_ends_the_circuit() -> TestResult {
-    for target in Lane::ALL.into_iter().flat_map(list_targets) {
-        let mut fixture = Fixture::start(target, 20_000)?;
-        fixture.simulation.run_for(seconds(18))?;
+    for target in STREAM_LANES.into_iter().flat_map(list_targets) {
+        let start_fixture = || {
+            let mut fixture = Fixture::start(target, 20_000)?;
+            fixture.simulation.run_for(seconds(18)).map(|()| fixture)
+        };
+        // The number of cells depends on the pacer, so an identical run counts them. A keystroke has one.
+        let mut fixture = start_fixture()?;
+        fixture.arm_tamperer(Tampering::Drop(usize::MAX));
+        fixture.simulation.run_for(seconds(3))?;
+        let Some(Tampering::Drop(skip_count)) = fixture.tamperer.borrow().tampering else { unreachable!() };
+        let last_index = if target.lane == Lane::Interactive { 0 } else { usize::MAX - skip_count - 1 };
+
+        let mut fixture = start_fixture()?;
         let armed_at = fixture.simulation.now();
-        let reason = fixture.tamper_and_resume(Tampering::Drop(if target.lane == Lane::Bulk { 9 } else { 0 }))?;
+        let reason = fixture.tamper_and_resume(Tampering::Drop(last_index))?;
         let cell_times = &fixture.tamperer.borrow().cell_times;
         assert!(cell_times[1] - cell_times[0] > seconds(1), "the dropped cell was not the last at {target:?}");
         assert!(fixture.simulation.now() - armed_at < seconds(7), "{target:?}");

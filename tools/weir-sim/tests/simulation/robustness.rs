@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use weir_proto::{
     endpoint::EndpointNode,
-    wire::{AccountId, CircuitId, CloseReason, Frame, Lane, Message, Reason, RunHeader, Violation},
+    wire::{AccountId, CELL_SIZE, CircuitId, CloseReason, Frame, Lane, Message, Reason, RunHeader, Violation},
 };
 use weir_sim::{AccessLink, Expectation, HostId, Simulation, Source, StreamPlan, get_service_name};
 
@@ -57,7 +57,7 @@ fn an_over_credit_or_malformed_circuit_is_destroyed_alone() -> TestResult {
     run_beside_honest_stream(|simulation, host| {
         let mut peer = RawClient::connect_as_host(simulation, host);
         let good_circuit = peer.build_full_circuit(simulation).unwrap();
-        for (uses_floor, cell_count) in [(true, 2), (false, 200)] {
+        for (uses_floor, cell_count) in [(true, 2), (false, (200 << 10) / CELL_SIZE)] {
             let circuit = peer.build_full_circuit(simulation).unwrap();
             let header = RunHeader { circuit, lane: Lane::Interactive, uses_floor };
             let record = (0..cell_count).flat_map(|_| peer.seal_cell(header, 3, &[])).collect();

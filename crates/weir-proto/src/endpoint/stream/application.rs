@@ -166,7 +166,7 @@ impl Engine {
         let Some(stream) = self.get_attached_stream(key).filter(|stream| !stream.is_flushing()) else { return };
         let timeout = if stream.phase == Phase::Unsent { Duration::ZERO } else { FLUSH_TIMEOUT };
         stream.deadline = Some((now + timeout, Reason::ApplicationReset));
-        stream.flushed_progress = stream.send.get_progress();
+        stream.flushed_progress = stream.send.confirmed_offset();
         self.schedule_stream(now, key);
     }
 

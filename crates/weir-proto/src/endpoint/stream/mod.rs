@@ -12,7 +12,7 @@ use crate::{
     Instant, TokenBucket,
     budget::Reservation,
     window::WindowEstimator,
-    wire::{Outcome, Reason, Teardown},
+    wire::{Lane, Outcome, Reason, Teardown},
 };
 
 /// What a client may send before the connector has answered, and the receive window that every stream keeps.
@@ -84,7 +84,7 @@ pub(crate) struct Stream {
     /// The last `Data` filled its cell, so more is likely to follow.
     pub(super) is_in_transfer: bool,
 
-    pub(super) is_queued: [bool; 2],
+    pub(super) is_queued: [bool; Lane::ALL.len()],
     pub(super) is_ready_queued: bool,
     /// The driver found no room to send and waits for a `Ready` event.
     is_read_blocked: bool,
@@ -207,7 +207,7 @@ impl Engine {
             interactive_allowance: TokenBucket::new(INTERACTIVE_RATE, INTERACTIVE_BURST as f64),
             acknowledged: (0, 0),
             is_in_transfer: false,
-            is_queued: [false; 2],
+            is_queued: [false; _],
             is_ready_queued: false,
             is_read_blocked: false,
             queued_deadline: Instant::NEVER,

@@ -71,7 +71,7 @@ impl Stream {
 
     /// A flush waits for a slow or broken path, and ends only when the far application has stopped reading.
     fn extend_flush(&mut self, now: Instant) -> bool {
-        let progress = self.send.get_progress();
+        let progress = self.send.confirmed_offset();
         let is_moving = std::mem::replace(&mut self.flushed_progress, progress) != progress
             || self.send.has_sendable_data()
             || self.send.has_unacknowledged_data()

@@ -1,15 +1,13 @@
-//! One link's accounts. A lane's turn goes to an account first, and then to one of its circuits.
+//! One link's accounts. A turn goes to an account first, and then to one of its circuits.
 
 use slotmap::SlotMap;
 
 use super::{AccountKey, Accounts};
 use crate::{
-    link::{Slot, credit::ShareCredit},
+    link::{Class, Slot, credit::ShareCredit},
     scheduler::Scheduler,
-    wire::{AccountId, Lane},
+    wire::AccountId,
 };
-
-const LANE_COUNT: usize = Lane::ALL.len();
 
 slotmap::new_key_type! {
     pub(in crate::link) struct ShareKey;
@@ -21,10 +19,10 @@ pub(in crate::link) struct Share {
     pub(super) account: AccountKey,
     id: AccountId,
     pub credit: ShareCredit,
-    /// The account's circuits that may have cells, by lane.
-    pub circuits: [Scheduler<Slot>; LANE_COUNT],
+    /// The account's circuits that may have cells, by class.
+    pub circuits: [Scheduler<Slot>; Class::COUNT],
     /// Whether the share is in each of the link's schedulers.
-    pub is_scheduled: [bool; LANE_COUNT],
+    pub is_scheduled: [bool; Class::COUNT],
     /// Interactive cells wait beyond the allowance, and the account's next bulk turn is to pay for them.
     pub is_demoted: bool,
     /// The last bulk turn did so. Bulk cells get the next one.
@@ -45,8 +43,8 @@ pub(in crate::link) struct Shares {
     /// Boxed because most links have one, and the table starts with room for four.
     pub entries: SlotMap<ShareKey, Box<Share>>,
     keys_by_id: foldhash::HashMap<AccountId, ShareKey>,
-    /// By lane. Keys of removed shares are dropped when their turn comes.
-    pub schedulers: [Scheduler<ShareKey>; LANE_COUNT],
+    /// By class. Keys of removed shares are dropped when their turn comes.
+    pub schedulers: [Scheduler<ShareKey>; Class::COUNT],
     /// A share has been demoted or has prepaid, so the link must be asked for records again.
     pub has_changed_lane: bool,
 }
@@ -88,21 +86,21 @@ impl Shares {
         std::mem::take(self).entries.values_mut().for_each(|share| accounts.remove_link(share));
     }
 
-    /// Queues a circuit's lane. `is_sparse` is false for one that was waiting for credit, and so was not idle.
-    pub fn schedule_circuit(&mut self, key: ShareKey, lane: Lane, slot: Slot, is_sparse: bool) {
-        let circuits = &mut self.entries[key].circuits[lane as usize];
+    /// Queues a circuit. `is_sparse` is false for one that was waiting for credit, and so was not idle.
+    pub fn schedule_circuit(&mut self, key: ShareKey, class: Class, slot: Slot, is_sparse: bool) {
+        let circuits = &mut self.entries[key].circuits[class as usize];
         if is_sparse {
             circuits.push_sparse(slot)
         } else {
             circuits.push_backlogged(slot)
         }
-        self.schedule_share(key, lane, is_sparse);
+        self.schedule_share(key, class, is_sparse);
     }
 
-    pub fn schedule_share(&mut self, key: ShareKey, lane: Lane, is_sparse: bool) {
-        let (share, scheduler) = (&mut self.entries[key], &mut self.schedulers[lane as usize]);
-        let is_blocked = lane != Lane::Interactive && share.is_awaiting_grant;
-        if !is_blocked && !std::mem::replace(&mut share.is_scheduled[lane as usize], true) {
+    pub fn schedule_share(&mut self, key: ShareKey, class: Class, is_sparse: bool) {
+        let (share, scheduler) = (&mut self.entries[key], &mut self.schedulers[class as usize]);
+        let is_blocked = class == Class::Paced && share.is_awaiting_grant;
+        if !is_blocked && !std::mem::replace(&mut share.is_scheduled[class as usize], true) {
             if is_sparse { scheduler.push_sparse(key) } else { scheduler.push_backlogged(key) }
         }
     }
@@ -111,7 +109,7 @@ impl Shares {
     pub fn grant_cells(&mut self, key: ShareKey, cell_count: usize) -> bool {
         let Some(share) = self.entries.get_mut(key) else { return false };
         (share.is_awaiting_grant, share.granted_count) = (false, share.granted_count + cell_count);
-        self.schedule_share(key, Lane::Bulk, false);
+        self.schedule_share(key, Class::Paced, false);
         true
     }
 

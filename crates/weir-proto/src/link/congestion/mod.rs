@@ -29,9 +29,10 @@ use self::{
     probe::{BYTES_PER_PROBE, Probe},
     setpoint::{MIN_TOLERANCE, Setpoint},
 };
-use crate::{Instant, TokenBucket, wire::CELL_SIZE};
+use crate::{Instant, TokenBucket};
 
-const CELL: f64 = CELL_SIZE as f64;
+/// The unit in which the constants below were fitted.
+const CELL: f64 = 1024.0;
 const MAX_BURST: f64 = 256.0 * CELL;
 /// Below this rate a burst is one cell, because two would hold a keystroke up for too long.
 const SINGLE_CELL_RATE: f64 = 32.0 * CELL;
@@ -325,7 +326,7 @@ impl CongestionController {
         if let Some(ping_time) = self.drain.get_ping_time() {
             return ping_time;
         }
-        let has_window = self.get_window() >= CELL_SIZE as u64;
+        let has_window = self.get_window() >= CELL as u64;
         let mut send_time = if has_window { self.pacer.get_ready_time(self.get_burst_size()) } else { Instant::NEVER };
         if self.is_socket_full() {
             // The kernel wakes a writer only by whole segments of up to 64 KiB, which is too coarse here.

@@ -26,12 +26,17 @@ pub const CELL_COST: usize = CELL_SIZE + 32;
 /// The floors of one side of a circuit.
 pub(crate) const FLOOR_COST: usize = Lane::ALL.len() * CELL_COST;
 /// Covers a 100 KB reply while a quarter of the window is unreported.
-const INITIAL_BULK_WINDOW: u64 = (160 << 10) / CELL_SIZE as u64;
-const INITIAL_INTERACTIVE_WINDOW: u64 = (64 << 10) / CELL_SIZE as u64;
+const INITIAL_BULK_WINDOW: u64 = count_cells(160 << 10);
+const INITIAL_SHORT_WINDOW: u64 = count_cells(128 << 10);
+const INITIAL_INTERACTIVE_WINDOW: u64 = count_cells(64 << 10);
 /// A lane that drains at all gets one turn of the scheduler. With less it would fall behind the lanes that have one.
 const MIN_EARNED_WINDOW: u64 = QUANTUM as u64;
 /// Windows are sized for at least this RTT, which covers batching and scheduling delay on a fast link.
 const MIN_RTT: Duration = Duration::from_millis(4);
+
+const fn count_cells(byte_count: usize) -> u64 {
+    (byte_count / CELL_SIZE) as u64
+}
 
 /// One side's view of link credit, in cells.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -65,7 +70,7 @@ impl CreditBalance {
 #[derive(Debug, Clone)]
 pub struct CreditPolicy {
     pool: CreditPool,
-    /// The most that the two lanes of one direction hold together.
+    /// The most that the lanes of one direction hold together.
     direction_cells: u64,
     initial_window: u64,
     /// Link credit to keep outstanding on an idle link, while memory is plentiful.
@@ -76,13 +81,13 @@ pub struct CreditPolicy {
 
 impl CreditPolicy {
     pub fn for_relay(pool: CreditPool, circuit_buffer_limit: usize, is_client_link: bool) -> Self {
-        let idle_link_window =
-            if is_client_link { 16 } else { (pool.budget().limit() / 256 / CELL_COST).clamp(16, 512) };
+        let (min_window, max_window) = (count_cells(16 << 10), count_cells(512 << 10));
+        let pool_window = ((pool.budget().limit() / 256 / CELL_COST) as u64).clamp(min_window, max_window);
         Self {
             pool,
-            direction_cells: (circuit_buffer_limit / 2 / CELL_COST).max(2) as u64,
+            direction_cells: (circuit_buffer_limit / 2 / CELL_COST).max(Lane::ALL.len()) as u64,
             initial_window: INITIAL_BULK_WINDOW,
-            idle_link_window: idle_link_window as u64,
+            idle_link_window: if is_client_link { min_window } else { pool_window },
             is_capped: is_client_link,
         }
     }
@@ -91,18 +96,20 @@ impl CreditPolicy {
     pub fn for_endpoint() -> Self {
         Self {
             pool: CreditPool::new(usize::MAX / 2),
-            direction_cells: 1 << 17,
-            initial_window: 1 << 15,
-            idle_link_window: 1 << 16,
+            direction_cells: count_cells(128 << 20),
+            initial_window: count_cells(32 << 20),
+            idle_link_window: count_cells(64 << 20),
             is_capped: false,
         }
     }
 
     fn get_max_window(&self, lane: Lane) -> u64 {
-        let interactive_cells = (self.direction_cells / 8).clamp(1, 1024);
+        let interactive_cells = (self.direction_cells / 8).clamp(1, count_cells(256 << 10));
+        let short_cells = (self.direction_cells / 4).clamp(1, count_cells(1 << 20));
         match lane {
             Lane::Interactive => interactive_cells,
-            Lane::Bulk => self.direction_cells - interactive_cells,
+            Lane::Short => short_cells,
+            Lane::Bulk => self.direction_cells - interactive_cells - short_cells,
         }
     }
 }
@@ -111,6 +118,7 @@ impl CreditPolicy {
 fn get_lane_initial_window(initial_window: u64, lane: Lane) -> u64 {
     match lane {
         Lane::Interactive => initial_window.div_ceil(8).max(initial_window / 3).min(INITIAL_INTERACTIVE_WINDOW),
+        Lane::Short => (initial_window - initial_window / 3).min(INITIAL_SHORT_WINDOW),
         Lane::Bulk => initial_window,
     }
 }
@@ -244,7 +252,7 @@ impl LinkSender {
     }
 }
 
-/// When credit must be sent. A write that holds only credit costs each side as much CPU time as ten cells.
+/// When credit must be sent. A write that holds only credit costs each side as much CPU time as 10 KiB of cells.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Urgency {
     /// The sender knows of at least half of its window. A busy link has several pongs per round trip to join.
@@ -285,8 +293,14 @@ impl LaneReceiver {
         }
     }
 
-    /// Checks the cell against the lane's credit. Its link credit has already been counted.
-    pub fn accept_cell(&mut self, link: &mut LinkReceiver, lane: Lane, uses_floor: bool) -> Result<(), Violation> {
+    /// Checks a run against the lane's credit. Its link credit has already been counted.
+    pub fn accept_cells(
+        &mut self,
+        link: &mut LinkReceiver,
+        lane: Lane,
+        uses_floor: bool,
+        cell_count: u64,
+    ) -> Result<(), Violation> {
         if uses_floor {
             if self.floor_end > self.freed {
                 return Err(Violation::CircuitCreditExceeded);
@@ -295,12 +309,12 @@ impl LaneReceiver {
         } else {
             // The sender may not have seen a reduction of the initial window yet, so the full one is enforced.
             let initial_window = get_lane_initial_window(link.full_initial_window, lane);
-            if self.received >= self.limit.max(self.freed + initial_window) {
+            if self.received + cell_count > self.limit.max(self.freed + initial_window) {
                 return Err(Violation::CircuitCreditExceeded);
             }
-            link.held += 1;
+            link.held += cell_count;
         }
-        self.received += 1;
+        self.received += cell_count;
         Ok(())
     }
 
@@ -394,9 +408,8 @@ pub(super) struct LinkReceiver {
 impl LinkReceiver {
     pub fn new(mut policy: CreditPolicy) -> Self {
         // A lane must be able to hold its initial window and its floor.
-        let mut full_initial_window = policy.initial_window.min(policy.get_max_window(Lane::Bulk) - 1);
-        while get_lane_initial_window(full_initial_window, Lane::Interactive)
-            >= policy.get_max_window(Lane::Interactive)
+        let mut full_initial_window = policy.initial_window;
+        while Lane::ALL.iter().any(|&it| get_lane_initial_window(full_initial_window, it) >= policy.get_max_window(it))
         {
             full_initial_window -= 1;
         }
@@ -472,12 +485,12 @@ impl LinkReceiver {
         self.pool_usage.by_accounts.resize(account_count as usize * CELL_COST);
     }
 
-    /// Counts a cell before its circuit is looked up, so that cells for destroyed circuits leak no credit.
-    pub fn count_cell(&mut self) -> Result<(), Violation> {
-        if self.outstanding() == 0 {
+    /// Counts a run before its circuit is looked up, so that cells for destroyed circuits leak no credit.
+    pub fn count_cells(&mut self, cell_count: u64) -> Result<(), Violation> {
+        if self.outstanding() < cell_count {
             return Err(Violation::LinkCreditExceeded);
         }
-        self.received += 1;
+        self.received += cell_count;
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use weir_directory::Role;
 use super::{LinkTable, queue_transmit};
 use crate::{
     Instant,
-    link::{Attachment, BulkLimit, CircuitControl, LinkId, credit::Urgency, get_circuit, get_notice_bit},
+    link::{Attachment, BulkLimit, CircuitControl, Class, LinkId, credit::Urgency, get_circuit, get_notice_bit},
     wire::{AccountId, CircuitId, CloseReason, Frame, Lane, Notice, Reason, Teardown},
 };
 
@@ -100,13 +100,14 @@ impl<T: Copy> LinkTable<T> {
     pub(crate) fn wake_lane(&mut self, Attachment { link: id, slot }: Attachment, lane: Lane) {
         let Some(link) = self.links.get_mut(id) else { return };
         let Some(circuit) = get_circuit(&mut link.circuits, slot) else { return };
-        let state = &mut circuit.lanes[lane as usize];
-        if std::mem::replace(&mut state.has_cells, true) {
+        let class = Class::from(lane);
+        let was_idle = !circuit.has_cells(class);
+        if std::mem::replace(&mut circuit.lanes[lane as usize].has_cells, true) {
             return;
         }
         link.has_active_lanes = true;
-        if !std::mem::replace(&mut state.is_scheduled, true) {
-            link.shares.schedule_circuit(circuit.share, lane, slot, true);
+        if !std::mem::replace(&mut circuit.is_scheduled[class as usize], true) {
+            link.shares.schedule_circuit(circuit.share, class, slot, was_idle);
         }
         if lane == Lane::Interactive || link.bulk_limit == BulkLimit::None {
             queue_transmit(&mut self.actions, id, link);

@@ -3,8 +3,7 @@
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use weir_directory::{AdmissionError, Name};
 use weir_proto::wire::{
-    AccountId, BODY_SIZE, BodyWriter, CircuitId, CloseReason, Frame, Gossip, Lane, Message, Notice, Outcome, Reason,
-    Teardown,
+    AccountId, BodyWriter, CircuitId, CloseReason, Frame, Gossip, Lane, Message, Notice, Outcome, Reason, Teardown,
 };
 
 /// Mostly small, so that it often names a circuit, stream or offset that exists.
@@ -92,9 +91,9 @@ pub fn draw_frame(rng: &mut StdRng) -> Vec<u8> {
     frame.encode_record()
 }
 
-/// Returns a cell's body with a few messages.
+/// Returns a chunk's body with a few messages.
 pub fn draw_body(rng: &mut StdRng) -> Vec<u8> {
-    let mut body = vec![0; BODY_SIZE];
+    let mut body = vec![0; 960];
     let mut writer = BodyWriter::new(&mut body);
     for _ in 0..rng.random_range(1..4) {
         let [stream, first, second, third] = [(); 4].map(|()| draw_integer(rng));
@@ -129,5 +128,7 @@ pub fn draw_body(rng: &mut StdRng) -> Vec<u8> {
         };
         writer.write_message(&message);
     }
+    let length = writer.finish();
+    body.truncate(length);
     body
 }

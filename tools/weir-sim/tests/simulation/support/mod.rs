@@ -85,7 +85,7 @@ pub fn create_cell_interceptor(
             let start = record.len() - rest.len();
             match read_item(&mut rest).expect("a node sends only valid items") {
                 Item::Run(header, cells) => {
-                    output.extend(cells.iter().flat_map(|cell| rewrite(route, header, header.encode_run(cell))))
+                    output.extend(cells.iter().flat_map(|cell| rewrite(route, header, header.encode_runs(&[*cell]))))
                 }
                 Item::Frame(_) => output.extend(&record[start..record.len() - rest.len()]),
             }

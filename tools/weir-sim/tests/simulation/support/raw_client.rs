@@ -6,10 +6,10 @@ use rand::{SeedableRng, rngs::StdRng};
 use weir_directory::{Identity, Role};
 use weir_proto::{
     handshake::{CONNECTOR_HOP_INDEX, Initiator, StaticKey},
-    onion::{self, Layer},
+    onion::LayerStack,
     wire::{
-        AccountId, CELL_SIZE, CircuitId, CloseReason, Frame, Hello, Introduction, Item, Lane, Message, Purpose, Reason,
-        RunHeader, get_body, get_body_mut, read_item, read_message,
+        AccountId, CELL_SIZE, CircuitId, CloseReason, Frame, Hello, Introduction, Item, Lane, Message, Purpose,
+        RUN_HEADER_SIZE, Reason, RunHeader, read_item, read_message,
     },
 };
 use weir_sim::{HostId, Simulation, SocketId};
@@ -18,7 +18,7 @@ use super::millis;
 
 #[derive(Default)]
 struct Circuit {
-    layers: Vec<Layer>,
+    layers: LayerStack,
     handshake_reply: Option<Vec<u8>>,
     destroy_reason: Option<Reason>,
 }
@@ -86,15 +86,11 @@ impl RawClient {
             }
             Item::Frame(_) => {}
             Item::Run(header, payloads) => {
-                for payload in payloads {
-                    let circuit = self.circuits.get_mut(&header.circuit).unwrap();
-                    let is_opened = circuit.layers.iter_mut().any(|layer| {
-                        layer.open(header.lane, payload).unwrap();
-                        onion::is_innermost(payload)
-                    });
-                    assert!(is_opened, "a cell has more layers than its circuit");
-                    self.cell_count += 1;
-                    if let Some((Message::Extended { handshake }, _)) = read_message(&mut get_body(payload)).unwrap() {
+                let circuit = self.circuits.get_mut(&header.circuit).unwrap();
+                self.cell_count += payloads.len();
+                let mut run = circuit.layers.start_run(header.lane, payloads);
+                while let Some(body) = circuit.layers.read_body(&mut run).unwrap() {
+                    if let Some((Message::Extended { handshake }, _)) = read_message(&mut &*body.bytes).unwrap() {
                         circuit.handshake_reply = Some(handshake.to_vec());
                     }
                 }
@@ -106,20 +102,22 @@ impl RawClient {
         self.circuits[&id].destroy_reason
     }
 
-    /// Returns a cell for the hop at `hop_index`.
+    /// Returns a run for each cell of `body` for the hop at `hop_index`.
     pub fn seal_cell(&mut self, header: RunHeader, hop_index: usize, body: &[u8]) -> Vec<u8> {
-        let mut payload = [0; CELL_SIZE];
-        get_body_mut(&mut payload)[..body.len()].copy_from_slice(body);
-        let layers = &mut self.circuits.get_mut(&header.circuit).unwrap().layers[..=hop_index];
-        layers.iter_mut().rev().for_each(|layer| layer.seal(header.lane, &mut payload));
-        header.encode_run(&payload)
+        header.encode_runs(&self.circuits.get_mut(&header.circuit).unwrap().layers.seal_body(
+            hop_index,
+            header.lane,
+            body,
+        ))
     }
 
-    /// Sends a cell on the lane's floor, and waits until the floor is free again.
+    /// Sends each cell on the lane's floor, and waits until the floor is free again.
     pub fn send_body(&mut self, simulation: &mut Simulation, circuit: CircuitId, hop: usize, lane: Lane, body: &[u8]) {
-        let cell = self.seal_cell(RunHeader { circuit, lane, uses_floor: true }, hop, body);
-        simulation.write_raw_record(self.socket, cell);
-        self.await_replies(simulation);
+        let runs = self.seal_cell(RunHeader { circuit, lane, uses_floor: true }, hop, body);
+        for run in runs.chunks(RUN_HEADER_SIZE + CELL_SIZE) {
+            simulation.write_raw_record(self.socket, run.to_vec());
+            self.await_replies(simulation);
+        }
     }
 
     pub fn send_message(&mut self, simulation: &mut Simulation, id: CircuitId, hop: usize, message: &Message<'_>) {

@@ -10,10 +10,9 @@ use weir_proto::{
     endpoint::{EndpointNode, StreamEvent, StreamKey},
     handshake::{Responder, StaticKey},
     link::{Action, Connection, LinkId},
-    onion::{self, Layer},
+    onion::LayerStack,
     wire::{
-        CELL_SIZE, CircuitId, Frame, Gossip, Item, Lane, MAX_RECORD_SIZE, Message, Reason, RunHeader, get_body,
-        get_body_mut, read_item, read_message,
+        CircuitId, Frame, Gossip, Item, Lane, MAX_RECORD_SIZE, Message, Reason, RunHeader, read_item, read_message,
     },
 };
 use weir_sim::{Enrollment, Topology, get_service_name};
@@ -28,7 +27,7 @@ pub struct ScriptedPath {
     topology: Topology,
     enrollment: Enrollment,
     link: Option<(LinkId, Name)>,
-    layers: Vec<Layer>,
+    layers: LayerStack,
     replies: VecDeque<Vec<u8>>,
     rng: StdRng,
 }
@@ -56,11 +55,8 @@ impl ScriptedPath {
     }
 
     pub fn send_body(&mut self, hop_index: usize, lane: Lane, body: &[u8]) {
-        let mut payload = [0; CELL_SIZE];
-        get_body_mut(&mut payload)[..body.len()].copy_from_slice(body);
-        self.layers[..=hop_index].iter_mut().rev().for_each(|layer| layer.seal(lane, &mut payload));
         let header = RunHeader { circuit: CIRCUIT, lane, uses_floor: false };
-        self.replies.push_back(header.encode_run(&payload));
+        self.replies.push_back(header.encode_runs(&self.layers.seal_body(hop_index, lane, body)));
     }
 
     fn send_message(&mut self, hop_index: usize, message: &Message<'_>) {
@@ -126,14 +122,11 @@ impl ScriptedPath {
             }
             Item::Frame(Frame::Destroy { teardown, .. }) => _ = self.destroy_reason.get_or_insert(teardown.reason),
             Item::Run(RunHeader { circuit: CIRCUIT, lane, .. }, payloads) => {
-                for payload in payloads {
-                    let hop_index = self.layers.iter_mut().position(|layer| {
-                        layer.open(lane, payload).unwrap();
-                        onion::is_innermost(payload)
-                    });
-                    let mut body = get_body(payload);
-                    while let Some((message, _)) = read_message(&mut body).unwrap() {
-                        self.handle_message(hop_index.unwrap(), message);
+                let mut run = self.layers.start_run(lane, payloads);
+                while let Some(body) = self.layers.read_body(&mut run).unwrap() {
+                    let mut bytes = &*body.bytes;
+                    while let Some((message, _)) = read_message(&mut bytes).unwrap() {
+                        self.handle_message(body.layer_index, message);
                     }
                 }
             }

@@ -8,7 +8,6 @@ use super::network::{Bottleneck, Content, Fate, Host, Packet, Tcp, draw_exponent
 use crate::{
     Instant,
     link::congestion::{CongestionController, SocketState},
-    wire::CELL_SIZE,
 };
 
 const SECOND: u64 = 1_000_000;
@@ -20,6 +19,7 @@ const PEER_CLOCK_OFFSET: u64 = 123_456_789;
 const MEAN_PAUSE: f64 = 2e6;
 const PING_SIZE: u64 = 40;
 const UNSENT_LIMIT: u64 = 16 << 10;
+const CELL_SIZE: usize = 1024;
 const DIAL_THRESHOLD: u64 = 32 * CELL_SIZE as u64;
 
 #[derive(Clone)]
