@@ -14,10 +14,14 @@ use std::{
 use futures_util::{StreamExt, future::join_all, stream};
 use support::{Network, TOPOLOGY, create_dialer, postgresql::PostgreSql, reserve_address};
 use weir_controller::{Controller, MintRequest};
-use weir_directory::{Directory, Scope};
-use weir_enrollment::poll_directory;
+use weir_directory::{Directory, NodeReport, Scope, ServiceHealth, SessionSummary};
+use weir_enrollment::{
+    api::{ReportRequest, ReportedState},
+    poll_directory, send_report,
+};
 
 const RELAY_COUNT: usize = 60;
+const CONNECTOR_COUNT: usize = 18;
 const ENROLLMENT_COUNT: usize = 1000;
 const REVOCATION_COUNT: usize = 20;
 
@@ -88,9 +92,60 @@ async fn measure_network(mut network: Network, factor: usize) {
     let requests = create_requests("client", technician_count);
     measure_step(&format!("mint {technician_count}"), controller.mint_identities(requests)).await.unwrap();
     measure_revocations(&network, &controller).await;
+    measure_views(&network, &controller, technician_count).await;
+    measure_sync(&network, technician_count).await;
     for index in 0..network.addresses.len() {
         network.stop_replica(index).await;
     }
+}
+
+/// The file drops the invited names, so they are revoked. Every minted client changes groups, and a tenth as many join.
+async fn measure_sync(network: &Network, technician_count: usize) {
+    let rows: String = (0..technician_count * 11 / 10).map(|index| format!("client-{index},field\n")).collect();
+    fs::write(network.get_path("sync.csv"), format!("name,groups\n{rows}")).unwrap();
+    for label in ["sync", "sync again"] {
+        let command = "sync @sync.csv --yes --json";
+        let reply: serde_json::Value = measure_step(label, network.run_admin(command)).await.unwrap().parse().unwrap();
+        println!("    changes: {}", reply["changes"].as_array().unwrap().len());
+    }
+}
+
+async fn measure_views(network: &Network, controller: &Controller, technician_count: usize) {
+    let connectors = controller.mint_identities(create_requests("york", CONNECTOR_COUNT)).await.unwrap();
+    let directory = controller.load_directory().await.unwrap();
+    // Lets each replica read the new directory.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let report = NodeReport {
+        is_synchronized: true,
+        is_draining: false,
+        is_accepting: true,
+        load_percent: 10,
+        circuit_count: 0,
+        linked_relay_count: 4,
+        services: directory
+            .contents()
+            .services
+            .iter()
+            .map(|(name, _)| (name.clone(), ServiceHealth::Healthy))
+            .collect(),
+    };
+    let state = ReportedState { version: "0".parse().unwrap(), directory_version: directory.version(), report };
+    for (connector_index, connector) in connectors.iter().enumerate() {
+        let create_summary = |index| SessionSummary {
+            identity: format!("{}@example.com", scramble_index(index)).parse().unwrap(),
+            relays: (0..3).map(|hop| format!("relay-{}", (index + hop) % RELAY_COUNT).parse().unwrap()).collect(),
+            rtt: Duration::from_micros(index as u64),
+            stream_count: 6,
+        };
+        let sessions = Some((connector_index..technician_count).step_by(CONNECTOR_COUNT).map(create_summary).collect());
+        let request = ReportRequest { state: state.clone(), sessions };
+        send_report(&create_dialer(), connector, Some(&directory), &request).await.unwrap();
+    }
+    for command in ["status", "nodes", "services", "sessions relay-7", "sessions --json"] {
+        measure_step(command, network.run_admin(command)).await.unwrap();
+    }
+    let table = measure_step("sessions", network.run_admin("sessions")).await.unwrap();
+    assert_eq!(table.lines().count(), technician_count + 1);
 }
 
 /// Alternates between the admin API and a separate `Controller`, whose change replicas can see only in the database.
@@ -138,7 +193,11 @@ fn create_topology(service_count: usize) -> String {
     let services = (2..service_count).map(|index| {
         format!("[[service]]\nname = 's{index}'\nsite = 'york'\nport = 22\n[[policy]]\ngroups = ['field']\nservices = ['s{index}']\n")
     });
-    std::iter::once(TOPOLOGY.to_owned()).chain(relays).chain(services).collect()
+    let connectors: Vec<_> = (0..CONNECTOR_COUNT).map(|index| format!("york-{index}")).collect();
+    std::iter::once(TOPOLOGY.replace(r#"["york-0"]"#, &format!("{connectors:?}")))
+        .chain(relays)
+        .chain(services)
+        .collect()
 }
 
 fn create_requests(prefix: &str, count: usize) -> Vec<MintRequest> {

@@ -30,6 +30,10 @@ const POSTGRESQL_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '10
 const TERMINATE_STALLED_WRITER: &str = "SELECT pid FROM pg_stat_activity WHERE CASE WHEN datname = current_database() \
     AND application_name = 'weir-controller' AND backend_xid IS NOT NULL AND wait_event_type = 'Client' \
     AND state_change < clock_timestamp() - interval '1 second' THEN pg_terminate_backend(pid) END";
+/// Sessions are rewritten every few seconds, which would fill the write-ahead log and its archive.
+const STOP_LOGGING_SESSIONS: &str = "DO $$ BEGIN \
+    IF (SELECT relpersistence FROM pg_class WHERE oid = 'session_reports'::regclass) = 'p' \
+    THEN ALTER TABLE session_reports SET UNLOGGED; END IF; END $$";
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Rows per statement.
 const BATCH_SIZE: usize = 128;
@@ -71,6 +75,9 @@ impl Database {
         sqlx::migrate!().run(&pool).await.map_err(sqlx::Error::from)?;
         let query = sqlx::query("UPDATE network SET upgraded_at = $1 WHERE upgraded_at = 0");
         query.bind(weir_enrollment::get_unix_seconds() as i64).execute(&pool).await?;
+        if !is_sqlite {
+            sqlx::raw_sql(STOP_LOGGING_SESSIONS).execute(&pool).await?;
+        }
         Ok(Self { pool, is_sqlite, _tunnel: tunnel })
     }
 

@@ -1,9 +1,12 @@
 //! The errors of the controller and of `weir admin`.
 
-use std::{io, path::PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
 use weir_directory::{AdmissionError, DirectoryError, StoreError};
-use weir_enrollment::api::Refusal;
+use weir_enrollment::api::{LineError, Refusal};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -33,7 +36,7 @@ pub enum Error {
     Io { operation: String, error: io::Error },
     #[error(transparent)]
     Listen(#[from] weir_transport::ListenError),
-    #[error("{}: {refusal}", path.display())]
+    #[error("{}", prefix_lines(path, refusal))]
     InvalidFile { path: PathBuf, refusal: Refusal },
     #[error(transparent)]
     Refused(#[from] Refusal),
@@ -63,12 +66,16 @@ impl From<AdmissionError> for Error {
     }
 }
 
+fn prefix_lines(path: &Path, refusal: &Refusal) -> String {
+    refusal.to_string().lines().map(|line| format!("{}: {line}", path.display())).collect::<Vec<_>>().join("\n")
+}
+
 /// Creates the refusal for bad input, with its line number if it came from a file.
 pub(crate) fn refuse_input(line: Option<u64>, message: impl Into<String>) -> Refusal {
     // A parser's message can quote the input, and it ends up on a terminal.
     let message = message.into().replace(char::is_control, " ");
     match line {
-        Some(line) => Refusal::InvalidLine { line, message },
+        Some(line) => Refusal::InvalidLines(vec![LineError { line, message }]),
         None => Refusal::InvalidRequest(message),
     }
 }

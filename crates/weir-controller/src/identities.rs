@@ -1,17 +1,21 @@
 //! What an admin does to identities: regroup, revoke and list.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
 use weir_directory::{Contents, GroupId, IdentityOverride, Name, PublicKeys, UnixSeconds};
-use weir_enrollment::api::Refusal;
+use weir_enrollment::{
+    api::{LineError, Refusal},
+    get_unix_seconds,
+};
 
 use crate::{
+    controller::Controller,
     error::{Error, refuse_input},
-    records::{Kind, Record, Restoration, Subject, load_record, load_records, save_records},
+    records::{Kind, Record, Restoration, Subject, load_records, load_unfinished_ids, save_records},
     transaction::{Transaction, create_serial_number},
 };
 
@@ -27,9 +31,16 @@ pub struct Invitee {
     pub line: Option<u64>,
 }
 
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Roster {
+    pub invitees: Vec<Invitee>,
+    /// The rows that could not be read. The controller adds those that it refuses, so that one run reports all.
+    pub errors: Vec<LineError>,
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct InviteRequest {
-    pub invitees: Vec<Invitee>,
+    pub roster: Roster,
     pub lifetime: Option<Duration>,
     /// Includes names that have a valid, unused token.
     pub allow_reissue: bool,
@@ -78,17 +89,38 @@ pub struct IdentitySummary {
     pub key_index: Option<u32>,
 }
 
+impl Controller {
+    /// In name order.
+    pub(crate) async fn list_identities(&self) -> Result<Vec<IdentitySummary>, Error> {
+        let mut connection = self.database.pool.acquire().await?;
+        let network = sqlx::query("SELECT * FROM network").fetch_one(&mut *connection).await?;
+        let (records, unfinished_ids) =
+            (load_records(&mut connection, None).await?, load_unfinished_ids(&mut connection).await?);
+        let (snapshot, restoration) = (self.get_snapshot(), Restoration::new(&network, &self.config)?);
+        Ok(summarize_identities(
+            records,
+            snapshot.directory.contents(),
+            &unfinished_ids,
+            restoration,
+            get_unix_seconds(),
+        ))
+    }
+}
+
 impl Transaction<'_> {
     pub async fn load_distinct_records(&mut self, invitees: &[Invitee]) -> Result<BTreeMap<Name, Record>, Error> {
-        check_distinct(invitees)?;
         let mut names: Vec<_> = invitees.iter().map(|invitee| invitee.name.clone()).collect();
         names.sort_unstable();
+        if let Some([name, _]) = names.windows(2).find(|pair| pair[0] == pair[1]) {
+            return Err(refuse_input(None, format!("duplicate name {name:?}")).into());
+        }
         load_records(self.connection(), Some(&names)).await
     }
 
     /// Returns the next generation of a technician, relay or connector.
     pub fn create_subject(&self, invitee: &Invitee, record: Option<&Record>) -> Result<Subject, Refusal> {
-        let (kind, groups) = resolve_invitee(self.contents(), invitee, record)?;
+        let (kind, groups) =
+            resolve_invitee(self.contents(), invitee, record).map_err(|it| refuse_input(invitee.line, it))?;
         let generation = self.create_generation(&invitee.name, record);
         Ok(Subject { name: invitee.name.clone(), kind, groups, generation })
     }
@@ -99,19 +131,29 @@ impl Transaction<'_> {
         create_serial_number(issued.max(self.contents().get_minimum_generation(name.as_str())))
     }
 
-    pub async fn set_groups(&mut self, name: &Name, group_names: &[Name]) -> Result<(), Error> {
-        let record = load_record(self.connection(), name).await?;
-        if !is_active_technician(self.contents(), name, &record) {
-            return Err(refuse_input(None, format!("{name:?} is not an invited or enrolled technician")).into());
+    /// Gives each technician the groups that come with the name.
+    pub async fn set_groups(&mut self, technicians: &[Invitee]) -> Result<(), Error> {
+        let (mut records, mut edited) = (self.load_distinct_records(technicians).await?, Vec::new());
+        for Invitee { name, groups: group_names, line } in technicians {
+            let record = records.remove(name).unwrap_or_default();
+            if !is_active_technician(self.contents(), name, &record) {
+                return Err(refuse_input(*line, format!("{name:?} is not an invited or enrolled technician")).into());
+            }
+            let groups =
+                resolve_groups(self.contents(), group_names).map_err(|message| refuse_input(*line, message))?;
+            let has_only_token =
+                record.enrollment.is_none() && record.invitation.as_ref().is_some_and(|it| !it.is_void());
+            let published = self.contents().identities.get(name.as_str());
+            edited.push(record.with_groups(&groups));
+            // An entry would make the name's first enrollment publish a directory too.
+            if !has_only_token || published.is_some() || self.restoration.is_recent(self.now) {
+                let minimum_generation = published.map_or(0, |identity| identity.minimum_generation);
+                let identity = IdentityOverride { minimum_generation, groups: Some(groups) };
+                self.contents_mut().identities.insert(name.clone(), identity);
+            }
+            self.record_audit("set-groups", name.as_str(), join_names(group_names));
         }
-        let groups = resolve_groups(self.contents(), group_names, None)?;
-        save_records(self.connection(), vec![record.with_groups(&groups)]).await?;
-        let minimum_generation = self.contents().get_minimum_generation(name.as_str());
-        self.contents_mut()
-            .identities
-            .insert(name.clone(), IdentityOverride { minimum_generation, groups: Some(groups) });
-        self.record_audit("set-groups", name.as_str(), join_names(group_names));
-        Ok(())
+        save_records(self.connection(), edited).await
     }
 
     /// Revokes every credential and token of `names`. They are all in the directory, so relays preserve them.
@@ -157,42 +199,30 @@ pub(crate) fn is_active_technician(contents: &Contents, name: &Name, record: &Re
     record.get_active_kind(contents).map_or(is_published, |kind| kind == Kind::Technician)
 }
 
-pub(crate) fn check_distinct(invitees: &[Invitee]) -> Result<(), Refusal> {
-    let mut first_lines = HashMap::new();
-    for Invitee { name, line, .. } in invitees {
-        if let Some(first_line) = first_lines.insert(name, line) {
-            let location = first_line.map(|line| format!(", first on line {line}")).unwrap_or_default();
-            return Err(refuse_input(*line, format!("duplicate name {name:?}{location}")));
-        }
-    }
-    Ok(())
-}
-
 /// A name in the topology is a relay or a connector, and any other a technician.
 pub(crate) fn resolve_invitee(
     contents: &Contents,
-    Invitee { name, groups, line }: &Invitee,
+    Invitee { name, groups, .. }: &Invitee,
     record: Option<&Record>,
-) -> Result<(Kind, Vec<GroupId>), Refusal> {
+) -> Result<(Kind, Vec<GroupId>), String> {
     let kind = Kind::find_in_topology(contents, name.as_str()).unwrap_or(Kind::Technician);
     if record.is_some_and(|record| record.get_active_kind(contents) == Some(Kind::Admin)) {
-        return Err(refuse_input(*line, format!("{name:?} is the name of an admin")));
+        return Err(format!("{name:?} is the name of an admin"));
     }
     if kind != Kind::Technician && !groups.is_empty() {
-        return Err(refuse_input(*line, format!("{name:?} is a {}, which cannot be in groups", kind.as_str())));
+        return Err(format!("{name:?} is a {}, which cannot be in groups", kind.as_str()));
     }
-    Ok((kind, resolve_groups(contents, groups, *line)?))
+    Ok((kind, resolve_groups(contents, groups)?))
 }
 
-fn resolve_groups(contents: &Contents, names: &[Name], line: Option<u64>) -> Result<Vec<GroupId>, Refusal> {
-    let resolve_group = |name: &Name| {
-        contents.groups.get(name.as_str()).copied().ok_or_else(|| refuse_input(line, format!("unknown group {name:?}")))
-    };
+fn resolve_groups(contents: &Contents, names: &[Name]) -> Result<Vec<GroupId>, String> {
+    let resolve_group =
+        |name: &Name| contents.groups.get(name.as_str()).copied().ok_or_else(|| format!("unknown group {name:?}"));
     let mut groups = names.iter().map(resolve_group).collect::<Result<Vec<_>, _>>()?;
     groups.sort_unstable();
     groups.dedup();
     if groups.len() > MAX_GROUP_COUNT {
-        return Err(refuse_input(line, format!("{} groups exceed the limit of {MAX_GROUP_COUNT}", groups.len())));
+        return Err(format!("{} groups exceed the limit of {MAX_GROUP_COUNT}", groups.len()));
     }
     Ok(groups)
 }
@@ -217,9 +247,10 @@ impl<'a> GroupNames<'a> {
     }
 }
 
-pub(crate) fn summarize_identities(
+fn summarize_identities(
     mut records: BTreeMap<Name, Record>,
     contents: &Contents,
+    unfinished_ids: &HashSet<i64>,
     restoration: Restoration,
     now: UnixSeconds,
 ) -> Vec<IdentitySummary> {
@@ -245,9 +276,10 @@ pub(crate) fn summarize_identities(
             (Some(_), _) if restoration.is_recent(now) => (IdentityState::Unknown, 0),
             (Some(row), _) => (IdentityState::Expired, row.expires_at),
             _ if nodes.get(&name).is_some_and(Option::is_some) => (IdentityState::Enrolled, 0),
+            (_, Some(row)) if unfinished_ids.contains(&row.request_id) => (IdentityState::NotInvited, 0),
             (_, Some(row)) if row.expires_at > now => (IdentityState::Invited, row.expires_at),
             (_, Some(row)) if !row.is_void() => (IdentityState::TokenExpired, row.expires_at),
-            _ if is_technician => (IdentityState::Unknown, 0),
+            _ if is_technician && (invitation.is_none() || restoration.is_recent(now)) => (IdentityState::Unknown, 0),
             (_, Some(_)) => (IdentityState::TokenExpired, 0),
             _ if identity.is_some() => (IdentityState::Revoked, 0),
             _ => (IdentityState::NotInvited, 0),

@@ -4,46 +4,80 @@
 //! caller gets no token unless every batch commits. The tokens of a request that never finished are therefore held by
 //! nobody, and do not keep their names from being invited again.
 
-use std::collections::{BTreeMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    time::Duration,
+};
 
 use rand::RngExt;
 use sqlx::Row;
 use weir_directory::{Contents, GroupId, Name, UnixSeconds};
-use weir_enrollment::{Token, api::Refusal, get_unix_seconds};
+use weir_enrollment::{
+    Token,
+    api::{LineError, Refusal},
+    get_unix_seconds,
+};
 
 use crate::{
     config::check_lifetime,
     controller::Controller,
     error::{Error, refuse_input},
-    identities::{
-        GroupNames, InviteReply, InviteRequest, Invitee, IssuedToken, check_distinct, join_names, resolve_invitee,
-    },
-    records::{Invitation, Kind, Record, Subject, load_records, save_invitations},
+    identities::{GroupNames, InviteReply, InviteRequest, Invitee, IssuedToken, Roster, join_names, resolve_invitee},
+    records::{Invitation, Kind, Record, Subject, load_records, load_unfinished_ids, save_invitations},
     transaction::Transaction,
 };
 
 /// About 0.1 s of the write lock.
-const BATCH_SIZE: usize = 2048;
+pub(crate) const BATCH_SIZE: usize = 2048;
 
 /// What the batches of one request share.
-struct Terms {
-    request_id: i64,
-    expires_at: UnixSeconds,
-    allow_reissue: bool,
-    allow_reenrollment: bool,
+pub(crate) struct Terms {
+    pub request_id: i64,
+    pub expires_at: UnixSeconds,
+    pub allow_reissue: bool,
+    /// The names that get a token even if they have enrolled or are revoked.
+    pub reenrolled: HashSet<Name>,
+    /// An invitee without groups gets those that the name has.
+    pub keeps_groups: bool,
 }
 
 impl Controller {
-    /// A new token voids the name's previous one.
     pub(crate) async fn invite(&self, actor: &str, request: InviteRequest) -> Result<InviteReply, Error> {
-        let InviteRequest { invitees, lifetime, allow_reissue, allow_reenrollment } = request;
+        let InviteRequest { roster, lifetime, allow_reissue, allow_reenrollment } = request;
+        let terms = self.create_terms(lifetime)?;
+        let reenrolled = || roster.invitees.iter().filter(|_| allow_reenrollment);
+        let ungrouped: Vec<_> = reenrolled().filter(|it| it.groups.is_empty()).map(|it| it.name.clone()).collect();
+        let records = load_records(&mut *self.database.pool.acquire().await?, Some(&ungrouped)).await?;
+        let (reenrolled, snapshot) = (reenrolled().map(|invitee| invitee.name.clone()).collect(), self.get_snapshot());
+        let check_groups = |Invitee { name, groups, .. }: &Invitee, kind| {
+            let keeps_groups = allow_reenrollment && kind == Kind::Technician && groups.is_empty();
+            let is_unknown =
+                keeps_groups && find_groups(snapshot.directory.contents(), name, records.get(name)).is_none();
+            is_unknown.then(|| format!("the groups of {name:?} are not known, so --re-enroll needs --group"))
+        };
+        let invitees = self.validate_roster(roster, check_groups).await?;
+        self.issue_tokens(actor, invitees, Terms { allow_reissue, reenrolled, ..terms }).await
+    }
+
+    pub(crate) fn create_terms(&self, lifetime: Option<Duration>) -> Result<Terms, Refusal> {
         let lifetime = lifetime.unwrap_or(self.config.token_lifetime);
         check_lifetime("the token lifetime", lifetime).map_err(Refusal::InvalidRequest)?;
-        self.validate_invitees(&invitees, allow_reenrollment).await?;
-        let (request_id, expires_at) =
-            (rand::rng().random_range(1..=i64::MAX), get_unix_seconds() + lifetime.as_secs());
-        let terms = Terms { request_id, expires_at, allow_reissue, allow_reenrollment };
+        Ok(Terms {
+            request_id: rand::rng().random_range(1..=i64::MAX),
+            expires_at: get_unix_seconds() + lifetime.as_secs(),
+            allow_reissue: false,
+            reenrolled: HashSet::new(),
+            keeps_groups: true,
+        })
+    }
 
+    /// A new token voids the name's previous one.
+    pub(crate) async fn issue_tokens(
+        &self,
+        actor: &str,
+        invitees: Vec<Invitee>,
+        terms: Terms,
+    ) -> Result<InviteReply, Error> {
         // In name order, a batch rewrites few index pages.
         let mut sorted: Vec<_> = invitees.iter().enumerate().collect();
         sorted.sort_unstable_by_key(|(_, invitee)| &invitee.name);
@@ -55,7 +89,7 @@ impl Controller {
                 true => "INSERT INTO unfinished_requests VALUES ($1) ON CONFLICT DO NOTHING",
                 false => "DELETE FROM unfinished_requests WHERE id = $1",
             };
-            sqlx::query(statement).bind(request_id).execute(transaction.connection()).await?;
+            sqlx::query(statement).bind(terms.request_id).execute(transaction.connection()).await?;
             transaction.commit().await?;
         }
         let skipped = invitees.into_iter().zip(&tokens).filter(|(_, token)| token.is_none());
@@ -63,24 +97,36 @@ impl Controller {
         Ok(InviteReply { tokens: tokens.into_iter().flatten().collect(), skipped })
     }
 
-    async fn validate_invitees(&self, invitees: &[Invitee], allow_reenrollment: bool) -> Result<(), Error> {
-        check_distinct(invitees)?;
+    /// Returns the distinct invitees with their groups sorted, or the errors of all rows. `find_error` adds a check.
+    pub(crate) async fn validate_roster(
+        &self,
+        Roster { invitees, mut errors }: Roster,
+        find_error: impl Fn(&Invitee, Kind) -> Option<String>,
+    ) -> Result<Vec<Invitee>, Error> {
         let (admins, snapshot) = (self.load_admin_records().await?, self.get_snapshot());
-        let contents = snapshot.directory.contents();
-        let mut ungrouped = Vec::new();
-        for invitee in invitees {
-            let (kind, groups) = resolve_invitee(contents, invitee, admins.get(&invitee.name))?;
-            ungrouped.extend((allow_reenrollment && kind == Kind::Technician && groups.is_empty()).then_some(invitee));
-        }
-        let names: Vec<_> = ungrouped.iter().map(|invitee| invitee.name.clone()).collect();
-        let records = load_records(&mut *self.database.pool.acquire().await?, Some(&names)).await?;
-        for Invitee { name, line, .. } in ungrouped {
-            if find_groups(contents, name, records.get(name)).is_none() {
-                let message = format!("the groups of {name:?} are not known, so --re-enroll needs --group");
-                return Err(refuse_input(*line, message).into());
+        let (mut distinct, mut indexes) = (Vec::<Invitee>::new(), HashMap::new());
+        for mut invitee in invitees {
+            invitee.groups.sort_unstable();
+            invitee.groups.dedup();
+            let index = *indexes.entry(invitee.name.clone()).or_insert(distinct.len());
+            let error = match resolve_invitee(snapshot.directory.contents(), &invitee, admins.get(&invitee.name)) {
+                Err(message) => Some(message),
+                Ok((kind, _)) => match distinct.get(index).filter(|first| first.groups != invitee.groups) {
+                    Some(Invitee { name, line, .. }) => {
+                        Some(format!("{name:?} has other groups on line {}", line.unwrap_or_default()))
+                    }
+                    None => find_error(&invitee, kind),
+                },
+            };
+            match (error, invitee.line) {
+                (Some(message), Some(line)) => errors.push(LineError { line, message }),
+                (Some(message), None) => return Err(refuse_input(None, message).into()),
+                (None, _) => {}
             }
+            distinct.extend((index == distinct.len()).then_some(invitee));
         }
-        Ok(())
+        errors.sort_by_key(|error| error.line);
+        if errors.is_empty() { Ok(distinct) } else { Err(Refusal::InvalidLines(errors).into()) }
     }
 
     async fn load_admin_records(&self) -> Result<BTreeMap<Name, Record>, Error> {
@@ -99,17 +145,16 @@ impl Transaction<'_> {
         terms: &Terms,
         tokens: &mut [Option<IssuedToken>],
     ) -> Result<(), Error> {
-        let Terms { request_id, expires_at, allow_reissue, allow_reenrollment } = *terms;
-        let rows = sqlx::query("SELECT id FROM unfinished_requests").fetch_all(self.connection()).await?;
-        let unfinished_ids = rows.iter().map(|row| row.try_get(0)).collect::<Result<HashSet<i64>, _>>()?;
+        let Terms { request_id, expires_at, allow_reissue, keeps_groups, .. } = *terms;
+        let unfinished_ids = load_unfinished_ids(self.connection()).await?;
         let names: Vec<_> = batch.iter().map(|(_, invitee)| invitee.name.clone()).collect();
         let (records, mut invitations) = (load_records(self.connection(), Some(&names)).await?, Vec::new());
         let base = self.base.clone();
         let group_names = GroupNames::new(base.directory.contents());
         for &(index, invitee) in batch {
-            let record = records.get(&invitee.name);
+            let (record, allow_reenrollment) = (records.get(&invitee.name), terms.reenrolled.contains(&invitee.name));
             let mut subject = self.create_subject(invitee, record)?;
-            if subject.kind == Kind::Technician && subject.groups.is_empty() {
+            if keeps_groups && subject.kind == Kind::Technician && subject.groups.is_empty() {
                 subject.groups = find_groups(self.contents(), &invitee.name, record).unwrap_or_default();
             }
             let is_usable = |row: &Invitation| {

@@ -11,6 +11,7 @@ mod creation;
 mod database;
 mod enrollment;
 mod error;
+mod fleet;
 mod identities;
 mod invitation;
 mod key_file;
@@ -21,6 +22,7 @@ mod postgresql;
 mod records;
 mod recovery;
 mod server;
+mod staff;
 mod topology;
 mod transaction;
 

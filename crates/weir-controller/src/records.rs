@@ -1,6 +1,6 @@
 //! The rows of the identity and audit tables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
@@ -229,6 +229,12 @@ pub(crate) async fn save_invitations(connection: &mut AnyConnection, rows: &[Inv
         query.bind(row.request_id).bind(i64::from(row.is_replacement))
     })
     .await
+}
+
+/// Returns the ids of the invitation requests whose last batch has not committed. Nobody holds their tokens.
+pub(crate) async fn load_unfinished_ids(connection: &mut AnyConnection) -> Result<HashSet<i64>, Error> {
+    let rows = sqlx::query("SELECT id FROM unfinished_requests").fetch_all(connection).await?;
+    Ok(rows.iter().map(|row| row.try_get(0)).collect::<Result<_, _>>()?)
 }
 
 /// The newest restoration of the database, which may have lost enrollments and renewals.

@@ -14,8 +14,8 @@ use weir_directory::{AdmissionError, Role, SignedCredential, StateDirectory, Ver
 use weir_enrollment::{
     accept_caller,
     api::{
-        ENROLL_PATH, EnrollRequest, Grant, MAX_POLL_WAIT, POLL_PATH, PollReply, PollRequest, RENEW_PATH, Refusal,
-        decode_authorization,
+        ENROLL_PATH, EnrollRequest, Grant, MAX_POLL_WAIT, POLL_PATH, PollReply, PollRequest, RENEW_PATH,
+        REPORT_INTERVAL, REPORT_PATH, Refusal, decode_authorization,
     },
 };
 use weir_transport::{HandshakePermit, Incoming, Listener, ListenerConfig};
@@ -31,9 +31,13 @@ use crate::{
 
 const MAX_ENROLL_REQUEST_SIZE: usize = 1024;
 const MAX_AUTHENTICATED_REQUEST_SIZE: usize = 256 << 20;
+/// About 400,000 sessions at one connector.
+const MAX_REPORT_SIZE: usize = 32 << 20;
 const NODE_REQUEST_TIMEOUT: Duration = Duration::from_secs(25);
 /// How many enrollments and renewals queue for the write lock, and so how many a revocation can wait behind.
 const MAX_QUEUED_NODE_WRITES: usize = 4;
+/// How many of the database's connections reports may occupy.
+const MAX_REPORT_WRITES: usize = 2;
 
 type Request = hyper::Request<hyper::body::Incoming>;
 
@@ -76,8 +80,8 @@ impl Server {
     pub async fn serve(self, shutdown: impl Future<Output = ()>) {
         tracing::info!(event = "controller_started", address = %self.local_address());
         let Self { listener, controller, maintenance, metrics } = self;
-        let node_writes = Semaphore::new(MAX_QUEUED_NODE_WRITES);
-        let shared = Arc::new(Shared { controller: controller.clone(), metrics, node_writes });
+        let [node_writes, report_writes] = [MAX_QUEUED_NODE_WRITES, MAX_REPORT_WRITES].map(Semaphore::new);
+        let shared = Arc::new(Shared { controller: controller.clone(), metrics, node_writes, report_writes });
         let (stop_sender, stop_receiver) = watch::channel(());
         let handle_link = move |incoming, permit| {
             let (shared, mut stop_receiver) = (shared.clone(), stop_receiver.clone());
@@ -102,6 +106,7 @@ struct Shared {
     controller: Arc<Controller>,
     metrics: Metrics,
     node_writes: Semaphore,
+    report_writes: Semaphore,
 }
 
 /// One connection, which carries one request.
@@ -134,6 +139,7 @@ impl Caller<'_> {
             ENROLL_PATH => self.respond("enroll", NODE_REQUEST_TIMEOUT, self.handle_enroll(request)).await,
             RENEW_PATH => self.respond("renew", NODE_REQUEST_TIMEOUT, self.handle_renew(request)).await,
             POLL_PATH => self.respond("poll", MAX_POLL_WAIT + NODE_REQUEST_TIMEOUT, self.handle_poll(request)).await,
+            REPORT_PATH => self.respond("report", REPORT_INTERVAL, self.handle_report(request)).await,
             ADMIN_PATH => self.respond("admin", ADMIN_TIMEOUT, self.handle_admin(request)).await,
             _ => {
                 let refusal = refuse_input(None, "the controller does not know this request; it may need an upgrade");
@@ -198,6 +204,16 @@ impl Caller<'_> {
         }
         let request: PollRequest = read_body(request, MAX_AUTHENTICATED_REQUEST_SIZE).await?;
         self.controller.answer_poll(&signed.credential, request).await
+    }
+
+    async fn handle_report(&self, request: Request) -> Result<(), Error> {
+        let signed = self.authenticate_node(&request)?;
+        if signed.credential.role == Role::Client {
+            return Err(AdmissionError::WrongRole.into());
+        }
+        let request = read_body(request, MAX_REPORT_SIZE).await?;
+        let _queue_slot = self.shared.report_writes.acquire().await;
+        self.controller.save_report(&signed.credential, request).await
     }
 
     async fn handle_admin(&self, request: Request) -> Result<AdminResponse, Error> {

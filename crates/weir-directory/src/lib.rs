@@ -11,6 +11,7 @@ mod keys;
 mod mesh;
 mod name;
 pub mod path;
+mod report;
 mod service_health;
 mod status;
 mod store;
@@ -25,6 +26,7 @@ pub use directory::{
 pub use keys::{KeyChain, NodeKeys, PublicKeys, Signature, SigningKey, VerifyingKey};
 pub use mesh::{Mesh, Placement};
 pub use name::{Name, NameError};
+pub use report::{NodeReport, SessionSummary};
 pub use service_health::ServiceHealth;
 pub use status::{
     ConnectorStatus, Extensions, MAX_STATUS_SIZE, RelayStatus, SignedStatus, Status, StatusBody, StatusTable,

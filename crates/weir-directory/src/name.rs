@@ -6,14 +6,15 @@ use serde::{Deserialize, Serialize};
 
 const MAX_NAME_LENGTH: usize = 64;
 
-/// A validated, lowercase name. Its characters need no escaping in logs, headers, metrics or command lines.
+/// A validated, lowercase name. Its characters need no escaping in logs, headers or metrics. An apostrophe, which only
+/// a person's name may have, needs it in a shell.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Name(Arc<str>);
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "invalid name {0:?}: expected 1 to 64 ASCII letters, digits or characters from \"-_.@+\", \
+    "invalid name {0:?}: expected 1 to 64 ASCII letters, digits or characters from \"-_.@+'\", \
      starting with a letter or digit"
 )]
 pub struct NameError(String);
@@ -30,7 +31,7 @@ impl FromStr for Name {
     fn from_str(text: &str) -> Result<Self, NameError> {
         let is_valid = text.len() <= MAX_NAME_LENGTH
             && text.starts_with(|first: char| first.is_ascii_alphanumeric())
-            && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.@+".contains(&byte));
+            && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.@+'".contains(&byte));
         if is_valid {
             Ok(Self(text.to_ascii_lowercase().into()))
         } else {

@@ -7,7 +7,9 @@ use prometheus_client::{
     registry::Registry,
 };
 use tokio::task::{AbortHandle, JoinSet};
-use weir_directory::{AdmissionError, DirectoryError, Name, Role, ServiceHealth, StateDirectory, Update};
+use weir_directory::{
+    AdmissionError, DirectoryError, Name, NodeReport, Role, ServiceHealth, SessionSummary, StateDirectory, Update,
+};
 use weir_proto::{
     Instant,
     connector::ConnectorConfig,
@@ -29,6 +31,8 @@ use crate::{
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(300);
 const MEASUREMENT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// Clients whose sessions are summarized in one round of the event loop.
+const SUMMARY_BATCH_SIZE: usize = 512;
 
 type ServiceGauges = Family<[(&'static str, String); 1], Gauge>;
 
@@ -82,6 +86,9 @@ impl Connector {
             async move { handle.call(|worker: &mut ConnectorWorker| worker.adopt_update(update)).await.unwrap_or(Ok(None)) }
         };
         tasks.spawn(control_plane.clone().follow_controller(adopt));
+        let (report_handle, sessions_handle) = (handle.clone(), handle.clone());
+        let get_sessions = move || summarize_sessions(sessions_handle.clone());
+        tasks.spawn(control_plane.clone().send_reports(move || create_report(report_handle.clone()), get_sessions));
         Ok(Self { handle, control_plane, drain_timeout, _tasks: tasks })
     }
 
@@ -143,6 +150,22 @@ impl Connector {
         let _ = tokio::time::timeout(self.drain_timeout, wait_until_empty).await;
         flush_resets(&self.handle, |worker| &mut worker.endpoint).await;
         self.control_plane.flush_directory().await;
+    }
+}
+
+async fn create_report(handle: Handle<ConnectorWorker>) -> Option<NodeReport> {
+    handle.call(|worker| worker.endpoint.node.create_report()).await
+}
+
+async fn summarize_sessions(handle: Handle<ConnectorWorker>) -> Option<Vec<SessionSummary>> {
+    let (mut sessions, mut cursor) = (Vec::new(), None);
+    loop {
+        let (batch, next) = handle.call(|it| it.endpoint.node.summarize_sessions(cursor, SUMMARY_BATCH_SIZE)).await?;
+        sessions.extend(batch);
+        cursor = next;
+        if cursor.is_none() {
+            return Some(sessions);
+        }
     }
 }
 

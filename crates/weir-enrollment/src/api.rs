@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use data_encoding::BASE64;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use weir_directory::{AdmissionError, KeyChain, Name, PublicKeys, SignedCredential, Update};
+use weir_directory::{
+    AdmissionError, KeyChain, Name, NodeReport, PublicKeys, SessionSummary, SignedCredential, Update,
+};
 
 /// [`EnrollRequest`] to [`Grant`].
 pub const ENROLL_PATH: &str = "/v1/enroll";
@@ -17,7 +19,11 @@ pub const ENROLL_PATH: &str = "/v1/enroll";
 pub const RENEW_PATH: &str = "/v1/renew";
 /// [`PollRequest`] to [`PollReply`].
 pub const POLL_PATH: &str = "/v1/directory";
+/// [`ReportRequest`] to `()`.
+pub const REPORT_PATH: &str = "/v1/report";
 
+/// A relay or connector reports at least this often.
+pub const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// The controller holds a poll for at most this long.
 pub const MAX_POLL_WAIT: Duration = Duration::from_secs(60);
 
@@ -57,6 +63,21 @@ pub enum PollReply {
     UploadRequired,
 }
 
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ReportRequest {
+    pub state: ReportedState,
+    /// Replaces a connector's previous list.
+    pub sessions: Option<Vec<SessionSummary>>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ReportedState {
+    /// The release, as a name so that it is safe to print.
+    pub version: Name,
+    pub directory_version: u64,
+    pub report: NodeReport,
+}
+
 /// Why the controller did not carry out a request.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
@@ -76,9 +97,16 @@ pub enum Refusal {
     Unavailable,
     #[error("{0}")]
     InvalidRequest(String),
-    /// An error in the caller's input file.
-    #[error("line {line}: {message}")]
-    InvalidLine { line: u64, message: String },
+    /// The errors in the caller's input file.
+    #[error("{}", .0.iter().map(LineError::to_string).collect::<Vec<_>>().join("\n"))]
+    InvalidLines(Vec<LineError>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("line {line}: {message}")]
+pub struct LineError {
+    pub line: u64,
+    pub message: String,
 }
 
 impl Refusal {

@@ -5,6 +5,7 @@ mod client;
 mod enroll;
 mod poll;
 mod renewal;
+mod report;
 mod tls;
 mod token;
 
@@ -12,6 +13,7 @@ pub use client::Client;
 pub use enroll::{enroll, replace_identity};
 pub use poll::poll_directory;
 pub use renewal::{renew_identity, run_renewal};
+pub use report::send_report;
 pub use tls::accept_caller;
 pub use token::Token;
 

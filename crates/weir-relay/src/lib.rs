@@ -10,7 +10,7 @@ mod worker;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use prometheus_client::registry::Registry;
-use weir_directory::{DirectoryError, Role, StateDirectory};
+use weir_directory::{DirectoryError, NodeReport, Role, StateDirectory};
 pub use weir_proto::relay::RelayConfig;
 use weir_proto::relay::RelayShared;
 pub use weir_runtime::StartError;
@@ -79,6 +79,9 @@ impl Relay {
         };
         let control_plane = ControlPlane::new(&state, dialer);
         state.tasks.spawn(control_plane.clone().follow_controller(adopt));
+        let (report_shared, report_workers) = (shared.clone(), workers.clone());
+        let get_report = move || create_report(report_shared.clone(), report_workers.clone());
+        state.tasks.spawn(control_plane.clone().send_reports(get_report, || std::future::ready(None)));
         tracing::info!(event = "relay_started", name = %identity.name(), address = %local_addresses[0], worker_count);
         Ok(Self { shared, workers, state, control_plane, pending_handshakes, local_addresses, drain_timeout })
     }
@@ -114,6 +117,24 @@ impl Relay {
         }
         circuit_count
     }
+}
+
+async fn create_report(shared: Arc<RelayShared>, workers: Arc<[WorkerHandle]>) -> Option<NodeReport> {
+    let (mut circuit_count, mut linked_relay_count) = (0, 0);
+    for worker in workers.iter() {
+        let counts =
+            worker.handle.call(|worker| (worker.relay.circuit_count(), worker.relay.count_linked_relays())).await?;
+        (circuit_count, linked_relay_count) = (circuit_count + counts.0, counts.1.max(linked_relay_count));
+    }
+    Some(NodeReport {
+        is_synchronized: shared.is_synchronized(),
+        is_draining: shared.is_draining(),
+        is_accepting: !shared.is_draining(),
+        load_percent: shared.get_load_percent(),
+        circuit_count,
+        linked_relay_count,
+        services: Vec::new(),
+    })
 }
 
 async fn run_housekeeping(shared: Arc<RelayShared>, workers: Arc<[WorkerHandle]>) {

@@ -5,11 +5,17 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use tokio::{
     sync::{Notify, watch},
     task::JoinSet,
+    time::Instant,
 };
 use weir_directory::{
-    Directory, DirectoryError, Identity, PublicKeys, Role, Scope, StateDirectory, StoreError, Update,
+    Directory, DirectoryError, Identity, Name, NodeReport, PublicKeys, Role, Scope, SessionSummary, StateDirectory,
+    StoreError, Update,
 };
-use weir_enrollment::{Error, api::Refusal, get_unix_seconds, poll_directory};
+use weir_enrollment::{
+    Error,
+    api::{REPORT_INTERVAL, Refusal, ReportRequest, ReportedState},
+    get_unix_seconds, poll_directory, send_report,
+};
 use weir_transport::Dialer;
 
 use crate::directory_cache::DirectoryCache;
@@ -19,6 +25,10 @@ const POLL_WAIT: Duration = Duration::from_secs(25);
 const MAX_POLL_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The first retries come soon, because the controller may only just be starting too.
 const MIN_POLL_RETRY_DELAY: Duration = Duration::from_millis(125);
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Each session delays the next list by this much, which holds the lists to about 15 kB/s up to the maximum interval.
+const SESSION_REPORT_COST: Duration = Duration::from_millis(5);
+const MAX_SESSION_REPORT_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -199,6 +209,49 @@ impl ControlPlane {
                     (wait, retry_delay) = (Duration::ZERO, (2 * retry_delay).min(MAX_POLL_RETRY_DELAY));
                 }
             }
+        }
+    }
+
+    /// Reports to a controller forever: at once when the node's health changes, and otherwise at an interval. It ends
+    /// when `get_report` returns `None`.
+    pub async fn send_reports<Report, Sessions>(
+        self,
+        get_report: impl Fn() -> Report,
+        get_sessions: impl Fn() -> Sessions,
+    ) where
+        Report: Future<Output = Option<NodeReport>>,
+        Sessions: Future<Output = Option<Vec<SessionSummary>>>,
+    {
+        let version: Name = env!("CARGO_PKG_VERSION").parse().expect("a version has only the characters of a name");
+        let (mut last_health, mut report_at, mut sessions_at) = (None, Instant::now(), Instant::now());
+        loop {
+            tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+            let (Some(mut report), now) = (get_report().await, Instant::now()) else { return };
+            report.is_synchronized &= self.is_member(true);
+            let health = Some((
+                report.is_synchronized,
+                report.is_draining,
+                report.linked_relay_count > 0,
+                report.services.clone(),
+            ));
+            if health == last_health && now + HEALTH_CHECK_INTERVAL < report_at {
+                continue;
+            }
+            let sessions = if now >= sessions_at { get_sessions().await } else { None };
+            let sessions_delay = sessions
+                .as_ref()
+                .map(|list| (SESSION_REPORT_COST * list.len() as u32).min(MAX_SESSION_REPORT_INTERVAL));
+            let (identity, directory) = (self.identity.borrow().clone(), self.directories.borrow().clone());
+            let directory_version = directory.as_ref().map_or(0, |directory| directory.version());
+            let request = ReportRequest {
+                state: ReportedState { version: version.clone(), directory_version, report },
+                sessions,
+            };
+            // The poll logs an unreachable controller, and a report that fails is repeated after the interval.
+            if send_report(&self.dialer, &identity, directory.as_deref(), &request).await.is_ok() {
+                sessions_at = sessions_delay.map_or(sessions_at, |delay| now + delay);
+            }
+            (last_health, report_at) = (health, now + REPORT_INTERVAL);
         }
     }
 

@@ -7,8 +7,10 @@ use weir_directory::{Name, UnixSeconds, VerifyingKey};
 
 pub use super::certificate::AdminCertificate;
 pub use crate::{
-    identities::{IdentityState, IdentitySummary, InviteReply, InviteRequest, Invitee, IssuedToken},
+    fleet::{NodeEntry, NodeHealth, Problems, ServiceEntry, ServiceState, SessionEntry},
+    identities::{IdentityState, IdentitySummary, InviteReply, InviteRequest, Invitee, IssuedToken, Roster},
     records::{AuditEntry, Kind},
+    staff::{SyncReply, SyncRequest},
     topology::{Change, Loss},
 };
 
@@ -31,6 +33,10 @@ pub enum AdminRequest {
     RotateKey,
     RetireKeys { allow_unrenewed: bool },
     Backup,
+    Sync { request: SyncRequest, approval: Approval<Vec<Change>> },
+    ListNodes,
+    ListServices,
+    ListSessions { name: Option<Name> },
 }
 
 /// What an admin has agreed to. A request that would do anything else changes nothing, and its reply is a preview.
@@ -72,6 +78,11 @@ pub enum AdminReply {
     Audit(Vec<AuditEntry>),
     Certificate(AdminCertificate),
     Backup(Vec<u8>),
+    Synced(SyncReply),
+    Problems(Problems),
+    Nodes(Vec<NodeEntry>),
+    Services(Vec<ServiceEntry>),
+    Sessions(Vec<SessionEntry>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

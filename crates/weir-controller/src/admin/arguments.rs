@@ -28,8 +28,17 @@ pub enum AdminCommand {
         #[arg(long, default_value = "admin")]
         name: Name,
     },
-    /// Show the directory version, the signing keys and whether the controller has caught up
+    /// Show what needs attention, the directory version and the signing keys
     Status,
+    /// Show each relay's and connector's health, last contact, version and load
+    Nodes,
+    /// Show each service's health at each of its site's connectors
+    Services,
+    /// Show who is connected, by which path and at what RTT
+    Sessions {
+        /// Only the sessions of this technician, site, connector or relay
+        name: Option<Name>,
+    },
     /// Make the network match a topology file, all or nothing
     Apply {
         file: PathBuf,
@@ -40,6 +49,8 @@ pub enum AdminCommand {
     Topology,
     /// Issue single-use enrollment tokens for technicians, or for relays and connectors in the topology
     Invite(InviteArgs),
+    /// Make the technicians match a CSV file: invite joiners, change groups and revoke leavers
+    Sync(SyncArgs),
     /// Replace a technician's groups, with effect on live streams
     SetGroups {
         name: Name,
@@ -101,26 +112,45 @@ pub struct ApprovalArgs {
 
 #[derive(Debug, Clone, Args)]
 pub struct InviteArgs {
-    #[arg(required_unless_present = "csv", conflicts_with = "csv")]
+    #[arg(required_unless_present = "csv", conflicts_with_all = ["csv", "name_column"])]
     pub names: Vec<Name>,
     /// A file with the columns `name` and `groups`
     #[arg(long, value_name = "FILE")]
     pub csv: Option<PathBuf>,
-    /// The header of the CSV column that holds the names
-    #[arg(long, value_name = "HEADER", requires = "csv")]
-    pub name_column: Option<String>,
-    /// A group for every invitee; repeat it or separate groups with commas [default: the groups that the name has]
-    #[arg(long = "group", alias = "groups", value_name = "GROUP", value_delimiter = ',')]
-    pub groups: Vec<Name>,
-    /// How long the tokens are valid, such as 48h [default: controller.token_lifetime]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-    pub lifetime: Option<Duration>,
+    #[command(flatten)]
+    pub common: RosterArgs,
     /// Also replace the valid, unused tokens of names in the CSV file
     #[arg(long, requires = "csv")]
     pub reissue: bool,
     /// Also invite names that have enrolled or are revoked; using the token revokes the previous credential
     #[arg(long)]
     pub re_enroll: bool,
+}
+
+#[derive(Debug, Clone, Args)]
+pub struct SyncArgs {
+    /// All technicians, with the columns `name` and `groups`
+    pub file: PathBuf,
+    #[command(flatten)]
+    pub common: RosterArgs,
+    /// Also invite the names in the file that are revoked
+    #[arg(long)]
+    pub reinstate: bool,
+    #[command(flatten)]
+    pub approval: ApprovalArgs,
+}
+
+#[derive(Debug, Clone, Args)]
+pub struct RosterArgs {
+    /// The header of the CSV column that holds the names
+    #[arg(long, value_name = "HEADER")]
+    pub name_column: Option<String>,
+    /// A group for every name; repeat it or separate groups with commas
+    #[arg(long = "group", alias = "groups", value_name = "GROUP", value_delimiter = ',')]
+    pub groups: Vec<Name>,
+    /// How long the tokens are valid, such as 48h [default: controller.token_lifetime]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub lifetime: Option<Duration>,
     /// Write the tokens to a new owner-only CSV file
     #[arg(long, value_name = "FILE")]
     pub output: Option<PathBuf>,

@@ -12,12 +12,13 @@ use weir_enrollment::api::Refusal;
 use weir_transport::Dialer;
 
 use super::{
-    api::{AdminReply, AdminRequest, AdminResponse, Approval, InviteRequest, Invitee},
-    arguments::{AdminArgs, AdminCommand, ApprovalArgs, InviteArgs},
+    api::{AdminReply, AdminRequest, AdminResponse, Approval, InviteRequest, Invitee, Kind, Roster, SyncRequest},
+    arguments::{AdminArgs, AdminCommand, ApprovalArgs, InviteArgs, RosterArgs, SyncArgs},
     credential::AdminCredential,
-    csv_file::{format_tokens, parse_invitees},
+    csv_file::{format_tokens, parse_roster},
     output::{
-        format_change_count, format_changes, format_json, format_losses, format_rows, format_status, format_time,
+        abbreviate_names, format_change_count, format_changes, format_json, format_losses, format_rows,
+        format_staff_totals, format_status, format_time,
     },
 };
 use crate::{
@@ -28,6 +29,7 @@ use crate::{
 };
 
 const DEFAULT_CREDENTIAL_FILE: &str = "admin-credential";
+const UNGROUPED_WARNING: &str = "In no group, and so unable to reach any service";
 
 /// The `[admin]` table.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,10 +71,14 @@ impl Session<'_> {
             AdminCommand::Init { addresses, name } => return self.create_network(addresses, name).await,
             AdminCommand::Apply { file, approval } => return self.apply_file(&file, approval).await,
             AdminCommand::Invite(args) => return self.invite(args).await,
+            AdminCommand::Sync(args) => return self.sync_staff(args).await,
             AdminCommand::AddAdmin { name, output, offline } => return self.add_admin(name, &output, offline).await,
             AdminCommand::Backup { file } => return self.save_backup(&file).await,
             AdminCommand::Status => (AdminRequest::GetStatus, None),
-            AdminCommand::SkipCatchUp => (AdminRequest::SkipCatchUp, None),
+            AdminCommand::SkipCatchUp => (AdminRequest::SkipCatchUp, Some("The controller answers requests.".into())),
+            AdminCommand::Nodes => (AdminRequest::ListNodes, None),
+            AdminCommand::Services => (AdminRequest::ListServices, None),
+            AdminCommand::Sessions { name } => (AdminRequest::ListSessions { name }, None),
             AdminCommand::Topology => (AdminRequest::GetTopology, None),
             AdminCommand::List { kind } => (AdminRequest::List { kind }, None),
             AdminCommand::Audit { name, limit } => (AdminRequest::GetAudit { name, limit }, None),
@@ -98,15 +104,19 @@ impl Session<'_> {
             AdminReply::Topology(entries) => format_rows(&entries, self.is_json),
             AdminReply::Identities(identities) => format_rows(&identities, self.is_json),
             AdminReply::Audit(entries) => format_rows(&entries, self.is_json),
+            AdminReply::Nodes(entries) => format_rows(&entries, self.is_json),
+            AdminReply::Services(entries) => format_rows(&entries, self.is_json),
+            AdminReply::Sessions(entries) => format_rows(&entries, self.is_json),
+            AdminReply::Problems(problems) => format_status(&status, &problems, self.is_json),
             _ if self.is_json => format_json(&status),
-            _ => confirmation.map_or_else(|| format_status(&status), |text| text + "\n"),
+            _ => confirmation.unwrap_or_default() + "\n",
         })
     }
 
     async fn create_network(&self, addresses: Vec<String>, name: Name) -> Result<String, Error> {
         let AdminContext { controller, state_directory, .. } = self.context;
         let path = self.get_credential_path();
-        check_absent(&path)?;
+        check_creatable(&path)?;
         Controller::create_network(controller.clone(), state_directory.clone(), addresses).await?.close().await;
         AdminCredential::issue(state_directory, name)?.save(&path)?;
         let key_path = state_directory.path().join(crate::key_file::FILE_NAME);
@@ -135,20 +145,16 @@ impl Session<'_> {
     }
 
     async fn invite(&self, args: InviteArgs) -> Result<String, Error> {
-        args.output.as_deref().map_or(Ok(()), check_absent)?;
+        let RosterArgs { groups, lifetime, output, .. } = &args.common;
+        output.as_deref().map_or(Ok(()), check_creatable)?;
         let file = args.csv.as_deref().unwrap_or(Path::new(""));
-        let invitees = if args.csv.is_some() {
-            let invitees = parse_invitees(&read_text(file)?, args.name_column.as_deref(), &args.groups);
-            invitees.map_err(|refusal| Error::InvalidFile { path: file.into(), refusal })?
-        } else {
-            args.names
-                .iter()
-                .map(|name| Invitee { name: name.clone(), groups: args.groups.clone(), line: None })
-                .collect()
+        let create_invitee = |name: &Name| Invitee { name: name.clone(), groups: groups.clone(), line: None };
+        let roster = match &args.csv {
+            Some(file) => read_roster(file, &args.common)?,
+            None => Roster { invitees: args.names.iter().map(create_invitee).collect(), errors: Vec::new() },
         };
         let allow_reissue = args.reissue || args.csv.is_none();
-        let request =
-            InviteRequest { invitees, lifetime: args.lifetime, allow_reissue, allow_reenrollment: args.re_enroll };
+        let request = InviteRequest { roster, lifetime: *lifetime, allow_reissue, allow_reenrollment: args.re_enroll };
         let response = self.send_request(AdminRequest::Invite(request)).await.map_err(name_file(file))?;
         let AdminReply::Invited(reply) = response.reply else { return Err(Error::UnexpectedReply) };
 
@@ -164,7 +170,9 @@ impl Session<'_> {
                 reply.skipped.len()
             ),
         }
-        if let Some(path) = &args.output {
+        let ungrouped = reply.tokens.iter().filter(|token| token.kind == Kind::Technician && token.groups.is_empty());
+        warn_about_names(UNGROUPED_WARNING, ungrouped.map(|token| &token.name));
+        if let Some(path) = output {
             write_file(path, format_tokens(&reply.tokens).as_bytes())?;
             return Ok(self.confirm_file(&format!("Tokens issued: {}. File", reply.tokens.len()), path));
         }
@@ -179,8 +187,43 @@ impl Session<'_> {
         })
     }
 
+    async fn sync_staff(&self, args: SyncArgs) -> Result<String, Error> {
+        let RosterArgs { lifetime, output, .. } = &args.common;
+        output.as_deref().map_or(Ok(()), check_creatable)?;
+        let (roster, mut approval) = (read_roster(&args.file, &args.common)?, args.approval.to_approval());
+        warn_about_names(
+            UNGROUPED_WARNING,
+            roster.invitees.iter().filter(|it| it.groups.is_empty()).map(|it| &it.name),
+        );
+        let request = SyncRequest { roster, lifetime: *lifetime, allow_reinstatement: args.reinstate };
+        let mut reply = loop {
+            let response = self.send_request(AdminRequest::Sync { request: request.clone(), approval }).await;
+            let AdminReply::Synced(reply) = response.map_err(name_file(&args.file))?.reply else {
+                return Err(Error::UnexpectedReply);
+            };
+            if reply.is_applied || args.approval.dry_run {
+                break reply;
+            }
+            request_confirmation(format_changes(&reply.changes) + &format_staff_totals(&reply.changes))?;
+            approval = Approval::Exactly(reply.changes);
+        };
+        warn_about_names("Listed but revoked, and invited only with --reinstate", reply.revoked.iter());
+        let mut text = format_changes(&reply.changes) + &format_staff_totals(&reply.changes);
+        text += &format_change_count(reply.changes.len(), args.approval.dry_run);
+        match output {
+            _ if reply.tokens.is_empty() => {}
+            None => text += &format_rows(&reply.tokens, false),
+            Some(path) => {
+                let tokens = std::mem::take(&mut reply.tokens);
+                write_file(path, format_tokens(&tokens).as_bytes())?;
+                text += &format!("Tokens issued: {}. File: {}\n", tokens.len(), path.display());
+            }
+        }
+        Ok(if self.is_json { format_json(&reply) } else { text })
+    }
+
     async fn add_admin(&self, name: Name, path: &Path, is_offline: bool) -> Result<String, Error> {
-        check_absent(path)?;
+        check_creatable(path)?;
         let credential = if is_offline {
             AdminCredential::issue(&self.context.state_directory, name)?
         } else {
@@ -199,7 +242,7 @@ impl Session<'_> {
     }
 
     async fn save_backup(&self, path: &Path) -> Result<String, Error> {
-        check_absent(path)?;
+        check_creatable(path)?;
         let AdminReply::Backup(bytes) = self.send_request(AdminRequest::Backup).await?.reply else {
             return Err(Error::UnexpectedReply);
         };
@@ -268,17 +311,34 @@ fn read_text(path: &Path) -> Result<String, Error> {
     Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
 }
 
+fn read_roster(path: &Path, args: &RosterArgs) -> Result<Roster, Error> {
+    let roster = parse_roster(&read_text(path)?, args.name_column.as_deref(), &args.groups);
+    roster.map_err(|refusal| Error::InvalidFile { path: path.into(), refusal })
+}
+
+fn warn_about_names<'a>(warning: &str, names: impl Iterator<Item = &'a Name>) {
+    let names: Vec<_> = names.collect();
+    if !names.is_empty() {
+        eprintln!("{warning}: {}.", abbreviate_names(names.into_iter()));
+    }
+}
+
 fn write_file(path: &Path, contents: &[u8]) -> Result<(), Error> {
     write_private_file(path, contents).map_err(Error::from_io(format!("cannot write {}", path.display())))
 }
 
-fn check_absent(path: &Path) -> Result<(), Error> {
-    if path.exists() { Err(Error::FileExists(path.into())) } else { Ok(()) }
+fn check_creatable(path: &Path) -> Result<(), Error> {
+    if path.exists() {
+        return Err(Error::FileExists(path.into()));
+    }
+    // The secrets of a reply cannot be fetched again, so a failure to write them must come before the request.
+    let create_file = || write_private_file(path, &[]).and_then(|()| std::fs::remove_file(path));
+    create_file().map_err(Error::from_io(format!("cannot write {}", path.display())))
 }
 
 fn name_file(path: &Path) -> impl FnOnce(Error) -> Error {
     move |error| match error {
-        Error::Request(weir_enrollment::Error::Refused(refusal @ Refusal::InvalidLine { .. })) => {
+        Error::Request(weir_enrollment::Error::Refused(refusal @ Refusal::InvalidLines(_))) => {
             Error::InvalidFile { path: path.into(), refusal }
         }
         error => error,

@@ -2,10 +2,10 @@
 
 use csv::{Position, ReaderBuilder, StringRecord, Trim};
 use weir_directory::{Name, NameError};
-use weir_enrollment::api::Refusal;
+use weir_enrollment::api::{LineError, Refusal};
 
 use super::{
-    api::{Invitee, IssuedToken},
+    api::{Invitee, IssuedToken, Roster},
     output::format_time,
 };
 use crate::{error::refuse_input, identities::join_names};
@@ -39,11 +39,7 @@ impl Layout {
 }
 
 /// Every invitee also gets `common_groups`.
-pub(super) fn parse_invitees(
-    text: &str,
-    name_header: Option<&str>,
-    common_groups: &[Name],
-) -> Result<Vec<Invitee>, Refusal> {
+pub(super) fn parse_roster(text: &str, name_header: Option<&str>, common_groups: &[Name]) -> Result<Roster, Refusal> {
     // The reader counts only line feeds as lines.
     let text = &text.replace("\r\n", "\n").replace('\r', "\n");
     let layout = find_layout(text, name_header)?;
@@ -58,40 +54,38 @@ pub(super) fn parse_invitees(
         );
         return Err(refuse_input(find_line(text, layout.header.position()), message));
     }
-    let mut invitees = Vec::new();
+    let mut roster = Roster::default();
     for row in read_rows(text, layout.delimiter).skip(layout.header_index + 1) {
         let row = row.map_err(|error| refuse_input(find_line(text, error.position()), error.to_string()))?;
         if row.iter().any(|field| !field.is_empty()) && row != layout.header {
-            invitees.push(parse_row(&row, find_line(text, row.position()), &layout, common_groups)?);
+            let line = find_line(text, row.position());
+            match parse_row(&row, &layout) {
+                Ok((name, groups)) => {
+                    roster.invitees.push(Invitee { name, groups: [common_groups, &groups].concat(), line })
+                }
+                Err(message) => roster.errors.push(LineError { line: line.unwrap_or_default(), message }),
+            }
         }
     }
-    if invitees.is_empty() {
+    if roster.invitees.is_empty() && roster.errors.is_empty() {
         return Err(refuse_input(None, "the file has no rows below its header"));
     }
-    Ok(invitees)
+    Ok(roster)
 }
 
-fn parse_row(
-    row: &StringRecord,
-    line: Option<u64>,
-    layout: &Layout,
-    common_groups: &[Name],
-) -> Result<Invitee, Refusal> {
+/// Returns the name and its groups.
+fn parse_row(row: &StringRecord, layout: &Layout) -> Result<(Name, Vec<Name>), String> {
     if let Some(field) = row.iter().skip(layout.header.len()).find(|field| !field.is_empty()) {
-        return Err(refuse_input(line, format!("the field {field:?} has no column; separate groups with spaces")));
+        return Err(format!("the field {field:?} has no column; separate groups with spaces"));
     }
     let name = row.get(layout.name_column).unwrap_or_default().parse().map_err(|error: NameError| {
-        refuse_input(
-            line,
-            format!("{error}; --name-column selects a column other than {:?}", &layout.header[layout.name_column]),
-        )
+        format!("{error}; --name-column selects a column other than {:?}", &layout.header[layout.name_column])
     })?;
     let fields = layout.group_columns.iter().filter_map(|index| row.get(*index));
     let words =
         fields.flat_map(|field| field.split(|character: char| character.is_whitespace() || ",;|".contains(character)));
     let groups = words.filter(|word| !word.is_empty()).map(str::parse).collect::<Result<Vec<Name>, _>>();
-    let groups = groups.map_err(|error| refuse_input(line, error.to_string()))?;
-    Ok(Invitee { name, groups: [common_groups, &groups].concat(), line })
+    Ok((name, groups.map_err(|error| error.to_string())?))
 }
 
 /// Finds the first row with a name column under any delimiter, preferring one that also has groups, then a wider one.
@@ -153,7 +147,8 @@ mod tests {
     use super::*;
 
     fn summarize_rows(text: &str) -> Result<Vec<String>, String> {
-        let invitees = parse_invitees(text, None, &[]).map_err(|error| error.to_string())?;
+        let Roster { invitees, errors } = parse_roster(text, None, &[]).map_err(|error| error.to_string())?;
+        errors.first().map_or(Ok(()), |error| Err(error.to_string()))?;
         Ok(invitees.iter().map(|invitee| format!("{}: {}", invitee.name, join_names(&invitee.groups))).collect())
     }
 

@@ -1,17 +1,14 @@
 //! The controller's side of the admin API.
 
 use weir_directory::SigningKey;
-use weir_enrollment::get_unix_seconds;
 
 use super::api::{
-    AdminCertificate, AdminReply, AdminRequest, AdminResponse, IdentityState, IdentitySummary, NetworkStatus,
-    TopologyEntry,
+    AdminCertificate, AdminReply, AdminRequest, AdminResponse, IdentityState, Invitee, NetworkStatus, TopologyEntry,
 };
 use crate::{
     controller::Controller,
     error::{Error, refuse_input},
-    identities::summarize_identities,
-    records::{Restoration, load_audit_entries, load_records},
+    records::load_audit_entries,
     topology::{Topology, describe_contents},
     transaction::Transaction,
 };
@@ -27,7 +24,9 @@ impl Controller {
         self.check_admin(certificate).await?;
         let actor = certificate.body.name.as_str();
         let reply = match request {
-            AdminRequest::GetStatus => AdminReply::Done,
+            AdminRequest::GetStatus => {
+                AdminReply::Problems(self.load_fleet(&self.get_snapshot().directory).await?.find_problems())
+            }
             AdminRequest::SkipCatchUp => {
                 self.skip_catch_up(actor).await?;
                 AdminReply::Done
@@ -68,6 +67,22 @@ impl Controller {
                 identities.retain(|identity| kind.is_none_or(|kind| kind == identity.kind));
                 return Ok(AdminReply::Identities(identities));
             }
+            AdminRequest::ListNodes => {
+                return Ok(AdminReply::Nodes(self.load_fleet(&self.get_snapshot().directory).await?.list_nodes()));
+            }
+            AdminRequest::ListServices => {
+                return Ok(AdminReply::Services(
+                    self.load_fleet(&self.get_snapshot().directory).await?.list_services(),
+                ));
+            }
+            AdminRequest::ListSessions { name } => {
+                return Ok(AdminReply::Sessions(self.list_sessions(name.as_ref()).await?));
+            }
+            AdminRequest::Sync { request, approval } => {
+                return Ok(AdminReply::Synced(
+                    self.sync_staff(actor, request, |changes| approval.allows(changes)).await?,
+                ));
+            }
             AdminRequest::GetAudit { name, limit } => {
                 let mut connection = self.database.pool.acquire().await?;
                 return Ok(AdminReply::Audit(load_audit_entries(&mut connection, name.as_ref(), limit).await?));
@@ -86,7 +101,7 @@ impl Controller {
             AdminRequest::Invite(request) => return Ok(AdminReply::Invited(self.invite(actor, request).await?)),
             AdminRequest::SetGroups { name, groups } => {
                 let mut transaction = begin().await?;
-                transaction.set_groups(&name, &groups).await?;
+                transaction.set_groups(&[Invitee { name, groups, line: None }]).await?;
                 (transaction, AdminReply::Done)
             }
             AdminRequest::Revoke { names, allow_unknown } => {
@@ -124,14 +139,6 @@ impl Controller {
         };
         transaction.commit().await?;
         Ok(reply)
-    }
-
-    async fn list_identities(&self) -> Result<Vec<IdentitySummary>, Error> {
-        let mut connection = self.database.pool.acquire().await?;
-        let network = sqlx::query("SELECT * FROM network").fetch_one(&mut *connection).await?;
-        let (records, restoration) =
-            (load_records(&mut connection, None).await?, Restoration::new(&network, &self.config)?);
-        Ok(summarize_identities(records, self.get_snapshot().directory.contents(), restoration, get_unix_seconds()))
     }
 
     async fn check_all_renewed(&self) -> Result<(), Error> {

@@ -3,10 +3,16 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
-use weir_directory::UnixSeconds;
+use serde_json::json;
+use weir_directory::{Name, UnixSeconds};
 
-use super::api::{AuditEntry, Change, IdentitySummary, IssuedToken, Loss, NetworkStatus, TopologyEntry};
-use crate::identities::join_names;
+use super::api::{
+    AuditEntry, Change, IdentitySummary, IssuedToken, Loss, NetworkStatus, NodeEntry, Problems, ServiceEntry,
+    SessionEntry, TopologyEntry,
+};
+use crate::{fleet::format_variant, identities::join_names};
+
+const MAX_LISTED_NAMES: usize = 10;
 
 pub(super) trait TableRow: Serialize {
     const HEADER: &[&str];
@@ -37,16 +43,42 @@ pub(super) fn format_time(time: UnixSeconds) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time)).to_string()
 }
 
-pub(super) fn format_status(status: &NetworkStatus) -> String {
+pub(super) fn format_status(status: &NetworkStatus, problems: &Problems, is_json: bool) -> String {
+    let state = if problems.is_empty() { "ready" } else { "degraded" };
+    if is_json {
+        let mut value = json!(status);
+        value["state"] = json!(if status.catching_up.is_some() { "catching-up" } else { state });
+        value["problems"] = json!(problems);
+        return format_json(&value);
+    }
+    let problems =
+        problems.iter().map(|(label, names)| format!("problem      {label}: {}\n", abbreviate_names(names.iter())));
     format!(
-        "state        {}\ndirectory    version {}, expires {}\nsigning keys {} to {}\ncontrollers  {}\n",
-        status.catching_up.as_deref().unwrap_or("ready"),
+        "state        {}\n{}directory    version {}, expires {}\nsigning keys {} to {}\ncontrollers  {}\n",
+        status.catching_up.as_deref().unwrap_or(state),
+        problems.collect::<String>(),
         status.directory_version,
         format_time(status.directory_expires_at),
         status.oldest_key_index,
         status.newest_key_index,
         status.controllers.join(" ")
     )
+}
+
+pub(super) fn abbreviate_names<'a>(names: impl ExactSizeIterator<Item = &'a Name>) -> String {
+    let omitted_count = names.len().saturating_sub(MAX_LISTED_NAMES);
+    let listed = names.take(MAX_LISTED_NAMES).map(Name::as_str).collect::<Vec<_>>().join(", ");
+    if omitted_count == 0 { listed } else { format!("{listed} and {omitted_count} more") }
+}
+
+pub(super) fn format_staff_totals(changes: &[Change]) -> String {
+    let [invited, regrouped, revoked] =
+        ["add", "change", "remove"].map(|action| changes.iter().filter(|change| change.action == action).count());
+    format!("Invitations: {invited}. Group changes: {regrouped}. Revocations: {revoked}.\n")
+}
+
+fn format_optional(value: Option<impl ToString>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
 }
 
 pub(super) fn format_changes(changes: &[Change]) -> String {
@@ -84,9 +116,9 @@ impl TableRow for IdentitySummary {
         vec![
             self.name.to_string(),
             self.kind.as_str().into(),
-            serde_json::json!(self.state).as_str().unwrap_or_default().into(),
-            self.expires_at.map_or("-".into(), format_time),
-            self.key_index.map_or("-".into(), |index| index.to_string()),
+            format_variant(self.state),
+            format_optional(self.expires_at.map(format_time)),
+            format_optional(self.key_index),
             join_names(&self.groups),
         ]
     }
@@ -114,5 +146,47 @@ impl TableRow for TopologyEntry {
 
     fn format_cells(&self) -> Vec<String> {
         vec![self.kind.clone(), self.name.to_string(), self.description.clone()]
+    }
+}
+
+impl TableRow for NodeEntry {
+    const HEADER: &[&str] = &["NAME", "KIND", "LOCATION", "HEALTH", "LAST CONTACT", "VERSION", "LOAD", "CIRCUITS"];
+
+    fn format_cells(&self) -> Vec<String> {
+        vec![
+            self.name.to_string(),
+            self.kind.as_str().into(),
+            self.location.to_string(),
+            format_variant(self.health),
+            format_optional(self.last_contact_at.map(format_time)),
+            format_optional(self.version.as_ref()),
+            format_optional(self.load_percent.map(|percent| format!("{percent}%"))),
+            format_optional(self.circuit_count),
+        ]
+    }
+}
+
+impl TableRow for ServiceEntry {
+    const HEADER: &[&str] = &["NAME", "SITE", "HEALTH", "CONNECTORS"];
+
+    fn format_cells(&self) -> Vec<String> {
+        let connectors = self.connectors.iter().map(|(name, health)| format!("{name}={}", format_variant(health)));
+        let connectors = connectors.collect::<Vec<_>>().join(" ");
+        vec![self.name.to_string(), self.site.to_string(), format_variant(self.health), connectors]
+    }
+}
+
+impl TableRow for SessionEntry {
+    const HEADER: &[&str] = &["NAME", "SITE", "CONNECTOR", "RTT", "STREAMS", "PATH"];
+
+    fn format_cells(&self) -> Vec<String> {
+        vec![
+            self.identity.to_string(),
+            self.site.to_string(),
+            self.connector.to_string(),
+            format!("{:.1}ms", self.rtt_ms),
+            self.stream_count.to_string(),
+            join_names(&self.relays),
+        ]
     }
 }

@@ -155,6 +155,12 @@ impl<'a> Topology<'a> {
         let mut declarations = Declarations::new();
         for name in names {
             let (name, offset) = (name.get_ref(), name.span().start);
+            // These names become host names, file names and command arguments.
+            if name.as_str().contains('\'') {
+                return Err(
+                    self.refuse_at(offset, format!("invalid name {name:?}: only a person's may have an apostrophe"))
+                );
+            }
             if let Some(other_offset) = declarations.insert(name.clone(), offset) {
                 let first_line = self.find_line(offset.min(other_offset));
                 let message = format!("duplicate {kind} name {name:?}, first on line {first_line}");
@@ -177,7 +183,7 @@ impl<'a> Topology<'a> {
     }
 
     pub fn refuse_at(&self, offset: usize, message: String) -> Refusal {
-        Refusal::InvalidLine { line: self.find_line(offset), message }
+        refuse_input(Some(self.find_line(offset)), message)
     }
 
     fn find_line(&self, offset: usize) -> u64 {

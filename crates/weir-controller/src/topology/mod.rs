@@ -179,7 +179,7 @@ fn compare_contents(before: &Contents, after: &Contents) -> Vec<Change> {
     changes
 }
 
-fn create_change(kind: &str, name: &str, before: Option<String>, after: Option<String>) -> Option<Change> {
+pub(crate) fn create_change(kind: &str, name: &str, before: Option<String>, after: Option<String>) -> Option<Change> {
     let action = match (&before, &after) {
         _ if before == after => return None,
         (None, _) => "add",

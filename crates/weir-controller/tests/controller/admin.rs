@@ -50,6 +50,7 @@ async fn invalid_topology_changes_nothing_and_names_the_line() {
         ("york-0", "relay-1", "line 16: duplicate relay or connector name \"relay-1\", first on line 10"),
         ("york-0", "ada", "line 16: \"ada\" is already the name of a technician"),
         ("relay-0.example:443", "relay-0.example", "line 7: invalid address"),
+        ("name = \"tickets\"", "name = \"bo's\"", "line 24: invalid name \"bo's\""),
         ("sites = [\"york\"]", "", "line 32: a policy needs"),
     ] {
         let text = TOPOLOGY.replace("port = 22", "port = 23").replace(from, to).replace('\n', "\r\n");
@@ -135,7 +136,7 @@ async fn csv_invitation_is_all_or_nothing_and_safe_to_repeat() {
     };
     for (rows, expected) in [
         ("ada;field\r\nbo;sales\r\n", "staff.csv: line 3: unknown group \"sales\""),
-        ("ada;field\r\n\r\nADA;ops\r\n", "staff.csv: line 4: duplicate name \"ada\", first on line 2"),
+        ("ada;field\r\n\r\nADA;ops\r\n", "staff.csv: line 4: \"ada\" has other groups on line 2"),
         ("ada;field\r\nadmin;\r\n", "staff.csv: line 3: \"admin\" is the name of an admin"),
     ] {
         assert!(invite_rows(rows, "--json").await.unwrap_err().ends_with(expected), "{expected}");

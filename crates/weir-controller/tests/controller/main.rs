@@ -5,4 +5,5 @@ mod database;
 mod enrollment;
 mod recovery;
 mod replicas;
+mod staff;
 mod support;

@@ -201,12 +201,16 @@ impl Connector {
         }
     }
 
+    pub(super) fn get_load_percent(&self) -> u8 {
+        // Up to half the budget goes to initial windows that idle streams do not use, and that is no load.
+        self.cpu_percent.max(self.engine.budget().used_percent().saturating_sub(50) * 2)
+    }
+
     /// Signs a new status when something has changed, and sends the newest to each relay that lacks it.
     pub(super) fn publish_status(&mut self, now: Instant) {
         let unhealthy_services = self.services.unhealthy.iter().take(MAX_LISTED_SERVICES).cloned().collect();
         let body = StatusBody::Connector(ConnectorStatus { unhealthy_services, ..ConnectorStatus::default() });
-        // Up to half the budget goes to initial windows that idle streams do not use, and that is no load.
-        let load_percent = self.cpu_percent.max(self.engine.budget().used_percent().saturating_sub(50) * 2);
+        let load_percent = self.get_load_percent();
         let is_current = self.attachments.published.as_ref().is_some_and(|(published_at, signed)| {
             let (last, age) = (&signed.status, now - *published_at);
             let has_load_changed = age >= LOAD_CHANGE_INTERVAL && last.load_percent.abs_diff(load_percent) >= 15;

@@ -2,6 +2,7 @@
 
 mod attachments;
 mod interruption;
+mod report;
 mod retired;
 mod services;
 mod sessions;

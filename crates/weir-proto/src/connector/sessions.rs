@@ -53,7 +53,7 @@ impl SessionState {
 
 #[derive(Default)]
 pub(super) struct ClientState {
-    sessions: BTreeMap<[u8; 16], SessionKey>,
+    pub sessions: BTreeMap<[u8; 16], SessionKey>,
     /// The last credential whose signature was checked, and the version of the directory that it was checked with.
     verified_credential: Option<(Arc<SignedCredential>, u64)>,
     pub circuit_count: usize,

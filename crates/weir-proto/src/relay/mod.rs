@@ -187,6 +187,10 @@ impl Relay {
         self.forwarder.queued_cell_count
     }
 
+    pub fn count_linked_relays(&self) -> usize {
+        self.select_neighbor_rtts(weir_directory::Role::Relay).count()
+    }
+
     /// Visits every circuit, so it is for a metrics scrape and not for the event loop.
     pub fn collect_statistics(&self) -> RelayStatistics {
         let count_attachments = |status: &Status| match &status.body {
@@ -198,7 +202,7 @@ impl Relay {
         let circuits = self.circuits.values().take_while(|_| self.forwarder.queued_cell_count > 0);
         RelayStatistics {
             known_attachment_count,
-            linked_relay_count: self.select_neighbor_rtts(weir_directory::Role::Relay).count(),
+            linked_relay_count: self.count_linked_relays(),
             link_reserved_bytes: unspent_cells as usize * crate::link::credit::CELL_COST
                 + self.count_link_overhead_bytes(),
             unreachable_relay_count: self

@@ -46,6 +46,13 @@ fn destructive_file_is_applied_only_with_confirmation() {
     assert!(error.contains("--yes") && error.contains("group technicians: memberships deleted: 1"), "{error}");
     assert_eq!(network.change_directory(&["status"]), version);
     assert!(read_output(command.arg("--yes")).contains("Changes made"));
+
+    let staff_path = network.directory().join("staff.csv");
+    fs::write(&staff_path, "name,groups\nada,\n").unwrap();
+    let mut command = network.get_node(CONTROLLER).create_command(&["admin", "sync"]);
+    let error = read_error(command.arg(&staff_path).stdin(Stdio::null()));
+    assert!(error.contains("Revocations: 1.") && error.contains("unable to reach any service: ada."), "{error}");
+    assert_eq!(network.query_admin(&["list", "technicians"])[0]["state"], "enrolled");
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod support;
 mod administration;
 mod admission;
 mod fixture;
+mod fleet;
 #[cfg(target_os = "linux")]
 mod operations;
 mod recovery;

@@ -1,0 +1,255 @@
+//! Stores the reports of relays and connectors, and derives the views of nodes, services and sessions from them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use sqlx::{Row, any::AnyRow};
+use weir_directory::{AdmissionError, Credential, Directory, Name, ServiceHealth, SessionSummary, UnixSeconds, encode};
+use weir_enrollment::{
+    api::{REPORT_INTERVAL, ReportRequest, ReportedState},
+    get_unix_seconds,
+};
+
+use crate::{
+    controller::Controller,
+    database::{get_encoded, get_unsigned, select_rows, upsert_rows},
+    error::Error,
+    records::Kind,
+};
+
+/// Seconds without a report after which a node counts as offline.
+const CONTACT_TIMEOUT: u64 = 3 * REPORT_INTERVAL.as_secs();
+/// Seconds that a new directory may take to reach a node.
+const DISTRIBUTION_TIMEOUT: u64 = 5;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum NodeHealth {
+    Ok,
+    NotEnrolled,
+    /// It is down, or cannot reach a controller.
+    Offline,
+    Draining,
+    /// It refuses streams, because it cannot write its audit log.
+    LogBlocked,
+    CatchingUp,
+    /// No relay has admitted it.
+    Isolated,
+    /// It lacks the newest directory.
+    Outdated,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NodeEntry {
+    pub name: Name,
+    pub kind: Kind,
+    /// A relay's region or a connector's site.
+    pub location: Name,
+    pub health: NodeHealth,
+    pub last_contact_at: Option<UnixSeconds>,
+    pub version: Option<Name>,
+    pub directory_version: Option<u64>,
+    /// These two are `None` while the node is offline.
+    pub load_percent: Option<u8>,
+    pub circuit_count: Option<usize>,
+}
+
+/// From best to worst.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ServiceState {
+    Ok,
+    /// The connector has not reported a check yet.
+    Unknown,
+    /// The connector cannot connect to the target.
+    Down,
+    /// The connector's file has no target for the service.
+    NotConfigured,
+    /// The connector takes no streams.
+    Offline,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ServiceEntry {
+    pub name: Name,
+    pub site: Name,
+    /// The best among the site's connectors.
+    pub health: ServiceState,
+    pub connectors: BTreeMap<Name, ServiceState>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SessionEntry {
+    pub identity: Name,
+    pub site: Name,
+    pub connector: Name,
+    pub relays: Vec<Name>,
+    pub rtt_ms: f64,
+    pub stream_count: usize,
+    pub reported_at: UnixSeconds,
+}
+
+/// The names that need attention, by what is wrong with them.
+pub type Problems = BTreeMap<String, BTreeSet<Name>>;
+
+/// By node name, with the time of arrival.
+type Reports<T> = BTreeMap<Name, (UnixSeconds, T)>;
+
+/// The topology and the nodes' reports at one time.
+pub(crate) struct Fleet<'a> {
+    directory: &'a Directory,
+    reports: Reports<ReportedState>,
+    now: UnixSeconds,
+}
+
+impl Controller {
+    /// `credential` has a valid signature, and the caller holds its key. It takes no write lock.
+    pub(crate) async fn save_report(&self, credential: &Credential, request: ReportRequest) -> Result<(), Error> {
+        if self.get_snapshot().directory.get_node(credential.name.as_str()) != Some((credential.role, credential.keys))
+        {
+            return Err(AdmissionError::NotListed.into());
+        }
+        let sessions = request.sessions.map(|sessions| ("session_reports", encode(&sessions)));
+        let mut connection = self.database.pool.acquire().await?;
+        for (table, report) in sessions.into_iter().chain([("node_reports", encode(&request.state))]) {
+            upsert_rows(&mut connection, table, &["name", "received_at", "report"], &[report], |query, report| {
+                query.bind(credential.name.as_str()).bind(get_unix_seconds() as i64).bind(report)
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn load_fleet<'a>(&self, directory: &'a Directory) -> Result<Fleet<'a>, Error> {
+        Ok(Fleet { directory, reports: self.load_reports("node_reports").await?, now: get_unix_seconds() })
+    }
+
+    /// Lists the sessions that have `name` as their identity, site, connector or a relay.
+    pub(crate) async fn list_sessions(&self, name: Option<&Name>) -> Result<Vec<SessionEntry>, Error> {
+        let directory = &self.get_snapshot().directory;
+        let (fleet, mut entries) = (self.load_fleet(directory).await?, Vec::new());
+        for (connector, (reported_at, sessions)) in self.load_reports::<Vec<SessionSummary>>("session_reports").await? {
+            let entry = directory.contents().connectors.get(connector.as_str());
+            let Some(entry) = entry.filter(|_| fleet.get_recent_report(&connector).is_some()) else { continue };
+            entries.extend(sessions.into_iter().map(|SessionSummary { identity, relays, rtt, stream_count }| {
+                let (site, connector, rtt_ms) =
+                    (entry.site.clone(), connector.clone(), rtt.as_micros() as f64 / 1000.0);
+                SessionEntry { identity, site, connector, relays, rtt_ms, stream_count, reported_at }
+            }));
+        }
+        if let Some(name) = name {
+            entries.retain(|it| [&it.identity, &it.site, &it.connector].contains(&name) || it.relays.contains(name));
+        }
+        entries.sort_by(|first, second| first.identity.cmp(&second.identity));
+        Ok(entries)
+    }
+
+    /// Leaves out a report that another release stored in another format. The node's next one replaces it.
+    async fn load_reports<T: DeserializeOwned>(&self, table: &'static str) -> Result<Reports<T>, Error> {
+        let parse_row = |row: &AnyRow| {
+            let (name, received_at) = (row.try_get::<String, _>("name")?, get_unsigned(row, "received_at")?);
+            Ok(name.parse().ok().zip(get_encoded(row, "report").ok().map(|report| (received_at, report))))
+        };
+        let rows = select_rows(&mut *self.database.pool.acquire().await?, table, None, parse_row).await?;
+        Ok(rows.into_iter().flatten().collect())
+    }
+}
+
+impl Fleet<'_> {
+    pub fn list_nodes(&self) -> Vec<NodeEntry> {
+        let contents = self.directory.contents();
+        let relays = contents.relays.iter().map(|(name, relay)| (name, Kind::Relay, &relay.region));
+        let connectors = contents.connectors.iter().map(|(name, connector)| (name, Kind::Connector, &connector.site));
+        let create_entry = |(name, kind, location): (&Name, Kind, &Name)| {
+            let (last, recent) = (self.reports.get(name), self.get_recent_report(name));
+            NodeEntry {
+                name: name.clone(),
+                kind,
+                location: location.clone(),
+                health: self.get_health(name),
+                last_contact_at: last.map(|(received_at, _)| *received_at),
+                version: last.map(|(_, state)| state.version.clone()),
+                directory_version: last.map(|(_, state)| state.directory_version),
+                load_percent: recent.map(|(_, state)| state.report.load_percent),
+                circuit_count: recent.map(|(_, state)| state.report.circuit_count),
+            }
+        };
+        relays.chain(connectors).map(create_entry).collect()
+    }
+
+    pub fn list_services(&self) -> Vec<ServiceEntry> {
+        let get_health = |connector: &Name, service: &Name| {
+            let Some((_, state)) = self.reports.get(connector).filter(|_| self.is_serving(connector)) else {
+                return ServiceState::Offline;
+            };
+            let services = &state.report.services;
+            match services.binary_search_by_key(&service, |(name, _)| name).map(|index| services[index].1) {
+                Ok(ServiceHealth::Healthy) => ServiceState::Ok,
+                Ok(ServiceHealth::Unknown) | Err(_) => ServiceState::Unknown,
+                Ok(ServiceHealth::Down) => ServiceState::Down,
+                Ok(ServiceHealth::NotConfigured) => ServiceState::NotConfigured,
+            }
+        };
+        let create_entry = |(name, service): (&Name, &weir_directory::Service)| {
+            let connectors = self.directory.mesh().get_connectors(&service.site).iter();
+            let connectors: BTreeMap<_, _> = connectors.map(|it| (it.clone(), get_health(it, name))).collect();
+            let health = connectors.values().copied().min().unwrap_or(ServiceState::Offline);
+            ServiceEntry { name: name.clone(), site: service.site.clone(), health, connectors }
+        };
+        self.directory.contents().services.iter().map(create_entry).collect()
+    }
+
+    pub fn find_problems(&self) -> Problems {
+        let mut problems = Problems::new();
+        let mut add_problem = |label: String, name| _ = problems.entry(label).or_default().insert(name);
+        for node in self.list_nodes().into_iter().filter(|node| node.health != NodeHealth::Ok) {
+            add_problem(format!("{}s {}", node.kind.as_str(), format_variant(node.health)), node.name);
+        }
+        for service in self.list_services() {
+            if service.health == ServiceState::Offline {
+                add_problem("sites offline".into(), service.site);
+            }
+            for health in service.connectors.into_values() {
+                if matches!(health, ServiceState::Down | ServiceState::NotConfigured) {
+                    add_problem(format!("services {}", format_variant(health)), service.name.clone());
+                }
+            }
+        }
+        problems
+    }
+
+    fn get_recent_report(&self, name: &Name) -> Option<&(UnixSeconds, ReportedState)> {
+        let report = self.reports.get(name).filter(|(received_at, _)| self.now < received_at + CONTACT_TIMEOUT);
+        report.filter(|_| self.directory.get_node(name.as_str()).is_some())
+    }
+
+    fn get_health(&self, name: &Name) -> NodeHealth {
+        let Some((received_at, ReportedState { directory_version, report, .. })) = self.get_recent_report(name) else {
+            let is_enrolled = self.directory.get_node(name.as_str()).is_some();
+            return if is_enrolled { NodeHealth::Offline } else { NodeHealth::NotEnrolled };
+        };
+        let head = self.directory.head();
+        if report.is_draining {
+            NodeHealth::Draining
+        } else if !report.is_accepting {
+            NodeHealth::LogBlocked
+        } else if !report.is_synchronized {
+            NodeHealth::CatchingUp
+        } else if report.linked_relay_count == 0 {
+            NodeHealth::Isolated
+        } else if *directory_version < head.version && *received_at > head.issued_at + DISTRIBUTION_TIMEOUT {
+            NodeHealth::Outdated
+        } else {
+            NodeHealth::Ok
+        }
+    }
+
+    fn is_serving(&self, name: &Name) -> bool {
+        matches!(self.get_health(name), NodeHealth::Ok | NodeHealth::Outdated)
+    }
+}
+
+/// Returns the name that JSON has for a unit variant.
+pub(crate) fn format_variant(variant: impl Serialize) -> String {
+    serde_json::json!(variant).as_str().unwrap_or_default().into()
+}

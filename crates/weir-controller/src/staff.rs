@@ -1,0 +1,114 @@
+//! Makes the technicians match a staff list: invites joiners, changes groups and revokes leavers.
+
+use std::{collections::HashSet, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use weir_directory::Name;
+
+use crate::{
+    controller::Controller,
+    error::Error,
+    identities::{IdentityState, Invitee, IssuedToken, Roster, join_names},
+    invitation::{BATCH_SIZE, Terms},
+    records::Kind,
+    topology::{Change, create_change},
+};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SyncRequest {
+    pub roster: Roster,
+    pub lifetime: Option<Duration>,
+    /// Invites listed names that are revoked. Without it, a list that lags a dismissal cannot undo the revocation.
+    pub allow_reinstatement: bool,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct SyncReply {
+    pub changes: Vec<Change>,
+    /// Listed names that stay revoked.
+    pub revoked: Vec<Name>,
+    pub is_applied: bool,
+    pub tokens: Vec<IssuedToken>,
+}
+
+#[derive(Default)]
+struct Plan {
+    joiners: Vec<Invitee>,
+    /// The joiners that are revoked.
+    reinstated: HashSet<Name>,
+    regrouped: Vec<Invitee>,
+    leavers: Vec<Name>,
+    reply: SyncReply,
+}
+
+impl Controller {
+    /// Writes in batches, as an invitation does, and withdraws access first. Repeating it completes an interrupted run.
+    pub(crate) async fn sync_staff(
+        &self,
+        actor: &str,
+        request: SyncRequest,
+        is_approved: impl FnOnce(&Vec<Change>) -> bool,
+    ) -> Result<SyncReply, Error> {
+        let SyncRequest { roster, lifetime, allow_reinstatement } = request;
+        let terms = Terms { keeps_groups: false, ..self.create_terms(lifetime)? };
+        let staff = self.validate_roster(roster, |invitee, kind| {
+            let message = format!("{:?} is {}, not a technician", invitee.name, kind.get_noun_phrase());
+            (kind != Kind::Technician).then_some(message)
+        });
+        let staff = staff.await?;
+        let Plan { joiners, reinstated, regrouped, leavers, mut reply } =
+            self.plan_sync(staff, allow_reinstatement).await?;
+        if !is_approved(&reply.changes) {
+            return Ok(reply);
+        }
+        for batch in leavers.chunks(BATCH_SIZE) {
+            let mut transaction = self.begin_urgent_transaction(actor).await?;
+            transaction.revoke(batch, false).await?;
+            transaction.commit().await?;
+        }
+        for batch in regrouped.chunks(BATCH_SIZE) {
+            let mut transaction = self.begin_urgent_transaction(actor).await?;
+            transaction.set_groups(batch).await?;
+            transaction.commit().await?;
+        }
+        reply.tokens = self.issue_tokens(actor, joiners, Terms { reenrolled: reinstated, ..terms }).await?.tokens;
+        Ok(SyncReply { is_applied: true, ..reply })
+    }
+
+    async fn plan_sync(&self, staff: Vec<Invitee>, allow_reinstatement: bool) -> Result<Plan, Error> {
+        let (mut identities, snapshot) = (self.list_identities().await?, self.get_snapshot());
+        identities.retain(|identity| identity.kind == Kind::Technician);
+        let (mut plan, listed) = (Plan::default(), staff.iter().map(|it| it.name.clone()).collect::<HashSet<_>>());
+        let describe_groups = |groups: &[Name]| Some(format!("groups [{}]", join_names(groups)));
+        for invitee in staff {
+            let index = identities.binary_search_by_key(&&invitee.name, |identity| &identity.name);
+            let identity = index.ok().map(|index| &identities[index]);
+            // `revoke --force` leaves a name in the directory alone.
+            let is_published = snapshot.directory.contents().identities.get(invitee.name.as_str()).is_some();
+            let (list, before) = match identity.map(|it| it.state).or(is_published.then_some(IdentityState::Revoked)) {
+                Some(IdentityState::Revoked) if !allow_reinstatement => {
+                    plan.reply.revoked.push(invitee.name);
+                    continue;
+                }
+                Some(IdentityState::Revoked) => {
+                    plan.reinstated.insert(invitee.name.clone());
+                    (&mut plan.joiners, None)
+                }
+                None | Some(IdentityState::NotInvited | IdentityState::TokenExpired) => (&mut plan.joiners, None),
+                _ if identity.is_some_and(|it| it.groups == invitee.groups) => continue,
+                _ => (&mut plan.regrouped, identity.and_then(|it| describe_groups(&it.groups))),
+            };
+            let after = describe_groups(&invitee.groups);
+            plan.reply.changes.extend(create_change("technician", invitee.name.as_str(), before, after));
+            list.push(invitee);
+        }
+        for identity in
+            identities.into_iter().filter(|it| it.state != IdentityState::Revoked && !listed.contains(&it.name))
+        {
+            let before = describe_groups(&identity.groups);
+            plan.reply.changes.extend(create_change("technician", identity.name.as_str(), before, None));
+            plan.leavers.push(identity.name);
+        }
+        Ok(plan)
+    }
+}

@@ -1,0 +1,70 @@
+use std::fs;
+
+use serde_json::{Value, json};
+use weir_directory::AdmissionError;
+
+use crate::support::*;
+
+async fn sync_rows(network: &Network, rows: &str, options: &str) -> Result<Value, String> {
+    fs::write(network.get_path("staff.csv"), format!("email,groups\n{rows}")).unwrap();
+    network.run_admin(&format!("sync @staff.csv --json {options}")).await.map(|text| text.parse().unwrap())
+}
+
+fn summarize_changes(reply: &Value) -> Value {
+    reply["changes"].as_array().unwrap().iter().map(|change| json!([change["action"], change["name"]])).collect()
+}
+
+#[tokio::test]
+async fn sync_invites_joiners_changes_groups_and_revokes_leavers() {
+    let network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    let (ada, bo) = (network.add_node("ada --group field").await, network.add_node("bo --group field").await);
+    let (cy_token, _) = (network.invite("cy --group field").await, network.add_node("di --group ops,field").await);
+    let rows = "ADA,ops\ncy,ops\ndi,ops field\no'neil@example.com,field\nO'Neil@example.com,field\n";
+    let expected = json!([["change", "ada"], ["change", "cy"], ["add", "o'neil@example.com"], ["remove", "bo"]]);
+
+    let version = network.get_version().await;
+    assert_eq!(summarize_changes(&sync_rows(&network, rows, "--dry-run").await.unwrap()), expected);
+    assert_eq!(
+        (network.get_version().await, network.get_state("o'neil@example.com").await),
+        (version, "absent".into())
+    );
+    let reply = sync_rows(&network, rows, "--yes").await.unwrap();
+    assert_eq!(summarize_changes(&reply), expected);
+
+    let joiner = network.enroll(reply["tokens"][0]["token"].as_str().unwrap(), "joiner").await.unwrap();
+    let cy = network.enroll(&cy_token, "cy").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!([&ada, &cy, &joiner].map(|client| relay.is_authorized(client, "ssh")), [true, true, false]);
+    assert_eq!([relay.admit_node(&bo), relay.admit_node(&joiner)], [Err(AdmissionError::Revoked), Ok(())]);
+    assert_eq!(summarize_changes(&sync_rows(&network, rows, "--yes").await.unwrap()), json!([]));
+}
+
+#[tokio::test]
+async fn listed_name_stays_revoked_unless_it_is_reinstated() {
+    let network = Network::start().await;
+    network.add_node("ada --group ops").await;
+    network.run_admin("revoke --force ada bo").await.unwrap();
+    let reply = sync_rows(&network, "ada,\nbo,field\n", "--yes").await.unwrap();
+    assert_eq!((&reply["revoked"], &reply["tokens"]), (&json!(["ada", "bo"]), &json!([])));
+
+    let reply = sync_rows(&network, "ada,\nbo,field\n", "--yes --reinstate").await.unwrap();
+    assert_eq!([&reply["tokens"][0]["groups"], &reply["tokens"][1]["groups"]], [&json!([]), &json!(["field"])]);
+}
+
+#[tokio::test]
+async fn every_bad_row_is_reported_and_nothing_changes() {
+    let network = Network::start().await;
+    network.add_node("zoe --group field").await;
+    let rows = "ada,sales\nbo,field\nCy Twombly,field\nbo,ops\nrelay-0,\nadmin,\n";
+    let error = sync_rows(&network, rows, "--yes").await.unwrap_err();
+    let expected =
+        ["2: unknown group", "4: invalid name", "5: \"bo\" has other groups", "6: \"relay-0\" is a relay", "7: "];
+    assert_eq!(error.lines().count(), expected.len(), "{error}");
+    for (line, expected) in error.lines().zip(expected) {
+        assert!(line.contains(&format!("staff.csv: line {expected}")), "{line}");
+    }
+    let error = sync_rows(&network, "bo,field\n", "--yes --output @staff.csv/tokens.csv").await.unwrap_err();
+    assert!(error.contains("cannot write"), "{error}");
+    assert_eq!([network.get_state("zoe").await, network.get_state("bo").await], ["enrolled", "absent"]);
+}

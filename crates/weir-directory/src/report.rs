@@ -1,0 +1,32 @@
+//! What relays and connectors tell the controller about themselves. Only admins read it, and no traffic depends on it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Name, ServiceHealth};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub is_synchronized: bool,
+    pub is_draining: bool,
+    /// False while the node drains, or a connector cannot write its audit log.
+    pub is_accepting: bool,
+    /// The share in use of the node's scarcest resource.
+    pub load_percent: u8,
+    pub circuit_count: usize,
+    /// The relays that have admitted the node.
+    pub linked_relay_count: usize,
+    /// The services of a connector's site, in name order.
+    pub services: Vec<(Name, ServiceHealth)>,
+}
+
+/// A client's session, as its connector sees it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionSummary {
+    pub identity: Name,
+    /// The preferred path from its entry on, as the client reports it.
+    pub relays: Vec<Name>,
+    pub rtt: Duration,
+    pub stream_count: usize,
+}

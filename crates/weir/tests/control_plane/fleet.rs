@@ -1,0 +1,39 @@
+//! The admin's views of nodes, services and sessions.
+
+use serde_json::{Value, json};
+use toml::toml;
+
+use crate::fixture::*;
+
+fn find_row(rows: &Value, name: &str) -> Value {
+    rows.as_array().unwrap().iter().find(|row| row["name"] == name).unwrap().clone()
+}
+
+#[test]
+fn views_follow_sessions_service_health_and_a_site_that_goes_offline() {
+    let (address, _lock) = reserve_address();
+    let network = start_network(&["--relays=3", "--clients=2", &format!("--service=dead={address}")]);
+    let _streams = [network.open_echo_stream(1), network.open_echo_stream(1)];
+    let session = wait_for_value("the streams are listed", || {
+        network.query_admin(&["sessions", "client-1"]).get(0).cloned().filter(|session| session["stream_count"] == 2)
+    });
+    assert_eq!((&session["site"], &session["connector"]), (&json!("site-0"), &json!(CONNECTOR)));
+    assert!(session["rtt_ms"].as_f64().unwrap() > 0.0);
+    assert_eq!(network.query_admin(&["sessions", "nobody"]), json!([]));
+
+    network.apply_topology(|topology| {
+        topology["service"].as_array_mut().unwrap().push(toml! { name = "forgotten" site = "site-0" port = 80 }.into());
+    });
+    let expected = json!({ "services down": ["dead"], "services not-configured": ["forgotten"] });
+    wait_until("only the two services have a problem", || network.query_admin(&["status"])["problems"] == expected);
+    assert_eq!(find_row(&network.query_admin(&["services"]), "echo")["connectors"], json!({ CONNECTOR: "ok" }));
+    let relay = find_row(&network.query_admin(&["nodes"]), "relay-0");
+    assert_eq!((&relay["health"], &relay["version"]), (&json!("ok"), &json!(env!("CARGO_PKG_VERSION"))));
+
+    network.get_node(CONNECTOR).kill();
+    wait_until("the site is offline", || network.run_admin(&["status"]).contains("sites offline: site-0"));
+    assert!(network.run_admin(&["status"]).starts_with("state        degraded"));
+    assert_eq!(find_row(&network.query_admin(&["nodes"]), CONNECTOR)["health"], "offline");
+    assert_eq!(find_row(&network.query_admin(&["services"]), "echo")["health"], "offline");
+    assert_eq!(network.query_admin(&["sessions"]), json!([]));
+}
