@@ -21,7 +21,7 @@ const MAX_EXPECTED_DELAY: Duration = Duration::from_secs(2);
 /// How much worse than normal a relay or a link is. The default is healthy.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Impairment {
-    /// RTT above the normal one, which includes queueing in both directions.
+    /// The 95th percentile of the RTT above the normal one. Queues and retransmissions in both directions count.
     pub extra_delay_ms: u16,
     pub loss_permille: u16,
     /// The delivered rate, if traffic has been waiting for the port or the CPU.
@@ -31,8 +31,9 @@ pub struct Impairment {
 impl Impairment {
     /// Returns the extra delay to expect for the slower round trips.
     pub fn estimate_delay(&self) -> Duration {
+        // The measured delay includes the retransmissions of pings, so the two are not added.
         let delay = Duration::from_millis(self.extra_delay_ms.into())
-            + DELAY_PER_LOSS_PERMILLE * self.loss_permille.into()
+            .max(DELAY_PER_LOSS_PERMILLE * self.loss_permille.into())
             + self.saturated_kbit_s.map_or(Duration::ZERO, |_| SATURATION_DELAY);
         delay.min(MAX_EXPECTED_DELAY)
     }
@@ -103,6 +104,11 @@ impl<'a> HealthView<'a> {
     /// Iterates over the neighbors whose statuses are enough to show that `relay` is degraded.
     pub fn select_reporters(&self, relay: &Name) -> impl Iterator<Item = &'a Name> {
         self.confirmed.get(relay).into_iter().flatten().map(|report| report.reporter)
+    }
+
+    /// Whether the status of `reporter` lists its link to `peer`.
+    pub fn has_reported(&self, reporter: &Name, peer: &Name) -> bool {
+        self.get_body(reporter).is_some_and(|body| body.degraded_links.contains_key(peer))
     }
 
     fn get_body(&self, relay: &Name) -> Option<&'a RelayStatus> {

@@ -86,6 +86,10 @@ impl Mesh {
         self.placements.get(relay).copied()
     }
 
+    pub fn relay_count(&self) -> usize {
+        self.ring.0.len()
+    }
+
     pub fn get_connectors(&self, site: &Name) -> &[Name] {
         self.connectors_by_site.get(site).map_or(&[], Vec::as_slice)
     }

@@ -53,6 +53,13 @@ pub(crate) async fn collect_metrics(relay: &Relay) -> Registry {
     let find_maximum = |get_value: fn(&RelayStatistics) -> usize| workers.iter().map(get_value).max().unwrap_or(0);
     let unreachable_count = find_maximum(|it| it.unreachable_relay_count);
     metrics.add_gauge("unreachable_relays", "Relays whose last link or dial failed", unreachable_count);
+    metrics.add_gauge(
+        "degraded",
+        "1 while the relay finds itself degraded",
+        relay.shared.get_impairment().is_degraded(),
+    );
+    let degraded_link_count = find_maximum(|it| it.degraded_link_count);
+    metrics.add_gauge("degraded_links", "Relays and connectors whose link is slow, lossy or full", degraded_link_count);
     let attachment_count = find_maximum(|it| it.known_attachment_count);
     metrics.add_gauge("known_attachments", "Attachments of connectors to relays, as gossip reports", attachment_count);
     let is_member = relay.control_plane.is_member(sum(|it| it.linked_relay_count) > 0);

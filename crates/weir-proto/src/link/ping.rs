@@ -2,19 +2,35 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use crate::Instant;
+use super::Link;
+use crate::{Instant, wire::Lane};
 
 /// A link that is sending cells anyway adds a ping this often, to keep its RTT estimate current.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(4);
 /// The same for a record without cells, such as the answer to a heartbeat. Each ping costs this side a wakeup.
 const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(20);
 const MAX_OUTSTANDING_COUNT: usize = 64;
+/// Pongs within this time give one observation, since those after a late one only repeat its delay in part.
+const OBSERVATION_TIME: Duration = Duration::from_millis(50);
+
+impl<T: Copy> Link<T> {
+    /// Returns when the latest pongs arrived, and the longest that a ping had waited for them.
+    pub fn get_slowest_pong(&self) -> Option<(Instant, Duration)> {
+        self.pings.slowest_pong
+    }
+
+    /// Returns how many accounts have cells that wait because the path takes no more.
+    pub fn count_backlogged_accounts(&self) -> usize {
+        self.shares.schedulers[Lane::Bulk as usize].len()
+    }
+}
 
 #[derive(Debug, Default)]
 pub(super) struct PingTracker {
     /// The send times of the unanswered pings, oldest first.
     outstanding: VecDeque<Instant>,
     last_sent_at: Instant,
+    slowest_pong: Option<(Instant, Duration)>,
 }
 
 impl PingTracker {
@@ -33,6 +49,9 @@ impl PingTracker {
     /// Returns the RTT, unless no outstanding ping was sent at `sent_at`. A pong also answers all earlier pings.
     pub fn record_pong(&mut self, now: Instant, sent_at: Instant) -> Option<Duration> {
         let index = self.outstanding.iter().rposition(|&time| time == sent_at)?;
+        let longest_wait = now - self.outstanding[0];
+        let recent = self.slowest_pong.filter(|&(answered_at, _)| now - answered_at < OBSERVATION_TIME);
+        self.slowest_pong = Some(recent.map_or((now, longest_wait), |(time, wait)| (time, wait.max(longest_wait))));
         self.outstanding.drain(..=index);
         Some(now - sent_at)
     }

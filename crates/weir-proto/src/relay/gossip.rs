@@ -5,18 +5,17 @@
 //! random, which makes its diameter logarithmic. A relay so receives each status four times at any network size.
 //! Clients are never pushed to. They ask when they need a path, and get only the statuses that bear on it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::time::Duration;
 
-use weir_directory::{
-    Directory, DirectoryError, Name, RelayStatus, Role, Scope, SignedStatus, Status, StatusBody, StatusTable,
+use weir_directory::{Directory, DirectoryError, Name, Role, Scope, StatusTable};
+
+use super::{
+    Relay,
+    neighbors::{LinkState, select_unreachable_relays},
+    statuses::Insertion,
 };
+use crate::{Instant, TokenBucket, link::LinkId, wire::Gossip};
 
-use super::{Relay, neighbors::select_unreachable_relays};
-use crate::{Instant, link::LinkId, time::to_u32, wire::Gossip};
-
-pub(crate) const STATUS_REFRESH_INTERVAL: Duration = Duration::from_secs(45);
-const LOAD_CHANGE_INTERVAL: Duration = Duration::from_secs(3);
-const SIGNIFICANT_LOAD_CHANGE: u8 = 15;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
 const RANDOM_SUBSCRIPTION_COUNT: usize = 3;
@@ -24,12 +23,13 @@ const RANDOM_SUBSCRIPTION_COUNT: usize = 3;
 const MAX_RANDOM_CANDIDATES: usize = 8;
 const MAX_REGION_CANDIDATES: usize = 3;
 
-/// The state of the work that only the first worker does.
+/// A neighbor that passes on statuses with bad signatures faster than this is not heard. An honest one passes on only
+/// those of a node that has just changed its keys.
+const MAX_FORGERIES_PER_SECOND: f64 = 100.0;
+
+/// The state of the search for peers to gossip with, which only the first worker does.
 #[derive(Default)]
-pub(super) struct Publication {
-    /// The status that this relay last signed.
-    last: Option<(Instant, Status)>,
-    status_checked_at: Instant,
+pub(super) struct PeerSearch {
     links_checked_at: Instant,
     links_checked_version: u64,
     expiry_checked_at: Instant,
@@ -60,6 +60,7 @@ pub(super) struct GossipState {
     status_cursor: u64,
     /// A client's unanswered query.
     query_sites: Option<Vec<Name>>,
+    forgeries: Option<Box<TokenBucket>>,
 }
 
 impl GossipState {
@@ -110,7 +111,18 @@ impl Relay {
         if let Some(directory) = &self.directory {
             let mut statuses = self.shared.statuses.lock();
             for (signed, age_ms) in gossip.statuses {
-                statuses.insert(directory, signed, Duration::from_millis(age_ms.into()), get_uptime(now));
+                let Some(LinkState { gossip: GossipState { forgeries, .. }, .. }) = self.link_states.get_mut(id) else {
+                    break;
+                };
+                if forgeries.as_mut().is_some_and(|bucket| bucket.refill(now) == 0) {
+                    break;
+                }
+                let age = Duration::from_millis(age_ms.into());
+                if statuses.insert(directory, signed, age, get_uptime(now)) == Insertion::Forged {
+                    let create_bucket =
+                        || Box::new(TokenBucket::new(MAX_FORGERIES_PER_SECOND, MAX_FORGERIES_PER_SECOND));
+                    forgeries.get_or_insert_with(create_bucket).spend(1);
+                }
             }
         }
         self.send_gossip(now, id);
@@ -191,19 +203,20 @@ impl Relay {
     /// Keeps links to the relays that this one subscribes to, and to one relay of each region for its RTT.
     pub(super) fn maintain_gossip_links(&mut self, now: Instant) {
         let (shared, Some(directory)) = (self.shared.clone(), self.directory.clone()) else { return };
-        let (mesh, mut publication) = (directory.mesh(), shared.publication.lock());
-        if std::mem::replace(&mut publication.links_checked_version, directory.version()) != directory.version() {
-            publication.random_candidates = mesh.select_random_relays(&shared.name, MAX_RANDOM_CANDIDATES);
-        } else if shared.is_settled(now) && now - publication.links_checked_at < CHECK_INTERVAL {
+        let (mesh, search) = (directory.mesh(), &mut self.peer_search);
+        if std::mem::replace(&mut search.links_checked_version, directory.version()) != directory.version() {
+            search.random_candidates = mesh.select_random_relays(&shared.name, MAX_RANDOM_CANDIDATES);
+        } else if shared.is_settled(now) && now - search.links_checked_at < CHECK_INTERVAL {
             return;
         }
-        publication.links_checked_at = now;
-        if now - publication.expiry_checked_at >= EXPIRY_INTERVAL {
-            publication.expiry_checked_at = now;
+        search.links_checked_at = now;
+        if now - search.expiry_checked_at >= EXPIRY_INTERVAL {
+            search.expiry_checked_at = now;
             shared.statuses.lock().remove_expired(get_uptime(now));
         }
         let successor = self.connect_to_first(now, mesh.select_successors(&shared.name));
-        let mut candidates = publication.random_candidates.iter();
+        let random_candidates = self.peer_search.random_candidates.clone();
+        let mut candidates = random_candidates.iter();
         let random = std::iter::from_fn(|| self.connect_to_first(now, &mut candidates));
         let random = random.filter(|&id| Some(id) != successor).take(RANDOM_SUBSCRIPTION_COUNT);
         let subscriptions: Vec<_> = random.chain(successor).collect();
@@ -221,66 +234,4 @@ impl Relay {
         self.link_states.get_mut(id)?.gossip.needed_at = now;
         Some(id)
     }
-
-    pub(super) fn publish_status(&mut self, now: Instant) {
-        let Some(directory) = self.directory.as_ref().filter(|_| self.shared.is_synchronized()) else { return };
-        let (load_percent, is_draining) = (self.shared.get_load_percent(), self.is_draining);
-        let mut publication = self.shared.publication.lock();
-        let is_urgent = publication.last.as_ref().is_none_or(|(_, last)| {
-            let connectors = self.select_neighbor_rtts(Role::Connector).map(|(name, _)| name);
-            is_draining != last.is_draining
-                || !matches!(&last.body, StatusBody::Relay(body) if body.connector_rtts.keys().eq(connectors))
-        });
-        if !is_urgent && now - publication.status_checked_at < CHECK_INTERVAL {
-            return;
-        }
-        publication.status_checked_at = now;
-        let body = self.measure_rtts(directory);
-        let mut sequence = now.as_micros();
-        if let Some((published_at, last)) = &publication.last
-            && let StatusBody::Relay(last_body) = &last.body
-        {
-            let has_changed = is_urgent
-                || (now - *published_at >= LOAD_CHANGE_INTERVAL
-                    && (load_percent.abs_diff(last.load_percent) >= SIGNIFICANT_LOAD_CHANGE
-                        || have_rtts_changed(&last_body.region_rtts, &body.region_rtts)
-                        || have_rtts_changed(&last_body.connector_rtts, &body.connector_rtts)));
-            if !has_changed && now - *published_at < STATUS_REFRESH_INTERVAL {
-                // A status from before a restart can outrank this one if the wall clock was set back.
-                let statuses = self.shared.statuses.lock();
-                match statuses.get(last.name.as_str()).filter(|held| held.sequence > last.sequence) {
-                    Some(held) => sequence = sequence.max(held.sequence + 1),
-                    None => return,
-                }
-            }
-            sequence = sequence.max(last.sequence + 1);
-        }
-        let status = Status {
-            name: self.shared.name.clone(),
-            sequence,
-            load_percent,
-            is_draining,
-            body: StatusBody::Relay(body),
-        };
-        let signed = Arc::new(SignedStatus::new(&self.shared.identity, status.clone()));
-        self.shared.statuses.lock().insert(directory, signed, Duration::ZERO, get_uptime(now));
-        publication.last = Some((now, status));
-    }
-
-    fn measure_rtts(&self, directory: &Directory) -> RelayStatus {
-        let mut body = RelayStatus::default();
-        for (name, rtt) in self.select_neighbor_rtts(Role::Connector) {
-            body.connector_rtts.insert(name.clone(), to_u32(rtt.as_micros()));
-        }
-        for (name, rtt) in self.select_neighbor_rtts(Role::Relay) {
-            let Some(relay) = directory.contents().relays.get(name.as_str()) else { continue };
-            let lowest = body.region_rtts.entry(relay.region.clone()).or_insert(u32::MAX);
-            *lowest = to_u32(rtt.as_micros()).min(*lowest);
-        }
-        body
-    }
-}
-
-fn have_rtts_changed(published: &BTreeMap<Name, u32>, measured: &BTreeMap<Name, u32>) -> bool {
-    measured.iter().any(|(name, &rtt)| published.get(name).is_none_or(|&old| old.abs_diff(rtt) > 2000 + old / 5))
 }

@@ -3,8 +3,10 @@
 mod circuits;
 mod forward;
 mod gossip;
+mod health;
 mod neighbors;
 mod placement;
+mod publication;
 mod queue;
 mod shared;
 mod statuses;
@@ -23,11 +25,14 @@ use weir_directory::{Directory, Name, Status, StatusBody};
 use self::{
     circuits::Circuit,
     forward::Forwarder,
+    gossip::PeerSearch,
     neighbors::{ClientLinks, LinkState, Neighbor},
+    publication::Publication,
 };
 pub(crate) use self::{
-    gossip::{STATUS_REFRESH_INTERVAL, get_uptime, insert_statuses},
+    gossip::{get_uptime, insert_statuses},
     neighbors::{ACTIVE_HEARTBEAT, MAX_GOSSIP_SIZE},
+    publication::STATUS_REFRESH_INTERVAL,
     synchronization::Synchronization,
 };
 pub use self::{shared::RelayShared, synchronization::CatchUpEvidence};
@@ -105,6 +110,8 @@ pub struct RelayStatistics {
     pub unreachable_relay_count: usize,
     /// Pairs of a relay and an attached connector, in the statuses that all workers share.
     pub known_attachment_count: usize,
+    /// Links to relays and connectors. Only the first worker measures them.
+    pub degraded_link_count: usize,
     pub queued_cell_count: usize,
     /// The most cells that any one circuit holds now.
     pub largest_circuit_cell_count: usize,
@@ -140,6 +147,8 @@ pub struct Relay {
     /// Circuits that wait for their handshake: first those that streams are waiting on, then standbys.
     handshake_queues: [VecDeque<CircuitKey>; 2],
     handshake_quota: RoundQuota,
+    peer_search: PeerSearch,
+    publication: Publication,
     statistics: RelayStatistics,
     is_draining: bool,
     tick_at: Instant,
@@ -166,6 +175,8 @@ impl Relay {
             forwarder: Forwarder::default(),
             handshake_queues: Default::default(),
             handshake_quota: RoundQuota::default(),
+            peer_search: PeerSearch::default(),
+            publication: Publication::default(),
             statistics: RelayStatistics::default(),
             is_draining: false,
             tick_at: Instant::ZERO,
@@ -203,6 +214,7 @@ impl Relay {
         RelayStatistics {
             known_attachment_count,
             linked_relay_count: self.count_linked_relays(),
+            degraded_link_count: self.publication.monitor.select_degraded_links().count(),
             link_reserved_bytes: unspent_cells as usize * crate::link::credit::CELL_COST
                 + self.count_link_overhead_bytes(),
             unreachable_relay_count: self
@@ -243,6 +255,7 @@ impl Relay {
         self.process_link_events(now);
         if self.worker_index == 0 {
             self.maintain_gossip_links(now);
+            self.monitor_health(now);
             self.publish_status(now);
         }
         self.send_pending_gossip(now);

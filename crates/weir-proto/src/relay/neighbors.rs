@@ -47,7 +47,7 @@ pub(super) struct ClientLinks {
 #[derive(Default)]
 pub(super) struct Neighbor {
     /// Where new circuits go.
-    link: Option<LinkId>,
+    pub link: Option<LinkId>,
     /// The last link or dial failed. Until one succeeds, extensions fail at once instead of waiting for a timeout.
     pub is_down: bool,
     backoff: Backoff,
@@ -155,7 +155,10 @@ impl Relay {
         // When two relays dial each other at once, both settle on the link that the lower name dialed, so that one
         // scheduler and one congestion controller see all traffic between them.
         let current = neighbor.link.and_then(|id| self.links.get(id));
-        let keeps_current = current.is_some_and(Link::is_dialer) && self.shared.name < peer.name && !neighbor.is_down;
+        let is_dialed_by_lower = |link: &Link<_>| link.is_dialer() == (self.shared.name < peer.name);
+        let is_crossed =
+            peer.role == Role::Relay && current.is_some_and(is_dialed_by_lower) && !is_dialed_by_lower(link);
+        let keeps_current = is_crossed && !neighbor.is_down;
         let link = if keeps_current { neighbor.link } else { Some(id) };
         *neighbor = Neighbor { link, ..Neighbor::default() };
         self.send_gossip(now, id);

@@ -12,6 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use weir_directory::{
     AdmissionError, Directory, DirectoryError, Identity, Name, Role, Scope, SignedCredential, UnixSeconds, Update,
     VerifyingKey,
+    health::{HealthView, Impairment},
 };
 
 use super::{
@@ -36,7 +37,7 @@ pub struct RelayShared {
     pub(super) static_key: StaticKey,
     pub(super) config: RelayConfig,
     pub(super) statuses: Mutex<StatusStore>,
-    pub(super) publication: Mutex<super::gossip::Publication>,
+    impairment: Mutex<Impairment>,
     pub(super) credit_pool: CreditPool,
     pub(super) placements: Mutex<Placements>,
     directory: RwLock<Option<Arc<Directory>>>,
@@ -50,15 +51,15 @@ pub struct RelayShared {
     is_draining: AtomicBool,
     unix_time: AtomicU64,
     cpu_percent: AtomicU8,
-    /// By worker: the share of its part of `bandwidth_limit` that it has lately used.
-    bandwidth_percents: Box<[AtomicU8]>,
+    /// By worker: the bytes per second that it has lately forwarded.
+    forwarding_rates: Box<[AtomicU64]>,
 }
 
 impl RelayShared {
     pub fn new(now: Instant, identity: Arc<Identity>, directory: Option<Directory>, config: RelayConfig) -> Arc<Self> {
         let reporter = directory.is_some().then(|| identity.name().clone());
         Arc::new(Self {
-            bandwidth_percents: (0..config.worker_count).map(|_| AtomicU8::new(0)).collect(),
+            forwarding_rates: (0..config.worker_count).map(|_| AtomicU64::new(0)).collect(),
             name: identity.name().clone(),
             static_key: StaticKey::new(identity.keys.agreement),
             identity,
@@ -66,7 +67,7 @@ impl RelayShared {
             placements: Mutex::default(),
             config,
             statuses: Mutex::default(),
-            publication: Mutex::default(),
+            impairment: Mutex::default(),
             directory: RwLock::new(directory.map(Arc::new)),
             last_updates: Mutex::default(),
             started_at: now,
@@ -162,18 +163,43 @@ impl RelayShared {
 
     /// A worker has forwarded `byte_count` bytes in the last `interval`.
     pub(super) fn record_forwarding(&self, worker_index: u8, byte_count: u64, interval: Duration) {
-        let Some(limit) = self.config.bandwidth_limit else { return };
-        let capacity = limit as f64 / f64::from(self.config.worker_count) * interval.as_secs_f64();
-        let percent = (100.0 * byte_count as f64 / capacity).min(100.0) as u8;
-        self.bandwidth_percents[usize::from(worker_index)].store(percent, Relaxed);
+        let rate = byte_count as f64 / interval.as_secs_f64();
+        self.forwarding_rates[usize::from(worker_index)].store(rate as u64, Relaxed);
+    }
+
+    pub(super) fn get_forwarding_rate(&self) -> u64 {
+        self.forwarding_rates.iter().map(|rate| rate.load(Relaxed)).sum()
+    }
+
+    pub(super) fn set_impairment(&self, impairment: Impairment) {
+        let was_degraded = std::mem::replace(&mut *self.impairment.lock(), impairment).is_degraded();
+        let Impairment { extra_delay_ms, loss_permille, saturated_kbit_s } = impairment;
+        match (was_degraded, impairment.is_degraded()) {
+            (false, true) => tracing::warn!(event = "relay_degraded", extra_delay_ms, loss_permille, saturated_kbit_s),
+            (true, false) => tracing::info!(event = "relay_recovered"),
+            _ => {}
+        }
+    }
+
+    /// How much worse than normal this relay finds itself.
+    pub fn get_impairment(&self) -> Impairment {
+        *self.impairment.lock()
+    }
+
+    /// Calls `inspect` with the verdicts that follow from the statuses that this relay holds.
+    pub fn inspect_health<R>(&self, inspect: impl FnOnce(&HealthView<'_>) -> R) -> Option<R> {
+        let directory = self.get_directory()?;
+        Some(inspect(&HealthView::new(&directory, self.statuses.lock().table())))
     }
 
     /// The use of the scarcest resource, which clients weigh when they choose a path.
     pub fn get_load_percent(&self) -> u8 {
         // Admission stops at three quarters of the budget.
         let memory_percent = (u32::from(self.budget().used_percent()) * 4 / 3).min(100) as u8;
-        let percents = self.bandwidth_percents.iter().chain([&self.cpu_percent]);
-        percents.map(|percent| percent.load(Relaxed)).fold(memory_percent, u8::max)
+        let highest_rate = self.forwarding_rates.iter().map(|rate| rate.load(Relaxed)).max().unwrap_or(0);
+        let get_percent =
+            |limit: u64| (100 * highest_rate * u64::from(self.config.worker_count) / limit.max(1)).min(100) as u8;
+        memory_percent.max(self.cpu_percent.load(Relaxed)).max(self.config.bandwidth_limit.map_or(0, get_percent))
     }
 
     /// Returns the index of the worker that must get an admitted connection.

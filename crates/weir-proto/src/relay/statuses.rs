@@ -7,15 +7,58 @@ use std::{
 };
 
 use rand::{Rng, seq::IteratorRandom};
-use weir_directory::{Directory, Name, SignedStatus, Status, StatusBody, StatusTable};
+use weir_directory::{
+    Directory, MAX_STATUS_SIZE, Name, SignedStatus, Status, StatusBody, StatusTable, health::HealthView,
+};
 
-use crate::time::to_u32;
+use crate::{Instant, TokenBucket, time::to_u32};
 
 /// How many relays of each nearby region a client is offered as middle relays.
 const MIDDLES_PER_REGION: usize = 4;
 const MIN_MIDDLE_COUNT: usize = 12;
 /// From other regions, in case a detour is faster or a standby needs one.
 const MIN_DETOUR_COUNT: usize = 2;
+const MAX_DEGRADED_COUNT: usize = 8;
+
+/// What a node may publish, in bytes per second. Relays accept twice as much, since delays can bunch statuses up.
+const SOURCE_RATE: f64 = 2048.0;
+/// What a small status counts as, since its signature costs the same.
+const MIN_STATUS_COST: usize = 1024;
+
+/// Limits the statuses of one node, each of which reaches every relay.
+pub(super) struct StatusQuota(TokenBucket);
+
+impl StatusQuota {
+    fn new(factor: f64) -> Self {
+        Self(TokenBucket::new(factor * SOURCE_RATE, factor * 2.0 * MAX_STATUS_SIZE as f64))
+    }
+
+    pub fn for_source() -> Self {
+        Self::new(1.0)
+    }
+
+    fn get_cost(status: &Status) -> usize {
+        status.count_encoded_bytes().clamp(MIN_STATUS_COST, MAX_STATUS_SIZE)
+    }
+
+    fn has_room(&mut self, uptime: Duration, status: &Status) -> bool {
+        self.0.refill(Instant::ZERO + uptime) >= Self::get_cost(status)
+    }
+
+    pub fn try_spend(&mut self, uptime: Duration, status: &Status) -> bool {
+        let has_room = self.has_room(uptime, status);
+        self.0.spend(if has_room { Self::get_cost(status) } else { 0 });
+        has_room
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Insertion {
+    Stored,
+    /// It is old, of an unknown node, or beyond its node's quota. No signature was checked.
+    Skipped,
+    Forged,
+}
 
 /// A status and its age in milliseconds, as gossip carries it.
 type AgedStatus = (Arc<SignedStatus>, u32);
@@ -28,6 +71,9 @@ pub(super) struct StatusStore {
     changes: VecDeque<Name>,
     /// For each connector, the relays whose status has listed it. Some may no longer do so.
     attachments: BTreeMap<Name, BTreeSet<Name>>,
+    quotas: BTreeMap<Name, StatusQuota>,
+    /// Each degraded relay, with the neighbors whose statuses show it. `None` after a change, until it is needed.
+    degraded_relays: Option<BTreeMap<Name, Vec<Name>>>,
 }
 
 fn is_attached(table: &StatusTable, relay: &Name, connector: &Name) -> bool {
@@ -35,7 +81,15 @@ fn is_attached(table: &StatusTable, relay: &Name, connector: &Name) -> bool {
     matches!(body, Some(StatusBody::Relay(body)) if body.connector_rtts.contains_key(connector))
 }
 
+fn mentions_health(status: &Status) -> bool {
+    matches!(&status.body, StatusBody::Relay(body) if body.impairment.is_degraded() || !body.degraded_links.is_empty())
+}
+
 impl StatusStore {
+    pub fn table(&self) -> &StatusTable {
+        &self.table
+    }
+
     pub fn get(&self, name: &str) -> Option<&Status> {
         self.table.get(name)
     }
@@ -44,12 +98,29 @@ impl StatusStore {
         self.table.iter()
     }
 
-    /// Stores `signed` if it is new and authentic.
-    pub fn insert(&mut self, directory: &Directory, signed: Arc<SignedStatus>, age: Duration, uptime: Duration) {
-        if !self.table.insert(directory, signed.clone(), age, uptime) {
-            return;
+    /// Stores `signed` if it is new, authentic and within its node's quota.
+    pub fn insert(
+        &mut self,
+        directory: &Directory,
+        signed: Arc<SignedStatus>,
+        age: Duration,
+        uptime: Duration,
+    ) -> Insertion {
+        let status @ Status { name, body, .. } = &signed.status;
+        let held = self.table.get(name.as_str());
+        if held.is_some_and(|held| held.sequence >= status.sequence)
+            || age >= StatusTable::LIFETIME
+            || directory.get_node(name.as_str()).is_none()
+            || self.quotas.get_mut(name).is_some_and(|quota| !quota.has_room(uptime, status))
+        {
+            return Insertion::Skipped;
         }
-        let Status { name, body, .. } = &signed.status;
+        let concerns_health = mentions_health(status) || held.is_some_and(mentions_health);
+        if !self.table.insert(directory, signed.clone(), age, uptime) {
+            return Insertion::Forged;
+        }
+        self.degraded_relays.take_if(|_| concerns_health);
+        self.quotas.entry(name.clone()).or_insert_with(|| StatusQuota::new(2.0)).try_spend(uptime, status);
         if let StatusBody::Relay(body) = body {
             for connector in body.connector_rtts.keys() {
                 self.attachments.entry(connector.clone()).or_default().insert(name.clone());
@@ -58,10 +129,13 @@ impl StatusStore {
         self.change_count += 1;
         self.changes.push_back(name.clone());
         self.changes.drain(..self.changes.len().saturating_sub(self.table.iter().len()));
+        Insertion::Stored
     }
 
     pub fn remove_expired(&mut self, uptime: Duration) {
         self.table.remove_expired(uptime);
+        self.quotas.retain(|name, _| self.table.get(name.as_str()).is_some());
+        self.degraded_relays = None;
         self.attachments.retain(|connector, relays| {
             relays.retain(|relay| is_attached(&self.table, relay, connector));
             !relays.is_empty()
@@ -88,9 +162,10 @@ impl StatusStore {
     }
 
     /// Returns the statuses that bear on a path from `entry` to `sites`: those of the entry relay, the sites'
-    /// connectors, the relays that they are attached to, and a random few middle relays.
+    /// connectors, the relays that they are attached to, and a random few healthy middle relays. For each of
+    /// them that is degraded, and each degraded relay near the entry, it adds the statuses that show it.
     pub fn select_for_client(
-        &self,
+        &mut self,
         directory: &Directory,
         entry: &Name,
         sites: &[Name],
@@ -98,19 +173,42 @@ impl StatusStore {
         uptime: Duration,
         rng: &mut impl Rng,
     ) -> Vec<AgedStatus> {
+        let degraded_relays = self.degraded_relays.take().unwrap_or_else(|| self.find_degraded_relays(directory));
         let mut selected = BTreeSet::from([entry]);
         for connector in sites.iter().flat_map(|site| directory.mesh().get_connectors(site)) {
             let relays = self.attachments.get(connector).into_iter().flatten();
             selected.extend(relays.filter(|relay| is_attached(&self.table, relay, connector)).chain([connector]));
         }
         if !sites.is_empty() {
-            let is_usable = |name: &Name| {
+            let is_usable = |name: &Name, is_degraded_allowed: bool| {
                 let status = self.get(name.as_str()).filter(|status| matches!(status.body, StatusBody::Relay(_)));
-                status.is_some_and(|status| !status.is_draining) && !unreachable_relays.contains(name)
+                status.is_some_and(|status| !status.is_draining)
+                    && !unreachable_relays.contains(name)
+                    && (is_degraded_allowed || !degraded_relays.contains_key(name))
             };
             self.add_middles(directory, entry, &mut selected, is_usable, rng);
         }
-        self.collect_statuses(selected, uptime)
+        // The client may hold an older status of a degraded relay, which it would otherwise trust until it expires.
+        let is_adjacent = |name| {
+            directory
+                .mesh()
+                .get_placement(name)
+                .zip(directory.mesh().get_placement(entry))
+                .is_some_and(|(it, entry)| it.is_adjacent(&entry))
+        };
+        let adjacent = degraded_relays.keys().filter(|name| !sites.is_empty() && is_adjacent(name));
+        selected.extend(adjacent.sample(rng, MAX_DEGRADED_COUNT));
+        let reporters: Vec<_> = selected.iter().filter_map(|&name| degraded_relays.get(name)).flatten().collect();
+        selected.extend(reporters);
+        let statuses = self.collect_statuses(selected, uptime);
+        self.degraded_relays = Some(degraded_relays);
+        statuses
+    }
+
+    fn find_degraded_relays(&self, directory: &Directory) -> BTreeMap<Name, Vec<Name>> {
+        let view = HealthView::new(directory, &self.table);
+        let names = self.iter().map(|status| &status.name).filter(|name| view.is_relay_degraded(name));
+        names.map(|name| (name.clone(), view.select_reporters(name).cloned().collect())).collect()
     }
 
     /// Prefers relays that are adjacent to both ends: the entry relay's peers in a last relay's region, and the last
@@ -120,15 +218,16 @@ impl StatusStore {
         directory: &'a Directory,
         entry: &'a Name,
         selected: &mut BTreeSet<&'a Name>,
-        is_usable: impl Fn(&Name) -> bool,
+        is_usable: impl Fn(&Name, bool) -> bool,
         rng: &mut impl Rng,
     ) {
         let (mesh, ends) = (directory.mesh(), selected.clone());
         let get_region = |name: &Name| directory.get_relay_region(name);
         // Returns how many middle relays have been added so far.
-        let mut add_sample = |candidates: &mut dyn Iterator<Item = &'a Name>, count| {
+        let mut add_sample = |candidates: &mut dyn Iterator<Item = &'a Name>, count, is_degraded_allowed| {
             let candidates: BTreeSet<_> = candidates.filter(|name| !selected.contains(name)).collect();
-            selected.extend(candidates.into_iter().filter(|name| is_usable(name)).sample(rng, count));
+            selected
+                .extend(candidates.into_iter().filter(|name| is_usable(name, is_degraded_allowed)).sample(rng, count));
             selected.len() - ends.len()
         };
         let mut middle_count = 0;
@@ -136,13 +235,14 @@ impl StatusStore {
             let is_entry_region = Some(region) == get_region(entry);
             let far_ends = ends.iter().filter(|&&end| (end == entry) != is_entry_region);
             let mut peers = far_ends.flat_map(|end| mesh.select_peers(end, region));
-            middle_count = add_sample(&mut peers, MIDDLES_PER_REGION);
+            middle_count = add_sample(&mut peers, MIDDLES_PER_REGION, false);
         }
         let mut peers = mesh.regions().flat_map(|region| mesh.select_peers(entry, region));
-        middle_count = add_sample(&mut peers, MIN_MIDDLE_COUNT.saturating_sub(middle_count).max(MIN_DETOUR_COUNT));
+        middle_count =
+            add_sample(&mut peers, MIN_MIDDLE_COUNT.saturating_sub(middle_count).max(MIN_DETOUR_COUNT), false);
         if middle_count < MIDDLES_PER_REGION {
-            // The network is small, or most of its relays are down.
-            add_sample(&mut self.iter().map(|status| &status.name), MIDDLES_PER_REGION);
+            // The network is small, or most of its relays are down or degraded.
+            add_sample(&mut self.iter().map(|status| &status.name), MIDDLES_PER_REGION, true);
         }
     }
 }

@@ -8,6 +8,7 @@ mod delivery;
 mod failure;
 mod fairness;
 mod growth;
+mod health;
 mod integrity;
 mod limits;
 mod memory;

@@ -1,0 +1,195 @@
+//! Measures how much worse than normal this relay's links are, and decides whether the relay itself is the cause.
+//!
+//! The measure is what a keystroke would suffer: the tail of the pongs' delay above the lowest RTT, which loss, a queue
+//! and a stuttering host all raise. Heartbeats are too few to judge by, so a link with a late pong is probed on every
+//! tick. A healthy network sends no extra packet. `journal/link-health.md` has the alternatives.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use weir_directory::{Name, health::Impairment};
+
+use super::CircuitSide;
+use crate::{Instant, link::Link, time::WindowedMinimum};
+
+/// A longer route counts as an impairment for one to two such windows. The published RTTs have shown it long before.
+const NORMAL_RTT_WINDOW: Duration = Duration::from_secs(600);
+const SAMPLE_COUNT: usize = 64;
+/// The tail is the third worst sample, about the 95th percentile, so that one or two hiccups mean nothing.
+const TAIL_RANK: usize = 3;
+/// Thresholds are pairs: an impairment starts at the first value and lasts down to the second.
+const DELAY_THRESHOLDS_MS: (u16, u16) = (40, 25);
+const LOSS_THRESHOLDS_PERMILLE: (u16, u16) = (10, 3);
+const LOAD_THRESHOLDS_PERCENT: (u8, u8) = (90, 75);
+/// The score of a backlog rises by 1 in each tick that has one, up to the first value, and otherwise falls by 1.
+const BACKLOG_THRESHOLDS: (u8, u8) = (20, 1);
+/// Fewer clients would fill any link, and reporting that would only chase them from one relay to the next.
+const MIN_CONTENDING_COUNT: usize = 4;
+/// The relay judges itself by this many of its nearest links, whose routes are the least likely to be at fault.
+const PANEL_SIZE: usize = 6;
+const MAX_PROBES_PER_TICK: usize = 16;
+/// Once a link is degraded, this rate makes its recovery take about 30 s.
+const DEGRADED_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// Longer than a redial takes, so that a link that keeps failing keeps its record.
+const RECORD_LIFETIME: Duration = Duration::from_secs(30);
+
+fn passes_threshold<T: Ord>(value: T, has_passed: bool, (start, end): (T, T)) -> bool {
+    value >= if has_passed { end } else { start }
+}
+
+/// Whether something has had a backlog for seconds.
+#[derive(Debug, Default)]
+struct Backlog {
+    score: u8,
+    is_persistent: bool,
+}
+
+impl Backlog {
+    fn record_tick(&mut self, has_backlog: bool) {
+        self.score =
+            if has_backlog { (self.score + 1).min(BACKLOG_THRESHOLDS.0) } else { self.score.saturating_sub(1) };
+        self.is_persistent = passes_threshold(self.score, self.is_persistent, BACKLOG_THRESHOLDS);
+    }
+}
+
+/// What is known of the way to one neighbor, across its links.
+#[derive(Debug)]
+struct Record {
+    normal_rtt: WindowedMinimum,
+    /// A ring of delays above `normal_rtt`.
+    delays_ms: [u16; SAMPLE_COUNT],
+    next_index: usize,
+    sampled_at: Instant,
+    probed_at: Instant,
+    /// Some sample is late, so the link is probed.
+    is_suspect: bool,
+    backlog: Backlog,
+    impairment: Impairment,
+}
+
+impl Record {
+    fn new(now: Instant) -> Self {
+        let (normal_rtt, next_index, probed_at, is_suspect, backlog, impairment) = Default::default();
+        let delays_ms = [0; SAMPLE_COUNT];
+        Self { normal_rtt, delays_ms, next_index, sampled_at: now, probed_at, is_suspect, backlog, impairment }
+    }
+
+    fn add_sample(&mut self, now: Instant, rtt: Duration, min_rtt: Duration) {
+        let delay = rtt.saturating_sub(self.normal_rtt.update(now, min_rtt, NORMAL_RTT_WINDOW));
+        self.delays_ms[self.next_index] = delay.as_millis().try_into().unwrap_or(u16::MAX);
+        self.next_index = (self.next_index + 1) % SAMPLE_COUNT;
+        let mut delays_ms = self.delays_ms;
+        self.is_suspect = delays_ms.iter().any(|&delay_ms| delay_ms >= DELAY_THRESHOLDS_MS.0);
+        let tail_ms = *delays_ms.select_nth_unstable(SAMPLE_COUNT - TAIL_RANK).1;
+        let is_slow = passes_threshold(tail_ms, self.impairment.extra_delay_ms > 0, DELAY_THRESHOLDS_MS);
+        self.impairment.extra_delay_ms = if is_slow { tail_ms } else { 0 };
+    }
+
+    fn record_link(&mut self, now: Instant, link: &Link<CircuitSide>) {
+        if let (Some((answered_at, rtt)), Some(min_rtt)) = (link.get_slowest_pong(), link.min_rtt())
+            && answered_at > self.sampled_at
+        {
+            self.sampled_at = answered_at;
+            self.add_sample(now, rtt, min_rtt);
+        }
+        let estimate = link.get_estimate(now);
+        let rate = estimate.delivered_bytes_per_second;
+        // The estimate of loss stops at its last value when the transfers end.
+        let loss_permille = if rate > 0 { (estimate.loss_rate * 1000.0) as u16 } else { 0 };
+        let is_lossy = passes_threshold(loss_permille, self.impairment.loss_permille > 0, LOSS_THRESHOLDS_PERMILLE);
+        self.impairment.loss_permille = if is_lossy { loss_permille } else { 0 };
+        self.backlog.record_tick(link.count_backlogged_accounts() >= MIN_CONTENDING_COUNT);
+        self.impairment.saturated_kbit_s = self.backlog.is_persistent.then(|| to_kbit_s(rate));
+    }
+}
+
+fn to_kbit_s(bytes_per_second: u64) -> u32 {
+    (bytes_per_second / 125).try_into().unwrap_or(u32::MAX)
+}
+
+/// What the relay as a whole is doing.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Workload {
+    pub load_percent: u8,
+    pub account_count: usize,
+    pub forwarded_bytes_per_second: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct HealthMonitor {
+    records: BTreeMap<Name, Record>,
+    panel: Vec<Name>,
+    load: Backlog,
+    impairment: Impairment,
+}
+
+impl HealthMonitor {
+    /// Takes one tick's view of the link to `peer`.
+    pub fn record_link(&mut self, now: Instant, peer: &Name, link: &Link<CircuitSide>) {
+        match self.records.get_mut(peer) {
+            Some(record) => record.record_link(now, link),
+            None => _ = self.records.insert(peer.clone(), Record::new(now)),
+        }
+    }
+
+    /// Forgets the neighbors that are gone, and chooses the panel.
+    pub fn review_records(&mut self, now: Instant) {
+        self.records.retain(|_, record| now - record.sampled_at < RECORD_LIFETIME);
+        let mut by_rtt: Vec<_> =
+            self.records.iter().filter_map(|(name, it)| Some((it.normal_rtt.get()?, name))).collect();
+        by_rtt.sort_unstable();
+        self.panel = by_rtt.into_iter().take(PANEL_SIZE).map(|(_, name)| name.clone()).collect();
+    }
+
+    /// Ends a tick, and returns the neighbors to ping.
+    pub fn finish_tick(&mut self, now: Instant, workload: Workload) -> Vec<Name> {
+        let is_busy = passes_threshold(workload.load_percent, self.load.is_persistent, LOAD_THRESHOLDS_PERCENT);
+        self.load.record_tick(is_busy && workload.account_count >= MIN_CONTENDING_COUNT);
+        let is_saturated = self.load.is_persistent || self.is_port_saturated();
+        self.impairment = Impairment {
+            extra_delay_ms: self.get_common_value(|it| it.extra_delay_ms),
+            loss_permille: self.get_common_value(|it| it.loss_permille),
+            saturated_kbit_s: is_saturated.then(|| to_kbit_s(workload.forwarded_bytes_per_second)),
+        };
+        self.select_probes(now)
+    }
+
+    /// Returns the highest value that three quarters of the panel reach. One link cannot show which end is at fault.
+    fn get_common_value(&self, get_value: impl Fn(&Impairment) -> u16) -> u16 {
+        let mut values: Vec<_> = self.panel.iter().map(|name| get_value(&self.records[name].impairment)).collect();
+        values.sort_unstable();
+        if values.len() < 2 { 0 } else { values[values.len() / 4] }
+    }
+
+    /// One saturated link may be a narrow route or the peer's port. Several that do not share a peer are this port.
+    fn is_port_saturated(&self) -> bool {
+        self.records.values().filter(|record| record.backlog.is_persistent).count() >= 3
+    }
+
+    fn select_probes(&mut self, now: Instant) -> Vec<Name> {
+        let suspect_count = self.records.values().filter(|record| record.is_suspect).count();
+        if suspect_count == 0 {
+            return Vec::new();
+        }
+        let mut candidates: Vec<_> = (self.records.iter_mut())
+            .map(|(name, record)| (self.panel.contains(name), name, record))
+            .filter(|(is_in_panel, _, record)| match record.impairment.extra_delay_ms {
+                0 => record.is_suspect || (*is_in_panel && suspect_count >= 2),
+                _ => now - record.probed_at >= DEGRADED_PROBE_INTERVAL,
+            })
+            .collect();
+        candidates.sort_by_key(|(is_in_panel, _, record)| (!is_in_panel, record.probed_at));
+        let start_probe = |(_, name, record): (bool, &Name, &mut Record)| {
+            record.probed_at = now;
+            name.clone()
+        };
+        candidates.into_iter().take(MAX_PROBES_PER_TICK).map(start_probe).collect()
+    }
+
+    pub fn impairment(&self) -> Impairment {
+        self.impairment
+    }
+
+    pub fn select_degraded_links(&self) -> impl Iterator<Item = (&Name, Impairment)> {
+        self.records.iter().map(|(name, record)| (name, record.impairment)).filter(|(_, it)| it.is_degraded())
+    }
+}
