@@ -2,8 +2,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use super::Link;
-use crate::{Instant, wire::Lane};
+use super::{Class, Link};
+use crate::Instant;
 
 /// A link that is sending cells anyway adds a ping this often, to keep its RTT estimate current.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(4);
@@ -21,7 +21,7 @@ impl<T: Copy> Link<T> {
 
     /// Returns how many accounts have cells that wait because the path takes no more.
     pub fn count_backlogged_accounts(&self) -> usize {
-        self.shares.schedulers[Lane::Bulk as usize].len()
+        self.shares.schedulers[Class::Paced as usize].len()
     }
 }
 

@@ -63,14 +63,26 @@ struct Record {
     /// Some sample is late, so the link is probed.
     is_suspect: bool,
     backlog: Backlog,
+    /// The accounts that wait now, if the link carries bulk traffic.
+    waiting_count: Option<usize>,
     impairment: Impairment,
 }
 
 impl Record {
     fn new(now: Instant) -> Self {
-        let (normal_rtt, next_index, probed_at, is_suspect, backlog, impairment) = Default::default();
+        let (normal_rtt, next_index, probed_at, is_suspect, backlog, waiting_count, impairment) = Default::default();
         let delays_ms = [0; SAMPLE_COUNT];
-        Self { normal_rtt, delays_ms, next_index, sampled_at: now, probed_at, is_suspect, backlog, impairment }
+        Self {
+            normal_rtt,
+            delays_ms,
+            next_index,
+            sampled_at: now,
+            probed_at,
+            is_suspect,
+            backlog,
+            waiting_count,
+            impairment,
+        }
     }
 
     fn add_sample(&mut self, now: Instant, rtt: Duration, min_rtt: Duration) {
@@ -97,7 +109,8 @@ impl Record {
         let loss_permille = if rate > 0 { (estimate.loss_rate * 1000.0) as u16 } else { 0 };
         let is_lossy = passes_threshold(loss_permille, self.impairment.loss_permille > 0, LOSS_THRESHOLDS_PERMILLE);
         self.impairment.loss_permille = if is_lossy { loss_permille } else { 0 };
-        self.backlog.record_tick(link.count_backlogged_accounts() >= MIN_CONTENDING_COUNT);
+        self.waiting_count = (rate > 0).then(|| link.count_backlogged_accounts());
+        self.backlog.record_tick(self.waiting_count >= Some(MIN_CONTENDING_COUNT));
         self.impairment.saturated_kbit_s = self.backlog.is_persistent.then(|| to_kbit_s(rate));
     }
 }
@@ -143,12 +156,11 @@ impl HealthMonitor {
     /// Ends a tick, and returns the neighbors to ping.
     pub fn finish_tick(&mut self, now: Instant, workload: Workload) -> Vec<Name> {
         let is_busy = passes_threshold(workload.load_percent, self.load.is_persistent, LOAD_THRESHOLDS_PERCENT);
-        self.load.record_tick(is_busy && workload.account_count >= MIN_CONTENDING_COUNT);
-        let is_saturated = self.load.is_persistent || self.is_port_saturated();
+        self.load.record_tick((is_busy && workload.account_count >= MIN_CONTENDING_COUNT) || self.is_port_full());
         self.impairment = Impairment {
             extra_delay_ms: self.get_common_value(|it| it.extra_delay_ms),
             loss_permille: self.get_common_value(|it| it.loss_permille),
-            saturated_kbit_s: is_saturated.then(|| to_kbit_s(workload.forwarded_bytes_per_second)),
+            saturated_kbit_s: self.load.is_persistent.then(|| to_kbit_s(workload.forwarded_bytes_per_second)),
         };
         self.select_probes(now)
     }
@@ -160,9 +172,12 @@ impl HealthMonitor {
         if values.len() < 2 { 0 } else { values[values.len() / 4] }
     }
 
-    /// One saturated link may be a narrow route or the peer's port. Several that do not share a peer are this port.
-    fn is_port_saturated(&self) -> bool {
-        self.records.values().filter(|record| record.backlog.is_persistent).count() >= 3
+    /// One full link may be a narrow route or the peer's port. Most of the busy ones at once are this relay's port.
+    fn is_port_full(&self) -> bool {
+        let waiting_counts = self.records.values().filter_map(|record| record.waiting_count);
+        let full_count = waiting_counts.clone().filter(|&count| count > 0).count();
+        full_count >= (waiting_counts.clone().count() / 2 + 1).max(2)
+            && waiting_counts.sum::<usize>() >= MIN_CONTENDING_COUNT
     }
 
     fn select_probes(&mut self, now: Instant) -> Vec<Name> {

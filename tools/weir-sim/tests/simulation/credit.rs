@@ -99,7 +99,7 @@ fn backlogged_circuits_cause_neither_evictions_nor_refusals() -> TestResult {
     let mean_count = counts.iter().sum::<u64>() / clients.len() as u64;
     let count_client_bytes = |index| counts[index..].iter().step_by(clients.len()).sum::<u64>();
     assert!((0..clients.len()).all(|index| count_client_bytes(index) > mean_count * 9 / 10));
-    assert!(counts.iter().all(|&count| count > 3 << 10), "{counts:?}");
+    assert!(handles.iter().all(|&handle| simulation.get_stream(handle).count_read_bytes() > 16 << 10));
     Ok(())
 }
 

@@ -32,7 +32,7 @@ impl ShareCredit {
     pub(super) fn count_room(&self, account_window: u64, lane: Lane, lane_count: u64) -> u64 {
         let window = get_share_window(account_window, self.peer_part_count, lane);
         let unused_count = window.saturating_sub(self.unfreed_counts[lane as usize].into());
-        let equal_room = window.div_ceil(self.circuit_count.into()).saturating_sub(lane_count);
+        let equal_room = (window / u64::from(self.circuit_count)).saturating_sub(lane_count);
         equal_room.min(unused_count).max(unused_count.saturating_sub(window / 4))
     }
 
