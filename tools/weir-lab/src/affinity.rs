@@ -1,7 +1,9 @@
-//! Gives each spinning thread a CPU that nothing else in the lab uses.
+//! Starts the lab's threads, and gives each spinning one a CPU that nothing else in the lab uses.
 //!
 //! Linux tends to wake a process on the CPU of the thread that delivered its packet. Behind a thread that never sleeps,
 //! the process then waits for milliseconds (journal/network-emulator.md).
+
+use std::{io, thread};
 
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::{Pid, gettid};
@@ -39,10 +41,29 @@ impl Drop for ReservedCpus {
 }
 
 /// Restricts the calling thread to the CPUs with these indexes.
-pub(crate) fn set_thread_cpus(indexes: &[usize]) -> nix::Result<()> {
+fn set_thread_cpus(indexes: &[usize]) -> nix::Result<()> {
     let mut set = CpuSet::new();
     indexes.iter().try_for_each(|&cpu| set.set(cpu))?;
     sched_setaffinity(Pid::from_raw(0), &set)
+}
+
+/// Starts a detached thread at nice -20, so that the processes under test do not delay the network.
+pub(crate) fn spawn_priority_thread(
+    name: &str,
+    cpu: Option<usize>,
+    function: impl FnOnce() + Send + 'static,
+) -> io::Result<()> {
+    let run = move || {
+        if let Some(cpu) = cpu {
+            set_thread_cpus(&[cpu]).expect("the CPU was in the creating thread's affinity mask");
+        }
+        // On Linux this applies to the calling thread only. A refusal is not an error: it costs only accuracy,
+        // which `RouterStatistics::lateness` shows.
+        // SAFETY: `setpriority` takes no pointers.
+        unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -20) };
+        function();
+    };
+    thread::Builder::new().name(name.to_owned()).spawn(run).map(drop)
 }
 
 #[cfg(test)]

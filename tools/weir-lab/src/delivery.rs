@@ -3,6 +3,7 @@
 //! A write to a TUN device runs the receiver's TCP stack and wakes its process, which is most of a packet's cost.
 
 use std::collections::HashMap;
+use std::fmt;
 use std::fs::File;
 use std::io::Write;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,12 +11,34 @@ use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
+use crate::affinity::spawn_priority_thread;
 use crate::error::{IoContext, Result};
-use crate::router::RouterStatistics;
-use crate::router_thread::spawn_priority_thread;
+use crate::link::DelayHistogram;
 
 /// The router blocks when a thread has this many packets to write.
 const QUEUE_LENGTH: usize = 4096;
+
+/// Counters for the whole lab, since its creation or last reset.
+#[derive(Clone, Debug, Default)]
+pub struct RouterStatistics {
+    pub delivered_count: u64,
+    pub black_hole_drop_count: u64,
+    /// Packets with an unknown destination, or refused by a NAT or by the destination's device.
+    pub unroutable_count: u64,
+    /// How long after its scheduled time each packet was delivered. A large value invalidates a latency measurement.
+    pub lateness: DelayHistogram,
+}
+
+impl fmt::Display for RouterStatistics {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { delivered_count, black_hole_drop_count, unroutable_count, lateness } = self;
+        write!(
+            formatter,
+            "{delivered_count} delivered, {black_hole_drop_count} black-holed, {unroutable_count} unroutable, \
+             lateness {lateness}"
+        )
+    }
+}
 
 pub(crate) struct Delivery {
     pub device: Arc<File>,

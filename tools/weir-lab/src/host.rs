@@ -32,7 +32,7 @@ pub struct Host(Arc<HostState>);
 struct HostState {
     name: String,
     index: usize,
-    /// `None` for a loopback host.
+    /// `None` for a loopback or machine host.
     families: Option<AddressFamilies>,
     /// IPv4 first.
     addresses: Mutex<Vec<IpAddr>>,
@@ -60,11 +60,11 @@ impl AddressAllocator {
 impl Host {
     pub(crate) fn create(
         name: &str,
+        namespace: Namespace,
         families: Option<AddressFamilies>,
         router: RouterHandle,
         allocator: Arc<AddressAllocator>,
     ) -> Result<Self> {
-        let namespace = Namespace::create()?;
         let (index, addresses) = if families.is_some() {
             let device = namespace.create_tun(DEVICE_NAME)?;
             (router.attach_host(Attachment { device, nat_index: None, loopback: None })?, Vec::new())

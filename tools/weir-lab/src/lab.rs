@@ -6,12 +6,14 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use weir_link::LinkConfig;
 
 use crate::affinity::ReservedCpus;
+use crate::delivery::RouterStatistics;
 use crate::error::{Error, Result};
 use crate::host::{AddressAllocator, AddressFamilies, Host};
 use crate::link::{LinkModel, LinkStatistics};
-use crate::loopback::divert_connections;
+use crate::loopback::{divert_connections, remove_diversion};
+use crate::namespace::Namespace;
 use crate::nat::{ForgetMode, NatTable};
-use crate::router::{AddressOwner, RouterStatistics};
+use crate::router::AddressOwner;
 use crate::router_thread::RouterHandle;
 use crate::rules::{Filter, Rules, Selector, Stage};
 
@@ -44,6 +46,7 @@ struct Registry {
     hosts: Vec<Host>,
     links: Vec<Link>,
     rule_generation: u32,
+    emulated_ports: Vec<u16>,
 }
 
 /// A handle to a directional link. Clones refer to the same link.
@@ -93,13 +96,26 @@ impl Lab {
     }
 
     pub fn add_host_with_families(&self, name: &str, families: AddressFamilies) -> Result<Host> {
-        self.create_host(name, Some(families))
+        self.create_host(name, Namespace::create()?, Some(families))
     }
 
     /// Adds a host that has no default route and reaches only itself. Links and black holes apply to its TCP
     /// connections on 127.0.0.0/8, including those that are already open.
     pub fn add_loopback_host(&self, name: &str) -> Result<Host> {
-        self.create_host(name, None)
+        self.create_host(name, Namespace::create()?, None)
+    }
+
+    /// Like a loopback host, but it is this machine's own network, with its TCP connections to other machines. It
+    /// turns on IP forwarding and changes the routing rules, so it is for test machines only.
+    pub fn add_machine_host(&self, name: &str) -> Result<Host> {
+        self.create_host(name, Namespace::open_machine()?, None)
+    }
+
+    /// On loopback and machine hosts, leaves every connection alone unless one of its ends has one of `ports`. The
+    /// owners of the others are looked up from now on as they open, so that a later rule does not delay them.
+    pub fn limit_emulation(&self, ports: &[u16]) -> Result<()> {
+        self.lock_registry().emulated_ports = ports.to_vec();
+        self.change_rules(|_| ())
     }
 
     /// Adds a link that carries nothing until [`Self::add_route`] names it.
@@ -218,17 +234,18 @@ impl Lab {
         });
     }
 
-    fn create_host(&self, name: &str, families: Option<AddressFamilies>) -> Result<Host> {
-        let host = Host::create(name, families, self.router.clone(), self.allocator.clone())?;
+    fn create_host(&self, name: &str, namespace: Namespace, families: Option<AddressFamilies>) -> Result<Host> {
+        let host = Host::create(name, namespace, families, self.router.clone(), self.allocator.clone())?;
         let mut registry = self.lock_registry();
         if host.is_loopback() && registry.rule_generation > 0 {
-            divert_connections(host.get_namespace(), registry.rule_generation)?;
+            divert_connections(host.get_namespace(), registry.rule_generation, &registry.emulated_ports)?;
         }
         registry.hosts.push(host.clone());
         Ok(host)
     }
 
-    fn add_hop(&self, stage: Stage, source: Selector, destination: Selector, link: &Link) -> Result<()> {
+    /// Like [`Self::add_route`], whose links have the stage [`Stage::Path`].
+    pub fn add_hop(&self, stage: Stage, source: Selector, destination: Selector, link: &Link) -> Result<()> {
         let link_index = link.index;
         self.change_rules(move |rules| rules.add_hop(stage, Filter { source, destination }, link_index))
     }
@@ -240,7 +257,7 @@ impl Lab {
         let result = self.router.call(|router| change(&mut router.rules));
         registry.rule_generation += 1;
         for host in registry.hosts.iter().filter(|host| host.is_loopback()) {
-            divert_connections(host.get_namespace(), registry.rule_generation)?;
+            divert_connections(host.get_namespace(), registry.rule_generation, &registry.emulated_ports)?;
         }
         Ok(result)
     }
@@ -254,6 +271,9 @@ impl Drop for Lab {
     fn drop(&mut self) {
         for host in &self.lock_registry().hosts {
             host.get_namespace().kill_processes();
+            if host.get_namespace().is_machine() {
+                remove_diversion(host.get_namespace());
+            }
         }
     }
 }

@@ -19,6 +19,7 @@
 #![cfg(target_os = "linux")]
 
 mod affinity;
+mod connections;
 mod delivery;
 mod error;
 mod firewall;
@@ -36,14 +37,14 @@ mod rules;
 mod socket_owner;
 mod support;
 
+pub use delivery::RouterStatistics;
 pub use error::{Error, Result};
 pub use firewall::Firewall;
 pub use host::{AddressFamilies, Host};
 pub use lab::{BlackHole, DuplexLink, Lab, LabOptions, Link, Nat};
 pub use link::{DelayHistogram, LinkStatistics};
 pub use nat::ForgetMode;
-pub use nodes::Nodes;
-pub use router::RouterStatistics;
-pub use rules::Selector;
+pub use nodes::{Nodes, wait_for_network};
+pub use rules::{Selector, Stage};
 pub use support::{SKIP_VARIABLE, check_support, should_skip_test};
 pub use weir_link::{DrawnLink, LinkConfig, QueueLimit, Trace, draw_link};

@@ -39,8 +39,8 @@ done
 
 pub(crate) struct Namespace {
     descriptors: Arc<Descriptors>,
-    hosts_file: File,
-    watchdog: Mutex<Child>,
+    /// The private `/etc/hosts` and the watchdog. The machine's own namespaces have neither.
+    isolation: Option<(File, Mutex<Child>)>,
 }
 
 struct Descriptors {
@@ -60,9 +60,7 @@ impl Namespace {
                 mount_private_file("/etc/resolv.conf", "nameserver 127.0.0.1\n")
                     .with_operation("mount /etc/resolv.conf")?;
             }
-            let open = |path: &str| File::open(path).with_operation(format!("open {path}"));
-            let (network, mount) = (open("/proc/thread-self/ns/net")?, open("/proc/thread-self/ns/mnt")?);
-            Ok::<_, Error>((Descriptors { network, mount }, hosts_file))
+            Ok::<_, Error>((Descriptors::open_current()?, hosts_file))
         })?;
         let watchdog = Command::new("sh")
             .args(["-c", WATCHDOG_SCRIPT, "weir-lab-watchdog"])
@@ -73,11 +71,21 @@ impl Namespace {
             .process_group(0)
             .spawn()
             .with_operation("start the watchdog")?;
-        let namespace = Self { descriptors: Arc::new(descriptors), hosts_file, watchdog: Mutex::new(watchdog) };
+        let namespace =
+            Self { descriptors: Arc::new(descriptors), isolation: Some((hosts_file, Mutex::new(watchdog))) };
         namespace.run_ip("link set lo up")?;
         // Cached RTT and ssthresh would carry one connection's history into the next measurement.
         namespace.set_sysctl("net.ipv4.tcp_no_metrics_save", "1")?;
         Ok(namespace)
+    }
+
+    /// Returns the namespaces of the calling thread.
+    pub fn open_machine() -> Result<Self> {
+        Ok(Self { descriptors: Arc::new(Descriptors::open_current()?), isolation: None })
+    }
+
+    pub fn is_machine(&self) -> bool {
+        self.isolation.is_none()
     }
 
     pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
@@ -137,8 +145,11 @@ impl Namespace {
 
     pub fn write_hosts_file(&self, entries: &str) -> Result<()> {
         let content = format!("{LOCALHOST_ENTRIES}{entries}");
-        (self.hosts_file.write_all_at(content.as_bytes(), 0))
-            .and_then(|()| self.hosts_file.set_len(content.len() as u64))
+        let Some((file, _)) = &self.isolation else {
+            return Err(Error::InvalidArgument("cannot replace /etc/hosts of the machine".to_owned()));
+        };
+        (file.write_all_at(content.as_bytes(), 0))
+            .and_then(|()| file.set_len(content.len() as u64))
             .with_operation("write /etc/hosts")
     }
 
@@ -169,7 +180,9 @@ impl Namespace {
     /// Kills every process in the namespace and returns when none is left. Only the first call has an effect.
     pub fn kill_processes(&self) {
         // `wait` closes the watchdog's stdin first.
-        let _ = self.watchdog.lock().unwrap_or_else(PoisonError::into_inner).wait();
+        if let Some((_, watchdog)) = &self.isolation {
+            let _ = watchdog.lock().unwrap_or_else(PoisonError::into_inner).wait();
+        }
     }
 }
 
@@ -180,6 +193,11 @@ impl Drop for Namespace {
 }
 
 impl Descriptors {
+    fn open_current() -> Result<Self> {
+        let open = |path: &str| File::open(path).with_operation(format!("open {path}"));
+        Ok(Self { network: open("/proc/thread-self/ns/net")?, mount: open("/proc/thread-self/ns/mnt")? })
+    }
+
     /// Moves the calling thread into both namespaces. It must be safe between `fork` and `exec`.
     fn enter(&self) -> io::Result<()> {
         // Entering a mount namespace needs unshared file system attributes and resets the working directory.

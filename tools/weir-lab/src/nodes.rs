@@ -1,11 +1,29 @@
-//! Turns the nodes of a `network.json` into selectors for a loopback host.
+//! Waits for a launcher's `network.json`, and turns its nodes into selectors for a loopback host.
 
+use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use serde::Deserialize;
 
 use crate::error::{Error, IoContext, Result};
 use crate::rules::Selector;
+
+const LAUNCH_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Waits until a launcher has written `path`.
+pub fn wait_for_network(path: &Path, mut has_launcher_exited: impl FnMut() -> bool) -> Result<()> {
+    let (deadline, operation) = (Instant::now() + LAUNCH_TIMEOUT, format!("wait for {}", path.display()));
+    while !path.exists() {
+        if has_launcher_exited() {
+            return Err(io::Error::other("the launcher has exited")).with_operation(operation);
+        } else if Instant::now() > deadline {
+            return Err(ErrorKind::TimedOut).with_operation(operation);
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Ok(())
+}
 
 /// The `nodes` array of a `network.json`.
 #[derive(Debug, Deserialize)]

@@ -6,16 +6,15 @@
 use std::cmp::Ordering;
 use std::collections::HashMap;
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
-use std::fmt;
 use std::fs::File;
 use std::io::Read;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use crate::delivery::{Delivery, DeliveryPool, OrderingKey};
-use crate::link::{DelayHistogram, LinkModel};
-use crate::loopback::{Connection, LoopbackState, Owners};
+use crate::connections::{Connection, LoopbackState, Owners};
+use crate::delivery::{Delivery, DeliveryPool, OrderingKey, RouterStatistics};
+use crate::link::LinkModel;
 use crate::namespace::MTU;
 use crate::nat::NatTable;
 use crate::packet::{Header, parse_header};
@@ -23,28 +22,6 @@ use crate::rules::{Endpoint, Rules};
 
 /// Packets read from one device before the other devices get a turn.
 const READ_BUDGET: usize = 16;
-
-/// Counters for the whole lab, since its creation or last reset.
-#[derive(Clone, Debug, Default)]
-pub struct RouterStatistics {
-    pub delivered_count: u64,
-    pub black_hole_drop_count: u64,
-    /// Packets with an unknown destination, or refused by a NAT or by the destination's device.
-    pub unroutable_count: u64,
-    /// How long after its scheduled time each packet was delivered. A large value invalidates a latency measurement.
-    pub lateness: DelayHistogram,
-}
-
-impl fmt::Display for RouterStatistics {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { delivered_count, black_hole_drop_count, unroutable_count, lateness } = self;
-        write!(
-            formatter,
-            "{delivered_count} delivered, {black_hole_drop_count} black-holed, {unroutable_count} unroutable, \
-             lateness {lateness}"
-        )
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct Router {
@@ -153,7 +130,7 @@ impl Router {
                 self.route_loopback_packet(host_index, &header, owners, bytes);
             }
         } else if let Some(destination) = self.find_destination(host_index, &header, &mut bytes) {
-            let source = Endpoint { host_index, port: header.source.port(), process_id: None };
+            let source = Endpoint { host_index, address: header.source, process_id: None };
             self.route_packet(source, destination, bytes);
         } else {
             self.statistics.unroutable_count += 1;
@@ -179,12 +156,12 @@ impl Router {
             owner = *self.addresses.get(&header.destination.ip())?;
         }
         let AddressOwner::Host(host_index) = owner else { return None };
-        Some(Endpoint { host_index, port: header.destination.port(), process_id: None })
+        Some(Endpoint { host_index, address: header.destination, process_id: None })
     }
 
     fn route_loopback_packet(&mut self, host_index: usize, header: &Header, owners: Owners, bytes: Vec<u8>) {
-        let source = Endpoint { host_index, port: header.source.port(), process_id: owners[0] };
-        let destination = Endpoint { host_index, port: header.destination.port(), process_id: owners[1] };
+        let source = Endpoint { host_index, address: header.source, process_id: owners[0] };
+        let destination = Endpoint { host_index, address: header.destination, process_id: owners[1] };
         if self.rules.affects_connection(&source, &destination) {
             self.route_packet(source, destination, bytes);
         } else if self.hosts[host_index].loopback.as_ref().is_none_or(|state| state.bypass_router(&bytes).is_err()) {

@@ -3,14 +3,13 @@
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
 use nix::errno::Errno;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 
-use crate::affinity::set_thread_cpus;
+use crate::affinity::spawn_priority_thread;
 use crate::delivery::DeliveryPool;
 use crate::error::{IoContext, Result};
 use crate::router::{Attachment, Router};
@@ -120,25 +119,6 @@ impl Poller {
         let duration = deadline.saturating_duration_since(Instant::now()).max(Duration::from_nanos(1));
         self.timer.set(Expiration::OneShot(duration.into()), TimerSetTimeFlags::empty())
     }
-}
-
-/// Starts a detached thread at nice -20, so that the processes under test do not delay the network.
-pub(crate) fn spawn_priority_thread(
-    name: &str,
-    cpu: Option<usize>,
-    function: impl FnOnce() + Send + 'static,
-) -> io::Result<()> {
-    let run = move || {
-        if let Some(cpu) = cpu {
-            set_thread_cpus(&[cpu]).expect("the CPU was in the creating thread's affinity mask");
-        }
-        // On Linux this applies to the calling thread only. A refusal is not an error: it costs only accuracy,
-        // which `RouterStatistics::lateness` shows.
-        // SAFETY: `setpriority` takes no pointers.
-        unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -20) };
-        function();
-    };
-    thread::Builder::new().name(name.to_owned()).spawn(run).map(drop)
 }
 
 fn run_event_loop(mut router: Router, poller: &Poller, jobs: &Receiver<Job>, spin: bool) -> nix::Result<()> {

@@ -1,7 +1,10 @@
 //! Decides which links a packet crosses and whether a black hole drops it.
 
 use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Not;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 /// A set of packet sources or destinations. `&Host`, `[&Host; N]` and `&[Host]` convert into one; `!` inverts it.
 #[derive(Clone, Debug)]
@@ -12,7 +15,8 @@ enum Condition {
     Any,
     Hosts(Vec<usize>),
     Ports(Vec<u16>),
-    Processes(Vec<u32>),
+    Addresses(Vec<IpAddr>),
+    Processes(Vec<Arc<AtomicU32>>),
     Not(Box<Selector>),
     Or(Box<[Selector; 2]>),
 }
@@ -21,7 +25,7 @@ enum Condition {
 #[derive(Clone, Copy)]
 pub(crate) struct Endpoint {
     pub host_index: usize,
-    pub port: u16,
+    pub address: SocketAddr,
     /// The socket's owner. Known only on a loopback host.
     pub process_id: Option<u32>,
 }
@@ -38,7 +42,16 @@ impl Selector {
 
     /// Selects the present and future TCP sockets of processes on a loopback host. Children are not included.
     pub fn from_processes(process_ids: impl IntoIterator<Item = u32>) -> Self {
+        Self::from_shared_process_ids(process_ids.into_iter().map(|id| Arc::new(id.into())))
+    }
+
+    /// Like [`Self::from_processes`]. Store the new id when a process restarts, before it connects.
+    pub fn from_shared_process_ids(process_ids: impl IntoIterator<Item = Arc<AtomicU32>>) -> Self {
         Self(Condition::Processes(process_ids.into_iter().collect()))
+    }
+
+    pub fn from_addresses(addresses: impl IntoIterator<Item = IpAddr>) -> Self {
+        Self(Condition::Addresses(addresses.into_iter().collect()))
     }
 
     /// Returns the union of two selectors.
@@ -54,8 +67,11 @@ impl Selector {
         match &self.0 {
             Condition::Any => true,
             Condition::Hosts(indices) => indices.contains(&endpoint.host_index),
-            Condition::Ports(ports) => ports.contains(&endpoint.port),
-            Condition::Processes(process_ids) => endpoint.process_id.is_some_and(|id| process_ids.contains(&id)),
+            Condition::Ports(ports) => ports.contains(&endpoint.address.port()),
+            Condition::Addresses(addresses) => addresses.contains(&endpoint.address.ip()),
+            Condition::Processes(process_ids) => {
+                process_ids.iter().any(|id| endpoint.process_id == Some(id.load(Ordering::Relaxed)))
+            }
             Condition::Not(selector) => !selector.matches(endpoint),
             Condition::Or(selectors) => selectors.iter().any(|selector| selector.matches(endpoint)),
         }
@@ -90,7 +106,7 @@ impl Filter {
 
 /// Orders the links of a route, so that it does not matter whether access links are added first or last.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Stage {
+pub enum Stage {
     Uplink,
     Path,
     Downlink,
@@ -148,9 +164,9 @@ mod tests {
             let destination = !Selector::from_ports([22]).or(Selector::from_processes([7]));
             rules.add_hop(stage, Filter { source: Selector::any(), destination }, link_index);
         }
-        let endpoint = Endpoint { host_index: 0, port: 443, process_id: None };
+        let endpoint = Endpoint { host_index: 0, address: ([127, 0, 0, 1], 443).into(), process_id: None };
         assert_eq!(rules.find_route(&endpoint, &endpoint), [2, 1, 3, 0]);
-        assert!(rules.find_route(&endpoint, &Endpoint { port: 22, ..endpoint }).is_empty());
+        assert!(rules.find_route(&endpoint, &Endpoint { address: ([127, 0, 0, 1], 22).into(), ..endpoint }).is_empty());
         assert!(rules.find_route(&endpoint, &Endpoint { process_id: Some(7), ..endpoint }).is_empty());
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -36,6 +36,10 @@ impl OwnerFinder {
     /// Returns the owner of the socket at `local`. Until a connection is accepted, that is the listener's owner.
     pub fn find_owner(&mut self, local: SocketAddr, remote: SocketAddr) -> Option<u32> {
         let (SocketAddr::V4(local), SocketAddr::V4(remote)) = (local, remote) else { return None };
+        // A listener on every address would otherwise seem to own the same port of another machine.
+        if !local.ip().is_loopback() && UdpSocket::bind((*local.ip(), 0)).is_err() {
+            return None;
+        }
         let no_remote = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
         let inode = self.query_inode(local, remote).or_else(|| self.query_inode(local, no_remote))?;
         if !self.owners_by_inode.contains_key(&inode) && !self.probe_newest_descriptors(inode) {

@@ -10,8 +10,6 @@ pub enum Error {
     Json { location: String, source: serde_json::Error },
     #[error("{0}")]
     InvalidArgument(String),
-    #[error("launcher of system {system} {problem}; its output:\n{output}")]
-    Launcher { system: String, problem: String, output: String },
 }
 
 impl Error {

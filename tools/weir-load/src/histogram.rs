@@ -1,71 +1,53 @@
-//! A mergeable distribution of durations.
+//! A mergeable distribution that is small enough to keep several for each second.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
-use hdrhistogram::serialization::{self, Serializer as _, V2DeflateSerializer};
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
-/// Durations in microseconds to three significant digits. Its JSON holds percentiles and the encoded histogram.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Histogram(hdrhistogram::Histogram<u64>);
+const SIGNIFICANT_BITS: u32 = 8;
 
-#[derive(Serialize, Deserialize)]
-struct SerializedHistogram {
-    count: u64,
-    p50_ms: Option<f64>,
-    p90_ms: Option<f64>,
-    p99_ms: Option<f64>,
-    p999_ms: Option<f64>,
-    max_ms: Option<f64>,
-    /// HdrHistogram's compressed V2 format, in base64.
-    encoded: String,
-}
+/// Counts by value, rounded up by at most 0.8%. Times are in microseconds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Histogram(BTreeMap<u64, u64>);
 
 impl Histogram {
-    pub fn record(&mut self, duration: Duration) {
-        self.0.record(duration.as_micros() as u64).expect("the histogram resizes itself");
+    pub fn record_value(&mut self, value: u64, count: u64) {
+        let step = 1 << (u64::BITS - value.leading_zeros()).saturating_sub(SIGNIFICANT_BITS);
+        *self.0.entry(value.next_multiple_of(step)).or_default() += count;
+    }
+
+    pub fn record(&mut self, time: Duration) {
+        self.record_value(time.as_micros() as u64, 1);
     }
 
     pub fn merge(&mut self, other: &Self) {
-        self.0.add(&other.0).expect("the histogram resizes itself");
+        add_counts(&mut self.0, &other.0);
     }
 
     pub fn count(&self) -> u64 {
-        self.0.len()
+        self.0.values().sum()
     }
 
-    /// Returns `None` if the histogram is empty.
+    /// Returns the value divided by 1,000, or `None` if the histogram is empty.
     pub fn get_percentile_ms(&self, percentile: f64) -> Option<f64> {
-        (!self.0.is_empty()).then(|| self.0.value_at_percentile(percentile) as f64 / 1e3)
+        let (rank, mut cumulative_count) = (self.count() as f64 * percentile / 100.0, 0);
+        let entry = self.0.iter().find(|&(_, count)| {
+            cumulative_count += count;
+            cumulative_count as f64 >= rank
+        });
+        entry.map(|(&value, _)| value as f64 / 1e3)
+    }
+
+    /// `suffix` ends the name of each percentile.
+    pub fn summarize(&self, suffix: &str) -> Value {
+        let percentiles = [("p50", 50.0), ("p90", 90.0), ("p99", 99.0), ("p999", 99.9), ("max", 100.0)];
+        let entries = percentiles.map(|(name, rank)| (format!("{name}{suffix}"), json!(self.get_percentile_ms(rank))));
+        entries.into_iter().chain([("count".into(), json!(self.count()))]).collect()
     }
 }
 
-impl Default for Histogram {
-    fn default() -> Self {
-        Self(hdrhistogram::Histogram::new(3).expect("3 significant digits are supported"))
-    }
-}
-
-impl Serialize for Histogram {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut bytes = Vec::new();
-        V2DeflateSerializer::new().serialize(&self.0, &mut bytes).map_err(ser::Error::custom)?;
-        let [p50_ms, p90_ms, p99_ms, p999_ms, max_ms] =
-            [50.0, 90.0, 99.0, 99.9, 100.0].map(|percentile| self.get_percentile_ms(percentile));
-        let encoded = BASE64_STANDARD.encode(bytes);
-        SerializedHistogram { count: self.count(), p50_ms, p90_ms, p99_ms, p999_ms, max_ms, encoded }
-            .serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Histogram {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let encoded = SerializedHistogram::deserialize(deserializer)?.encoded;
-        let bytes = BASE64_STANDARD.decode(encoded).map_err(de::Error::custom)?;
-        let mut histogram =
-            serialization::Deserializer::new().deserialize(&mut &bytes[..]).map_err(de::Error::custom)?;
-        histogram.auto(true);
-        Ok(Self(histogram))
-    }
+pub(crate) fn add_counts<K: Ord + Clone>(counts: &mut BTreeMap<K, u64>, other: &BTreeMap<K, u64>) {
+    other.iter().for_each(|(key, count)| *counts.entry(key.clone()).or_default() += count);
 }

@@ -1,4 +1,4 @@
-//! Load generator, test service, history checker and benchmark for any system that writes a `network.json`.
+//! Load generator, test service, history checker and scenario runner for any system that writes a `network.json`.
 //!
 //! `docs/load-generator.md` describes the command line, the wire protocol and the output. The crate requires Linux.
 //!
@@ -16,16 +16,17 @@
 //! # }
 //! ```
 
-pub mod bench;
 pub mod check;
 pub mod deploy;
 pub mod dial;
 pub mod fleet;
 pub mod history;
+pub mod measurements;
 pub mod network;
 pub mod report;
 pub mod results;
 pub mod sampler;
+pub mod scenario;
 
 mod channel;
 mod error;
@@ -35,7 +36,6 @@ mod histogram;
 mod payload;
 mod protocol;
 mod service;
-mod timer;
 mod usage;
 mod workload;
 
@@ -45,5 +45,5 @@ pub use generator::{run_workload, run_workload_until};
 pub use history::History;
 pub use network::{Access, Network, Target};
 pub use report::Report;
-pub use service::Service;
+pub use service::{Service, ServiceOptions};
 pub use workload::{ClientList, Direction, Workload};

@@ -10,36 +10,39 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use weir_load::bench::{BenchOptions, BuildOptions, measure_builds, run_bench};
+use tokio::task::spawn_blocking;
+use weir_endpoint::ClientConfig;
 use weir_load::check::{NodeLog, ViolationKind, check_history};
 use weir_load::deploy::write_deployment;
-use weir_load::fleet::{FleetOptions, run_fleet};
+use weir_load::dial::Dialer;
+use weir_load::fleet::run_fleet;
 use weir_load::history::read_history;
+use weir_load::measurements::Measurements;
 use weir_load::results::{CollectOptions, ReportOptions, collect_results, report_results};
 use weir_load::sampler::{SampleOptions, run_sampler};
-use weir_load::{Access, History, Network, Report, Service, Target, Workload, get_default_thread_count, run_workload};
+use weir_load::scenario::{PartOptions, ScenarioOptions, run_part, run_scenarios};
+use weir_load::{Access, ClientList, History, Network, Service, ServiceOptions, Target, Workload, run_workload};
 
-/// Load generator, test service, history checker and benchmark for Weir.
+/// Load generator, test service, history checker and scenario runner for Weir.
 ///
-/// Results go to stdout as JSON. The exit status is 1 after stream errors or violations, and 2 if the tool failed.
+/// Results go to stdout as JSON. The exit status is 1 after stream errors, violations or missed limits, and 2 if the tool failed.
 #[derive(Parser)]
 #[command(version)]
 enum Command {
+    /// Run scenario files on several systems in turn, and compare them
+    Scenario(ScenarioOptions),
     /// Run the test service until SIGTERM or SIGINT
-    Serve(ServeOptions),
+    Serve {
+        #[command(flatten)]
+        options: ServiceOptions,
+        /// File for one JSON line per stream
+        #[arg(long)]
+        history: Option<PathBuf>,
+    },
     /// Send traffic through a network to the test service
     Run(Box<RunOptions>),
-    /// Combine the reports of generators that ran at the same time
-    Merge {
-        #[arg(required = true)]
-        reports: Vec<PathBuf>,
-    },
     /// Compare the histories of both ends, and optionally the node logs
     Check(CheckOptions),
-    /// Launch several systems in turn and compare them on the same cases
-    Bench(BenchOptions),
-    /// Build circuits that carry no stream, and report the CPU time of each node
-    Builds(BuildOptions),
     /// Write the state, configuration and script for a network on several hosts
     Deploy {
         /// TOML list of hosts
@@ -48,6 +51,8 @@ enum Command {
     },
     /// Run one process of a deployment's clients, and their traffic
     Fleet(Box<FleetArguments>),
+    /// Run one host's part of a scenario; `weir-host` calls it
+    Part(PartOptions),
     /// Record the metrics and resource use of one host's nodes until SIGTERM or SIGINT
     Sample(SampleOptions),
     /// Pack one host's reports, histories, break events and sample summary into a small file
@@ -57,9 +62,7 @@ enum Command {
 }
 
 #[derive(Args)]
-struct FleetArguments {
-    /// A `clients-N` directory of the deployment
-    bundle_directory: PathBuf,
+struct LoadArguments {
     /// File for one JSON line per stream and per break event
     #[arg(long)]
     history: Option<PathBuf>,
@@ -67,23 +70,34 @@ struct FleetArguments {
     #[arg(long)]
     output: Option<PathBuf>,
     #[command(flatten, next_help_heading = "Workload")]
-    options: FleetOptions,
+    workload: Workload,
 }
 
 #[derive(Args)]
-struct ServeOptions {
-    /// Address to listen on; the bound address is printed
-    #[arg(long, default_value = "127.0.0.1:0")]
-    listen: SocketAddr,
-    /// Threads for bulk streams
-    #[arg(long, default_value_t = get_default_thread_count())]
-    threads: usize,
-    /// SO_SNDBUF and SO_RCVBUF of each connection, in bytes [default: tuned by the kernel]
-    #[arg(long, env = "WEIR_SERVICE_BUFFER_SIZE")]
-    buffer_size: Option<u32>,
-    /// File for one JSON line per stream
+#[command(mut_args = set_fleet_default)]
+struct FleetArguments {
+    /// A `clients-N` directory of the deployment
+    bundle_directory: PathBuf,
+    /// Build no standby circuits
     #[arg(long)]
-    history: Option<PathBuf>,
+    no_standby: bool,
+    #[command(flatten)]
+    load: LoadArguments,
+}
+
+fn set_fleet_default(argument: clap::Arg) -> clap::Arg {
+    let value = match argument.get_id().as_str() {
+        "ramp" | "timeout" => "30s",
+        "unloaded" => "10s",
+        "loaded" => "60s",
+        "ramp_down" => "5s",
+        "threads" => "2",
+        "circuits" => "1",
+        "probe_interval" => "200ms",
+        "rotate_clients" | "reopen" => "true",
+        _ => return argument,
+    };
+    argument.default_value(value)
 }
 
 #[derive(Args)]
@@ -94,17 +108,20 @@ struct RunOptions {
     /// Connect straight to the test service at this address instead
     #[arg(long, conflicts_with_all = ["network", "access", "services"])]
     direct: Option<SocketAddr>,
+    /// TCP congestion control of direct connections [default: the system's]
+    #[arg(long, requires = "direct")]
+    congestion_control: Option<String>,
+    /// Indices of the network's clients to use, such as 0,2-4 [default: all]
+    #[arg(long, requires = "network")]
+    clients: Option<ClientList>,
     /// Client interface
     #[arg(long, value_enum, default_value_t)]
     access: Access,
     /// Services to use, busiest first [default: all, by name]
     #[arg(long = "service", value_name = "NAME", value_delimiter = ',')]
     services: Vec<String>,
-    /// File for one JSON line per stream
-    #[arg(long)]
-    history: Option<PathBuf>,
-    #[command(flatten, next_help_heading = "Workload")]
-    workload: Workload,
+    #[command(flatten)]
+    load: LoadArguments,
 }
 
 #[derive(Args)]
@@ -142,45 +159,39 @@ async fn run_command(command: Command) -> Result<bool> {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).context("cannot raise RLIMIT_NOFILE")?;
     match command {
-        Command::Serve(options) => {
+        // They block, and run their own runtimes.
+        Command::Scenario(options) => spawn_blocking(move || run_scenarios(&options)).await?,
+        Command::Part(options) => spawn_blocking(move || run_part(&options)).await?.map(|()| true),
+        Command::Serve { options, history } => {
             let termination = register_termination_signals()?;
-            let history = create_history(options.history.as_deref())?;
-            let service =
-                Service::start_with_buffer_size(options.listen, options.threads, history, options.buffer_size)?;
+            let service = Service::start_with_options(&options, create_history(history.as_deref())?)?;
             writeln!(std::io::stdout(), "{}", service.local_address())?;
             termination.await;
             service.stop()?;
             Ok(true)
         }
-        Command::Run(options) => run_until_signal(generate_load(*options)).await,
-        Command::Merge { reports } => {
-            let mut merged = Report::load(&reports[0])?;
-            for path in &reports[1..] {
-                merged.merge(Report::load(path)?).with_context(|| format!("cannot merge {}", path.display()))?;
+        Command::Run(options) => {
+            let termination = register_termination_signals()?;
+            // Dropping the load on a signal completes the history.
+            tokio::select! {
+                result = generate_load(*options) => result,
+                () = termination => bail!("interrupted by a signal"),
             }
-            print_json(&merged)?;
-            Ok(merged.count_errors() == 0)
         }
         Command::Check(options) => check_files(options),
-        Command::Bench(options) => run_until_signal(compare_systems(options)).await,
-        Command::Builds(options) => print_json(&measure_builds(&options).await?).map(|()| true),
         Command::Deploy { specification, output_directory } => {
             let context = || format!("cannot deploy {}", specification.display());
             let text = std::fs::read_to_string(&specification).with_context(context)?;
             write_deployment(&text, &output_directory).await.with_context(context).map(|()| true)
         }
         Command::Fleet(arguments) => {
-            let report = run_fleet(
-                &arguments.bundle_directory,
-                &arguments.options,
-                create_history(arguments.history.as_deref())?,
-            )?;
-            if let Some(path) = &arguments.output {
-                std::fs::write(path, serde_json::to_vec(&report)?)
-                    .with_context(|| format!("cannot write {}", path.display()))?;
-            }
-            print_json(&report.summarize(report.loaded.clone()))?;
-            Ok(report.merge_seconds(0..usize::MAX).errors.is_empty())
+            let FleetArguments { bundle_directory, no_standby, load } = *arguments;
+            let config = ClientConfig { standby_circuits: !no_standby, ..ClientConfig::default() };
+            let total =
+                run_fleet(&bundle_directory, &load.workload, &config, &create_history(load.history.as_deref())?)?;
+            save_measurements(load.output.as_deref(), &total)?;
+            print_json(&total.summarize(total.loaded.clone()))?;
+            Ok(total.merge_seconds(0..usize::MAX).errors.is_empty())
         }
         Command::Sample(options) => {
             let termination = register_termination_signals()?;
@@ -198,24 +209,38 @@ async fn run_command(command: Command) -> Result<bool> {
 }
 
 async fn generate_load(options: RunOptions) -> Result<bool> {
-    let workload = &options.workload;
+    let workload = &options.load.workload;
     let mut target = match (options.direct, &options.network) {
         (Some(address), _) => {
             let listed_indices =
                 [&workload.probe_clients, &workload.bulk_clients].into_iter().flatten().flat_map(|list| &list.0);
-            Target::direct(address, listed_indices.max().map_or(1, |index| index + 1))
+            let clients =
+                vec![Dialer::Direct(options.congestion_control); listed_indices.max().map_or(1, |index| index + 1)];
+            Target { clients, ..Target::direct(address, 0) }
         }
         (None, path) => {
-            Network::load(path.as_ref().context("--network is required")?)?.create_target(options.access)?
+            let mut target =
+                Network::load(path.as_ref().context("--network is required")?)?.create_target(options.access)?;
+            if let Some(ClientList(indices)) = options.clients {
+                let clients: Option<_> = indices.iter().map(|&index| target.clients.get(index).cloned()).collect();
+                target.clients = clients.context("--clients has an index that the network lacks")?;
+            }
+            target
         }
     };
     if !options.services.is_empty() {
         target.select_services(&options.services)?;
     }
-    let report = run_workload(&target, workload, create_history(options.history.as_deref())?).await?;
+    let report = run_workload(&target, workload, create_history(options.load.history.as_deref())?).await?;
+    save_measurements(options.load.output.as_deref(), &report)?;
     ensure!(!report.classes.is_empty(), "the workload has no streams; add an option such as --probes or --bulk");
-    print_json(&report)?;
+    print_json(&report.to_json())?;
     Ok(report.count_errors() == 0)
+}
+
+fn save_measurements(path: Option<&Path>, measurements: &Measurements) -> Result<()> {
+    let Some(path) = path else { return Ok(()) };
+    std::fs::write(path, serde_json::to_vec(measurements)?).with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn check_files(mut options: CheckOptions) -> Result<bool> {
@@ -245,26 +270,6 @@ fn check_files(mut options: CheckOptions) -> Result<bool> {
     report.violations.retain(|violation| !options.ignore.contains(&violation.kind));
     print_json(&report)?;
     Ok(report.violations.is_empty())
-}
-
-async fn compare_systems(options: BenchOptions) -> Result<bool> {
-    let report = run_bench(&options, |run| {
-        let (repeat, error_count) = (run.repeat + 1, run.report.count_errors());
-        eprintln!("repeat {repeat}/{}: {} {}: {error_count} errors", options.repeats, run.system, run.case);
-    })
-    .await?;
-    print_json(&report)?;
-    eprint!("\n{}", report.format_table());
-    Ok(report.runs.iter().all(|run| run.report.count_errors() == 0))
-}
-
-/// Drops `task` on a signal, which completes the history and stops any launcher.
-async fn run_until_signal(task: impl Future<Output = Result<bool>>) -> Result<bool> {
-    let termination = register_termination_signals()?;
-    tokio::select! {
-        result = task => result,
-        () = termination => bail!("interrupted by a signal"),
-    }
 }
 
 /// Installs the handlers at once, and returns a future that completes on SIGTERM or SIGINT.

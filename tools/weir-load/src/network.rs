@@ -3,14 +3,11 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use serde::Deserialize;
 
 use crate::Error;
-use crate::dial::library::LibraryDialer;
-use crate::dial::stdio::StdioDialer;
-use crate::dial::{Dialer, ServiceAddress, TcpDialer};
+use crate::dial::{Dialer, ServiceAddress};
 
 /// The fields of `network.json` that this crate uses.
 #[derive(Clone, Debug, Deserialize)]
@@ -36,12 +33,15 @@ pub struct HostPort {
     pub port: u16,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub struct Node {
     pub name: String,
     pub role: String,
     /// `None` for a node on another host.
     pub pid: Option<u32>,
+    pub listen: Option<SocketAddr>,
+    pub metrics: Option<SocketAddr>,
+    pub config: Option<PathBuf>,
     pub log: Option<PathBuf>,
     #[serde(default)]
     pub command: Vec<PathBuf>,
@@ -65,10 +65,10 @@ pub enum Access {
     Library,
 }
 
-/// The system under test. Fill `clients` with other [`Dialer`] types to drive in-process clients.
+/// The system under test.
 #[derive(Clone)]
 pub struct Target {
-    pub clients: Vec<Arc<dyn Dialer>>,
+    pub clients: Vec<Dialer>,
     /// Every service must lead to a test service.
     pub services: Vec<ServiceAddress>,
     /// The processes whose CPU time and memory are reported.
@@ -84,41 +84,45 @@ impl Network {
         let clients =
             (0..self.clients.len()).map(|index| self.create_dialer(index, access)).collect::<Result<_, _>>()?;
         let services = (self.services.clone().into_iter())
-            .map(|(name, HostPort { host, port })| ServiceAddress { name, host, port })
+            .map(|(name, HostPort { host, port })| ServiceAddress { name, host, port, site_index: 0 })
             .collect();
         Ok(Target { clients, services, nodes: self.nodes.clone() })
     }
 
-    fn create_dialer(&self, client_index: usize, access: Access) -> Result<Arc<dyn Dialer>, Error> {
+    fn create_dialer(&self, client_index: usize, access: Access) -> Result<Dialer, Error> {
         let client = &self.clients[client_index];
         let missing = |key| Error::InvalidArgument(format!("client {client_index} of network.json has no {key} entry"));
         let get_config_path = || client.config.clone().ok_or_else(|| missing("config"));
-        let socks = client.socks.map(TcpDialer::Socks);
-        let forward = (!client.forwards.is_empty()).then(|| TcpDialer::Forward(client.forwards.clone()));
+        let socks = client.socks.map(Dialer::Socks);
+        let forward = (!client.forwards.is_empty()).then(|| Dialer::Forward(client.forwards.clone()));
         let (dialer, key) = match access {
             Access::Auto => (socks.or(forward), "socks or forwards"),
             Access::Socks => (socks, "socks"),
             Access::Forward => (forward, "forwards"),
-            Access::Http => (client.http.map(TcpDialer::HttpConnect), "http"),
-            Access::HttpRequest => (client.http.map(TcpDialer::HttpRequest), "http"),
-            Access::Library => return Ok(Arc::new(LibraryDialer::start(&get_config_path()?, Default::default())?)),
+            Access::Http => (client.http.map(Dialer::HttpConnect), "http"),
+            Access::HttpRequest => (client.http.map(Dialer::HttpRequest), "http"),
+            Access::Library => {
+                let describe_error = |error| format!("cannot start client {client_index} of network.json: {error:#}");
+                return Dialer::from_config_file(&get_config_path()?)
+                    .map_err(|it| Error::InvalidArgument(describe_error(it)));
+            }
             Access::Stdio => {
                 let node = self.nodes.iter().filter(|node| node.role == "client").nth(client_index);
                 let executable =
                     node.and_then(|node| node.command.first().cloned()).ok_or_else(|| missing("command"))?;
-                return Ok(Arc::new(StdioDialer { executable, config_path: get_config_path()? }));
+                return Ok(Dialer::Stdio { executable, config_path: get_config_path()? });
             }
         };
-        Ok(Arc::new(dialer.ok_or_else(|| missing(key))?))
+        dialer.ok_or_else(|| missing(key))
     }
 }
 
 impl Target {
     /// Returns the reference target: `client_count` clients that connect straight to the service at `address`.
     pub fn direct(address: SocketAddr, client_count: usize) -> Self {
-        let service = ServiceAddress { name: "direct".into(), host: address.ip().to_string(), port: address.port() };
-        let dialer: Arc<dyn Dialer> = Arc::new(TcpDialer::Direct);
-        Self { clients: vec![dialer; client_count], services: vec![service], nodes: Vec::new() }
+        let (host, port) = (address.ip().to_string(), address.port());
+        let services = vec![ServiceAddress { name: "direct".into(), host, port, site_index: 0 }];
+        Self { clients: vec![Dialer::Direct(None); client_count], services, nodes: Vec::new() }
     }
 
     /// Keeps only the services in `names`, in that order, which is their rank in the Zipf distribution.

@@ -5,6 +5,7 @@
 //! needs no framing, and its checksum covers that offset, so a gap before a record is detected too.
 
 use std::io::IoSlice;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::history::Side;
@@ -13,6 +14,7 @@ use crate::payload::{Payload, hash_pair};
 pub(crate) const HEADER_SIZE: usize = 80;
 pub(crate) const UNLIMITED: u64 = u64::MAX;
 const MAGIC: u64 = u64::from_be_bytes(*b"WEIRLD01");
+const HOP_PREFIX: &str = "WEIRHOP ";
 const RECORD_SIZE: usize = 16;
 /// The value of the end record. Any other value is a progress record: the upload payload verified so far.
 const END_VALUE: u64 = u64::MAX;
@@ -66,6 +68,15 @@ impl Header {
         };
         (header.encode() == bytes).then_some(header)
     }
+}
+
+/// Takes the place of a header, and tells a forwarder to pass the rest of the stream to `address`.
+pub(crate) fn encode_hop(address: &SocketAddr) -> Vec<u8> {
+    format!("{:HEADER_SIZE$}", format!("{HOP_PREFIX}{address}")).into()
+}
+
+pub(crate) fn decode_hop(bytes: &[u8; HEADER_SIZE]) -> Option<SocketAddr> {
+    str::from_utf8(bytes).ok()?.strip_prefix(HOP_PREFIX)?.trim_end().parse().ok()
 }
 
 /// A position in one direction of a stream. Offsets count the header and the records.

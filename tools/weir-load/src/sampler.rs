@@ -1,20 +1,21 @@
-//! Records each local node's metrics and resource use as JSON lines, and summarizes them.
+//! Records each local node's metrics and resource use as JSON lines.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Write};
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::deploy::read_node_table;
+use crate::generator::get_unix_time;
 use crate::usage::read_usage;
 
 /// A paused node accepts a connection and never answers.
@@ -38,12 +39,17 @@ pub struct SampleOptions {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Sample {
+pub(crate) struct Sample {
     /// Seconds since the Unix epoch.
-    time: f64,
-    node: String,
-    role: String,
-    values: Values,
+    pub time: f64,
+    pub node: String,
+    pub role: String,
+    pub values: Values,
+}
+
+/// Samples are taken at multiples of `interval` in Unix time, so that they bound the windows of a report.
+pub(crate) fn get_time_to_next_sample(interval: Duration) -> Duration {
+    interval - Duration::from_nanos((get_unix_time().as_nanos() % interval.as_nanos()) as u64)
 }
 
 /// Returns only on an error.
@@ -51,11 +57,9 @@ pub async fn run_sampler(options: &SampleOptions) -> Result<()> {
     let nodes = read_node_table(&options.nodes)?;
     let output = File::options().create(true).append(true).open(&options.output);
     let mut output = output.with_context(|| format!("cannot open {}", options.output.display()))?;
-    let mut timer = interval(options.interval.max(Duration::from_millis(10)));
-    timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
-        timer.tick().await;
-        let time = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as f64 / 1e3;
+        sleep(get_time_to_next_sample(options.interval.max(Duration::from_millis(10)))).await;
+        let time = get_unix_time().as_millis() as f64 / 1e3;
         let mut samples = JoinSet::new();
         samples.spawn(
             async move { Sample { time, node: "host".into(), role: "host".into(), values: read_host_values() } },
@@ -64,13 +68,11 @@ pub async fn run_sampler(options: &SampleOptions) -> Result<()> {
             let Some(values) = read_process_values(&options.pid_directory.join(format!("{}.pid", node.name))) else {
                 continue;
             };
-            let (mut sample, address) =
-                (Sample { time, node: node.name.clone(), role: node.role.clone(), values }, node.metrics_address);
+            let mut sample = Sample { time, node: node.name.clone(), role: node.role.clone(), values };
+            let address = node.address.filter(|_| !matches!(node.role.as_str(), "service" | "forwarder"));
             samples.spawn(async move {
-                if let Some(address) = address
-                    && let Ok(Ok(text)) = timeout(METRICS_TIMEOUT, fetch_metrics(address)).await
-                {
-                    sample.values.extend(parse_metrics(&text, &sample.role));
+                if let Some(address) = address {
+                    sample.values.extend(fetch_metrics(address, &sample.role).await);
                 }
                 sample
             });
@@ -118,15 +120,20 @@ fn read_host_values() -> Values {
     values
 }
 
-async fn fetch_metrics(address: SocketAddr) -> std::io::Result<String> {
-    let (mut socket, mut response) = (TcpStream::connect(address).await?, String::new());
-    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
-    socket.read_to_string(&mut response).await?;
-    Ok(response)
+/// Returns no values if the node does not answer.
+pub(crate) async fn fetch_metrics(address: SocketAddr, role: &str) -> Values {
+    let mut response = String::new();
+    let request = async {
+        let mut socket = TcpStream::connect(address).await?;
+        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
+        socket.read_to_string(&mut response).await
+    };
+    _ = timeout(METRICS_TIMEOUT, request).await;
+    parse_metrics(&response, role)
 }
 
 /// Shortens `weir_ROLE_links{peer="client"}` to `links.client`.
-fn parse_metrics(text: &str, role: &str) -> Values {
+pub(crate) fn parse_metrics(text: &str, role: &str) -> Values {
     let prefix = format!("weir_{role}_");
     let parse_line = |line: &str| {
         let (series, value) = line.strip_prefix(&prefix)?.rsplit_once(' ')?;
@@ -134,74 +141,4 @@ fn parse_metrics(text: &str, role: &str) -> Values {
         Some((series.split('{').take(1).chain(labels).collect::<Vec<_>>().join("."), value.parse().ok()?))
     };
     text.lines().filter_map(parse_line).collect()
-}
-
-/// One node over a run.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct NodeSummary {
-    pub role: String,
-    /// For each value: the last sample before the run, the peak, and the last sample, which is 0 if the node has exited.
-    pub values: BTreeMap<String, [f64; 3]>,
-    /// Samples in which `buffer_bytes` or `reserved_bytes` exceeded `buffer_limit_bytes`.
-    pub over_limit_count: u64,
-}
-
-/// Summarizes the run that started at the Unix time `since`.
-pub(crate) fn summarize_samples(path: &Path, since: f64) -> Result<BTreeMap<String, NodeSummary>> {
-    let (mut summaries, mut cpu_readings) = (BTreeMap::<_, NodeSummary>::new(), BTreeMap::new());
-    for line in BufReader::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?).lines() {
-        // A power loss can cut a line short.
-        let Ok(Sample { time, node, role, mut values }) = serde_json::from_str(&line?) else { continue };
-        if let Some(&seconds) = values.get("cpu_seconds")
-            && let Some((previous_time, previous_seconds)) = cpu_readings.insert(node.clone(), (time, seconds))
-        {
-            values.insert(
-                "cpu_percent".into(),
-                (100.0 * (seconds - previous_seconds) / (time - previous_time)).max(0.0).round(),
-            );
-        }
-        let summary = summaries.entry(node).or_default();
-        summary.role = role;
-        let is_over_limit =
-            |name| values.get(name).zip(values.get("buffer_limit_bytes")).is_some_and(|(used, limit)| used > limit);
-        summary.over_limit_count += u64::from(is_over_limit("buffer_bytes") || is_over_limit("reserved_bytes"));
-        for (name, value) in values {
-            let entry = summary.values.entry(name).or_default();
-            *entry = if time <= since { [value; 3] } else { [entry[0], entry[1].max(value), value] };
-        }
-    }
-    let end_time = cpu_readings.get("host").map_or(0.0, |reading| reading.0);
-    for (node, _) in cpu_readings.iter().filter(|(_, reading)| reading.0 < end_time) {
-        summaries.entry(node.clone()).or_default().values.values_mut().for_each(|entry| entry[2] = 0.0);
-    }
-    Ok(summaries)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn summary_has_idle_peak_and_final_values_and_counts_excess() {
-        let mut file = tempfile::NamedTempFile::new().unwrap();
-        for (time, buffer_bytes) in [(1, 50), (2, 3), (3, 101), (4, 5)] {
-            let text = format!(
-                "# HELP x\nweir_relay_buffer_bytes {buffer_bytes}\nweir_relay_buffer_limit_bytes 100\n\
-                 weir_relay_links{{peer=\"client\"}} {time}\n"
-            );
-            let sample = Sample {
-                time: time.into(),
-                node: "a".into(),
-                role: "relay".into(),
-                values: parse_metrics(&text, "relay"),
-            };
-            writeln!(file, "{}\n{{\"time\":", serde_json::to_string(&sample).unwrap()).unwrap();
-        }
-        let summary = &summarize_samples(file.path(), 2.0).unwrap()["a"];
-        assert_eq!(
-            (summary.values["buffer_bytes"], summary.values["links.client"]),
-            ([3.0, 101.0, 5.0], [2.0, 4.0, 4.0])
-        );
-        assert_eq!(summary.over_limit_count, 1);
-    }
 }

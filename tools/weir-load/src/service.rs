@@ -1,8 +1,9 @@
 //! The test service, which does on each connection what the header asks.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::AsyncReadExt;
@@ -15,7 +16,7 @@ use crate::dial::Transport;
 use crate::dial::chunked::{ChunkedStream, REQUEST_START, RESPONSE_HEAD};
 use crate::executor::Executor;
 use crate::history::{Ending, Recorder, Side};
-use crate::protocol::{HEADER_SIZE, Header};
+use crate::protocol::{HEADER_SIZE, Header, decode_hop};
 use crate::{Error, History};
 
 /// The minimum time between progress records, which bounds the reverse traffic that an upload causes.
@@ -23,6 +24,25 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_FRAME_INTERVAL: Duration = Duration::from_millis(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_INTERACTIVE_SIZE: u64 = 1024;
+
+#[derive(clap::Args)]
+pub struct ServiceOptions {
+    /// Address to listen on; the bound address is printed
+    #[arg(long, default_value = "127.0.0.1:0")]
+    listen: SocketAddr,
+    /// Threads for bulk streams. As many accept connections and echo
+    #[arg(long, default_value_t = crate::get_default_thread_count())]
+    threads: usize,
+    /// SO_SNDBUF and SO_RCVBUF of each connection, in bytes [default: tuned by the kernel]
+    #[arg(long, env = "WEIR_SERVICE_BUFFER_SIZE")]
+    buffer_size: Option<u32>,
+    /// TCP congestion control [default: the system's]
+    #[arg(long)]
+    congestion_control: Option<String>,
+    /// Also forward control probes to the same port of these hosts, and to no other address
+    #[arg(long, value_name = "HOST", value_delimiter = ',')]
+    forward_to: Vec<String>,
+}
 
 /// A running test service on its own threads. Dropping it resets the open streams and records them.
 pub struct Service {
@@ -34,16 +54,20 @@ pub struct Service {
 impl Service {
     /// Listens on `address`, with `thread_count` threads for bulk streams and as many for accepts and small exchanges.
     pub fn start(address: SocketAddr, thread_count: usize, history: History) -> Result<Self, Error> {
-        Self::start_with_buffer_size(address, thread_count, history, None)
+        let (buffer_size, congestion_control, forward_to) = Default::default();
+        let options =
+            ServiceOptions { listen: address, threads: thread_count, buffer_size, congestion_control, forward_to };
+        Self::start_with_options(&options, history)
     }
 
-    /// A `buffer_size` fixes each socket's kernel buffers, which the kernel otherwise grows to megabytes.
-    pub fn start_with_buffer_size(
-        address: SocketAddr,
-        thread_count: usize,
-        history: History,
-        buffer_size: Option<u32>,
-    ) -> Result<Self, Error> {
+    pub fn start_with_options(options: &ServiceOptions, history: History) -> Result<Self, Error> {
+        let (address, thread_count) = (options.listen, options.threads);
+        let mut peers = Vec::new();
+        for host in &options.forward_to {
+            let addresses = (host.as_str(), address.port()).to_socket_addrs();
+            peers.extend(addresses.map_err(Error::from_io(format!("resolve {host}")))?);
+        }
+        let peers = Arc::from(peers);
         let bulk = Executor::start("service-bulk", thread_count)?;
         let (mut local_address, mut executors) = (address, Vec::new());
         // Each thread has its own runtime and listener, so that an echo never waits for a hand-over between threads.
@@ -52,10 +76,15 @@ impl Service {
             let listener;
             (listener, local_address) = {
                 let _context = executor.handle.enter();
-                let result = bind_listener(local_address, buffer_size, index == 0);
+                let result = bind_listener(local_address, options, index == 0);
                 result.map_err(Error::from_io(format!("listen on {address}")))?
             };
-            executor.handle.spawn(accept_connections(listener, bulk.handle.clone(), history.clone()));
+            executor.handle.spawn(accept_connections(
+                listener,
+                bulk.handle.clone(),
+                history.clone(),
+                Arc::clone(&peers),
+            ));
             executors.push(executor);
         }
         executors.push(bulk);
@@ -76,14 +105,17 @@ impl Service {
 
 fn bind_listener(
     address: SocketAddr,
-    buffer_size: Option<u32>,
+    options: &ServiceOptions,
     is_first: bool,
 ) -> io::Result<(TcpListener, SocketAddr)> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     // Accepted sockets inherit these options.
     socket.set_nodelay(true)?;
-    if let Some(size) = buffer_size {
+    if let Some(algorithm) = &options.congestion_control {
+        socket2::SockRef::from(&socket).set_tcp_congestion(algorithm.as_bytes())?;
+    }
+    if let Some(size) = options.buffer_size {
         socket.set_send_buffer_size(size)?;
         socket.set_recv_buffer_size(size)?;
     }
@@ -95,13 +127,13 @@ fn bind_listener(
     Ok((socket.listen(u16::MAX.into())?, local_address))
 }
 
-async fn accept_connections(listener: TcpListener, bulk_runtime: Handle, history: History) {
+async fn accept_connections(listener: TcpListener, bulk_runtime: Handle, history: History, peers: Arc<[SocketAddr]>) {
     loop {
         match listener.accept().await {
             Ok((stream, peer_address)) => {
                 let addresses = stream.local_addr().ok().map(|local_address| (local_address, peer_address));
                 let recorder = Recorder::new(history.clone(), Side::Service, addresses);
-                tokio::spawn(dispatch_connection(stream, recorder, bulk_runtime.clone()));
+                tokio::spawn(dispatch_connection(stream, recorder, bulk_runtime.clone(), peers.clone()));
             }
             // The usual cause is descriptor exhaustion, which lasts until a stream closes.
             Err(_) => sleep(ACCEPT_RETRY_DELAY).await,
@@ -109,8 +141,18 @@ async fn accept_connections(listener: TcpListener, bulk_runtime: Handle, history
     }
 }
 
-async fn dispatch_connection(mut stream: TcpStream, mut recorder: Recorder, bulk_runtime: Handle) -> io::Result<()> {
+async fn dispatch_connection(
+    mut stream: TcpStream,
+    mut recorder: Recorder,
+    bulk_runtime: Handle,
+    peers: Arc<[SocketAddr]>,
+) -> io::Result<()> {
     let mut bytes = read_header(&mut stream, &mut recorder).await;
+    if let Some(address) = bytes.as_ref().and_then(decode_hop).filter(|address| peers.contains(address)) {
+        let mut next = TcpStream::connect(address).await?;
+        next.set_nodelay(true)?;
+        return tokio::io::copy_bidirectional(&mut stream, &mut next).await.map(drop);
+    }
     if let Some(bytes) = bytes.take_if(|bytes| bytes.starts_with(REQUEST_START)) {
         let mut stream = ChunkedStream::new(move_stream(stream, &bulk_runtime)?, RESPONSE_HEAD, bytes.into());
         bulk_runtime.spawn(async move {

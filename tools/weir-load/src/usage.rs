@@ -1,12 +1,15 @@
 //! CPU time and memory of local processes, from `/proc`.
 
 use std::fs;
+use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use nix::time::{clock_getcpuclockid, clock_gettime};
+use nix::unistd::Pid;
+use serde::Serialize;
 
 use crate::network::Node;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct NodeUsage {
     pub name: String,
     pub role: String,
@@ -40,38 +43,19 @@ impl UsageMeter {
 }
 
 pub(crate) fn read_usage(name: &str, role: &str, pid: u32) -> NodeUsage {
-    let read_file = |file_name| fs::read_to_string(format!("/proc/{pid}/{file_name}")).unwrap_or_default();
-    let status = read_file("status");
-    let tick_rate = rustix::param::clock_ticks_per_second() as f64;
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let cpu_time = clock_getcpuclockid(Pid::from_raw(pid as i32)).and_then(clock_gettime);
     NodeUsage {
         name: name.into(),
         role: role.into(),
         pid,
-        cpu_seconds: parse_cpu_ticks(&read_file("stat")).map(|ticks| ticks as f64 / tick_rate),
+        cpu_seconds: cpu_time.ok().map(|time| Duration::from(time).as_secs_f64()),
         rss_bytes: parse_status_bytes(&status, "VmRSS:"),
         peak_rss_bytes: parse_status_bytes(&status, "VmHWM:"),
     }
 }
 
-fn parse_cpu_ticks(stat: &str) -> Option<u64> {
-    // The command name can contain spaces and parentheses. The 12th and 13th fields after it are utime and stime.
-    let mut fields = stat.rsplit_once(')')?.1.split_whitespace().skip(11).map(|field| field.parse::<u64>().ok());
-    Some(fields.next()?? + fields.next()??)
-}
-
 fn parse_status_bytes(status: &str, key: &str) -> Option<u64> {
     let value = status.lines().find_map(|line| line.strip_prefix(key))?;
     Some(value.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn proc_files_are_parsed() {
-        assert_eq!(parse_cpu_ticks("9 (a) b) S 1 9 9 0 -1 4194304 100 0 0 0 25 17 3 4 20 0"), Some(42));
-        assert_eq!(parse_status_bytes("VmHWM:\t  12 kB\nVmRSS:\t  8 kB\n", "VmRSS:"), Some(8192));
-        assert_eq!((parse_cpu_ticks(""), parse_status_bytes("", "VmRSS:")), (None, None));
-    }
 }

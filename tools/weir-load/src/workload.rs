@@ -9,14 +9,22 @@ use humantime::parse_duration;
 
 use crate::Error;
 
-/// The traffic of one run. Probes and idle streams span both phases; all other traffic is in the loaded phase only.
+/// The traffic of one run. Probes and idle streams span all phases; all other traffic is in the loaded phase only.
+/// In a deployment, counts and rates are totals, and each process generates its clients' share.
 #[derive(Clone, Debug, Parser)]
 #[command(no_binary_name = true)]
 pub struct Workload {
     /// Seed of all arrival times, sizes, choices and payload
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Duration of the unloaded phase
+    /// Unix time in seconds at which the ramp starts, the same on every host [default: now]
+    #[arg(long)]
+    pub start_at: Option<u64>,
+    /// Time over which the clients start and open their probes and idle streams. With 0 and no --start-at, the
+    /// unloaded phase starts as soon as those are open
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    pub ramp: Duration,
+    /// Duration of the phase with only keystrokes
     #[arg(long, default_value = "0s", value_parser = parse_duration)]
     pub unloaded: Duration,
     /// Duration of the loaded phase
@@ -25,19 +33,31 @@ pub struct Workload {
     /// Initial part of the loaded phase that is left out of rates and CPU time, but not out of latencies
     #[arg(long, default_value = "0s", value_parser = parse_duration)]
     pub warmup: Duration,
+    /// Time over which the streams close after the loaded phase
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    pub ramp_down: Duration,
     /// Limit on opening a stream, and on finishing it after the loaded phase
     #[arg(long, default_value = "15s", value_parser = parse_duration)]
     pub timeout: Duration,
-    /// Exponent of the Zipf distribution over clients and services; 0 is uniform
+    /// Exponent of the Zipf distribution over clients, sites and services; 0 is uniform
     #[arg(long, default_value_t = 1.0)]
     pub skew: f64,
-    /// Distinct proxy usernames, and so circuits, per client; 0 sends no username
+    /// Sites that each client uses
+    #[arg(long, default_value_t = 2)]
+    pub sites_per_client: usize,
+    /// Rotate through all clients for the long-lived streams, instead of drawing one for each
+    #[arg(long, default_value = "false", default_missing_value = "true", num_args = 0..=1)]
+    pub rotate_clients: bool,
+    /// Open a long-lived stream again 1 s after it has failed, so that the load holds
+    #[arg(long, default_value = "false", default_missing_value = "true", num_args = 0..=1)]
+    pub reopen: bool,
+    /// Circuits from a client to each of its sites, selected by proxy username; 0 sends no username
     #[arg(long, default_value_t = 0)]
     pub circuits: usize,
     /// Send FIN before the service does, which requires half-close support
     #[arg(long)]
     pub half_close: bool,
-    /// Threads for all streams other than probes
+    /// Threads for all streams other than probes; in a deployment, the threads that the clients are divided among
     #[arg(long, default_value_t = crate::get_default_thread_count())]
     pub threads: usize,
 
@@ -53,6 +73,9 @@ pub struct Workload {
     /// Size of a keystroke and of its echo
     #[arg(long, default_value = "64")]
     pub probe_size: ByteSize,
+    /// Accompany each probe with one over the plain TCP forwarders of its path's hosts
+    #[arg(long)]
+    pub control: bool,
 
     /// Streams that send at full speed
     #[arg(long, default_value_t = 0)]
@@ -76,9 +99,18 @@ pub struct Workload {
     /// Size of a reply [default: log-normal with a median of 10 kB]
     #[arg(long)]
     pub reply_size: Option<ByteSize>,
-    /// Transfers per second, half of them uploads, with Pareto sizes from 100 kB to 4 GB
+    /// Transfers per second, half of them uploads, with Pareto sizes from 100 kB
     #[arg(long, default_value_t = 0.0)]
     pub transfer_rate: f64,
+    /// Payload rate in Gbit/s. Further transfers supply what videos and requests do not
+    #[arg(long, default_value_t = 0.0)]
+    pub gbit_s: f64,
+    /// Upper limit on the size of a transfer
+    #[arg(long, default_value = "4GB")]
+    pub max_transfer_size: ByteSize,
+    /// Rate in Mbit/s at which the application reads or writes one transfer [default: unlimited]
+    #[arg(long)]
+    pub transfer_mbit_s: Option<f64>,
     /// Downloads paced at 25 frames per second
     #[arg(long, default_value_t = 0)]
     pub videos: usize,
@@ -88,6 +120,12 @@ pub struct Workload {
     /// Streams that make one round trip and then stay open and silent
     #[arg(long, default_value_t = 0)]
     pub idle: usize,
+    /// Close each idle stream after its round trip, which leaves its circuits ready
+    #[arg(long)]
+    pub close_idle: bool,
+    /// Circuits that clients inside the generator build without a stream
+    #[arg(long, default_value_t = 0)]
+    pub empty_circuits: usize,
     /// Concurrent loops that each open a stream, make one round trip and close it
     #[arg(long, default_value_t = 0)]
     pub open_loops: usize,
@@ -118,14 +156,22 @@ impl Workload {
                 require(is_valid, format!("{option} must list indices below the client count, {client_count}"))?;
             }
         }
-        let numbers =
-            [("--skew", self.skew), ("--request-rate", self.request_rate), ("--transfer-rate", self.transfer_rate)];
-        for (option, value) in numbers {
+        let rates = [("--request-rate", self.request_rate), ("--transfer-rate", self.transfer_rate)];
+        for (option, value) in rates.into_iter().chain([("--skew", self.skew), ("--gbit-s", self.gbit_s)]) {
             require(value.is_finite() && value >= 0.0, format!("{option} must be finite and at least 0, not {value}"))?;
         }
-        let sizes = [self.probe_size, self.request_size, self.reply_size.unwrap_or(ByteSize(1))];
-        require(!sizes.contains(&ByteSize(0)), "--probe-size, --request-size and --reply-size must not be 0".into())?;
-        require(!self.probe_interval.is_zero(), "--probe-interval must not be 0".into())?;
+        for (option, value) in [
+            ("--threads", self.threads as f64),
+            ("--sites-per-client", self.sites_per_client as f64),
+            ("--probe-interval", self.probe_interval.as_secs_f64()),
+            ("--probe-size", self.probe_size.0 as f64),
+            ("--request-size", self.request_size.0 as f64),
+            ("--reply-size", self.reply_size.map_or(1.0, |size| size.0 as f64)),
+            ("--max-transfer-size", self.max_transfer_size.0 as f64),
+            ("--transfer-mbit-s", self.transfer_mbit_s.unwrap_or(1.0)),
+        ] {
+            require(value > 0.0, format!("{option} must be above 0, not {value}"))?;
+        }
         require(
             self.warmup.is_zero() || self.warmup < self.loaded,
             format!("--warmup {:?} must be shorter than --loaded {:?}", self.warmup, self.loaded),

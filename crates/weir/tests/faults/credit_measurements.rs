@@ -133,7 +133,7 @@ fn measure_shares(direction: &'static str) {
         let (statistics, cpu_seconds) = (loaded_link.get_statistics(), read_relay_cpu_seconds(&scenario));
         thread::sleep(Duration::from_secs(2));
 
-        let streams: Vec<_> = loads.into_iter().map(|load| load.finish().streams).collect();
+        let streams: Vec<_> = loads.into_iter().map(|load| load.finish().measurements.streams).collect();
         let share_mbit = RATE_MBIT / 50.0 * MAX_BODY_SIZE as f64 / (MAX_CHUNK_LENGTH * CELL_SIZE) as f64;
         let format_lowest = |streams: &Vec<weir_load::report::StreamReport>| {
             format!("{:.3}", streams.iter().map(|it| it.goodput_mbit_s / share_mbit).fold(f64::MAX, f64::min))

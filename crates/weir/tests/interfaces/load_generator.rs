@@ -1,11 +1,6 @@
 //! The load generator's traffic through every interface, with each byte verified.
 
-use weir_load::{
-    Access, History, Network, Service, Workload,
-    bench::{BuildOptions, measure_builds},
-    report::StreamClass,
-    run_workload,
-};
+use weir_load::{Access, History, Network, Service, Workload, report::StreamClass, run_workload};
 
 use crate::support::DevNetwork;
 
@@ -28,7 +23,8 @@ async fn every_interface_carries_requests_and_transfers_in_both_directions() {
 #[tokio::test]
 async fn prepared_circuits_become_ready_without_a_stream() {
     let network = DevNetwork::start(&["--relays=3"]);
-    let report = measure_builds(&BuildOptions { network: network.get_network_file(), count: 20 }).await.unwrap();
-    assert_eq!(report.circuits, 20);
-    assert_eq!(report.cpu_us_per_circuit.len(), 4, "{report:?}");
+    let target = Network::load(&network.get_network_file()).unwrap().create_target(Access::Library).unwrap();
+    let workload = Workload::parse_arguments("--loaded 0s --timeout 60s --empty-circuits 20").unwrap();
+    let report = run_workload(&target, &workload, History::disabled()).await.unwrap();
+    assert_eq!((report.classes[&StreamClass::EmptyCircuit].finished, report.count_errors()), (20, 0));
 }

@@ -1,5 +1,6 @@
 //! Writes every file that the hosts of a test deployment need. `docs/testing.md` describes the result.
 
+mod paths;
 mod specification;
 
 use std::fmt::Write;
@@ -16,7 +17,9 @@ use weir_controller::admin::AdminCredential;
 use weir_controller::{Controller, ControllerConfig, MintRequest};
 use weir_directory::{Identity, Name, StateDirectory};
 
-use self::specification::{Host, Specification};
+pub(crate) use self::paths::PathModel;
+use self::specification::Host;
+pub(crate) use self::specification::{Specification, expand_range};
 
 pub(crate) const BUNDLE_FILE: &str = "clients";
 const HOST_SCRIPT: &str = include_str!("weir-host.sh");
@@ -41,6 +44,8 @@ pub(crate) struct Topology {
     /// The busiest first.
     pub sites: Vec<Site>,
     pub client_count: usize,
+    /// For each relay and connector, the forwarder on its host.
+    pub forwarders: Vec<(Name, String)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,15 +58,13 @@ pub(crate) struct Site {
 pub(crate) struct NodeEntry {
     pub name: String,
     pub role: String,
-    pub metrics_address: Option<SocketAddr>,
+    /// Of a test service or a forwarder, or else of the metrics.
+    pub address: Option<SocketAddr>,
 }
 
 pub(crate) fn read_node_table(path: &Path) -> Result<Vec<NodeEntry>> {
     let parse_row = |line: &str| match line.split(' ').collect::<Vec<_>>()[..] {
-        [name, role, address] => {
-            let metrics_address = address.parse().ok().filter(|_| role != "service");
-            Ok(NodeEntry { name: name.into(), role: role.into(), metrics_address })
-        }
+        [name, role, address] => Ok(NodeEntry { name: name.into(), role: role.into(), address: address.parse().ok() }),
         _ => bail!("{}: expected NAME ROLE ADDRESS, got {line:?}", path.display()),
     };
     fs::read_to_string(path)
@@ -117,6 +120,7 @@ impl<'a> Writer<'a> {
             relays: Vec::new(),
             sites: (0..site_names.len()).map(create_site).collect::<Result<_>>()?,
             client_count: specification.hosts.iter().map(|host| host.clients).sum(),
+            forwarders: Vec::new(),
         };
         let (relay_entries, nodes, bundles) = Default::default();
         Ok(Self { specification, output_directory, topology, site_names, relay_entries, nodes, bundles })
@@ -154,6 +158,7 @@ impl<'a> Writer<'a> {
             Ok(format!("{name} {role} {metrics}\n"))
         };
 
+        let first_node_index = self.nodes.len();
         if host.controller {
             let listen = create_address(Ipv4Addr::UNSPECIFIED, ports.controller, 0)?.to_string();
             node_table += &write_node("controller", "controller", toml! { listen = listen }, &settings.controller)?;
@@ -181,6 +186,12 @@ impl<'a> Writer<'a> {
             self.nodes.push((name.clone(), directory.join(name.as_str()).join("state")));
             site.connectors.push((name, region_index));
         }
+        if let Some(port) = ports.forwarder.filter(|_| host.has_forwarder()) {
+            let listen = create_address(Ipv4Addr::UNSPECIFIED, port, 0)?;
+            writeln!(node_table, "forwarder-{} forwarder {listen}", self.nodes[first_node_index].0)?;
+            let names = self.nodes[first_node_index..].iter().map(|(name, _)| name.clone());
+            self.topology.forwarders.extend(names.map(|name| (name, format!("{}:{port}", host.address))));
+        }
         let process_count =
             host.client_processes.unwrap_or(host.clients.div_ceil(CLIENTS_PER_PROCESS)).min(host.clients);
         for index in 0..process_count {
@@ -196,8 +207,10 @@ impl<'a> Writer<'a> {
             let (delay_ms, loss) = (rtt_ms[region_index][peer_region] / 2.0, loss_percent[region_index][peer_region]);
             let relay_ports =
                 (peer.relays > 0).then(|| format!("{}-{}", ports.relay, usize::from(ports.relay) + peer.relays - 1));
-            let open_ports: Vec<_> =
-                relay_ports.into_iter().chain(peer.controller.then(|| ports.controller.to_string())).collect();
+            let other_ports =
+                [peer.controller.then_some(ports.controller), ports.forwarder.filter(|_| peer.has_forwarder())];
+            let other_ports = other_ports.into_iter().flatten().map(|port| port.to_string());
+            let open_ports: Vec<_> = relay_ports.into_iter().chain(other_ports).collect();
             writeln!(peer_table, "{} {peer_region} {delay_ms} {loss} {}", peer.address, open_ports.join(","))?;
         }
         fs::create_dir_all(&directory)?;

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr};
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use toml::Table;
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct Specification {
+pub(crate) struct Specification {
     pub regions: Vec<String>,
     /// Indexed like `regions`. Empty means zero.
     #[serde(default)]
@@ -31,30 +31,32 @@ pub(super) struct Specification {
 /// The first port of each kind on every host.
 #[derive(Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub(super) struct Ports {
+pub(crate) struct Ports {
     pub controller: u16,
     pub relay: u16,
     pub service: u16,
     pub metrics: u16,
+    /// If set, each host with a relay or a connector also runs a forwarder for control probes.
+    pub forwarder: Option<u16>,
 }
 
 impl Default for Ports {
     fn default() -> Self {
-        Self { controller: 6999, relay: 7000, service: 9000, metrics: 10_000 }
+        Self { controller: 6999, relay: 7000, service: 9000, metrics: 10_000, forwarder: None }
     }
 }
 
 #[derive(Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub(super) struct Settings {
+pub(crate) struct Settings {
     pub controller: Table,
     pub relay: Table,
     pub connector: Table,
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub(super) struct Host {
+pub(crate) struct Host {
     /// A DNS name or an IPv4 address. A range such as `10.0.0.{1..5}` stands for several like hosts.
     pub address: String,
     pub region: String,
@@ -67,6 +69,10 @@ pub(super) struct Host {
 }
 
 impl Host {
+    pub fn has_forwarder(&self) -> bool {
+        self.relays + self.connectors > 0
+    }
+
     /// A loopback address is bound exactly, so that one machine can stand for many hosts.
     pub fn get_bind_address(&self, default: Ipv4Addr) -> IpAddr {
         self.address.parse().ok().filter(IpAddr::is_loopback).unwrap_or(default.into())
@@ -117,7 +123,7 @@ impl Specification {
     }
 }
 
-fn expand_range(pattern: &str) -> Option<Vec<String>> {
+pub(crate) fn expand_range(pattern: &str) -> Option<Vec<String>> {
     let Some((prefix, rest)) = pattern.split_once('{') else { return Some(vec![pattern.into()]) };
     let (range, suffix) = rest.split_once('}')?;
     let (first, last) = range.split_once("..")?;

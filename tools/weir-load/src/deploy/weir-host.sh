@@ -16,9 +16,11 @@ usage: weir-host ADDRESS COMMAND
   load START_TIME [OPTION...] start the clients with these options of `weir-load fleet`; run it on every host
   wait                        wait until the clients have exited
   collect DIRECTORY           write this host's results for `weir-load report`
+  scenario START_TIME DIRECTORY
+                              do all of the above, and the links and faults, for the deployment's scenario
   netem DEVICE [off]          delay and drop packets to other hosts according to the region matrices
   firewall [off]              between hosts, allow only TCP connections to relays and the controller
-A NODE is a name or a role: controller, relay, connector, service, clients or sampler. The default is all.
+A NODE is a name or a role: controller, relay, connector, service, forwarder, clients or sampler. The default is all.
 WEIR_DATA and WEIR_LOGS name the directories for state and logs. WEIR_BIN holds weir and weir-load (default: PATH).
 USAGE
   exit 2
@@ -69,6 +71,8 @@ start_nodes() {
         --output "$logs/samples.jsonl" --interval "${WEIR_SAMPLE_INTERVAL:-1s}" ;;
       service) spawn_process "$name" weir-load serve --listen "$node_address" --threads "${WEIR_SERVICE_THREADS:-1}" \
         --history "$logs/$name.$(date +%s%N).history" ;;
+      forwarder) spawn_process "$name" weir-load serve --listen "$node_address" --threads 1 \
+        --forward-to "$(cut -d ' ' -f 1 "$files/peers" | paste -sd ,)" ;;
       *) copy_state "$name"; spawn_process "$name" weir "$role" --config "$data/$name/weir.toml" ;;
     esac
   done
@@ -188,6 +192,11 @@ case $command in
     mkdir -p "$1"
     weir-load collect --nodes "$files/nodes" --log-directory "$logs" --since "$(cat "$logs/start-time" 2>/dev/null || echo 0)" \
       --output "$1/$address.results" ;;
+  scenario)
+    (($# == 2)) || print_usage
+    mkdir -p "$2"
+    exec weir-load part "$root" "$address" --data-directory "$data" --log-directory "$logs" --start-at "$1" \
+      --output "$2/$address.results" ;;
   netem) configure_netem "$@" ;;
   firewall) configure_firewall "$@" ;;
   *) print_usage ;;

@@ -1,59 +1,67 @@
-//! Streams through Weir's library, with the identity of one of the network's clients.
+//! A Weir client inside this process.
 
-use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
+use anyhow::{Context, Result};
 use serde::Deserialize;
-use weir_directory::StateDirectory;
+use tokio::runtime::Handle;
+use weir_directory::{Directory, Identity, StateDirectory};
 use weir_endpoint::{Client, ClientConfig};
 use weir_transport::DialerConfig;
 
-use super::{Dialer, OpenFuture, ServiceAddress, Transport};
-use crate::Error;
+use super::{Dialer, Reports, Transport};
 use crate::executor::Executor;
 
-/// A client inside this process, on a thread of its own.
-pub(crate) struct LibraryDialer {
-    pub client: Client,
-    _executor: Executor,
+/// The client starts when it is first used.
+pub struct LibraryClient {
+    pub(super) client: LazyLock<Client, Box<dyn FnOnce() -> Client + Send>>,
+    _executor: Option<Executor>,
 }
 
-impl LibraryDialer {
-    pub fn start(config_path: &Path, client_config: ClientConfig) -> Result<Self, Error> {
-        let executor = Executor::start("library-client", 1)?;
-        let client = {
-            let _context = executor.handle.enter();
-            let describe_error = |error| format!("cannot start a client from {}: {error:#}", config_path.display());
-            start_client(config_path, client_config).map_err(|error| Error::InvalidArgument(describe_error(error)))?
+impl Dialer {
+    /// The client runs on `runtime`, which `executor` keeps alive if nothing else does.
+    pub(crate) fn from_identity(
+        identity: Identity,
+        directory: Arc<Directory>,
+        config: ClientConfig,
+        runtime: Handle,
+        executor: Option<Executor>,
+    ) -> Result<Self> {
+        let dialer = weir_transport::Dialer::new(&DialerConfig::default())?;
+        let start_client = move || {
+            let _context = runtime.enter();
+            Client::start_in_memory(Arc::new(identity), directory, dialer, config)
         };
-        Ok(Self { client, _executor: executor })
+        Ok(Self::Library(Arc::new(LibraryClient {
+            client: LazyLock::new(Box::new(start_client)),
+            _executor: executor,
+        })))
+    }
+
+    /// Borrows the identity of a running client, whose state directory it only reads. It gets a thread of its own.
+    pub(crate) fn from_config_file(path: &Path) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Config {
+            state_directory: PathBuf,
+        }
+
+        let config: Config = toml::from_str(&std::fs::read_to_string(path)?)?;
+        let state_directory = StateDirectory::new(path.with_file_name("").join(config.state_directory));
+        let identity = state_directory.load_identity()?.context("state_directory has no identity")?;
+        let directory = state_directory.load_directory(&identity)?.context("state_directory has no directory")?;
+        let executor = Executor::start("library-client", 1)?;
+        let runtime = executor.handle.clone();
+        Self::from_identity(identity, Arc::new(directory), ClientConfig::default(), runtime, Some(executor))
     }
 }
 
-/// The client only reads the state directory, which belongs to a running process.
-fn start_client(config_path: &Path, client_config: ClientConfig) -> anyhow::Result<Client> {
-    use anyhow::Context;
-
-    #[derive(Deserialize)]
-    struct Config {
-        state_directory: PathBuf,
+impl Transport for weir_endpoint::Stream {
+    fn watch_reports(&self) -> Option<Reports> {
+        Some(weir_endpoint::Stream::watch_reports(self))
     }
 
-    let config: Config = toml::from_str(&std::fs::read_to_string(config_path)?)?;
-    let state_directory = StateDirectory::new(config_path.with_file_name("").join(config.state_directory));
-    let identity = state_directory.load_identity()?.context("state_directory has no identity")?;
-    let directory = state_directory.load_directory(&identity)?.context("state_directory has no directory")?;
-    let dialer = weir_transport::Dialer::new(&DialerConfig::default())?;
-    Ok(Client::start_in_memory(Arc::new(identity), Arc::new(directory), dialer, client_config))
-}
-
-impl Dialer for LibraryDialer {
-    fn open_stream<'a>(&'a self, service: &'a ServiceAddress, circuit_index: Option<usize>) -> OpenFuture<'a> {
-        Box::pin(async move {
-            let isolation_key = circuit_index.map_or(0, |index| index as u64 + 1);
-            let stream = self.client.connect_isolated(&service.name, isolation_key).await;
-            Ok(Box::new(stream.map_err(|error| io::Error::other(error.reason.code()))?) as Box<dyn Transport>)
-        })
+    fn reset_on_drop(&mut self) {
+        weir_endpoint::Stream::reset_on_drop(self);
     }
 }

@@ -1,36 +1,39 @@
 //! Ways to open a stream to a service.
 
 pub(crate) mod chunked;
-pub(crate) mod library;
-pub(crate) mod stdio;
+mod library;
+mod stdio;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
-use std::pin::Pin;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use self::chunked::ChunkedStream;
+use self::library::LibraryClient;
+use crate::protocol::encode_hop;
 
 const MAX_HTTP_RESPONSE_SIZE: usize = 8192;
 /// Both proxy protocols require a password beside the username that selects a circuit.
 const PROXY_PASSWORD: &str = "x";
 
-/// One client of the system under test.
-pub trait Dialer: Send + Sync {
-    /// Opens a stream to `service`. Streams with different `circuit_index` values should use different circuits.
-    fn open_stream<'a>(&'a self, service: &'a ServiceAddress, circuit_index: Option<usize>) -> OpenFuture<'a>;
-}
-
-pub type OpenFuture<'a> = Pin<Box<dyn Future<Output = io::Result<Box<dyn Transport>>> + Send + 'a>>;
+/// The latest report on a stream of a client inside this process.
+pub(crate) type Reports = tokio::sync::watch::Receiver<Option<Box<weir_endpoint::StreamReport>>>;
 
 /// An open byte stream.
-pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {
+pub(crate) trait Transport: AsyncRead + AsyncWrite + Send + Unpin {
     /// Returns the local and peer socket addresses, by which the checker joins node logs to the history.
     fn get_addresses(&self) -> Option<(SocketAddr, SocketAddr)> {
+        None
+    }
+
+    fn watch_reports(&self) -> Option<Reports> {
         None
     }
 
@@ -50,55 +53,97 @@ impl Transport for TcpStream {
 }
 
 /// A service's name, and the host and port by which a proxy knows it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct ServiceAddress {
+    pub site_index: usize,
     pub name: String,
     pub host: String,
     pub port: u16,
 }
 
-/// A client that is reached over TCP.
-#[derive(Clone, Debug)]
-pub enum TcpDialer {
-    /// Connects to the service's host and port.
-    Direct,
+/// One client of the system under test.
+#[derive(Clone)]
+pub enum Dialer {
+    /// Connects to the service's host and port, with this TCP congestion control or else the system's.
+    Direct(Option<String>),
     /// Connects to the port forward listed under the service's name.
     Forward(BTreeMap<String, SocketAddr>),
     Socks(SocketAddr),
     HttpConnect(SocketAddr),
     /// Sends one plain request through an HTTP proxy, and uses its body and the response's as the stream.
     HttpRequest(SocketAddr),
+    /// Runs `weir connect` for each stream. All its streams share a circuit.
+    Stdio {
+        executable: PathBuf,
+        config_path: PathBuf,
+    },
+    Library(Arc<LibraryClient>),
 }
 
-impl Dialer for TcpDialer {
-    fn open_stream<'a>(&'a self, service: &'a ServiceAddress, circuit_index: Option<usize>) -> OpenFuture<'a> {
-        Box::pin(async move {
-            let mut stream = match self {
-                Self::Direct => TcpStream::connect((service.host.as_str(), service.port)).await?,
-                Self::Forward(forwards) => match forwards.get(&service.name) {
-                    Some(address) => TcpStream::connect(address).await?,
-                    None => return Err(io::Error::other(format!("no forward for service {}", service.name))),
-                },
-                Self::Socks(proxy) | Self::HttpConnect(proxy) | Self::HttpRequest(proxy) => {
-                    TcpStream::connect(proxy).await?
-                }
-            };
-            stream.set_nodelay(true)?;
-            let username = circuit_index.map(|index| format!("circuit-{index}"));
-            match self {
-                Self::Direct | Self::Forward(_) => {}
-                Self::Socks(_) => negotiate_socks(&mut stream, service, username.as_deref()).await?,
-                Self::HttpConnect(_) => negotiate_http(&mut stream, service, username.as_deref()).await?,
-                Self::HttpRequest(_) => {
-                    let (authority, headers) = format_http_target(service, username.as_deref());
-                    let head =
-                        format!("POST http://{authority}/ HTTP/1.1\r\n{headers}Transfer-Encoding: chunked\r\n\r\n");
-                    return Ok(Box::new(ChunkedStream::new(stream, &head, Vec::new())) as Box<dyn Transport>);
-                }
-            }
-            Ok(Box::new(stream) as Box<dyn Transport>)
-        })
+impl Dialer {
+    /// Returns the client, started, if it is inside this process.
+    pub(crate) fn get_client(&self) -> Option<&weir_endpoint::Client> {
+        if let Self::Library(library) = self { Some(&library.client) } else { None }
     }
+
+    /// Streams with different `circuit_index` values use different circuits. The library has its own timeout.
+    pub(crate) async fn open_stream(
+        &self,
+        service: &ServiceAddress,
+        circuit_index: Option<usize>,
+        timeout: Duration,
+    ) -> io::Result<Box<dyn Transport>> {
+        let Some(client) = self.get_client() else {
+            let username = circuit_index.map(|index| format!("circuit-{index}"));
+            let result = tokio::time::timeout(timeout, self.open_external_stream(service, username.as_deref())).await;
+            return result.map_err(|_| io::Error::other("timeout"))?;
+        };
+        let stream = client.connect_isolated(&service.name, circuit_index.unwrap_or(0) as u64).await;
+        Ok(Box::new(stream.map_err(|error| io::Error::other(error.reason.code()))?))
+    }
+
+    async fn open_external_stream(
+        &self,
+        service: &ServiceAddress,
+        username: Option<&str>,
+    ) -> io::Result<Box<dyn Transport>> {
+        let mut stream = match self {
+            Self::Direct(_) => TcpStream::connect((service.host.as_str(), service.port)).await?,
+            Self::Forward(forwards) => match forwards.get(&service.name) {
+                Some(address) => TcpStream::connect(address).await?,
+                None => return Err(io::Error::other(format!("no forward for service {}", service.name))),
+            },
+            Self::Socks(proxy) | Self::HttpConnect(proxy) | Self::HttpRequest(proxy) => {
+                TcpStream::connect(proxy).await?
+            }
+            Self::Stdio { executable, config_path } => return stdio::spawn_stream(executable, config_path, service),
+            Self::Library(_) => unreachable!("`open_stream` handles the library"),
+        };
+        stream.set_nodelay(true)?;
+        match self {
+            Self::Direct(Some(algorithm)) => {
+                socket2::SockRef::from(&stream).set_tcp_congestion(algorithm.as_bytes())?
+            }
+            Self::Socks(_) => negotiate_socks(&mut stream, service, username).await?,
+            Self::HttpConnect(_) => negotiate_http(&mut stream, service, username).await?,
+            Self::HttpRequest(_) => {
+                let (authority, headers) = format_http_target(service, username);
+                let head = format!("POST http://{authority}/ HTTP/1.1\r\n{headers}Transfer-Encoding: chunked\r\n\r\n");
+                return Ok(Box::new(ChunkedStream::new(stream, &head, Vec::new())));
+            }
+            _ => {}
+        }
+        Ok(Box::new(stream))
+    }
+}
+
+/// Opens a stream that each of `forwarders` passes to the next, and that the last one serves.
+pub(crate) async fn connect_through_forwarders(forwarders: &[SocketAddr]) -> io::Result<Box<dyn Transport>> {
+    let (first, others) = forwarders.split_first().ok_or(ErrorKind::NotFound)?;
+    let mut stream = TcpStream::connect(first).await?;
+    stream.set_nodelay(true)?;
+    stream.write_all(&others.iter().flat_map(encode_hop).collect::<Vec<_>>()).await?;
+    Ok(Box::new(stream))
 }
 
 /// Performs a SOCKS5 CONNECT (RFC 1928), with username authentication (RFC 1929) if `username` is given.

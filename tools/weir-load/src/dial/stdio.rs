@@ -1,7 +1,7 @@
 //! Streams through `weir connect`, one process each.
 
 use std::io::{self, ErrorKind, IoSlice};
-use std::path::PathBuf;
+use std::path::Path;
 use std::pin::Pin;
 use std::process::Stdio;
 use std::task::{Context, Poll};
@@ -9,12 +9,7 @@ use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
-use super::{Dialer, OpenFuture, ServiceAddress, Transport};
-
-pub(crate) struct StdioDialer {
-    pub executable: PathBuf,
-    pub config_path: PathBuf,
-}
+use super::{ServiceAddress, Transport};
 
 /// `weir connect` reports a break by its exit status, which this does not wait for: the break shows as `truncated`.
 struct StdioStream {
@@ -23,17 +18,17 @@ struct StdioStream {
     output: ChildStdout,
 }
 
-impl Dialer for StdioDialer {
-    /// Returns once the process has started. All its streams share a circuit.
-    fn open_stream<'a>(&'a self, service: &'a ServiceAddress, _: Option<usize>) -> OpenFuture<'a> {
-        Box::pin(async move {
-            let mut command = Command::new(&self.executable);
-            command.args(["connect", &service.name, "--config"]).arg(&self.config_path);
-            let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
-            let (input, output) = (child.stdin.take(), child.stdout.take().expect("standard output is a pipe"));
-            Ok(Box::new(StdioStream { child, input, output }) as Box<dyn Transport>)
-        })
-    }
+/// Returns once the process has started.
+pub(super) fn spawn_stream(
+    executable: &Path,
+    config: &Path,
+    service: &ServiceAddress,
+) -> io::Result<Box<dyn Transport>> {
+    let mut command = Command::new(executable);
+    command.args(["connect", &service.name, "--config"]).arg(config);
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+    let (input, output) = (child.stdin.take(), child.stdout.take().expect("standard output is a pipe"));
+    Ok(Box::new(StdioStream { child, input, output }))
 }
 
 impl StdioStream {

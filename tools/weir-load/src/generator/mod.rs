@@ -1,33 +1,37 @@
-//! Runs a workload: setup, the unloaded phase, the loaded phase, and the drain.
+//! Runs a workload: the ramp, the unloaded phase, the loaded phase, and the drain.
 
 mod stream;
 pub(crate) mod traffic;
 
-use std::io;
+use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::{Duration, SystemTime};
 
 use jiff::Timestamp;
+use rand::RngExt;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{sleep_until, timeout};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use self::stream::{Request, run_stream};
-use self::traffic::Planner;
+use self::stream::run_stream;
+use self::traffic::{Planner, StreamPlan};
+use crate::check::{BreakEvent, BreakKind};
+use crate::deploy::PathModel;
 use crate::executor::Executor;
-use crate::report::{ByteCounts, ProbeReport, StreamClass};
-use crate::timer::PreciseTimer;
+use crate::measurements::{Measurements, Second, StreamClass};
 use crate::usage::UsageMeter;
 use crate::{Error, History, Report, Target, Workload};
 
-/// The number of streams that the setup opens at once.
+/// The number of opens in flight during the ramp, so that no listen queue overflows.
 const SETUP_CONCURRENCY: u32 = 128;
-const MAX_OUTSTANDING_KEYSTROKES: u32 = 1 << 28;
-/// Covers the usual timer wakeup latency of a virtual CPU.
-const KEYSTROKE_SPIN_DURATION: Duration = Duration::from_micros(200);
+/// The share of the ramp that is left for the last streams to open.
+const RAMP_MARGIN: f64 = 0.1;
+/// In a deployment, the time over which the videos, bulk streams and stalled streams start.
+const LOAD_RAMP: Duration = Duration::from_secs(5);
 /// Keeps an open loop from spinning while a client refuses connections.
 const OPEN_RETRY_DELAY: Duration = Duration::from_millis(10);
 
@@ -43,225 +47,266 @@ pub async fn run_workload_until(
     history: History,
     cutoff: impl Future<Output = ()>,
 ) -> Result<Report, Error> {
-    if target.clients.is_empty() || target.services.is_empty() {
-        return Err(Error::InvalidArgument("the target needs at least one client and one service".into()));
-    }
-    workload.validate(target.clients.len())?;
     let (probe_executor, bulk_executor) =
         (Executor::start("load-probe", 1)?, Executor::start("load-bulk", workload.threads)?);
-    let run = Arc::new(Run {
-        target: target.clone(),
-        workload: Arc::new(workload.clone()),
-        history,
-        // Random, so that several generators can share a service; below 2^53, so that JSON tools keep it exact.
-        next_stream_id: AtomicU64::new(rand::random::<u64>() >> 12),
-        bulk_runtime: bulk_executor.handle.clone(),
-        tasks: TaskTracker::new(),
-        cutoff: CancellationToken::new(),
-        stop: CancellationToken::new(),
-        loaded_start: OnceLock::new(),
-        report: Mutex::default(),
-    });
-    let mut phases = probe_executor.handle.spawn(run.clone().run_phases());
+    let generator = Generator::new(target.clone(), workload, history, None, bulk_executor.handle.clone())?;
+    let mut phases = probe_executor.handle.spawn(generator.clone().run_phases());
     let result = tokio::select! {
         result = &mut phases => result,
         () = cutoff => {
-            run.cutoff.cancel();
+            generator.cutoff.cancel();
             phases.await
         }
     };
-    result.expect("the phase task does not panic").map_err(Error::from_io("use a timerfd"))?;
-    run.history.check_writes()?;
-    let mut report = std::mem::take(&mut *run.lock_report());
-    let loaded_duration = workload.warmup + Duration::from_secs_f64(report.window_seconds);
-    report.bytes_per_second.resize(loaded_duration.as_secs_f64().ceil() as usize, ByteCounts::default());
-    for stream in &mut report.streams {
-        stream.goodput_mbit_s = stream.window_bytes.count_bits() / 1e6 / report.window_seconds.max(f64::MIN_POSITIVE);
-    }
-    report.update_summary();
-    Ok(report)
+    result.expect("the phase task does not panic")
 }
 
-#[derive(Clone, Copy)]
-enum Phase {
-    Unloaded,
-    Loaded,
-}
-
-impl Phase {
-    fn select_report(self, report: &mut Report) -> &mut ProbeReport {
-        match self {
-            Self::Unloaded => &mut report.unloaded,
-            Self::Loaded => &mut report.loaded,
-        }
-    }
+/// The place of a generator's clients in a deployment.
+pub(crate) struct Shard {
+    pub client_indices: Range<usize>,
+    pub total_client_count: usize,
+    pub paths: Arc<PathModel>,
+    /// The start of the ramp, since the Unix epoch.
+    pub start_time: Duration,
 }
 
 /// State shared by all the tasks of a run.
-struct Run {
+pub(crate) struct Generator {
     target: Target,
-    workload: Arc<Workload>,
+    workload: Workload,
+    planner: Planner,
     history: History,
+    shard: Option<Shard>,
     next_stream_id: AtomicU64,
+    /// Runs all streams but probes, so that a keystroke does not wait for them inside the generator.
     bulk_runtime: Handle,
     tasks: TaskTracker,
     /// Cancelled to end the loaded phase early.
     cutoff: CancellationToken,
     /// Cancelled at the end of the loaded phase.
     stop: CancellationToken,
-    loaded_start: OnceLock<Instant>,
-    /// Streams lock this only when they end, so that no probe waits for it.
-    report: Mutex<Report>,
+    /// The start and the length of the ramp. A ramp without a fixed length is known only once it has ended.
+    ramp: OnceLock<(Instant, Duration)>,
+    measurements: Mutex<Measurements>,
 }
 
-impl Run {
-    async fn run_phases(self: Arc<Self>) -> io::Result<()> {
+impl Generator {
+    pub fn new(
+        target: Target,
+        workload: &Workload,
+        history: History,
+        shard: Option<Shard>,
+        bulk_runtime: Handle,
+    ) -> Result<Arc<Self>, Error> {
+        if target.clients.is_empty() || target.services.is_empty() {
+            return Err(Error::InvalidArgument("the target needs at least one client and one service".into()));
+        }
+        workload.validate(target.clients.len())?;
+        let first_client_index = shard.as_ref().map_or(0, |shard| shard.client_indices.start);
+        Ok(Arc::new(Self {
+            planner: Planner::new(workload, first_client_index, target.clients.len(), &target.services),
+            target,
+            workload: workload.clone(),
+            history,
+            shard,
+            // Random, so that several generators can share a service; below 2^53, so that JSON tools keep it exact.
+            next_stream_id: AtomicU64::new(rand::random::<u64>() >> 12),
+            bulk_runtime,
+            tasks: TaskTracker::new(),
+            cutoff: CancellationToken::new(),
+            stop: CancellationToken::new(),
+            ramp: OnceLock::new(),
+            measurements: Mutex::default(),
+        }))
+    }
+
+    pub async fn run_phases(self: Arc<Self>) -> Result<Report, Error> {
         let workload = &self.workload;
-        let probes = self.open_persistent_streams().await;
-
-        let outstanding = Arc::new(Semaphore::new(MAX_OUTSTANDING_KEYSTROKES as usize));
-        self.send_keystrokes(&probes, Phase::Unloaded, Instant::now(), workload.unloaded, &outstanding).await?;
-        // An unloaded keystroke that met the load would raise the baseline and so understate the added delay.
-        _ = timeout(workload.timeout, outstanding.acquire_many(MAX_OUTSTANDING_KEYSTROKES)).await;
-
-        let start = *self.loaded_start.get_or_init(Instant::now);
-        self.lock_report().loaded_started_at = Timestamp::now();
-        let run = self.clone();
-        let load = self.bulk_runtime.spawn(async move { run.generate_load(start).await });
-        self.send_keystrokes(&probes, Phase::Loaded, start, workload.loaded, &outstanding).await?;
-        load.await??;
-
-        drop(probes);
+        let start_time = self.run_ramp().await?;
+        let (start, ramp) = *self.ramp.wait();
+        let loaded_start = start + ramp + workload.unloaded;
+        self.wait_until(loaded_start).await;
+        self.tasks.spawn_on(self.clone().generate_load(loaded_start), &self.bulk_runtime);
+        self.wait_until(loaded_start + workload.warmup).await;
+        let meter = UsageMeter::start(&self.target.nodes);
+        self.wait_until(loaded_start + workload.loaded).await;
+        let (loaded, nodes) = (loaded_start.elapsed().min(workload.loaded), meter.finish());
         self.stop.cancel();
         self.tasks.close();
         self.tasks.wait().await;
-        Ok(())
+        self.history.check_writes()?;
+
+        let [first, second, last] = [start + ramp, loaded_start, loaded_start + loaded - Duration::from_nanos(1)]
+            .map(|time| self.get_second_index(time));
+        let mut measurements = Measurements {
+            start_time,
+            unloaded: first..second,
+            loaded: second..last + 1,
+            window_seconds: loaded.saturating_sub(workload.warmup).as_secs_f64(),
+            client_count: self.target.clients.len(),
+            ..std::mem::take(&mut *self.lock_measurements())
+        };
+        for stream in &mut measurements.streams {
+            stream.goodput_mbit_s = stream.window_bytes.count_bits() / 1e6 / measurements.window_seconds.max(1e-9);
+        }
+        Ok(Report::new(measurements, nodes))
     }
 
-    /// Opens the probes and idle streams and waits for one round trip on each. Returns the probes' request queues.
-    async fn open_persistent_streams(self: &Arc<Self>) -> Vec<mpsc::UnboundedSender<Request>> {
-        let slots = Arc::new(Semaphore::new(SETUP_CONCURRENCY as usize));
-        let mut probes = Vec::new();
-        for (class, count) in [(StreamClass::Idle, self.workload.idle), (StreamClass::Probe, self.workload.probes)] {
-            let mut planner = self.create_planner(class, 0);
-            for _ in 0..count {
-                let permit = slots.clone().acquire_owned().await.expect("the semaphore is never closed");
-                let (sender, receiver) = mpsc::unbounded_channel();
-                _ = sender.send(Request { keystroke: None, _permit: Some(permit) });
-                let stream = run_stream(self.clone(), planner.plan_stream(), Instant::now(), Some(receiver));
-                if class == StreamClass::Probe {
-                    self.tasks.spawn(stream);
-                    probes.push(sender);
-                } else {
-                    self.tasks.spawn_on(stream, &self.bulk_runtime);
-                }
+    /// Starts the clients, opens their probes and idle streams, and returns the Unix time of the ramp's start.
+    async fn run_ramp(self: &Arc<Self>) -> Result<Duration, Error> {
+        let (ramp, start_at, now) = (self.workload.ramp, self.workload.start_at, get_unix_time());
+        let start_time = self.shard.as_ref().map(|shard| shard.start_time).or(start_at.map(Duration::from_secs));
+        if start_at.is_some_and(|seconds| Duration::from_secs(seconds) + ramp < now) {
+            return Err(Error::InvalidArgument("--start-at plus --ramp is in the past".into()));
+        }
+        let (is_timed, start_time) = (start_time.is_some() || !ramp.is_zero(), start_time.unwrap_or(now));
+        let start = Instant::now() + start_time.saturating_sub(now) - now.saturating_sub(start_time);
+        if is_timed {
+            self.ramp.get_or_init(|| (start, ramp));
+        }
+        let mut plans = self.planner.plan_streams(StreamClass::Probe, self.count_share(self.workload.probes));
+        plans.extend(self.planner.plan_streams(StreamClass::Idle, self.count_share(self.workload.idle)));
+        plans.sort_by_key(|plan| plan.client_index);
+        let (mut plans, slots) = (plans.into_iter().peekable(), Arc::new(Semaphore::new(SETUP_CONCURRENCY as usize)));
+        let client_interval = ramp.mul_f64((1.0 - RAMP_MARGIN) / self.target.clients.len() as f64);
+        for (index, dialer) in self.target.clients.iter().enumerate() {
+            self.wait_until(start + client_interval * index as u32).await;
+            if let Some(client) = dialer.get_client() {
+                tokio::spawn(self.clone().record_events(client.subscribe().await));
+            }
+            while let Some(plan) = plans.next_if(|plan| plan.client_index == index) {
+                // The clients of a deployment are independent, so one that cannot open must not delay the others.
+                let permit = if self.shard.is_none() { slots.clone().acquire_owned().await.ok() } else { None };
+                self.spawn_stream(plan, Instant::now(), permit);
             }
         }
-        _ = slots.acquire_many(SETUP_CONCURRENCY).await;
-        probes
-    }
-
-    /// Sends keystrokes as a Poisson process, whatever the state of earlier ones, and returns after `duration`.
-    async fn send_keystrokes(
-        &self,
-        probes: &[mpsc::UnboundedSender<Request>],
-        phase: Phase,
-        start: Instant,
-        duration: Duration,
-        outstanding: &Arc<Semaphore>,
-    ) -> io::Result<()> {
-        let mut timer = PreciseTimer::new(KEYSTROKE_SPIN_DURATION)?;
-        let mut planner = self.create_planner(StreamClass::Probe, 1 + phase as usize);
-        let rate = probes.len() as f64 / self.workload.probe_interval.as_secs_f64();
-        let (mut offset, mut scheduled_count) = (Duration::ZERO, 0);
-        while planner.advance_arrival(&mut offset, rate, duration)
-            && self.wait_until(&mut timer, start + offset).await?
-        {
-            let request = Request {
-                keystroke: Some((phase, start + offset)),
-                _permit: outstanding.clone().try_acquire_owned().ok(),
-            };
-            // A failed probe drops its keystrokes, which then count as lost.
-            _ = probes[planner.draw_index(probes.len())].send(request);
-            scheduled_count += 1;
+        if is_timed {
+            return Ok(start_time);
         }
-        self.wait_until(&mut timer, start + duration).await?;
-        phase.select_report(&mut self.lock_report()).scheduled = scheduled_count;
-        Ok(())
+        _ = slots.acquire_many(SETUP_CONCURRENCY).await;
+        // Everything so far has been counted in second 0.
+        let ramp = Duration::from_secs(1);
+        self.ramp.get_or_init(|| (Instant::now() - ramp, ramp));
+        Ok(get_unix_time() - ramp)
     }
 
-    async fn generate_load(self: &Arc<Self>, start: Instant) -> io::Result<()> {
+    async fn generate_load(self: Arc<Self>, start: Instant) {
         let workload = &self.workload;
-        let counts = [
+        let load_ramp = if self.shard.is_some() { LOAD_RAMP.min(workload.loaded / 4) } else { Duration::ZERO };
+        for (class, total) in [
             (StreamClass::Stalled, workload.stalled),
             (StreamClass::Bulk, workload.bulk),
             (StreamClass::Video, workload.videos),
-        ];
-        for (class, count) in counts {
-            let mut planner = self.create_planner(class, 0);
-            for _ in 0..count {
-                self.tasks.spawn(run_stream(self.clone(), planner.plan_stream(), start, None));
+        ] {
+            let mut random = self.planner.create_random(class, 1);
+            for mut plan in self.planner.plan_streams(class, self.count_share(total)) {
+                let delay = load_ramp.mul_f64(random.random());
+                plan.header.service_stall = plan.header.service_stall.saturating_sub(delay);
+                self.spawn_stream(plan, start + delay, None);
             }
         }
-        for index in 0..workload.open_loops {
+        for index in 0..self.count_share(workload.open_loops) {
             self.tasks.spawn(self.clone().run_open_loop(index));
         }
-        tokio::try_join!(
-            self.start_arrivals(StreamClass::Request, workload.request_rate, start),
-            self.start_arrivals(StreamClass::Transfer, workload.transfer_rate, start),
-            async {
-                self.cutoff.run_until_cancelled(sleep_until((start + workload.warmup).into())).await;
-                let meter = UsageMeter::start(&self.target.nodes);
-                self.cutoff.run_until_cancelled(sleep_until((start + workload.loaded).into())).await;
-                let window = start.elapsed().min(workload.loaded).saturating_sub(workload.warmup);
-                let nodes = meter.finish();
-                let mut report = self.lock_report();
-                (report.nodes, report.window_seconds) = (nodes, window.as_secs_f64());
-                Ok(())
-            },
-        )?;
-        Ok(())
+        let slots = Arc::new(Semaphore::new(SETUP_CONCURRENCY as usize));
+        for plan in self.planner.plan_streams(StreamClass::EmptyCircuit, self.count_share(workload.empty_circuits)) {
+            self.spawn_stream(plan, start, slots.clone().acquire_owned().await.ok());
+        }
+        let share = self.shard.as_ref().map_or(1.0, |it| it.client_indices.len() as f64 / it.total_client_count as f64);
+        for (offset, plan) in self.planner.plan_arrivals(share) {
+            if !self.wait_until(start + offset).await {
+                return;
+            }
+            self.spawn_stream(plan, start + offset, None);
+        }
     }
 
-    async fn start_arrivals(self: &Arc<Self>, class: StreamClass, rate: f64, start: Instant) -> io::Result<()> {
-        let (mut timer, mut planner) = (PreciseTimer::new(Duration::ZERO)?, self.create_planner(class, 0));
-        let mut offset = Duration::ZERO;
-        while planner.advance_arrival(&mut offset, rate, self.workload.loaded)
-            && self.wait_until(&mut timer, start + offset).await?
-        {
-            self.tasks.spawn(run_stream(self.clone(), planner.plan_stream(), start + offset, None));
-        }
-        Ok(())
+    /// `permit` is released once the stream has made a round trip or has failed.
+    fn spawn_stream(self: &Arc<Self>, plan: StreamPlan, start: Instant, permit: Option<OwnedSemaphorePermit>) {
+        let is_probe = matches!(plan.class, StreamClass::Probe | StreamClass::Control);
+        let runtime = if is_probe { &Handle::current() } else { &self.bulk_runtime };
+        self.tasks.spawn_on(run_stream(self.clone(), plan, start, permit), runtime);
     }
 
     async fn run_open_loop(self: Arc<Self>, index: usize) {
-        let mut planner = self.create_planner(StreamClass::OpenLoop, index);
+        let mut random = self.planner.create_random(StreamClass::OpenLoop, index);
         while !self.stop.is_cancelled() {
-            if !run_stream(self.clone(), planner.plan_stream(), Instant::now(), None).await {
-                tokio::time::sleep(OPEN_RETRY_DELAY).await;
+            let plan = self.planner.plan_stream(&mut random, StreamClass::OpenLoop, None, None);
+            if !run_stream(self.clone(), plan, Instant::now(), None).await {
+                sleep(OPEN_RETRY_DELAY).await;
             }
+        }
+    }
+
+    /// Copies the break reports of a client inside this process to the history, and counts them.
+    async fn record_events(self: Arc<Self>, mut events: tokio::sync::mpsc::Receiver<weir_endpoint::Event>) {
+        let mut interruption_times = HashMap::new();
+        while let Some(event) = events.recv().await {
+            let Some(kind) = BreakKind::parse_name(&event.event) else { continue };
+            self.update_second(Instant::now(), |second| {
+                if kind == BreakKind::Interrupted {
+                    *second.interruptions.entry(event.reason.unwrap_or_default()).or_default() += 1;
+                    interruption_times.insert(event.stream_id.clone(), event.unix_micros);
+                } else if let Some(interrupted_at) = interruption_times.remove(&event.stream_id) {
+                    second.interruption_time.record_value(event.unix_micros.saturating_sub(interrupted_at), 1);
+                }
+            });
+            self.history.append_record(&BreakEvent {
+                event: kind,
+                timestamp: Timestamp::from_microsecond(event.unix_micros as i64).unwrap_or_default(),
+                stream_id: event.stream_id.into(),
+                confirmed_offset: event.confirmed_offset,
+                local_address: None,
+                peer_address: None,
+                record_key: None,
+            });
         }
     }
 
     /// Returns false, at once, after the cutoff.
-    async fn wait_until(&self, timer: &mut PreciseTimer, time: Instant) -> io::Result<bool> {
-        Ok(self.cutoff.run_until_cancelled(timer.sleep_until(time)).await.transpose()?.is_some())
+    async fn wait_until(&self, time: Instant) -> bool {
+        !self.cutoff.is_cancelled()
+            && (time <= Instant::now() || self.cutoff.run_until_cancelled(sleep_until(time)).await.is_some())
     }
 
-    fn create_planner(&self, class: StreamClass, index: usize) -> Planner {
-        Planner::new(self.workload.clone(), class, index, (self.target.clients.len(), self.target.services.len()))
+    /// Returns this generator's part of `total`. The parts of all generators add up exactly.
+    fn count_share(&self, total: usize) -> usize {
+        self.shard.as_ref().map_or(total, |Shard { client_indices, total_client_count, .. }| {
+            total * client_indices.end / total_client_count - total * client_indices.start / total_client_count
+        })
     }
 
-    /// Returns the time since the loaded phase began, or `None` if `time` is outside that phase.
-    fn get_loaded_offset(&self, time: Instant) -> Option<Duration> {
-        time.checked_duration_since(*self.loaded_start.get()?).filter(|offset| *offset < self.workload.loaded)
+    /// Each phase starts a new second, so that no second mixes two phases.
+    fn get_second_index(&self, time: Instant) -> usize {
+        let Some(&(start, ramp)) = self.ramp.get() else { return 0 };
+        let (mut offset, mut index) = (time - start, 0);
+        for length in [ramp, self.workload.unloaded, self.workload.loaded] {
+            let Some(remainder) = offset.checked_sub(length) else { break };
+            (offset, index) = (remainder, index + length.as_secs_f64().ceil() as usize);
+        }
+        index + offset.as_secs() as usize
+    }
+
+    /// Returns the time since the start of the unloaded phase, or `None` during the ramp.
+    fn get_offset(&self, time: Instant) -> Option<Duration> {
+        self.ramp.get().and_then(|&(start, ramp)| time.checked_duration_since(start + ramp))
     }
 
     fn is_in_window(&self, time: Instant) -> bool {
-        self.get_loaded_offset(time).is_some_and(|offset| offset >= self.workload.warmup)
+        let Workload { unloaded, warmup, loaded, .. } = self.workload;
+        let is_inside = |offset| (unloaded + warmup..unloaded + loaded).contains(&offset);
+        self.get_offset(time).is_some_and(is_inside) && !self.cutoff.is_cancelled()
     }
 
-    fn lock_report(&self) -> MutexGuard<'_, Report> {
-        self.report.lock().expect("no task panics while it holds the report")
+    fn update_second(&self, time: Instant, update: impl FnOnce(&mut Second)) {
+        update(self.lock_measurements().get_second_mut(self.get_second_index(time)));
     }
+
+    fn lock_measurements(&self) -> MutexGuard<'_, Measurements> {
+        self.measurements.lock().expect("no task panics while it holds the measurements")
+    }
+}
+
+pub(crate) fn get_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

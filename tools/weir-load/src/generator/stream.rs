@@ -4,45 +4,64 @@ use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio::time::{sleep, timeout};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rand_distr::Exp1;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use weir_directory::path::Path;
+use weir_endpoint::ReportKind;
 
+use super::Generator;
 use super::traffic::StreamPlan;
-use super::{Phase, Run};
 use crate::channel::{Channel, Event};
-use crate::history::{Recorder, Side};
+use crate::dial::{Reports, Transport, connect_through_forwarders};
+use crate::history::{History, Recorder, Side};
+use crate::measurements::{ByteCounts, StreamClass, StreamReport};
 use crate::protocol::Header;
-use crate::report::{ByteCounts, StreamClass, StreamReport};
 
-/// One request on a stream whose header has a `request_size`.
-#[derive(Default)]
-pub(super) struct Request {
-    /// The phase and the scheduled send time, if the round trip is to be recorded.
-    pub keystroke: Option<(Phase, Instant)>,
-    /// Released when the reply arrives or the stream fails.
-    pub _permit: Option<OwnedSemaphorePermit>,
-}
+const REOPEN_DELAY: Duration = Duration::from_secs(1);
+/// A keystroke counts as interrupted if its stream reported a break between this long before it and its echo.
+const RECOVERY_PERIOD: Duration = Duration::from_secs(1);
+const THROTTLE_INTERVAL: Duration = Duration::from_millis(10);
+const CIRCUIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// How late Tokio's timer can fire on an idle thread. A round trip leaves out that much of the send delay, and no more.
+const TIMER_RESOLUTION: Duration = Duration::from_millis(2);
 
-/// Runs a stream, adds it to the report and returns whether it finished cleanly.
-///
-/// A stream with a `requests` queue stays open until the end of the run.
+/// Runs a stream, adds it to the measurements and returns whether it finished cleanly.
 pub(super) async fn run_stream(
-    run: Arc<Run>,
+    generator: Arc<Generator>,
     plan: StreamPlan,
-    scheduled_at: Instant,
-    requests: Option<mpsc::UnboundedReceiver<Request>>,
+    mut start: Instant,
+    mut permit: Option<OwnedSemaphorePermit>,
 ) -> bool {
-    let mut stream =
-        Stream { run, plan, scheduled_at, pending: VecDeque::new(), measurements: Measurements::default() };
-    let result = match stream.open_channel().await {
-        Ok(channel) => stream.exchange_data(channel, requests).await.map_err(String::from),
-        Err(cause) => Err(cause),
-    };
-    let is_finished = result == Ok(Outcome::Finished);
-    stream.add_to_report(result);
-    is_finished
+    use StreamClass::*;
+    let (generator, plan) = (&generator, &plan);
+    let mut keystrokes =
+        Keystrokes { random: SmallRng::seed_from_u64(plan.header.payload_seed), next_at: None, log: Vec::new() };
+    let is_reopened = generator.workload.reopen && matches!(plan.class, Probe | Idle | Bulk | Stalled | Video);
+    if start > Instant::now() {
+        sleep_until(start).await;
+    }
+    loop {
+        let state = State { permit: permit.take(), ..State::default() };
+        let mut stream = Stream { generator, plan, keystrokes: &mut keystrokes, start, state };
+        let result =
+            if plan.class == EmptyCircuit { stream.build_circuit().await } else { stream.exchange_data().await };
+        stream.record_result(&result);
+        if result.is_err() && (is_reopened || plan.class == Probe) {
+            let delay = if is_reopened { REOPEN_DELAY } else { Duration::MAX };
+            if timeout(delay, generator.stop.cancelled()).await.is_err() {
+                start = Instant::now();
+                continue;
+            }
+            keystrokes.skip_keystrokes(generator);
+        }
+        keystrokes.record_keystrokes(generator, plan.class);
+        return result == Ok(Outcome::Finished);
+    }
 }
 
 #[derive(PartialEq)]
@@ -52,193 +71,378 @@ enum Outcome {
     Aborted,
 }
 
-struct Stream {
-    run: Arc<Run>,
-    plan: StreamPlan,
+/// A stream's keystrokes. Their schedule is independent of replies, and continues while the stream is closed.
+struct Keystrokes {
+    random: SmallRng,
+    next_at: Option<Instant>,
+    log: Vec<Keystroke>,
+}
+
+struct Keystroke {
     scheduled_at: Instant,
-    /// Unanswered requests, each with the time at which it was sent.
-    pending: VecDeque<(Request, Instant)>,
-    measurements: Measurements,
+    /// From `scheduled_at` to the echo.
+    elapsed: Duration,
+    round_trip: Duration,
+    /// Shared by consecutive keystrokes on one path.
+    path: Option<Arc<Path>>,
+    is_interrupted: bool,
+}
+
+struct Stream<'a> {
+    generator: &'a Arc<Generator>,
+    plan: &'a StreamPlan,
+    keystrokes: &'a mut Keystrokes,
+    start: Instant,
+    state: State,
 }
 
 #[derive(Default)]
-struct Measurements {
+struct State {
+    permit: Option<OwnedSemaphorePermit>,
     open_time: Option<Duration>,
     time_to_first_byte: Option<Duration>,
     completion_time: Option<Duration>,
+    /// For each unanswered request, its scheduled time and the start of its round trip.
+    pending: VecDeque<(Instant, Instant)>,
+    reply_count: u64,
+    verified_bytes: ByteCounts,
+    window_bytes: ByteCounts,
     /// Since when data has been due without any arriving. `None` until the first byte.
     waiting_since: Option<Instant>,
     longest_pause: Duration,
-    verified_bytes: ByteCounts,
-    window_bytes: ByteCounts,
-    /// Only the seconds of the loaded phase in which bytes arrived.
-    second_bytes: Vec<(usize, ByteCounts)>,
-    reply_count: u64,
-    /// The phase, send delay and round trip time of each answered keystroke.
-    keystrokes: Vec<(Phase, Duration, Duration)>,
+    last_break_at: Option<Instant>,
 }
 
-impl Stream {
-    async fn open_channel(&mut self) -> Result<Channel, String> {
-        let (run, plan) = (&self.run, &self.plan);
-        let service = &run.target.services[plan.service_index];
-        let opening = run.target.clients[plan.client_index].open_stream(service, plan.circuit_index);
-        let transport = timeout(run.workload.timeout, opening).await.map_err(|_| "open: timeout")?;
-        let transport = transport.map_err(|error| format!("open: {error}"))?;
-        self.measurements.open_time = Some(self.scheduled_at.elapsed());
-        let header = Header { stream_id: run.next_stream_id.fetch_add(1, Ordering::Relaxed), ..plan.header };
-        let recorder = Recorder::new(run.history.clone(), Side::Generator, transport.get_addresses());
-        Ok(Channel::new(transport, &header, recorder, run.workload.half_close))
+impl Stream<'_> {
+    /// Returns `None` unless the client is inside this process and has a circuit for the stream.
+    async fn get_ready_path(&self) -> Option<Path> {
+        let (target, plan) = (&self.generator.target, self.plan);
+        let client = target.clients[plan.client_index].get_client().filter(|_| plan.class != StreamClass::Control)?;
+        let service = target.services[plan.service_index].name.parse().ok()?;
+        client.get_ready_path(service, plan.circuit_index.unwrap_or(0) as u64).await
     }
 
-    async fn exchange_data(
-        &mut self,
-        mut channel: Channel,
-        mut requests: Option<mpsc::UnboundedReceiver<Request>>,
-    ) -> Result<Outcome, &'static str> {
-        let (is_persistent, time_limit) = (requests.is_some(), self.run.workload.timeout);
-        channel.encoder.queue_payload(self.plan.upload_size);
-        channel.set_stalled(self.plan.is_stalled);
-        if self.plan.header.request_size > 0 && !is_persistent {
-            self.send_request(&mut channel, Request::default());
+    async fn build_circuit(&self) -> Result<Outcome, String> {
+        let (target, plan) = (&self.generator.target, self.plan);
+        let client = target.clients[plan.client_index].get_client().ok_or("open: needs --access library")?;
+        let service = target.services[plan.service_index].name.parse().map_err(|_| "open: invalid service name")?;
+        client.prepare_circuit(service, plan.circuit_index.unwrap_or(0) as u64);
+        let wait_until_ready = async {
+            while self.get_ready_path().await.is_none() {
+                sleep(CIRCUIT_POLL_INTERVAL).await;
+            }
+            Outcome::Finished
+        };
+        timeout(self.generator.workload.timeout, wait_until_ready).await.map_err(|_| "open: timeout".into())
+    }
+
+    async fn open_transport(&mut self) -> Result<Box<dyn Transport>, String> {
+        let (Self { generator, plan, .. }, start) = (&*self, Instant::now());
+        if plan.class == StreamClass::Control {
+            return connect_through_forwarders(&plan.forwarders).await.map_err(|error| format!("open: {error}"));
+        }
+        let (service, was_ready) =
+            (&generator.target.services[plan.service_index], self.get_ready_path().await.is_some());
+        let dialer = &generator.target.clients[plan.client_index];
+        let transport = dialer.open_stream(service, plan.circuit_index, generator.workload.timeout).await;
+        let (transport, open_time) = (transport.map_err(|error| format!("open: {error}"))?, start.elapsed());
+        let route = generator.shard.as_ref().map(|shard| &shard.paths).zip(self.get_ready_path().await);
+        let rtts = route.as_ref().and_then(|(paths, path)| paths.get_rtts_ms(path, service.site_index));
+        generator.update_second(start, |second| {
+            second.opened_count += 1;
+            match rtts.filter(|_| was_ready).map(|(rtt_ms, _)| Duration::from_secs_f64(rtt_ms / 1e3)) {
+                Some(rtt) => second.ready_open_excess.record(open_time.saturating_sub(rtt)),
+                None => second.other_open_time.record(open_time),
+            }
+            if let Some((rtt_ms, best_rtt_ms)) = rtts.filter(|&(_, best_rtt_ms)| best_rtt_ms > 0.0) {
+                second.path_stretch.record_value((rtt_ms / best_rtt_ms * 1e3).round() as u64, 1);
+            }
+        });
+        let needs_control = generator.workload.control && plan.class == StreamClass::Probe;
+        if let Some((paths, path)) = route.filter(|_| needs_control && self.keystrokes.next_at.is_none()) {
+            let forwarders = paths.list_forwarders(&path);
+            generator.spawn_stream(
+                StreamPlan { class: StreamClass::Control, forwarders, ..(*plan).clone() },
+                start,
+                None,
+            );
+        }
+        self.state.open_time = Some(self.start.elapsed());
+        Ok(transport)
+    }
+
+    async fn exchange_data(&mut self) -> Result<Outcome, String> {
+        // Boxed, so that an idle stream does not hold the memory of a handshake.
+        let transport = Box::pin(self.open_transport()).await?;
+        let (generator, plan, opened_at) = (self.generator, self.plan, Instant::now());
+        let (workload, mut reports) = (&generator.workload, transport.watch_reports());
+        let history = if plan.class == StreamClass::Control { History::disabled() } else { generator.history.clone() };
+        let mut recorder = Recorder::new(history, Side::Generator, transport.get_addresses());
+        recorder.record.stream_id = read_report(&reports, |report| Some(report.stream_id.to_string().into()));
+        let header = Header { stream_id: generator.next_stream_id.fetch_add(1, Ordering::Relaxed), ..plan.header };
+        let mut channel = Channel::new(transport, &header, recorder, workload.half_close);
+
+        let throttle_mbit_s = workload.transfer_mbit_s.filter(|_| plan.class == StreamClass::Transfer);
+        let get_allowance = |now: Instant| {
+            let seconds = (now - opened_at + THROTTLE_INTERVAL).as_secs_f64();
+            throttle_mbit_s.map_or(u64::MAX, |mbit_s| (mbit_s * 1e6 / 8.0 * seconds) as u64)
+        };
+        // The time of the next keystroke, or of a throttled transfer's next step.
+        let mut step_at = throttle_mbit_s.map(|_| opened_at + THROTTLE_INTERVAL);
+        if matches!(plan.class, StreamClass::Probe | StreamClass::Control) {
+            self.keystrokes.skip_keystrokes(generator);
+            step_at = self.keystrokes.next_at.or_else(|| self.keystrokes.schedule_keystroke(generator, opened_at));
+        }
+        let mut queued_bytes = plan.upload_size.min(get_allowance(opened_at));
+        channel.encoder.queue_payload(queued_bytes);
+        channel.set_stalled(plan.class == StreamClass::Stalled && header.download_size > 0);
+        if header.request_size > 0 {
+            self.send_request(&mut channel, opened_at);
         }
         // A child token has its own waiter list, so polling it takes no lock that other streams contend for.
-        let mut stop = pin!(self.run.stop.child_token().cancelled_owned());
-        // Limits the setup's round trip at first, and the drain once the run has stopped.
-        let mut deadline = pin!(sleep(time_limit));
-        let mut is_stopped = false;
+        let (mut stop, mut timer) =
+            (pin!(generator.stop.child_token().cancelled_owned()), pin!(sleep_until(opened_at)));
+        // Limits the first round trip while that holds up the ramp, and later the drain.
+        let mut deadline = self.state.permit.as_ref().map(|_| opened_at + workload.timeout);
+        let (mut end_at, mut is_ending, mut is_watching) = (None, false, reports.is_some());
         loop {
-            let is_done = is_stopped || self.measurements.completion_time.is_some();
-            if is_done && self.pending.is_empty() && requests.is_none() {
+            if (is_ending || self.state.completion_time.is_some()) && self.state.pending.is_empty() {
                 channel.encoder.queue_end();
             }
-            let is_in_setup = is_persistent && self.measurements.reply_count == 0;
+            let wake_at = [step_at, end_at.filter(|_| !is_ending), deadline].into_iter().flatten().min();
+            if let Some(time) = wake_at.filter(|&time| time != timer.deadline()) {
+                timer.as_mut().reset(time);
+            }
             tokio::select! {
                 biased;
-                request = async { requests.as_mut()?.recv().await }, if requests.is_some() => match request {
-                    Some(request) => self.send_request(&mut channel, request),
-                    None => requests = None,
-                },
-                () = &mut stop, if !is_stopped => {
-                    is_stopped = true;
-                    channel.set_stalled(false);
-                    deadline.set(sleep(time_limit));
+                is_changed = async { reports.as_mut()?.changed().await.ok() }, if is_watching => {
+                    is_watching = is_changed.is_some();
+                    let kind = read_report(&reports, |report| Some(report.kind));
+                    if matches!(kind, Some(ReportKind::Interrupted | ReportKind::Resumed)) {
+                        self.state.last_break_at = Some(Instant::now());
+                    }
                 }
-                () = &mut deadline, if is_stopped || is_in_setup => {
-                    let is_receiving = self.measurements.waiting_since.is_some_and(|time| time.elapsed() < time_limit / 2);
-                    return match is_stopped {
-                        true if is_receiving && self.pending.is_empty() => Ok(Outcome::Aborted),
-                        true => Err("drain: timeout"),
-                        false => Err("setup: timeout"),
-                    };
+                () = &mut stop, if end_at.is_none() => end_at = Some(Instant::now() + plan.end_delay),
+                () = &mut timer, if wake_at.is_some() => {
+                    let (scheduled_at, now) = (timer.deadline(), Instant::now());
+                    channel.set_stalled(false);
+                    if wake_at == deadline {
+                        let is_receiving = self.state.waiting_since.is_some_and(|time| now < time + workload.timeout / 2);
+                        return match is_ending {
+                            true if is_receiving && self.state.pending.is_empty() => Ok(Outcome::Aborted),
+                            true => Err("drain: timeout".into()),
+                            false => Err("setup: timeout".into()),
+                        };
+                    } else if wake_at == end_at {
+                        (is_ending, step_at, deadline) = (true, None, Some(now + workload.timeout));
+                        self.keystrokes.next_at = None;
+                    } else if throttle_mbit_s.is_some() {
+                        let previous = std::mem::replace(&mut queued_bytes, plan.upload_size.min(get_allowance(now)));
+                        channel.encoder.queue_payload(queued_bytes - previous);
+                        step_at = Some(now + THROTTLE_INTERVAL);
+                    } else {
+                        self.send_request(&mut channel, scheduled_at);
+                        generator.update_second(scheduled_at, |second| second.send_delay.record(now - scheduled_at));
+                        step_at = self.keystrokes.schedule_keystroke(generator, scheduled_at);
+                    }
                 }
                 event = channel.next_event() => match event {
-                    Event::Data => self.record_data(&channel),
-                    Event::Finished => return Ok(Outcome::Finished),
-                    Event::Failed(failure) => return Err(failure.as_str()),
+                    Event::Data => {
+                        let (down, up) = (channel.decoder.payload_bytes, channel.decoder.progress);
+                        self.record_data(ByteCounts { down, up }, channel.decoder.is_complete).await;
+                        channel.set_stalled(!is_ending && down > get_allowance(Instant::now()));
+                        if !is_ending && self.state.reply_count > 0 {
+                            (deadline, self.state.permit) = (None, None);
+                        }
+                    }
+                    Event::Finished => break,
+                    Event::Failed(failure) => {
+                        let reason = read_report(&reports, |report| Some(report.cause.as_ref()?.reason.code()));
+                        return Err([failure.as_str()].into_iter().chain(reason).collect::<Vec<_>>().join(": "));
+                    }
                 },
             }
         }
+        // A client inside this process must keep running until the connector has acknowledged the close.
+        drop(channel);
+        if let Some(mut reports) = reports {
+            let wait_closed = async { while reports.changed().await.is_ok() {} };
+            timeout(workload.timeout, wait_closed).await.map_err(|_| "close: timeout")?;
+        }
+        Ok(Outcome::Finished)
     }
 
-    fn send_request(&mut self, channel: &mut Channel, request: Request) {
-        let now = Instant::now();
+    fn send_request(&mut self, channel: &mut Channel, scheduled_at: Instant) {
         channel.encoder.queue_payload(self.plan.header.request_size);
-        self.pending.push_back((request, now));
-        if self.measurements.time_to_first_byte.is_some() {
-            self.measurements.waiting_since.get_or_insert(now);
+        self.state.pending.push_back((scheduled_at, Instant::now().min(scheduled_at + TIMER_RESOLUTION)));
+        if self.state.time_to_first_byte.is_some() {
+            self.state.waiting_since.get_or_insert(scheduled_at);
         }
     }
 
-    fn record_data(&mut self, channel: &Channel) {
-        let (now, header, measurements) = (Instant::now(), &self.plan.header, &mut self.measurements);
-        let elapsed = now - self.scheduled_at;
-        measurements.time_to_first_byte.get_or_insert(elapsed);
-
-        let mut verified = ByteCounts { down: channel.decoder.payload_bytes, up: channel.decoder.progress };
+    async fn record_data(&mut self, mut verified: ByteCounts, has_ended: bool) {
+        let (generator, plan, now) = (self.generator, self.plan, Instant::now());
+        let header = &plan.header;
         let is_all_verified = if let Some(reply_count) = verified.down.checked_div(header.reply_size) {
-            while measurements.reply_count < reply_count
-                && let Some((request, sent_at)) = self.pending.pop_front()
+            while self.state.reply_count < reply_count
+                && let Some((scheduled_at, sent_at)) = self.state.pending.pop_front()
             {
-                measurements.reply_count += 1;
-                if let Some((phase, scheduled_at)) = request.keystroke {
-                    measurements.keystrokes.push((phase, sent_at - scheduled_at, now - scheduled_at));
+                self.state.reply_count += 1;
+                // The first request accompanies the header, and is no keystroke.
+                if self.state.reply_count > 1 {
+                    // Without a path the session is between circuits, so the keystroke used the previous one.
+                    let previous = self.keystrokes.log.last().and_then(|keystroke| keystroke.path.clone());
+                    let path = self.get_ready_path().await.filter(|path| previous.as_deref() != Some(path));
+                    self.keystrokes.log.push(Keystroke {
+                        scheduled_at,
+                        elapsed: now - scheduled_at,
+                        round_trip: now - sent_at,
+                        path: path.map(Arc::new).or(previous),
+                        is_interrupted: self.state.last_break_at.is_some_and(|it| it + RECOVERY_PERIOD >= scheduled_at),
+                    });
                 }
             }
-            verified.up = measurements.reply_count * header.request_size;
-            self.pending.is_empty()
+            verified.up = self.state.reply_count * header.request_size;
+            self.state.pending.is_empty()
         } else {
-            header.frame_size == 0 && verified == ByteCounts { down: header.download_size, up: self.plan.upload_size }
+            header.frame_size == 0 && verified == ByteCounts { down: header.download_size, up: plan.upload_size }
         };
-        if is_all_verified && !matches!(self.plan.class, StreamClass::Probe | StreamClass::Idle) {
-            measurements.completion_time.get_or_insert(elapsed);
+        let (state, elapsed) = (&mut self.state, now - self.start);
+        state.time_to_first_byte.get_or_insert(elapsed);
+        if plan.class == StreamClass::Control {
+            return;
         }
-        measurements.end_pause(now);
-        measurements.waiting_since = (!is_all_verified && !channel.decoder.is_complete).then_some(now);
-
-        let previous = std::mem::replace(&mut measurements.verified_bytes, verified);
+        let stays_open =
+            plan.class == StreamClass::Probe || plan.class == StreamClass::Idle && !generator.workload.close_idle;
+        let is_completion = is_all_verified && !stays_open && state.completion_time.is_none();
+        if is_completion {
+            state.completion_time = Some(elapsed);
+        }
+        let previous = std::mem::replace(&mut state.verified_bytes, verified);
         let new_bytes = ByteCounts { down: verified.down - previous.down, up: verified.up - previous.up };
-        if self.run.is_in_window(now) {
-            measurements.window_bytes += new_bytes;
+        if generator.is_in_window(now) {
+            state.window_bytes += new_bytes;
         }
-        if let Some(second) = self.run.get_loaded_offset(now).map(|offset| offset.as_secs() as usize) {
-            match measurements.second_bytes.last_mut() {
-                Some((last_second, bytes)) if *last_second == second => *bytes += new_bytes,
-                _ => measurements.second_bytes.push((second, new_bytes)),
+        self.end_pause(now);
+        self.state.waiting_since = (!is_all_verified && !has_ended).then_some(now);
+        generator.update_second(now, |second| {
+            second.bytes += new_bytes;
+            if is_completion && plan.class == StreamClass::Request {
+                second.request_time.record(elapsed);
             }
-        }
+        });
     }
 
-    fn add_to_report(self, result: Result<Outcome, String>) {
-        let Self { run, plan, mut measurements, .. } = self;
+    fn end_pause(&mut self, now: Instant) {
+        let Some(start) = self.state.waiting_since.take() else { return };
+        self.state.longest_pause = self.state.longest_pause.max(now - start);
+        self.generator.update_second(now, |second| {
+            if self.state.last_break_at.is_some_and(|time| time >= start) {
+                second.pause.record(now - start);
+            }
+            if matches!(self.plan.class, StreamClass::Bulk | StreamClass::Transfer | StreamClass::Video) {
+                second.transfer_pause = second.transfer_pause.max(now - start);
+            }
+        });
+    }
+
+    fn record_result(mut self, result: &Result<Outcome, String>) {
         let now = Instant::now();
-        measurements.end_pause(now);
-        let mut report = run.lock_report();
-        for (phase, send_delay, round_trip) in measurements.keystrokes {
-            phase.select_report(&mut report).send_delay.record(send_delay);
-            phase.select_report(&mut report).round_trip.record(round_trip);
-        }
-        for (second, bytes) in measurements.second_bytes {
-            report.add_second_bytes(second, bytes);
-        }
-        if matches!(plan.class, StreamClass::Bulk | StreamClass::Video) {
-            report.streams.push(StreamReport {
-                class: plan.class,
-                client_index: plan.client_index,
-                service: run.target.services[plan.service_index].name.clone(),
-                window_bytes: measurements.window_bytes,
-                // Set at the end of the run, when the length of the window is known.
-                goodput_mbit_s: 0.0,
-                longest_pause_ms: measurements.longest_pause.as_secs_f64() * 1e3,
+        self.end_pause(now);
+        let Self { generator, plan, state, .. } = self;
+        if plan.class != StreamClass::Control {
+            for &(scheduled_at, _) in state.pending.iter().skip(usize::from(state.reply_count == 0)) {
+                generator.update_second(scheduled_at, |second| second.lost_keystroke_count += 1);
+            }
+            generator.update_second(now, |second| {
+                second.closed_count += u64::from(state.open_time.is_some());
+                if let Err(cause) = result {
+                    *second.errors.entry(cause.clone()).or_default() += 1;
+                    second.lost_stream_count += u64::from(state.open_time.is_some());
+                }
             });
         }
-        let class = report.classes.entry(plan.class).or_default();
-        class.window_bytes += measurements.window_bytes;
+        let mut measurements = generator.lock_measurements();
+        if matches!(plan.class, StreamClass::Bulk | StreamClass::Video) {
+            measurements.streams.push(StreamReport {
+                class: plan.class,
+                client_index: plan.client_index,
+                service: generator.target.services[plan.service_index].name.clone(),
+                window_bytes: state.window_bytes,
+                // Set at the end of the run, when the length of the window is known.
+                goodput_mbit_s: 0.0,
+                longest_pause_ms: state.longest_pause.as_secs_f64() * 1e3,
+            });
+        }
+        let class = measurements.classes.entry(plan.class).or_default();
+        class.window_bytes += state.window_bytes;
         for (histogram, duration) in [
-            (&mut class.open_time, measurements.open_time),
-            (&mut class.time_to_first_byte, measurements.time_to_first_byte),
-            (&mut class.completion_time, measurements.completion_time),
-            (&mut class.longest_pause, measurements.time_to_first_byte.and(Some(measurements.longest_pause))),
+            (&mut class.open_time, state.open_time),
+            (&mut class.time_to_first_byte, state.time_to_first_byte),
+            (&mut class.completion_time, state.completion_time),
+            (&mut class.longest_pause, state.time_to_first_byte.and(Some(state.longest_pause))),
         ] {
-            if let Some(duration) = duration {
-                histogram.record(duration);
-            }
+            duration.into_iter().for_each(|duration| histogram.record(duration));
         }
         match result {
             Ok(Outcome::Aborted) => class.aborted += 1,
             Ok(Outcome::Finished) => {
                 class.finished += 1;
-                class.finished_in_window += u64::from(run.is_in_window(now));
+                class.finished_in_window += u64::from(generator.is_in_window(now));
             }
-            Err(cause) => *class.errors.entry(cause).or_default() += 1,
+            Err(cause) => *class.errors.entry(cause.clone()).or_default() += 1,
         }
     }
 }
 
-impl Measurements {
-    fn end_pause(&mut self, now: Instant) {
-        if let Some(start) = self.waiting_since.take() {
-            self.longest_pause = self.longest_pause.max(now - start);
+fn read_report<T>(
+    reports: &Option<Reports>,
+    read: impl FnOnce(&weir_endpoint::StreamReport) -> Option<T>,
+) -> Option<T> {
+    read(reports.as_ref()?.borrow().as_ref()?)
+}
+
+impl Keystrokes {
+    fn schedule_keystroke(&mut self, generator: &Generator, previous: Instant) -> Option<Instant> {
+        self.next_at = Some(previous + generator.workload.probe_interval.mul_f64(self.random.sample(Exp1)));
+        self.next_at
+    }
+
+    /// Counts as lost the keystrokes that became due while the stream was closed.
+    fn skip_keystrokes(&mut self, generator: &Generator) {
+        while let Some(time) = self.next_at.filter(|&time| time < Instant::now()) {
+            generator.update_second(time, |second| second.lost_keystroke_count += 1);
+            self.schedule_keystroke(generator, time);
+        }
+    }
+
+    fn record_keystrokes(&self, generator: &Generator, class: StreamClass) {
+        let Some(lowest) = self.log.iter().map(|keystroke| keystroke.round_trip).min() else { return };
+        let is_unloaded = |keystroke: &&Keystroke| {
+            generator.get_offset(keystroke.scheduled_at).is_some_and(|offset| offset < generator.workload.unloaded)
+        };
+        let mut unloaded: Vec<_> = self.log.iter().filter(is_unloaded).map(|keystroke| keystroke.round_trip).collect();
+        unloaded.sort_unstable();
+        let usual = unloaded.get(unloaded.len().saturating_sub(1) / 2).copied().unwrap_or(lowest);
+        let runs = self.log.chunk_by(|left, right| left.path == right.path);
+        let minimums: Vec<_> = runs.clone().map(|run| (&run[0].path, run.iter().map(|it| it.elapsed).min())).collect();
+        for run in runs {
+            let path_minimum = minimums.iter().filter(|it| *it.0 == run[0].path).filter_map(|it| it.1).min();
+            for keystroke in run {
+                let added = keystroke.round_trip.saturating_sub(usual);
+                let excess = keystroke.elapsed - path_minimum.unwrap_or_default();
+                generator.update_second(keystroke.scheduled_at, |second| {
+                    if class == StreamClass::Control {
+                        return second.control_added.record(added);
+                    }
+                    second.round_trip.record(keystroke.round_trip);
+                    second.added.record(added);
+                    match keystroke.is_interrupted {
+                        true => second.interrupted_excess.record(excess),
+                        false => second.uninterrupted_excess.record(excess),
+                    }
+                });
+            }
         }
     }
 }

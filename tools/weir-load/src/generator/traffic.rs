@@ -1,121 +1,125 @@
 //! The seeded random choices of a run: clients, services, sizes and arrival times.
 
-use std::sync::Arc;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp1, LogNormal, Pareto, Zipf};
 
+use crate::dial::ServiceAddress;
 use crate::payload::hash_pair;
 use crate::protocol::{Header, UNLIMITED};
 use crate::report::StreamClass;
-use crate::{ClientList, Direction, Workload};
+use crate::{Direction, Workload};
 
 const MEDIAN_REPLY_SIZE: f64 = 10e3;
 const REPLY_SIZE_SIGMA: f64 = 1.5;
 const MAX_REPLY_SIZE: f64 = 10e6;
 const MIN_TRANSFER_SIZE: f64 = 100e3;
 const TRANSFER_SIZE_SHAPE: f64 = 1.2;
-const MAX_TRANSFER_SIZE: f64 = 4e9;
-pub(crate) const FRAMES_PER_SECOND: u32 = 25;
-
-/// Draws an index below `count` from a Zipf distribution.
-pub(crate) fn draw_rank(random: &mut StdRng, count: usize, skew: f64) -> usize {
-    random.sample(Zipf::new(count as f64, skew).expect("validated count and skew")) as usize - 1
-}
-
-pub(crate) fn draw_reply_size(random: &mut StdRng) -> u64 {
-    let sizes = LogNormal::new(MEDIAN_REPLY_SIZE.ln(), REPLY_SIZE_SIGMA).expect("constant parameters");
-    random.sample(sizes).clamp(1.0, MAX_REPLY_SIZE) as u64
-}
-
-/// Ignores `MAX_REPLY_SIZE`, which lowers the mean by less than 0.1%.
-pub(crate) fn get_mean_reply_size() -> f64 {
-    MEDIAN_REPLY_SIZE * (REPLY_SIZE_SIGMA.powi(2) / 2.0).exp()
-}
-
-pub(crate) fn draw_transfer_size(random: &mut StdRng, max_size: f64) -> u64 {
-    let sizes = Pareto::new(MIN_TRANSFER_SIZE, TRANSFER_SIZE_SHAPE).expect("constant parameters");
-    random.sample(sizes).min(max_size) as u64
-}
-
-pub(crate) fn get_mean_transfer_size(max_size: f64) -> f64 {
-    let (min_size, exponent) = (MIN_TRANSFER_SIZE.min(max_size), TRANSFER_SIZE_SHAPE - 1.0);
-    min_size * (TRANSFER_SIZE_SHAPE - (min_size / max_size).powf(exponent)) / exponent
-}
+const FRAMES_PER_SECOND: u32 = 25;
 
 /// Everything that one stream will do.
 #[derive(Clone, Debug, PartialEq)]
-pub(super) struct StreamPlan {
+pub(crate) struct StreamPlan {
     pub class: StreamClass,
     pub client_index: usize,
     pub service_index: usize,
     pub circuit_index: Option<usize>,
     pub header: Header,
     pub upload_size: u64,
-    /// Whether the generator waits for the end of the loaded phase before it reads.
-    pub is_stalled: bool,
+    /// From the end of the loaded phase until the stream closes, unless it has completed.
+    pub end_delay: Duration,
+    /// For a control probe, the forwarders to cross instead of the client.
+    pub forwarders: Vec<SocketAddr>,
 }
 
-/// Plans the streams of one class. Each planner has its own random sequence, so task order cannot affect a plan.
-pub(super) struct Planner {
-    workload: Arc<Workload>,
-    class: StreamClass,
-    client_count: usize,
-    service_count: usize,
-    planner_index: usize,
-    planned_count: usize,
-    random: StdRng,
+pub(crate) struct Planner {
+    workload: Workload,
+    seed: u64,
+    /// The service indices of each site, the busiest first.
+    sites: Vec<Vec<usize>>,
+    /// Each client's sites, and how many streams it has had. Its streams rotate through its sites and circuits.
+    clients: Vec<(Vec<usize>, AtomicUsize)>,
 }
 
 impl Planner {
-    /// `planner_index` distinguishes the planners of one class.
-    pub fn new(workload: Arc<Workload>, class: StreamClass, planner_index: usize, counts: (usize, usize)) -> Self {
-        let random = StdRng::seed_from_u64(hash_pair(hash_pair(workload.seed, class as u64), planner_index as u64));
-        Self {
-            workload,
-            class,
-            client_count: counts.0,
-            service_count: counts.1,
-            planner_index,
-            planned_count: 0,
-            random,
-        }
+    /// `first_client_index` distinguishes the generators of a deployment.
+    pub fn new(
+        workload: &Workload,
+        first_client_index: usize,
+        client_count: usize,
+        services: &[ServiceAddress],
+    ) -> Self {
+        let mut sites = vec![Vec::new(); services.iter().map(|service| service.site_index + 1).max().unwrap_or(0)];
+        services.iter().enumerate().for_each(|(index, service)| sites[service.site_index].push(index));
+        let seed = hash_pair(workload.seed, first_client_index as u64);
+        let mut random = StdRng::seed_from_u64(seed);
+        let draw_sites = |_| {
+            // Sorting by exponential variates over weights samples the Zipf distribution without replacement.
+            let draw_key = |index| (random.sample::<f64, _>(Exp1) * (index as f64 + 1.0).powf(workload.skew), index);
+            let mut keys: Vec<_> = (0..sites.len()).map(draw_key).collect();
+            keys.sort_by(|left, right| left.0.total_cmp(&right.0));
+            (keys.iter().take(workload.sites_per_client).map(|key| key.1).collect(), AtomicUsize::new(0))
+        };
+        Self { workload: workload.clone(), seed, clients: (0..client_count).map(draw_sites).collect(), sites }
     }
 
-    pub fn plan_stream(&mut self) -> StreamPlan {
-        let (workload, random) = (&*self.workload, &mut self.random);
-        let client_list = match self.class {
+    /// Each source of streams has its own random sequence, so the order of tasks cannot affect sizes or times.
+    pub fn create_random(&self, class: StreamClass, source_index: usize) -> StdRng {
+        StdRng::seed_from_u64(hash_pair(hash_pair(self.seed, class as u64), source_index as u64))
+    }
+
+    /// Plans `count` streams of a class that has a fixed number of them.
+    pub fn plan_streams(&self, class: StreamClass, count: usize) -> Vec<StreamPlan> {
+        let (workload, mut random) = (&self.workload, self.create_random(class, 0));
+        let client_list = match class {
             StreamClass::Probe => workload.probe_clients.as_ref(),
             StreamClass::Bulk | StreamClass::Stalled => workload.bulk_clients.as_ref(),
             _ => None,
         };
-        let index = self.planned_count;
-        self.planned_count += 1;
-        let (client_index, service_index, sequence) = match client_list {
-            Some(ClientList(list)) => {
-                (list[index % list.len()], index / list.len() % self.service_count, index / list.len())
-            }
-            None => {
-                let client_index = draw_rank(random, self.client_count, workload.skew);
-                (client_index, draw_rank(random, self.service_count, workload.skew), index)
-            }
+        let plan_stream = |index: usize| {
+            let even_index = workload.rotate_clients.then(|| index * self.clients.len() / count);
+            let client_index = client_list.map(|list| list.0[index % list.0.len()]).or(even_index);
+            self.plan_stream(&mut random, class, client_index, client_list.map(|list| index / list.0.len()))
         };
+        (0..count).map(plan_stream).collect()
+    }
 
-        let mut header = Header { payload_seed: random.random(), ..Header::default() };
-        let (mut upload_size, mut is_stalled) = (0, false);
-        match self.class {
-            StreamClass::Probe | StreamClass::Idle | StreamClass::OpenLoop => {
-                (header.request_size, header.reply_size) = (workload.probe_size.0, workload.probe_size.0);
-            }
+    /// Without a `client_index` or a `service_rank`, each is drawn from a Zipf distribution.
+    pub fn plan_stream(
+        &self,
+        random: &mut StdRng,
+        class: StreamClass,
+        client_index: Option<usize>,
+        service_rank: Option<usize>,
+    ) -> StreamPlan {
+        let workload = &self.workload;
+        let mut draw_rank = |count: usize| {
+            random.sample(Zipf::new(count as f64, workload.skew).expect("validated count and skew")) as usize - 1
+        };
+        let client_index = client_index.unwrap_or_else(|| draw_rank(self.clients.len()));
+        let (site_indices, stream_count) = &self.clients[client_index];
+        let sequence = stream_count.fetch_add(1, Ordering::Relaxed);
+        let services = &self.sites[site_indices[sequence % site_indices.len()]];
+        let service_index = services[service_rank.unwrap_or_else(|| draw_rank(services.len())) % services.len()];
+        let circuit_count = if class == StreamClass::EmptyCircuit { usize::MAX } else { workload.circuits };
+        let circuit_index = (sequence / site_indices.len()).checked_rem(circuit_count);
+        let end_delay = workload.ramp_down.mul_f64(random.random());
+
+        let (mut header, mut upload_size) = (Header { payload_seed: random.random(), ..Header::default() }, 0);
+        match class {
             StreamClass::Request => {
-                let drawn_size = draw_reply_size(random);
+                let sizes = LogNormal::new(MEDIAN_REPLY_SIZE.ln(), REPLY_SIZE_SIGMA).expect("constant parameters");
+                let drawn_size = random.sample(sizes).clamp(1.0, MAX_REPLY_SIZE) as u64;
                 header.request_size = workload.request_size.0;
                 header.reply_size = workload.reply_size.map_or(drawn_size, |size| size.0);
             }
             StreamClass::Transfer => {
-                let size = draw_transfer_size(random, MAX_TRANSFER_SIZE);
+                let sizes = Pareto::new(MIN_TRANSFER_SIZE, TRANSFER_SIZE_SHAPE).expect("constant parameters");
+                let size = (random.sample(sizes) as u64).min(workload.max_transfer_size.0);
                 (upload_size, header.download_size) = if random.random() { (size, 0) } else { (0, size) };
             }
             StreamClass::Video => {
@@ -123,35 +127,39 @@ impl Planner {
                 header.frame_interval = Duration::from_secs(1) / FRAMES_PER_SECOND;
             }
             StreamClass::Bulk | StreamClass::Stalled => {
-                if workload.direction != Direction::Up {
-                    header.download_size = UNLIMITED;
-                    is_stalled = self.class == StreamClass::Stalled;
-                }
-                if workload.direction != Direction::Down {
-                    upload_size = UNLIMITED;
-                    if self.class == StreamClass::Stalled {
-                        header.service_stall = workload.loaded;
-                    }
+                header.download_size = if workload.direction == Direction::Up { 0 } else { UNLIMITED };
+                upload_size = if workload.direction == Direction::Down { 0 } else { UNLIMITED };
+                if class == StreamClass::Stalled && upload_size > 0 {
+                    header.service_stall = workload.loaded + end_delay;
                 }
             }
+            _ => (header.request_size, header.reply_size) = (workload.probe_size.0, workload.probe_size.0),
         }
-        // The loops rotate through the circuits together, so with enough circuits every open builds one.
-        let is_open_loop = self.class == StreamClass::OpenLoop;
-        let sequence = if is_open_loop { sequence * workload.open_loops + self.planner_index } else { sequence };
-        let circuit_index = sequence.checked_rem(workload.circuits);
-        StreamPlan { class: self.class, client_index, service_index, circuit_index, header, upload_size, is_stalled }
+        let forwarders = Vec::new();
+        StreamPlan { class, client_index, service_index, circuit_index, header, upload_size, end_delay, forwarders }
     }
 
-    /// Draws an index below `count`, uniformly.
-    pub fn draw_index(&mut self, count: usize) -> usize {
-        self.random.random_range(0..count)
-    }
-
-    /// Advances `offset` to the next arrival of a Poisson process. Returns false if that is not before `duration`.
-    pub fn advance_arrival(&mut self, offset: &mut Duration, rate: f64, duration: Duration) -> bool {
-        let gap = Duration::try_from_secs_f64(self.random.sample::<f64, _>(Exp1) / rate).unwrap_or(Duration::MAX);
-        *offset = offset.saturating_add(gap);
-        *offset < duration
+    /// Returns the requests and transfers of the loaded phase, as Poisson arrivals at `share` of the total rates.
+    pub fn plan_arrivals(&self, share: f64) -> impl Iterator<Item = (Duration, StreamPlan)> {
+        let workload = &self.workload;
+        // `MAX_REPLY_SIZE` lowers the mean by less than 0.1%.
+        let mean_reply_size = MEDIAN_REPLY_SIZE * (REPLY_SIZE_SIGMA.powi(2) / 2.0).exp();
+        let request_bytes = workload.reply_size.map_or(mean_reply_size, |size| size.0 as f64);
+        let other_bytes = workload.videos as f64 * f64::from(workload.video_kbit_s) * 125.0
+            + workload.request_rate * (request_bytes + workload.request_size.0 as f64);
+        let (max_size, exponent) = (workload.max_transfer_size.0 as f64, TRANSFER_SIZE_SHAPE - 1.0);
+        let min_size = MIN_TRANSFER_SIZE.min(max_size);
+        let mean_size = min_size * (TRANSFER_SIZE_SHAPE - (min_size / max_size).powf(exponent)) / exponent;
+        let transfer_rate = workload.transfer_rate + (workload.gbit_s * 1e9 / 8.0 - other_bytes).max(0.0) / mean_size;
+        let total_rate = workload.request_rate + transfer_rate;
+        let (mut random, mut seconds) = (self.create_random(StreamClass::Request, 0), 0.0);
+        std::iter::from_fn(move || {
+            seconds += random.sample::<f64, _>(Exp1) / (total_rate * share);
+            let offset = Duration::try_from_secs_f64(seconds).ok().filter(|&offset| offset < workload.loaded)?;
+            let is_request = random.random_bool(workload.request_rate / total_rate);
+            let class = if is_request { StreamClass::Request } else { StreamClass::Transfer };
+            Some((offset, self.plan_stream(&mut random, class, None, None)))
+        })
     }
 }
 
@@ -159,9 +167,20 @@ impl Planner {
 mod tests {
     use super::*;
 
+    fn create_planner(arguments: &str) -> Planner {
+        Planner::new(&Workload::parse_arguments(arguments).unwrap(), 0, 10, &[ServiceAddress::default()])
+    }
+
     fn plan_streams(arguments: &str, class: StreamClass, count: usize) -> Vec<StreamPlan> {
-        let mut planner = Planner::new(Arc::new(Workload::parse_arguments(arguments).unwrap()), class, 0, (10, 1));
-        (0..count).map(|_| planner.plan_stream()).collect()
+        create_planner(arguments).plan_streams(class, count)
+    }
+
+    #[test]
+    fn arrivals_supply_their_share_of_the_payload_rate() {
+        let planner = create_planner("--gbit-s 2 --request-rate 500 --max-transfer-size 5MB --loaded 100s");
+        let count_bytes = |plan: StreamPlan| plan.upload_size + plan.header.download_size + plan.header.reply_size;
+        let byte_count: u64 = planner.plan_arrivals(0.5).map(|(_, plan)| count_bytes(plan)).sum();
+        assert!((0.97..1.03).contains(&(byte_count as f64 * 8e-9 / 100.0)), "{byte_count}");
     }
 
     #[test]

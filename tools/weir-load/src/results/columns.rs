@@ -48,7 +48,7 @@ fn decode_time(milliseconds: i64) -> Timestamp {
 
 /// Keeps times to the millisecond, and neither addresses nor Weir's stream ids, so events must be joined beforehand.
 #[derive(Serialize, Deserialize)]
-pub(super) struct PackedHistory(Columns);
+pub(crate) struct PackedHistory(Columns);
 
 impl PackedHistory {
     pub fn new(mut records: Vec<StreamRecord>) -> Self {
@@ -93,7 +93,7 @@ impl PackedHistory {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct PackedLog {
+pub(crate) struct PackedLog {
     name: String,
     /// Each stream's id, and how many consecutive rows are its events.
     streams: Vec<(String, usize)>,

@@ -8,11 +8,16 @@ use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 
-use super::{load_results, merge_report};
+use super::figures::evaluate_figure;
+use super::series::{NodeSeries, list_statistics};
+use super::{Evaluation, HostResults};
 use crate::check::{BreakKind, NodeLog, Violation, ViolationKind, check_history};
-use crate::fleet::{SparseHistogram, Window};
-use crate::sampler::NodeSummary;
+use crate::measurements::{Measurements, Window};
+use crate::report::{Histogram, PATH_LENGTH, summarize_classes};
 
+type Nodes = BTreeMap<String, NodeSeries>;
+
+const WHOLE_RUN: Window = 0..usize::MAX;
 const EXAMPLES_PER_KIND: usize = 3;
 const SUMMARIZED_VALUES: [&str; 12] = [
     "cpu_percent",
@@ -29,7 +34,7 @@ const SUMMARIZED_VALUES: [&str; 12] = [
     "links.infrastructure",
 ];
 
-#[derive(clap::Args)]
+#[derive(clap::Parser)]
 pub struct ReportOptions {
     /// The results file of every host
     #[arg(required = true)]
@@ -67,24 +72,40 @@ fn parse_window(text: &str) -> Result<Window> {
     Ok(window)
 }
 
-/// Returns the report, and whether it has no error, violation, late report, exceeded limit or missing process.
+/// Returns the report, and whether the run met its scenario's limits. Without a scenario, the limits are no error,
+/// violation, late report, exceeded buffer limit or missing process.
 pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
-    let (mut fleet, mut records, mut logs, mut missing_reports) = (None, Vec::new(), Vec::new(), Vec::new());
-    let mut nodes = BTreeMap::new();
+    let (mut generators, mut records, mut logs, mut missing_reports) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    let (mut nodes, mut evaluation) = (Nodes::new(), Evaluation::default());
     for path in &options.files {
-        let results = load_results(path).with_context(|| format!("cannot load {}", path.display()))?;
-        results.fleet.into_iter().try_for_each(|report| merge_report(&mut fleet, report))?;
+        let results = HostResults::load(path).with_context(|| format!("cannot load {}", path.display()))?;
+        generators.extend(results.generators);
         records.extend(results.histories.iter().flat_map(|history| history.unpack_records()));
         logs.extend(results.logs.iter().map(|log| log.unpack_log()));
         missing_reports.extend(results.missing_reports);
         let host = path.file_stem().unwrap_or_default().to_string_lossy();
-        nodes.extend(results.nodes.into_iter().map(|(name, summary)| (format!("{host}/{name}"), summary)));
+        nodes.extend(results.nodes.into_iter().map(|(name, series)| (format!("{host}/{name}"), series)));
+        if let Some(other) = results.evaluation {
+            for (name, targets) in std::mem::replace(&mut evaluation, other).fault_targets {
+                evaluation.fault_targets.entry(name).or_default().extend(targets);
+            }
+        }
     }
-    let fleet = fleet.context("no file has a client report")?;
+    let has_scenario = !evaluation.figures.is_empty();
+    ensure!(has_scenario || !generators.is_empty(), "no file has a client report");
+    let (mut fleet, mut loads) = (Measurements::default(), BTreeMap::<_, Measurements>::new());
+    for (name, measurements) in generators {
+        if let Some(load) = evaluation.loads.get(&name) {
+            loads.entry(load).or_default().merge(measurements.clone())?;
+        }
+        if !evaluation.plain_generators.contains(&name) {
+            fleet.merge(measurements)?;
+        }
+    }
     let mut check = check_history(&records, &logs, options.report_timeout);
     check.violations.retain(|violation| !options.ignore.contains(&violation.kind));
 
-    let start_seconds = fleet.start_time.as_secs_f64();
+    let start_seconds = fleet.start_time.as_secs_f64().max(evaluation.start_time as f64);
     let to_offset = |&time: &f64| if time >= start_seconds { time - start_seconds } else { time };
     for offset in options.connector_kills.iter().map(to_offset) {
         let killed_at = Timestamp::from_millisecond(((start_seconds + offset) * 1e3) as i64)?;
@@ -94,11 +115,14 @@ pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
     let summarize_window = |window: Window| {
         let is_inside = |violation: &&Violation| window.contains(&(get_offset(violation.timestamp) as usize));
         let mut summary = fleet.summarize(window.clone());
+        summary["gbit_per_cpu_s"] = compute_efficiency(&nodes, summary["goodput_gbit_s"].as_f64(), &window);
         summary["violations"] = json!(count_violations(check.violations.iter().filter(is_inside)));
         summary
     };
-    let mut fault_times: Vec<_> = options.faults.iter().chain(&options.connector_kills).map(to_offset).collect();
+    let fault_times = options.faults.iter().chain(&options.connector_kills).chain(&evaluation.fault_times);
+    let mut fault_times: Vec<_> = fault_times.map(to_offset).collect();
     fault_times.sort_by(f64::total_cmp);
+    fault_times.dedup();
     let (mut faults, mut late_count) = (Vec::new(), 0);
     for (index, &start) in fault_times.iter().enumerate() {
         let end = fault_times.get(index + 1).map_or(f64::INFINITY, |next| *next).min(start + options.fault_seconds);
@@ -118,17 +142,18 @@ pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
         *example_counts.entry(violation.kind).and_modify(|count| *count += 1).or_insert(1) <= EXAMPLES_PER_KIND
     });
     let over_limit: Vec<_> = nodes.iter().filter(|(_, node)| node.over_limit_count > 0).map(|(name, _)| name).collect();
-    let errors = fleet.merge_seconds(0..second_count).errors;
-    let is_clean = errors.is_empty()
+    let total = fleet.merge_seconds(WHOLE_RUN);
+    let is_clean = total.errors.is_empty()
         && check.violations.is_empty()
         && late_count == 0
         && over_limit.is_empty()
         && missing_reports.is_empty();
-    let report = json!({
+    let mut report = json!({
         "start_time": start_seconds,
         "clients": fleet.client_count,
         "missing_reports": missing_reports,
-        "errors": errors,
+        "errors": total.errors,
+        "error_count": total.errors.values().sum::<u64>() + total.lost_keystroke_count,
         "phases": {
             "ramp": summarize_window(0..fleet.unloaded.start),
             "unloaded": summarize_window(fleet.unloaded.clone()),
@@ -146,9 +171,69 @@ pub fn report_results(options: &ReportOptions) -> Result<(Value, bool)> {
         },
         "nodes_over_limit": over_limit,
         "roles": summarize_roles(&nodes),
-        "nodes": options.nodes.then_some(&nodes),
+        "nodes": options.nodes.then(|| summarize_nodes(&nodes)),
     });
-    Ok((report, is_clean))
+    if !has_scenario {
+        return Ok((report, is_clean));
+    }
+
+    let windows = evaluation.windows.iter().map(|(name, &(start, end))| (name, start..end));
+    let mut scenario = summarize_load(&fleet, windows.clone().map(|(name, window)| (name, summarize_window(window))));
+    for (name, load) in &loads {
+        scenario[name] = summarize_load(load, windows.clone().map(|(name, window)| (name, load.summarize(window))));
+    }
+    let get_value = |name: &str| {
+        let pointer = format!("/{}", name.replace('.', "/"));
+        match scenario.pointer(&pointer).or(report.pointer(&pointer)) {
+            Some(Value::Array(items)) => Some(items.len() as f64),
+            Some(Value::Object(counts)) => counts.values().map(Value::as_f64).sum(),
+            Some(value) => value.as_f64(),
+            None => get_node_figure(&nodes, &evaluation, name),
+        }
+    };
+    let (mut figures, mut failed_limits) = (BTreeMap::new(), BTreeMap::new());
+    for (name, expression) in &evaluation.figures {
+        let (value, is_met) = evaluate_figure(expression, &get_value);
+        figures.extend(value.map(|value| (name, value + 0.0)));
+        failed_limits.extend((!is_met).then_some((name, expression)));
+    }
+    (report["scenario"], report["fault_targets"]) = (scenario, json!(evaluation.fault_targets));
+    (report["figures"], report["failed_limits"]) = (json!(figures), json!(failed_limits));
+    Ok((report, failed_limits.is_empty()))
+}
+
+fn summarize_load<'a>(load: &Measurements, windows: impl Iterator<Item = (&'a String, Value)>) -> Value {
+    let rates = load.streams.iter().map(|stream| stream.goodput_mbit_s);
+    let mut summary: Value = windows.collect();
+    summary["classes"] = json!(summarize_classes(load));
+    summary["lowest_stream_mbit_s"] = json!(rates.clone().reduce(f64::min));
+    summary["mean_stream_mbit_s"] = json!(rates.sum::<f64>() / load.streams.len() as f64);
+    summary
+}
+
+/// `name` is `WINDOW.GROUP.VALUE.STATISTIC`. A `total` is the sum over the group's nodes, and others are the highest.
+/// The name of a fault stands for its first target.
+fn get_node_figure(nodes: &Nodes, evaluation: &Evaluation, name: &str) -> Option<f64> {
+    let ((window, rest), (_, statistic)) = (name.split_once('.')?, name.rsplit_once('.')?);
+    let ((group, value), &(start, end)) = (rest.rsplit_once('.')?.0.split_once('.')?, evaluation.windows.get(window)?);
+    let group = evaluation.fault_targets.get(group).and_then(|targets| targets.first()).map_or(group, String::as_str);
+    let values = list_statistics(nodes, [group, value, statistic], start..end).map(|(_, value)| value);
+    values.reduce(|left, right| if statistic == "total" { left + right } else { left.max(right) })
+}
+
+/// Returns the payload that each role carries per CPU-second.
+fn compute_efficiency(nodes: &Nodes, gbit_s: Option<f64>, window: &Window) -> Value {
+    let list_loads = |role| list_statistics(nodes, [role, "cpu_seconds", "rate"], window.clone()).map(|it| it.1);
+    let divide = |cpu_count: f64| json!(gbit_s.map(|gbit_s| gbit_s / cpu_count).filter(|&value| value > 0.0));
+    let mut figures = json!({"relay": divide(list_loads("relay").sum::<f64>() / PATH_LENGTH as f64)});
+    for role in ["connector", "client", "clients", "generator"] {
+        figures[role] = divide(list_loads(role).sum());
+    }
+    // With more relays than hops, the bytes that one relay forwarded are unknown.
+    if list_loads("relay").count() == PATH_LENGTH {
+        figures["busiest_relay"] = divide(list_loads("relay").fold(0.0, f64::max));
+    }
+    figures
 }
 
 fn count_violations<'a>(violations: impl Iterator<Item = &'a Violation>) -> BTreeMap<ViolationKind, usize> {
@@ -163,7 +248,7 @@ fn summarize_reports(
     get_delay: impl Fn(Timestamp) -> Option<f64>,
     timeout: Duration,
 ) -> (Value, usize) {
-    let (mut delays, mut late_count) = (BTreeMap::<_, SparseHistogram>::new(), 0);
+    let (mut delays, mut late_count) = (BTreeMap::<_, Histogram>::new(), 0);
     for event in logs.iter().flat_map(|log| &log.events) {
         let Some(delay) = get_delay(event.timestamp).map(Duration::from_secs_f64) else { continue };
         late_count += usize::from(delay > timeout);
@@ -172,25 +257,33 @@ fn summarize_reports(
             BreakKind::Resumed => "resumed",
             BreakKind::Reset | BreakKind::Refused => "reset",
         };
-        delays.entry(kind).or_default().record_time(delay);
+        delays.entry(kind).or_default().record(delay);
     }
-    (delays.into_iter().map(|(kind, histogram)| (kind, histogram.summarize())).collect(), late_count)
+    (delays.into_iter().map(|(kind, histogram)| (kind, histogram.summarize(""))).collect(), late_count)
 }
 
 /// For each role and value, the highest over its nodes before, during and after the run.
-fn summarize_roles(nodes: &BTreeMap<String, NodeSummary>) -> BTreeMap<&str, BTreeMap<&str, Value>> {
+fn summarize_roles(nodes: &Nodes) -> BTreeMap<&str, BTreeMap<&str, Value>> {
     let mut roles = BTreeMap::<_, BTreeMap<_, _>>::new();
     for role in nodes.values().map(|node| node.role.as_str()) {
         let summarize_value = |name| {
-            let members = nodes.iter().filter(|(_, node)| node.role == role);
-            let readings: Vec<_> =
-                members.filter_map(|(node_name, node)| Some((node_name, node.values.get(name)?))).collect();
-            let (peak_node, _) = readings.iter().max_by(|left, right| left.1[1].total_cmp(&right.1[1]))?;
-            let [before, peak, after] =
-                [0, 1, 2].map(|index| readings.iter().map(|reading| reading.1[index] as u64).max());
-            Some((name, json!({"before": before, "peak": peak, "after": after, "peak_node": peak_node})))
+            let [before, peak, after] = ["first", "peak", "last"].map(|statistic| {
+                list_statistics(nodes, [role, name, statistic], WHOLE_RUN)
+                    .max_by(|left, right| left.1.total_cmp(&right.1))
+            });
+            let (before, (peak_node, peak), after) = (before?.1 as u64, peak?, after?.1 as u64);
+            Some((name, json!({"before": before, "peak": peak as u64, "after": after, "peak_node": peak_node})))
         };
         roles.entry(role).or_insert_with(|| SUMMARIZED_VALUES.into_iter().filter_map(summarize_value).collect());
     }
     roles
+}
+
+fn summarize_nodes(nodes: &Nodes) -> Value {
+    let summarize_node = |node: &NodeSeries| {
+        let summarize_value = |name| ["first", "peak", "last"].map(|it| node.get_statistic(name, it, &WHOLE_RUN));
+        let values: BTreeMap<_, _> = node.values.keys().map(|name| (name, summarize_value(name))).collect();
+        json!({"role": node.role, "values": values, "over_limit_count": node.over_limit_count})
+    };
+    nodes.iter().map(|(name, node)| (name, summarize_node(node))).collect()
 }

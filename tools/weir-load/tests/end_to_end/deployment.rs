@@ -1,4 +1,4 @@
-//! Runs a generated deployment on loopback through `weir-host`.
+//! Runs generated deployments: on loopback through `weir-host`, and as scenarios.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -24,16 +24,17 @@ fn run_command(command: &mut Command) -> String {
 }
 
 fn get_binary_directory() -> &'static Path {
-    Path::new(WEIR_LOAD).parent().unwrap()
+    let directory = Path::new(WEIR_LOAD).parent().unwrap();
+    // `cargo test --workspace` has built it already.
+    if !directory.join("weir").exists() {
+        let profile = if cfg!(debug_assertions) { "dev" } else { "release" };
+        run_command(Command::new(env!("CARGO")).args(["build", "--package", "weir", "--profile", profile]));
+    }
+    directory
 }
 
 impl Deployment {
     fn create() -> Self {
-        // `cargo test --workspace` has built it already.
-        if !get_binary_directory().join("weir").exists() {
-            let profile = if cfg!(debug_assertions) { "dev" } else { "release" };
-            run_command(Command::new(env!("CARGO")).args(["build", "--package", "weir", "--profile", profile]));
-        }
         let [.., high, low] = std::process::id().to_be_bytes();
         let deployment = Self { directory: TempDir::new().unwrap(), prefix: format!("127.{}.{low}.", high | 128) };
         let example = include_str!("../../../../examples/loopback.toml");
@@ -116,4 +117,16 @@ fn fleet_survives_a_relay_crash_and_its_history_is_checked() {
     assert!(get_number("/windows/0/interruption_ms/count") > 0.0);
     assert!(get_number("/windows/0/path_stretch/p50") >= 1.0);
     assert!(get_number("/roles/relay/circuits/peak") > 0.0);
+}
+
+/// The file's own limits show that its links, control probes and faults took effect.
+#[test]
+fn scenario_runs_on_one_machine_and_on_separate_hosts() {
+    if weir_lab::should_skip_test() {
+        return;
+    }
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/smoke.toml");
+    for arguments in [&[][..], &["--namespaces"]] {
+        run_command(Command::new(get_binary_directory().join("weir-load")).arg("scenario").arg(&path).args(arguments));
+    }
 }

@@ -2,15 +2,13 @@
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand};
 use weir_lab::{AddressFamilies, Host, Lab, LabOptions, LinkConfig, Nodes};
 
 use crate::measure;
-
-const LAUNCH_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A wide-area network emulator. Needs root.
 #[derive(Parser)]
@@ -140,14 +138,7 @@ fn launch_network(host: &Host, launcher: &str, network_path: &Path) -> Result<No
         std::fs::remove_file(network_path).with_context(|| format!("remove {}", network_path.display()))?;
     }
     let mut process = build_shell_command(host, launcher).stdin(Stdio::null()).spawn().context("start the launcher")?;
-    let deadline = Instant::now() + LAUNCH_TIMEOUT;
-    while !network_path.exists() {
-        if let Some(status) = process.try_wait()? {
-            bail!("the launcher ended ({status}) without writing {}", network_path.display());
-        }
-        ensure!(Instant::now() < deadline, "timeout after {LAUNCH_TIMEOUT:?} waiting for {}", network_path.display());
-        std::thread::sleep(Duration::from_millis(50));
-    }
+    weir_lab::wait_for_network(network_path, || !matches!(process.try_wait(), Ok(None)))?;
     Ok(Nodes::load(network_path)?)
 }
 
