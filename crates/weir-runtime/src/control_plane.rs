@@ -230,7 +230,7 @@ impl ControlPlane {
             report.is_synchronized &= self.is_member(true);
             let health = Some((
                 report.is_synchronized,
-                report.is_draining,
+                report.is_accepting,
                 report.linked_relay_count > 0,
                 report.services.clone(),
             ));

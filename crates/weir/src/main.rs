@@ -57,6 +57,8 @@ enum Command {
     Controller,
     #[cfg(feature = "server")]
     Admin(weir_controller::admin::AdminArgs),
+    /// Check the configuration file, as a reload or a restart would
+    CheckConfig,
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -103,6 +105,10 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
             };
             run_single_threaded(async { Ok(weir_controller::admin::run(args, &context, &mut io::stdout()).await?) })?;
         }
+        Command::CheckConfig => match load_config()?.path {
+            Some(path) => println!("{} is valid.", path.display()),
+            None => println!("There is no configuration file, so the defaults apply."),
+        },
         Command::Completions { shell } => {
             // `generate` panics if its writer fails, as a closed pipe does.
             let mut script = Vec::new();

@@ -37,3 +37,19 @@ fn views_follow_sessions_service_health_and_a_site_that_goes_offline() {
     assert_eq!(find_row(&network.query_admin(&["services"]), "echo")["health"], "offline");
     assert_eq!(network.query_admin(&["sessions"]), json!([]));
 }
+
+#[test]
+fn alerts_and_dashboard_use_only_metrics_that_exist() {
+    let dashboard = include_str!("../../../../deploy/grafana-dashboard.json");
+    serde_json::from_str::<Value>(dashboard).unwrap();
+    let text = [dashboard, include_str!("../../../../deploy/alerts.yml")].concat();
+    let network = start_network(&["--relays=3"]);
+    let words = text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    for name in words.filter(|word| word.starts_with("weir_")) {
+        let node = network.select_nodes(name.split('_').nth(1).unwrap())[0];
+        let declaration = format!("# TYPE {} ", name.trim_end_matches("_total"));
+        wait_until(&format!("{name} exists"), || {
+            fetch_document(node.metrics, "/metrics").unwrap().contains(&declaration)
+        });
+    }
+}

@@ -3,6 +3,10 @@
 #[path = "../support/mod.rs"]
 mod support;
 
+#[allow(dead_code)]
+#[path = "../../../weir-controller/tests/controller/support/postgresql.rs"]
+mod postgresql;
+
 mod administration;
 mod admission;
 mod fixture;
@@ -13,3 +17,5 @@ mod recovery;
 mod renewal;
 mod replicas;
 mod revocation;
+#[cfg(target_os = "linux")]
+mod upgrade;

@@ -28,7 +28,7 @@ for path in /etc /var; do
   mount -t overlay -o lowerdir=$path,upperdir=/run/upper$path,workdir=/run/work$path overlay $path
 done
 for path in /usr/local/bin /etc/postgresql /var/lib/postgresql; do mount -t tmpfs -o mode=755 empty $path; done
-rm -rf /etc/weir /var/lib/weir
+rm -rf /etc/weir /var/lib/weir /var/log/weir
 if id weir 2> /dev/null; then userdel weir; fi
 "#;
 
@@ -220,7 +220,9 @@ fn page_leads_from_nothing_to_a_network_and_maintains_it() {
     deployment.run_step(last_step);
     assert_reset(&mut stream);
     assert_eq!(deployment.open_stream().err(), Some(NOT_ALLOWED));
-    assert!(deployment.read_journal("york-1").contains("services_reloaded"));
+    deployment.run_script("york-1", "root", "grep services_reloaded /var/log/weir/connector.jsonl");
+    let script = "echo 'ssh = 22' >> /etc/weir/weir.toml; ! systemctl reload weir-connector";
+    assert!(deployment.run_script("york-1", "root", script).contains("connector.services.ssh = 22"));
 
     if Path::new("/usr/bin/systemd-analyze").exists() {
         let script = "systemd-analyze verify --recursive-errors=no /etc/systemd/system/weir-*.service";

@@ -1,9 +1,5 @@
 //! Two controller replicas on one PostgreSQL database, one of which fails in the middle of a write.
 
-#[allow(dead_code)]
-#[path = "../../../weir-controller/tests/controller/support/postgresql.rs"]
-mod postgresql;
-
 use std::{
     fs,
     io::Write,
@@ -16,8 +12,8 @@ use std::{
 use toml::toml;
 use weir_enrollment::Token;
 
-use self::postgresql::PostgreSql;
 use crate::fixture::*;
+use crate::postgresql::PostgreSql;
 
 const SECOND_CONTROLLER: &str = "controller-1";
 

@@ -1,6 +1,6 @@
 #!/bin/sh
-# Stands in for systemctl on a lab host, which has no service manager. It applies a unit's user, capabilities and
-# commands, and none of its sandboxing.
+# Stands in for systemctl on a lab host, which has no service manager. It applies a unit's user, capabilities, log
+# directory and commands, and none of its sandboxing.
 set -eu
 [ "$1" = daemon-reload ] && exit 0
 [ "$1 $2" = 'enable --now' ] && set -- start "$3"
@@ -9,6 +9,7 @@ get_setting() { sed -n "s/^$1=//p" "/etc/systemd/system/$unit.service"; }
 
 start_unit() {
   user=$(get_setting User)
+  install -d -o "$user" "/var/log/$(get_setting LogsDirectory)"
   capabilities=-all$(get_setting AmbientCapabilities | tr A-Z a-z | sed 's/cap_/,+/')
   # shellcheck disable=SC2046
   env -i -C / setpriv --reuid "$user" --regid "$user" --clear-groups --no-new-privs --inh-caps "$capabilities" \
