@@ -28,6 +28,7 @@ use crate::{
 const DIAL_MODE_FILE: &str = "dial-mode";
 /// A client that keeps losing its network measures the regions again at most this often.
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(60);
+const DIRECTORY_FETCH_DELAY: Duration = Duration::from_secs(15);
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct ClientOptions {
@@ -141,7 +142,9 @@ impl Client {
             was_online: true,
             measured_at: Instant::ZERO,
             renewal_requested_at: Instant::ZERO,
+            unconnected_since: None,
         };
+        worker.unconnected_since = Some(worker.endpoint.clock.now());
         worker.start_measurement();
         let (handle, commands) = create_channel();
         tokio::spawn(run_worker(worker, commands));
@@ -272,6 +275,8 @@ struct ClientWorker {
     was_online: bool,
     measured_at: Instant,
     renewal_requested_at: Instant,
+    /// When the client started, until it has reached a relay or asked a controller for the directory.
+    unconnected_since: Option<Instant>,
 }
 
 impl ClientWorker {
@@ -328,6 +333,12 @@ impl ClientWorker {
             state.renew_now.notify_one();
         }
         let is_online = node.is_online();
+        // Every relay in the cached directory may have been replaced, or none had enrolled when it was saved.
+        let has_no_relay = || node.directory().enrolled_relays().next().is_none();
+        let is_due = |since: &mut Instant| is_online || now - *since >= DIRECTORY_FETCH_DELAY || has_no_relay();
+        if self.unconnected_since.take_if(is_due).is_some() && !is_online {
+            state.renew_now.notify_one();
+        }
         if is_online == std::mem::replace(&mut self.was_online, is_online) || !is_online {
             return;
         }

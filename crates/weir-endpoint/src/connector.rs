@@ -234,6 +234,9 @@ impl Worker for ConnectorWorker {
         });
         let Endpoint { node, state, .. } = endpoint;
         node.directory().iter().for_each(|directory| weir_runtime::publish_directory(&state.directory, directory));
+        if state.identity.has_changed().unwrap_or(false) {
+            node.set_credential(state.identity.borrow_and_update().signed_credential.clone());
+        }
         has_more_work
     }
 

@@ -10,7 +10,7 @@ mod worker;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use prometheus_client::registry::Registry;
-use weir_directory::{DirectoryError, NodeReport, Role, StateDirectory};
+use weir_directory::{DirectoryError, Identity, NodeReport, Role, StateDirectory};
 pub use weir_proto::relay::RelayConfig;
 use weir_proto::relay::RelayShared;
 pub use weir_runtime::StartError;
@@ -69,6 +69,7 @@ impl Relay {
         let admission = Arc::new(Admission::new(&identity, shared.clone(), workers.clone(), clock));
         state.tasks.spawn(listener.serve(move |incoming, permit| admission.clone().admit_connection(incoming, permit)));
         state.tasks.spawn(run_housekeeping(shared.clone(), workers.clone()));
+        state.tasks.spawn(forward_renewals(state.identity.clone(), shared.clone()));
         let relay_state = shared.clone();
         let adopt = move |update: Option<_>| {
             let result = match update.map(|update| relay_state.apply_update(update)) {
@@ -116,6 +117,12 @@ impl Relay {
             circuit_count += worker.handle.call(|worker| worker.relay.circuit_count()).await.unwrap_or(0);
         }
         circuit_count
+    }
+}
+
+async fn forward_renewals(mut identities: tokio::sync::watch::Receiver<Arc<Identity>>, shared: Arc<RelayShared>) {
+    while identities.changed().await.is_ok() {
+        shared.set_credential(identities.borrow_and_update().signed_credential.clone());
     }
 }
 

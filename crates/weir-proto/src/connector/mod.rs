@@ -2,6 +2,7 @@
 
 mod attachments;
 mod interruption;
+mod renewal;
 mod report;
 mod retired;
 mod services;
@@ -75,6 +76,7 @@ pub struct Connector {
     rng: StdRng,
     directory: Option<Arc<Directory>>,
     synchronization: Synchronization,
+    pending_renewal: Option<renewal::PendingRenewal>,
     is_draining: bool,
     unix_time: UnixSeconds,
     cpu_percent: u8,
@@ -112,6 +114,7 @@ impl Connector {
             rng,
             directory,
             synchronization: Synchronization::new(now, None),
+            pending_renewal: None,
             is_draining: false,
             unix_time: now.as_micros() / 1_000_000,
             cpu_percent: 0,
@@ -199,6 +202,7 @@ impl Node for Connector {
             self.expire_interruptions(now);
             self.maintain_attachments(now);
             self.publish_status(now);
+            self.send_renewal();
         }
         if now >= self.sweep_at {
             self.sweep_at = now + SWEEP_INTERVAL;

@@ -12,6 +12,7 @@ use weir_directory::{Directory, DirectoryError, Name, Role, Scope, StatusTable};
 use super::{
     Relay,
     neighbors::{LinkState, select_unreachable_relays},
+    renewal::RenewedCredential,
     statuses::Insertion,
 };
 use crate::{Instant, TokenBucket, link::LinkId, wire::Gossip};
@@ -43,6 +44,8 @@ struct Announcement {
     is_synchronized: bool,
     /// How many relays' directories this one has collected, or 0 once it has caught up.
     reporter_count: usize,
+    /// The key index and expiry of the renewed credential.
+    renewal: Option<(u32, u64)>,
     is_draining: bool,
 }
 
@@ -61,6 +64,7 @@ pub(super) struct GossipState {
     /// A client's unanswered query.
     query_sites: Option<Vec<Name>>,
     forgeries: Option<Box<TokenBucket>>,
+    pub renewed_credential: Option<RenewedCredential>,
 }
 
 impl GossipState {
@@ -99,6 +103,10 @@ impl Relay {
         state.gossip.peer_version = state.gossip.peer_version.max(Some(gossip.directory_version));
         state.gossip.is_peer_subscribed = gossip.is_subscribed;
         state.gossip.is_peer_synchronized = gossip.is_synchronized;
+        // Only clients have groups, and without them a credential's size is bounded.
+        if let Some(signed) = gossip.credential.take().filter(|it| it.credential.groups.is_empty()) {
+            state.gossip.renewed_credential = Some(RenewedCredential::new(signed));
+        }
         match gossip.update.take().map(|update| self.shared.apply_update(update)) {
             None | Some(Ok(()) | Err(DirectoryError::NotNewer { .. })) => {}
             Some(Err(error)) => tracing::warn!(event = "directory_refused", peer = %peer_name, %error),
@@ -138,6 +146,7 @@ impl Relay {
             } else {
                 self.shared.with_synchronization(|it, _| it.reporter_count())
             },
+            renewal: self.shared.renewed_credential.lock().as_ref().map(|it| (it.key_index, it.credential.expires_at)),
             is_draining: self.is_draining,
         }
     }
@@ -194,6 +203,9 @@ impl Relay {
         if has_news && peer.role != Role::Client && !state.is_peer_synchronized {
             let create_evidence = |directory| self.shared.with_synchronization(|it, _| it.create_evidence(directory));
             gossip.catch_up = self.directory.as_deref().map(create_evidence);
+        }
+        if has_news && link.is_dialer() {
+            gossip.credential = self.shared.renewed_credential.lock().clone();
         }
         if has_news || gossip.update.is_some() || !gossip.statuses.is_empty() {
             self.links.send_gossip(id, &gossip);

@@ -8,6 +8,7 @@ mod neighbors;
 mod placement;
 mod publication;
 mod queue;
+mod renewal;
 mod shared;
 mod statuses;
 mod synchronization;

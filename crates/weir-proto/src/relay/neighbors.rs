@@ -282,7 +282,9 @@ impl Relay {
         let refusals: Vec<_> =
             self.links.iter().filter_map(|(id, link)| Some((id, check(link, link.peer())?))).collect();
         for (id, error) in refusals {
-            self.links.close(id, CloseReason::Refused(error));
+            if !self.has_peer_renewed(id, error) {
+                self.links.close(id, CloseReason::Refused(error));
+            }
         }
     }
 

@@ -43,6 +43,8 @@ pub struct RelayShared {
     directory: RwLock<Option<Arc<Directory>>>,
     /// The last delta of each scope. After a change nearly every peer needs the same one, and each takes a full scan.
     last_updates: Mutex<[Option<Update>; 2]>,
+    /// The newest credential, if the relay has renewed since it started.
+    pub(super) renewed_credential: Mutex<Option<Arc<SignedCredential>>>,
     started_at: Instant,
     directory_observer: OnceLock<DirectoryObserver>,
     synchronization: Mutex<Synchronization>,
@@ -70,6 +72,7 @@ impl RelayShared {
             impairment: Mutex::default(),
             directory: RwLock::new(directory.map(Arc::new)),
             last_updates: Mutex::default(),
+            renewed_credential: Mutex::default(),
             started_at: now,
             directory_observer: OnceLock::new(),
             synchronization: Mutex::new(Synchronization::new(now, reporter)),
@@ -107,6 +110,10 @@ impl RelayShared {
     /// Calls `observer` with each directory that the relay adopts, on the thread that adopts it. It must not block.
     pub fn set_directory_observer(&self, observer: impl Fn(&Arc<Directory>) + Send + Sync + 'static) {
         self.directory_observer.get_or_init(|| Box::new(observer));
+    }
+
+    pub fn set_credential(&self, signed: SignedCredential) {
+        *self.renewed_credential.lock() = Some(Arc::new(signed));
     }
 
     /// The controller has confirmed that this relay's directory is current.

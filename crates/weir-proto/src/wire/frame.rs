@@ -183,6 +183,8 @@ pub struct Gossip {
     pub unix_time: u64,
     /// To a relay or connector that has not caught up.
     pub catch_up: Option<Box<crate::relay::CatchUpEvidence>>,
+    /// From the relay or connector that dialed: its credential, if it has renewed since it started.
+    pub credential: Option<Arc<SignedCredential>>,
 }
 
 #[derive(Debug)]

@@ -16,6 +16,14 @@ fn select_enrolled_nodes(network: &DevNetwork) -> Vec<&Node> {
     network.nodes.iter().filter(|node| node.role != "controller").collect()
 }
 
+#[track_caller]
+fn assert_no_infrastructure_link_was_refused(network: &DevNetwork) {
+    let reasons = [AdmissionError::Expired, AdmissionError::RetiredKey].map(|error| error.to_string());
+    for line in network.select_nodes("relay").iter().flat_map(|relay| relay.read_events("link_closed")) {
+        assert!(line["role"] == "client" || reasons.iter().all(|reason| line["reason"] != *reason), "{line}");
+    }
+}
+
 #[test]
 fn stream_survives_renewal_and_the_expiry_of_every_old_credential() {
     let network = start_network(&["--set=controller.credential_lifetime=12s"]);
@@ -30,6 +38,7 @@ fn stream_survives_renewal_and_the_expiry_of_every_old_credential() {
     for node in nodes {
         assert!(node.load_identity().credential().expires_at > end_time, "{} has not renewed", node.name);
     }
+    assert_no_infrastructure_link_was_refused(&network);
     assert!(RawClient::connect(network.get_node("relay-0"), &old_identity).is_err());
     network.open_echo_stream(0);
 }
@@ -46,6 +55,8 @@ fn stream_survives_key_rotation_and_retirement() {
     });
     let error = read_error(&mut network.get_node(CONTROLLER).create_command(&["admin", "retire-keys"]));
     assert!(error.contains("credentials signed by an older key"), "{error}");
+    // A node sends its new credential on its links at its next tick, which nothing shows.
+    std::thread::sleep(Duration::from_secs(2));
 
     network.wait_for_saved_directories(network.change_directory(&["retire-keys", "--force"]));
     assert_echo(&mut stream, b"after the retirement");
@@ -53,6 +64,7 @@ fn stream_survives_key_rotation_and_retirement() {
     assert!(RawClient::connect(relay, &old_identity).is_err());
     relay.wait_for_matching_event("link_refused", |line| line["reason"] == AdmissionError::RetiredKey.to_string());
 
+    assert_no_infrastructure_link_was_refused(&network);
     network.restart_node("client-1");
     network.wait_for_echo_stream(1);
     assert!(select_enrolled_nodes(&network).iter().all(|node| node.load_identity().signed_credential.key_index == 1));

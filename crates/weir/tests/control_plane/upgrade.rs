@@ -8,9 +8,14 @@ use std::{
 
 use serde_json::Value;
 use tempfile::TempDir;
+use weir_directory::StateDirectory;
 use weir_lab::{Lab, should_skip_test};
 
-use crate::{fixture::*, postgresql::PostgreSql};
+use crate::{
+    fixture::*,
+    postgresql::PostgreSql,
+    support::raw_client::{create_dialer, create_runtime},
+};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/control_plane/fixtures/0.1.0");
 
@@ -32,7 +37,9 @@ fn check_network(database: &str) {
     read_output(Command::new("tar").args(["-xf", &archive]).current_dir(directory.path()));
     let _server = (database == "postgresql").then(|| {
         let server = PostgreSql::start("127.0.0.1:5432".parse().unwrap());
-        server.restore_file(&get_path("dump.sql"));
+        read_output(
+            Command::new("psql").args(["--set=ON_ERROR_STOP=1", &server.get_url(), "--file"]).arg(get_path("dump.sql")),
+        );
         server
     });
     let create_node_command = |name: &str, arguments: &[&str]| {
@@ -50,12 +57,15 @@ fn check_network(database: &str) {
     let _relays = relays.map(start_node);
     let _others = [("controller", "controller"), ("york-1", "connector"), ("ada", "client")].map(start_node);
 
-    // The credential has the group that may reach `ssh`, and the directory replaces it.
+    // The client enrolled before the relays, so its cached directory has none. Its credential has the group that may
+    // reach `ssh`, and the directory replaces that.
     let socks: SocketAddr = "127.0.0.1:1080".parse().unwrap();
     wait_until("the client listens", || connect_tcp(socks).is_ok());
     assert_echo(&mut wait_for_value("a stream opens", || connect_socks(socks, "echo.weir", 7).ok()), b"upgraded");
     assert_eq!(connect_socks(socks, "ssh.weir", 22).err(), Some(NOT_ALLOWED));
-    assert!(read_error(&mut create_node_command("bo", &["ping", "echo"])).contains("revoked"));
+    let (dialer, revoked_state) = (create_dialer(), StateDirectory::new(get_path("bo")));
+    let error = create_runtime().block_on(weir_enrollment::renew_identity(&dialer, &revoked_state)).unwrap_err();
+    assert!(error.to_string().contains("revoked"), "{error}");
 
     let run_admin = |arguments: &[&str]| read_output(create_node_command("controller", &["admin"]).args(arguments));
     let get_rows = |text: String| serde_json::from_str::<Vec<Value>>(&text).unwrap();
@@ -63,7 +73,10 @@ fn check_network(database: &str) {
     assert!(get_rows(run_admin(&["audit", "--json"])).starts_with(&load_rows("audit.json")));
     let (old, new) = (load_rows("list.json"), get_rows(run_admin(&["list", "--json"])));
     let (admins, others): (Vec<_>, Vec<_>) = new.iter().partition(|row| row["kind"] == "admin");
-    assert!(others.into_iter().eq(old.iter().filter(|row| row["kind"] != "admin")));
+    // The client has renewed, so the expiry is left out.
+    let select_fields = |row: &Value| ["name", "kind", "state", "groups", "key_index"].map(|field| row[field].clone());
+    let expected: Vec<_> = old.iter().filter(|row| row["kind"] != "admin").map(select_fields).collect();
+    assert_eq!(others.into_iter().map(select_fields).collect::<Vec<_>>(), expected);
     assert!(admins[0]["expires_at"].is_u64() && admins[0]["key_index"] == 1, "the admin is renewed: {admins:?}");
     assert_eq!(run_admin(&["apply", get_path("network.toml").to_str().unwrap()]), "No changes.\n");
 

@@ -63,11 +63,6 @@ impl PostgreSql {
         );
     }
 
-    pub fn restore_file(&self, path: &std::path::Path) {
-        fs::write(self.directory.path().join("dump.sql"), fs::read(path).unwrap()).unwrap();
-        self.restore_dump();
-    }
-
     /// Returns the network's write count and directory version.
     pub fn query_counters(&self) -> (u64, u64) {
         let command = "--command=SELECT write_count, directory_version FROM network";
