@@ -10,6 +10,7 @@ pub mod client;
 pub mod connector;
 pub mod endpoint;
 pub mod handshake;
+mod handshake_queue;
 pub mod link;
 mod node;
 pub mod onion;

@@ -34,6 +34,7 @@ impl Admission {
 
     /// The permit is held until a worker has the connection, which bounds the workers' command queues.
     pub async fn admit_connection(self: Arc<Self>, incoming: Incoming, permit: HandshakePermit) {
+        self.shared.record_link_wait(self.clock.now(), incoming.queue_delay);
         let Ok(mut connection) = self.tls.accept(incoming).await else { return };
         let Ok(record) = connection.read_record().await else { return };
         let hello = Hello::decode(&record);

@@ -15,7 +15,7 @@ pub use weir_proto::relay::RelayConfig;
 use weir_proto::relay::RelayShared;
 pub use weir_runtime::StartError;
 use weir_runtime::{Clock, ControlPlane, HeapTrimmer, NodeState, publish_directory};
-use weir_transport::{Dialer, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes};
+use weir_transport::{Dialer, Listener, ListenerConfig, PendingHandshakes};
 
 use self::{admission::Admission, worker::WorkerHandle};
 
@@ -49,10 +49,11 @@ impl Relay {
         let RelayOptions { state_directory, dialer, mut listener, config, drain_timeout } = options;
         let mut state = NodeState::load(&state_directory, Role::Relay, &dialer)?;
         // Credit leaves an eighth of the budget free. Half of that is for handshakes and half for record buffers.
-        let affordable_handshakes = (config.total_buffer_limit / 16 / PENDING_HANDSHAKE_BYTES).max(1);
+        let handshake_size = listener.get_max_bytes() / listener.max_pending_handshakes.max(1);
+        let affordable_handshakes = (config.total_buffer_limit / 16 / handshake_size.max(1)).max(1);
         listener.max_pending_handshakes = listener.max_pending_handshakes.min(affordable_handshakes);
-        let handshake_bytes = listener.max_pending_handshakes * PENDING_HANDSHAKE_BYTES;
-        let listener = Listener::bind(listener).await?;
+        let handshake_bytes = listener.get_max_bytes();
+        let mut listener = Listener::bind(ListenerConfig { reserves_descriptors: true, ..listener }).await?;
 
         let (clock, identity, worker_count) = (Clock::default(), state.identity.borrow().clone(), config.worker_count);
         let directory = state.directory.borrow().as_deref().cloned();
@@ -66,6 +67,8 @@ impl Relay {
 
         let (pending_handshakes, local_addresses) =
             (listener.pending_handshakes(), listener.local_addresses().to_vec());
+        let busy_shared = shared.clone();
+        listener.set_busy_check(move || busy_shared.has_circuit_backlog());
         let admission = Arc::new(Admission::new(&identity, shared.clone(), workers.clone(), clock));
         state.tasks.spawn(listener.serve(move |incoming, permit| admission.clone().admit_connection(incoming, permit)));
         state.tasks.spawn(run_housekeeping(shared.clone(), workers.clone()));

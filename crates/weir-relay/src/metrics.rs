@@ -3,7 +3,6 @@
 use prometheus_client::registry::Registry;
 use weir_proto::{link::credit::CELL_COST, relay::RelayStatistics, wire::CELL_SIZE};
 use weir_runtime::metrics::Snapshot;
-use weir_transport::PENDING_HANDSHAKE_BYTES;
 
 use crate::Relay;
 
@@ -18,9 +17,9 @@ pub(crate) async fn collect_metrics(relay: &Relay) -> Registry {
     }
     let sum = |get_value: fn(&RelayStatistics) -> usize| workers.iter().map(get_value).sum::<usize>();
     let (budget, queued_bytes) = (relay.shared.budget(), sum(|it| it.queued_cell_count) * CELL_COST);
-    let handshake_count = relay.pending_handshakes.count();
+    let handshake_count = relay.pending_handshakes.count() + relay.pending_handshakes.count_waiting();
     let transport_bytes =
-        links.iter().map(|(links, _)| links.buffer_bytes).sum::<usize>() + handshake_count * PENDING_HANDSHAKE_BYTES;
+        links.iter().map(|(links, _)| links.buffer_bytes).sum::<usize>() + relay.pending_handshakes.count_bytes();
     let largest_circuit = workers.iter().map(|it| it.largest_circuit_cell_count).max().unwrap_or(0) * CELL_COST;
 
     let mut metrics = Snapshot::new("weir_relay");

@@ -9,14 +9,14 @@ use tokio::{
     sync::{oneshot, watch},
     task::AbortHandle,
 };
-use weir_directory::Identity;
+use weir_directory::{Identity, Role};
 use weir_proto::{
     Instant, Node,
     budget::{Budget, Reservation},
     link::{Action, Connection, Dial, LinkId},
     wire::Hello,
 };
-use weir_transport::{DetachedSocket, DialError, Dialer, LinkTls, MAX_RECORD_SIZE, RecordLayer};
+use weir_transport::{DetachedSocket, DialError, Dialer, LinkTls, MAX_RECORD_SIZE, Priority, RecordLayer};
 
 use crate::{
     Clock, ReadyQueue, SCRATCH_SIZE, TokenWaker,
@@ -412,7 +412,9 @@ impl LinkDriver {
             return;
         };
         *slot = None;
-        let is_attached = match result.unwrap_or(Err(None)) {
+        let result = result.unwrap_or(Err(None));
+        let retry_after_ms = result.as_ref().err().and_then(|error| error.as_ref()?.get_retry_after_ms());
+        let is_attached = match result {
             Ok((socket, records, received)) => {
                 self.last_dial_error = None;
                 self.attach_connection(token, socket, records, received).is_ok()
@@ -425,6 +427,8 @@ impl LinkDriver {
         let now = clock.now();
         if is_attached {
             node.links().handle_connected(now, link, connection);
+        } else if let Some(retry_after_ms) = retry_after_ms.filter(|_| connection == Connection::Interactive) {
+            node.links().handle_refusal(link, retry_after_ms.into());
         } else {
             node.links().handle_failure(now, link, connection);
         }
@@ -433,7 +437,12 @@ impl LinkDriver {
 }
 
 async fn dial_relay(dialer: &Dialer, identity: &Identity, dial: &Dial) -> DialResult {
-    let tls = LinkTls::new(&identity.keys.signing);
+    let priority = match identity.credential().role {
+        Role::Client if dial.is_urgent => Priority::Urgent,
+        Role::Client => Priority::Background,
+        Role::Connector | Role::Relay => Priority::Infrastructure,
+    };
+    let tls = LinkTls::new(&identity.keys.signing).with_priority(priority);
     let mut connection = dialer.dial(&dial.addresses, |socket| tls.connect(socket, dial.key)).await?;
     // Only the winner of the race says hello, because that has an effect at the relay.
     let hello = Hello { signed_credential: identity.signed_credential.clone(), purpose: dial.purpose };
@@ -445,7 +454,7 @@ async fn dial_relay(dialer: &Dialer, identity: &Identity, dial: &Dial) -> DialRe
 mod tests {
     use slotmap::SlotMap;
     use tokio::net::{TcpListener, TcpStream};
-    use weir_directory::{Authority, Credential, NodeKeys, Role, SigningKey};
+    use weir_directory::{Authority, Credential, NodeKeys, SigningKey};
     use weir_transport::{SecureConnection, Socket};
 
     use super::*;

@@ -20,6 +20,7 @@ pub use dialer::{
 };
 pub use listener::{
     HandshakePermit, Incoming, ListenError, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes,
+    Priority,
 };
 pub use outer_tls::HttpsStream;
 pub use record::{

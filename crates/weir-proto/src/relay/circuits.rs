@@ -1,9 +1,6 @@
 //! The life of a circuit at a relay: creation, extension and teardown.
 
-use std::{
-    collections::{VecDeque, hash_map::Entry},
-    time::Duration,
-};
+use std::{collections::hash_map::Entry, time::Duration};
 
 use weir_directory::{Name, Role};
 
@@ -11,16 +8,15 @@ use super::{CircuitKey, CircuitSide, Relay, Side, queue::CellQueue};
 use crate::{
     Instant,
     handshake::{CONNECTOR_HOP_INDEX, MAX_REQUEST_SIZE, Responder},
+    handshake_queue::{HandshakeRequest, HandshakeTurn},
     link::{Attachment, LinkId, credit::FLOOR_COST},
     onion::Layer,
+    time::to_u32,
     wire::{AccountId, CircuitId, CloseReason, Lane, Message, Notice, Reason, Teardown, Violation, read_message},
 };
 
-const HANDSHAKE_COST: Duration = Duration::from_micros(125);
-/// About 0.8 s of work. Standby circuits may fill only a quarter of it.
-const MAX_PENDING_HANDSHAKES: usize = 8192;
-const BUSY_RETRY_MS: u32 = 500;
-const FULL_RETRY_MS: u32 = 2000;
+const STARTING_RETRY_DELAY: Duration = Duration::from_millis(500);
+const FULL_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Circuit {
     pub hop_index: u8,
@@ -52,12 +48,13 @@ impl Circuit {
 impl Relay {
     pub(super) fn handle_create(
         &mut self,
+        now: Instant,
         link: LinkId,
         id: CircuitId,
-        (hop_index, is_urgent): (u8, bool),
-        account: AccountId,
+        request: HandshakeRequest,
         handshake: &[u8],
     ) -> Result<(), CloseReason> {
+        let HandshakeRequest { account, hop_index, is_urgent } = request;
         let Some(peer) = self.links.get(link).map(|link| link.peer().clone()) else { return Ok(()) };
         let is_valid_position = match peer.role {
             Role::Client => hop_index == 0,
@@ -69,31 +66,37 @@ impl Relay {
         }
         // An identity has one account for as long as it has a link, whatever its later circuits ask for.
         let account = self.client_links.get_mut(&peer.name).map_or(account, |it| *it.account.get_or_insert(account));
-        let pending_count: usize = self.handshake_queues.iter().map(VecDeque::len).sum();
+        let request = HandshakeRequest { account, ..request };
         // Standbys leave half of the limit to circuits that streams wait for.
         let max_circuit_count = self.shared.config.max_circuits_per_identity.div_ceil(if is_urgent { 1 } else { 2 });
-        let (reason, retry_after_ms) = if self.shared.is_draining() {
-            (Reason::Draining, FULL_RETRY_MS)
-        } else if !self.shared.is_synchronized()
-            || pending_count >= MAX_PENDING_HANDSHAKES / if is_urgent { 1 } else { 4 }
+        let (reason, retry_delay) = if self.shared.is_draining() {
+            (Reason::Draining, FULL_RETRY_DELAY)
+        } else if !self.shared.is_synchronized() {
+            (Reason::Busy, STARTING_RETRY_DELAY)
+        } else if !self.handshakes.has_room(request)
+            || (!is_urgent && hop_index == 0 && self.shared.has_link_backlog(now))
         {
-            (Reason::Busy, BUSY_RETRY_MS)
+            (Reason::Busy, self.handshakes.get_retry_delay(is_urgent))
         } else if self.count_client_circuits(&peer.name) >= max_circuit_count {
-            (Reason::IdentityLimit, FULL_RETRY_MS)
+            (Reason::IdentityLimit, FULL_RETRY_DELAY)
         } else if self.has_room_for_circuit(account)
             && let Ok(key) = self.insert_circuit(link, id, hop_index, account, handshake)
         {
             *self.circuit_counts.entry(account).or_default() += 1;
-            self.handshake_queues[usize::from(!is_urgent)].push_back(key);
+            self.handshakes.push(now, key, request);
             self.note_circuit_added(link);
             return Ok(());
         } else {
-            (Reason::BufferLimit, FULL_RETRY_MS)
+            (Reason::BufferLimit, FULL_RETRY_DELAY)
         };
-        *self.statistics.refused_circuit_counts.entry(reason.code()).or_default() += 1;
-        let teardown = Teardown { retry_after_ms, ..Teardown::reported_by(reason, &self.shared.name) };
+        let teardown = self.record_refusal(reason, retry_delay);
         self.links.refuse_circuit(link, id, &teardown);
         Ok(())
+    }
+
+    fn record_refusal(&mut self, reason: Reason, retry_delay: Duration) -> Teardown {
+        *self.statistics.refused_circuit_counts.entry(reason.code()).or_default() += 1;
+        Teardown { retry_after_ms: to_u32(retry_delay.as_millis()), ..Teardown::reported_by(reason, &self.shared.name) }
     }
 
     /// An account's floors may take no more than they leave, so that one client cannot fill a relay with circuits.
@@ -129,26 +132,35 @@ impl Relay {
 
     /// Returns whether more are waiting.
     pub(super) fn run_handshakes(&mut self, now: Instant) -> bool {
-        let pending_count = self.handshake_queues.iter().map(VecDeque::len).sum();
-        for _ in 0..self.handshake_quota.take_count(now, pending_count, HANDSHAKE_COST) {
-            let Some(key) = self.handshake_queues.iter_mut().find_map(VecDeque::pop_front) else { return false };
-            let Some(circuit) = self.circuits.get_mut(key) else { continue };
-            let request = circuit.request.take().unwrap_or_default();
-            match Responder::start(circuit.hop_index, &self.shared.static_key, &request, &mut self.rng)
-                .and_then(|(responder, _)| responder.finish(&[]))
-            {
-                Ok((layer, reply)) => {
-                    circuit.layer = Some(layer);
-                    self.links.send_created(circuit.previous, &reply);
-                    self.statistics.created_circuit_count += 1;
-                    if self.is_draining {
-                        self.links.send_notice(circuit.previous, Notice::Draining { hop_index: circuit.hop_index });
-                    }
+        for turn in self.handshakes.take_turns(now, |key| self.circuits.contains_key(key)) {
+            match turn {
+                HandshakeTurn::Run(key) => self.run_handshake(key),
+                HandshakeTurn::Refuse(key, retry_delay) => {
+                    let teardown = self.record_refusal(Reason::Busy, retry_delay);
+                    self.destroy_circuit(key, &teardown);
                 }
-                Err(violation) => self.fail_circuit(key, violation.into()),
             }
         }
-        self.handshake_queues.iter().any(|queue| !queue.is_empty())
+        self.shared.record_circuit_wait(self.worker_index, self.handshakes.estimate_urgent_wait());
+        self.handshakes.len() > 0
+    }
+
+    fn run_handshake(&mut self, key: CircuitKey) {
+        let circuit = &mut self.circuits[key];
+        let request = circuit.request.take().unwrap_or_default();
+        match Responder::start(circuit.hop_index, &self.shared.static_key, &request, &mut self.rng)
+            .and_then(|(responder, _)| responder.finish(&[]))
+        {
+            Ok((layer, reply)) => {
+                circuit.layer = Some(layer);
+                self.links.send_created(circuit.previous, &reply);
+                self.statistics.created_circuit_count += 1;
+                if self.is_draining {
+                    self.links.send_notice(circuit.previous, Notice::Draining { hop_index: circuit.hop_index });
+                }
+            }
+            Err(violation) => self.fail_circuit(key, violation.into()),
+        }
     }
 
     /// Handles a message that the client addressed to this relay.

@@ -13,11 +13,7 @@ mod shared;
 mod statuses;
 mod synchronization;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::{SeedableRng, rngs::StdRng};
 use slotmap::{SecondaryMap, SlotMap};
@@ -39,8 +35,8 @@ pub(crate) use self::{
 pub use self::{shared::RelayShared, synchronization::CatchUpEvidence};
 use crate::{
     Instant, Node,
+    handshake_queue::{HandshakeQueue, HandshakeRequest},
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning, WaitCounts},
-    round_quota::RoundQuota,
     wire::{AccountId, CELL_SIZE, CloseReason, Notice, Teardown},
 };
 
@@ -145,9 +141,7 @@ pub struct Relay {
     circuits: SlotMap<CircuitKey, Box<Circuit>>,
     circuit_counts: foldhash::HashMap<AccountId, usize>,
     forwarder: Forwarder,
-    /// Circuits that wait for their handshake: first those that streams are waiting on, then standbys.
-    handshake_queues: [VecDeque<CircuitKey>; 2],
-    handshake_quota: RoundQuota,
+    handshakes: HandshakeQueue<CircuitKey>,
     peer_search: PeerSearch,
     publication: Publication,
     statistics: RelayStatistics,
@@ -174,8 +168,7 @@ impl Relay {
             circuits: SlotMap::with_key(),
             circuit_counts: Default::default(),
             forwarder: Forwarder::default(),
-            handshake_queues: Default::default(),
-            handshake_quota: RoundQuota::default(),
+            handshakes: HandshakeQueue::default(),
             peer_search: PeerSearch::default(),
             publication: Publication::default(),
             statistics: RelayStatistics::default(),
@@ -227,7 +220,7 @@ impl Relay {
             other_link_count: self.infrastructure_links.len(),
             queued_cell_count: self.forwarder.queued_cell_count,
             largest_circuit_cell_count: circuits.map(|it| it.count_queued_cells()).max().unwrap_or(0),
-            pending_handshake_count: self.handshake_queues.iter().map(VecDeque::len).sum(),
+            pending_handshake_count: self.handshakes.len(),
             forwarded_cell_count: self.forwarder.forwarded_cell_count,
             waiting: self.links.count_waiting(),
             ..self.statistics.clone()
@@ -303,7 +296,7 @@ impl Node for Relay {
                 }
             }
             Incoming::Create { id, hop_index, is_urgent, handshake, account } => {
-                self.handle_create(link, id, (hop_index, is_urgent), account, handshake)?;
+                self.handle_create(now, link, id, HandshakeRequest { account, hop_index, is_urgent }, handshake)?;
             }
             Incoming::Created { circuit, handshake } => self.handle_created(circuit.key, handshake),
             Incoming::Destroyed { circuits, teardown } => self.destroy_circuits(circuits, &teardown),

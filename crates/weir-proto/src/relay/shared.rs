@@ -29,6 +29,11 @@ use crate::{
     wire::{CloseReason, Hello},
 };
 
+/// A handshake of a link or a circuit that waits this long shows that the CPU is short.
+const BACKLOG_WAIT: Duration = Duration::from_millis(100);
+/// Covers the circuits that the last links of a backlog go on to build.
+const LINK_BACKLOG_HOLD: Duration = Duration::from_secs(1);
+
 type DirectoryObserver = Box<dyn Fn(&Arc<Directory>) + Send + Sync>;
 
 pub struct RelayShared {
@@ -53,6 +58,10 @@ pub struct RelayShared {
     is_draining: AtomicBool,
     unix_time: AtomicU64,
     cpu_percent: AtomicU8,
+    /// Until when new standby circuits are refused, in microseconds.
+    link_backlog_until: AtomicU64,
+    /// By worker.
+    has_circuit_backlogs: Box<[AtomicBool]>,
     /// By worker: the bytes per second that it has lately forwarded.
     forwarding_rates: Box<[AtomicU64]>,
 }
@@ -61,6 +70,8 @@ impl RelayShared {
     pub fn new(now: Instant, identity: Arc<Identity>, directory: Option<Directory>, config: RelayConfig) -> Arc<Self> {
         let reporter = directory.is_some().then(|| identity.name().clone());
         Arc::new(Self {
+            link_backlog_until: AtomicU64::new(0),
+            has_circuit_backlogs: (0..config.worker_count).map(|_| AtomicBool::new(false)).collect(),
             forwarding_rates: (0..config.worker_count).map(|_| AtomicU64::new(0)).collect(),
             name: identity.name().clone(),
             static_key: StaticKey::new(identity.keys.agreement),
@@ -162,6 +173,31 @@ impl RelayShared {
 
     pub(super) fn unix_time(&self) -> UnixSeconds {
         self.unix_time.load(Relaxed)
+    }
+
+    /// A new connection has waited `queue_delay` for its handshake.
+    pub fn record_link_wait(&self, now: Instant, queue_delay: Duration) {
+        if queue_delay >= BACKLOG_WAIT {
+            self.link_backlog_until.store((now + LINK_BACKLOG_HOLD).as_micros(), Relaxed);
+        }
+    }
+
+    pub(super) fn has_link_backlog(&self, now: Instant) -> bool {
+        now.as_micros() < self.link_backlog_until.load(Relaxed)
+    }
+
+    /// An urgent circuit would now wait `queue_delay` for its handshake.
+    pub(super) fn record_circuit_wait(&self, worker_index: u8, queue_delay: Duration) {
+        let (flag, has_backlog) = (&self.has_circuit_backlogs[usize::from(worker_index)], queue_delay >= BACKLOG_WAIT);
+        // A store in every round would move the cache line between the workers.
+        if flag.load(Relaxed) != has_backlog {
+            flag.store(has_backlog, Relaxed);
+        }
+    }
+
+    /// Whether admitted clients wait for their circuits, so that new links should wait too.
+    pub fn has_circuit_backlog(&self) -> bool {
+        self.has_circuit_backlogs.iter().any(|flag| flag.load(Relaxed))
     }
 
     pub fn set_cpu_percent(&self, percent: u8) {

@@ -49,6 +49,14 @@ pub enum Interception {
 }
 
 impl DialError {
+    /// Returns the delay that an overloaded listener has asked for.
+    pub fn get_retry_after_ms(&self) -> Option<u16> {
+        match *self {
+            Self::Handshake { error: HandshakeError::Busy { retry_after_ms }, .. } => Some(retry_after_ms),
+            _ => None,
+        }
+    }
+
     pub(super) fn from_connect_error(address: String, error: &io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::ConnectionRefused => Self::Refused { address },
@@ -68,7 +76,11 @@ impl DialError {
 
     /// Returns whether a Weir node answered, so that another mode would get the same answer.
     pub(super) fn is_from_node(&self) -> bool {
-        matches!(self, Self::WrongKey { .. } | Self::Handshake { error: HandshakeError::Rejected(_), .. })
+        matches!(
+            self,
+            Self::WrongKey { .. }
+                | Self::Handshake { error: HandshakeError::Rejected(_) | HandshakeError::Busy { .. }, .. }
+        )
     }
 
     /// Returns whether something on the path stated why it does not pass the connection.
@@ -87,7 +99,7 @@ impl DialError {
             Self::TimedOut { .. } => 4,
             Self::Refused { .. } => 5,
             Self::ProxyUnreachable { .. } => 6,
-            Self::Handshake { error: HandshakeError::Rejected(_), .. } => 14,
+            Self::Handshake { error: HandshakeError::Rejected(_) | HandshakeError::Busy { .. }, .. } => 14,
             Self::Handshake { .. } => 7,
             Self::ProxyRefused { .. } => 8,
             Self::Intercepted { evidence: Interception::ForeignTls(_), .. } => 9,

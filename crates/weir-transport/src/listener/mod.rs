@@ -1,8 +1,10 @@
 //! The one listener: links, WebSocket tunnels and HTTPS on the same port.
 
+mod backlog;
+mod hints;
 mod pending;
 
-use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{io, mem::MaybeUninit, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use rustls::server::Acceptor;
@@ -10,18 +12,31 @@ use socket2::{Domain, SockRef, Type};
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
-    time::sleep,
+    sync::Notify,
+    time::{Instant, sleep},
 };
 use tokio_rustls::TlsAcceptor;
 
-pub(crate) use self::pending::Stage;
-pub use self::pending::{HandshakePermit, PENDING_HANDSHAKE_BYTES, PendingHandshakes};
-use crate::{HttpsStream, LINK_ALPN, Socket, Tunnel, http, outer_tls, platform, record::HANDSHAKE, socket::read_more};
+use self::{
+    backlog::{Class, Waiting},
+    pending::BACKLOG_BYTES_PER_SLOT,
+};
+pub use self::{
+    hints::Priority,
+    pending::{HandshakePermit, PENDING_HANDSHAKE_BYTES, PendingHandshakes},
+};
+pub(crate) use self::{hints::decode_refusal, pending::Stage};
+use crate::{
+    HttpsStream, LINK_ALPN, Socket, Tunnel, http, local_socket::is_descriptor_reserved, outer_tls, platform,
+    record::HANDSHAKE, socket::read_more,
+};
 
 /// The kernel lowers it to its own limit, `net.core.somaxconn` on Linux.
 const BACKLOG: i32 = 65_535;
 const MAX_CLIENT_HELLO_SIZE: usize = 8 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Between two handshakes while the node is busy with the connections that it has.
+const BUSY_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Debug, Clone)]
 pub struct ListenerConfig {
@@ -30,6 +45,8 @@ pub struct ListenerConfig {
     /// Each holds at most [`PENDING_HANDSHAKE_BYTES`].
     pub max_pending_handshakes: usize,
     pub handshake_timeout: Duration,
+    /// Refuses clients the last descriptors, so that they cannot leave a relay unable to link to its neighbors.
+    pub reserves_descriptors: bool,
     /// See [`platform::configure_link_socket`].
     pub congestion_control: Option<String>,
     /// The PEM certificate chain for WebSocket and HTTPS. The default is a self-signed certificate.
@@ -44,10 +61,16 @@ impl ListenerConfig {
             addresses: addresses.into_iter().collect(),
             max_pending_handshakes: 512,
             handshake_timeout: Duration::from_secs(15),
+            reserves_descriptors: false,
             congestion_control: None,
             certificate_file: None,
             key_file: None,
         }
+    }
+
+    /// The most that [`PendingHandshakes::count_bytes`] can be.
+    pub fn get_max_bytes(&self) -> usize {
+        self.max_pending_handshakes * (PENDING_HANDSHAKE_BYTES + BACKLOG_BYTES_PER_SLOT)
     }
 }
 
@@ -67,12 +90,37 @@ pub struct Incoming {
     pub socket: Socket,
     /// Bytes of link TLS that were already read from `socket`.
     pub received: Vec<u8>,
+    /// How long it waited for its turn.
+    pub queue_delay: Duration,
     pub(crate) permit: Option<HandshakePermit>,
 }
 
 impl From<Socket> for Incoming {
     fn from(socket: Socket) -> Self {
-        Self { socket, received: Vec::new(), permit: None }
+        Self { socket, received: Vec::new(), queue_delay: Duration::ZERO, permit: None }
+    }
+}
+
+/// A connection and its ClientHello.
+#[derive(Debug)]
+struct Greeted {
+    stream: TcpStream,
+    received: Vec<u8>,
+    /// `None` if the ClientHello is not for a link.
+    priority: Option<Priority>,
+}
+
+impl Greeted {
+    /// A dialer sends nothing after its ClientHello, so only the end of the connection can be waiting.
+    fn is_abandoned(&self) -> bool {
+        let result = SockRef::from(&self.stream).peek(&mut [MaybeUninit::uninit()]);
+        result.map_or_else(|error| error.kind() != io::ErrorKind::WouldBlock, |length| length == 0)
+    }
+
+    fn refuse(self, retry_delay: Duration) {
+        if self.priority.is_some() {
+            let _ = self.stream.try_write(&hints::encode_refusal(retry_delay));
+        }
     }
 }
 
@@ -83,6 +131,7 @@ pub struct Listener {
     pending: PendingHandshakes,
     acceptor: TlsAcceptor,
     config: ListenerConfig,
+    is_busy: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl Listener {
@@ -95,7 +144,12 @@ impl Listener {
         let bind = |&address| bind_socket(address, &config).map_err(|error| ListenError::Bind { address, error });
         let (sockets, local_addresses) = config.addresses.iter().map(bind).collect::<Result<_, _>>()?;
         let pending = PendingHandshakes::new(config.max_pending_handshakes);
-        Ok(Self { sockets, local_addresses, pending, acceptor, config })
+        Ok(Self { sockets, local_addresses, pending, acceptor, config, is_busy: Box::new(|| false) })
+    }
+
+    /// While `is_busy` returns true, new handshakes start slowly, so that admitted connections finish their work first.
+    pub fn set_busy_check(&mut self, is_busy: impl Fn() -> bool + Send + Sync + 'static) {
+        self.is_busy = Box::new(is_busy);
     }
 
     /// The bound addresses, in the order of the configuration.
@@ -134,25 +188,66 @@ impl Listener {
         Https: Future<Output = ()> + Send + 'static,
     {
         let shared = Arc::new((self.acceptor.clone(), handle_link, handle_https));
-        let spawn_handler = |stream, permit: HandshakePermit| {
-            let shared = shared.clone();
-            let supervisor = permit.clone();
+        let ListenerConfig { handshake_timeout: timeout, reserves_descriptors, .. } = self.config;
+        let spawn_handler = move |greeted, queue_delay, permit: HandshakePermit| {
+            let (shared, supervisor) = (shared.clone(), permit.clone());
             // The box keeps `supervise` from holding a second copy of this large future.
             let connection = Box::pin(async move {
                 let (acceptor, handle_link, handle_https) = &*shared;
-                match classify_connection(stream, acceptor, &permit).await {
-                    Ok(Classified::Link(incoming)) => handle_link(incoming, permit).await,
+                match classify_connection(greeted, acceptor, &permit).await {
+                    Ok(Classified::Link(incoming)) => handle_link(Incoming { queue_delay, ..incoming }, permit).await,
                     Ok(Classified::Https(stream)) => handle_https(stream, permit).await,
                     Err(error) => tracing::trace!(%error, "an incoming connection failed before its handshake"),
                 }
             });
-            tokio::spawn(supervisor.supervise(self.config.handshake_timeout, connection));
+            tokio::spawn(supervisor.supervise(timeout, connection));
+        };
+        let (spawn_handler, arrival) = (Arc::new(spawn_handler), Arc::new(Notify::new()));
+        let spawn_reader = |stream, permit: HandshakePermit| {
+            let (spawn_handler, arrival, pending) = (spawn_handler.clone(), arrival.clone(), self.pending.clone());
+            tokio::spawn(permit.clone().supervise(timeout, async move {
+                match read_client_hello(stream).await {
+                    Ok(greeted) if greeted.priority == Some(Priority::Infrastructure) => {
+                        if let Some(permit) = permit.transfer_slot() {
+                            spawn_handler(greeted, Duration::ZERO, permit);
+                        }
+                    }
+                    Ok(greeted) => {
+                        permit.release();
+                        queue_connection(&pending, greeted, reserves_descriptors);
+                        arrival.notify_one();
+                    }
+                    Err(error) => tracing::trace!(%error, "an incoming connection sent no valid ClientHello"),
+                }
+            }));
         };
         let mut accept_loops = Vec::new();
         for socket in &self.sockets {
-            accept_loops.push(self.run_accept_loop(socket, &spawn_handler));
+            accept_loops.push(self.run_accept_loop(socket, &spawn_reader));
         }
-        join_all(accept_loops).await;
+        tokio::join!(join_all(accept_loops), self.run_handshake_loop(&arrival, &*spawn_handler));
+    }
+
+    /// Starts one handshake at a time, so that those in progress and new connections get the CPU in between.
+    async fn run_handshake_loop(&self, arrival: &Notify, spawn_handler: &impl Fn(Greeted, Duration, HandshakePermit)) {
+        loop {
+            while self.pending.count_waiting() == 0 {
+                arrival.notified().await;
+            }
+            if (self.is_busy)() {
+                sleep(BUSY_HANDSHAKE_INTERVAL).await;
+            }
+            self.pending.wait_for_room().await;
+            let is_expected = |it: &Waiting<Greeted>| {
+                it.since.elapsed() < self.config.handshake_timeout && !it.connection.is_abandoned()
+            };
+            if let Some(waiting) =
+                std::iter::from_fn(|| self.pending.lock_backlog().pop(Instant::now())).find(is_expected)
+            {
+                spawn_handler(waiting.connection, waiting.since.elapsed(), self.pending.acquire_permit().await);
+                tokio::task::yield_now().await;
+            }
+        }
     }
 
     async fn run_accept_loop(&self, socket: &TcpListener, spawn_handler: &impl Fn(TcpStream, HandshakePermit)) {
@@ -182,6 +277,23 @@ impl Listener {
     }
 }
 
+fn queue_connection(pending: &PendingHandshakes, greeted: Greeted, reserves_descriptors: bool) {
+    let class = match greeted.priority {
+        None => Class::OuterTls,
+        Some(Priority::Background) => Class::Background,
+        Some(_) => Class::Urgent,
+    };
+    let size = greeted.received.capacity();
+    let is_reserved = reserves_descriptors && is_descriptor_reserved(SockRef::from(&greeted.stream));
+    let mut backlog = pending.lock_backlog();
+    let result = if is_reserved { Err(greeted) } else { backlog.push(Instant::now(), class, greeted, size) };
+    if let Err(greeted) = result {
+        let retry_delay = backlog.get_retry_delay(if is_reserved { Class::Background } else { class });
+        drop(backlog);
+        greeted.refuse(retry_delay);
+    }
+}
+
 fn bind_socket(address: SocketAddr, config: &ListenerConfig) -> io::Result<(TcpListener, SocketAddr)> {
     let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     // On Windows the option would let another process take the port, and a restart does not need it.
@@ -204,14 +316,13 @@ enum Classified {
 }
 
 async fn classify_connection(
-    mut stream: TcpStream,
+    Greeted { stream, received, priority }: Greeted,
     acceptor: &TlsAcceptor,
     permit: &HandshakePermit,
 ) -> io::Result<Classified> {
-    let (received, is_link) = read_client_hello(&mut stream).await?;
     permit.record_progress(Stage::HelloReceived);
-    if is_link {
-        return Ok(Classified::Link(Incoming { socket: Socket::Tcp(stream), received, permit: Some(permit.clone()) }));
+    if priority.is_some() {
+        return Ok(Classified::Link(Incoming { received, permit: Some(permit.clone()), ..Socket::Tcp(stream).into() }));
     }
     let mut stream = HttpsStream::accept(acceptor, stream, received).await?;
     permit.record_progress(Stage::OuterTlsEstablished);
@@ -222,17 +333,16 @@ async fn classify_connection(
     let tunnel = Tunnel::accept(stream.with_prefix(request.into_remainder()), &accept_key).await?;
     permit.record_progress(Stage::Upgraded);
     let socket = Socket::Tunnel(Box::new(tunnel));
-    Ok(Classified::Link(Incoming { socket, received: Vec::new(), permit: Some(permit.clone()) }))
+    Ok(Classified::Link(Incoming { permit: Some(permit.clone()), ..socket.into() }))
 }
 
-/// Returns the bytes read, and whether the ClientHello in them is for a link.
-async fn read_client_hello(stream: &mut TcpStream) -> io::Result<(Vec<u8>, bool)> {
+async fn read_client_hello(mut stream: TcpStream) -> io::Result<Greeted> {
     // A connection that sends nothing gets no buffers.
     stream.peek(&mut [0]).await?;
     let (mut received, mut parser) = (Vec::new(), Box::new(Acceptor::default()));
     loop {
         let start = received.len();
-        read_more(stream, &mut received, MAX_CLIENT_HELLO_SIZE).await?;
+        read_more(&mut stream, &mut received, MAX_CLIENT_HELLO_SIZE).await?;
         if received[0] != HANDSHAKE {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the first record is not a TLS handshake"));
         }
@@ -242,7 +352,9 @@ async fn read_client_hello(stream: &mut TcpStream) -> io::Result<(Vec<u8>, bool)
             if let Some(accepted) = parser.accept().map_err(|(error, _alert)| io::Error::other(error))? {
                 let hello = accepted.client_hello();
                 let is_link = hello.alpn().is_some_and(|mut names| names.any(|name| name == LINK_ALPN));
-                return Ok((received, is_link));
+                let priority = hello.alpn().and_then(|mut names| names.find_map(Priority::from_alpn_name));
+                received.shrink_to_fit();
+                return Ok(Greeted { stream, received, priority: is_link.then(|| priority.unwrap_or_default()) });
             }
         }
     }

@@ -9,14 +9,19 @@ use std::{
 
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
+
+use super::{Greeted, backlog::Backlog};
 
 /// The most process memory that one pending handshake holds, until its handler has read the first record.
 ///
 /// Most of it is the 64 KiB that rustls may buffer for a fragmented message of the outer TLS.
 /// The handler's own state and the kernel's socket buffers are not included.
 pub const PENDING_HANDSHAKE_BYTES: usize = 128 * 1024;
+
+/// What each slot adds to the memory for connections that wait for one.
+pub(super) const BACKLOG_BYTES_PER_SLOT: usize = 32 * 1024;
 
 /// Time for a new connection's task to read a ClientHello that is already in the kernel.
 const MIN_SILENT_AGE: Duration = Duration::from_millis(50);
@@ -49,6 +54,7 @@ struct Shared {
     limit: usize,
     slots: Arc<Semaphore>,
     table: Mutex<Table>,
+    backlog: Mutex<Backlog<Greeted>>,
 }
 
 /// For each stage, its connections in the order in which they reached it.
@@ -82,12 +88,41 @@ impl Table {
 impl PendingHandshakes {
     pub(crate) fn new(limit: usize) -> Self {
         let limit = limit.min(Semaphore::MAX_PERMITS);
-        Self(Arc::new(Shared { limit, slots: Arc::new(Semaphore::new(limit)), table: Mutex::default() }))
+        let backlog = Mutex::new(Backlog::new(limit.saturating_mul(BACKLOG_BYTES_PER_SLOT)));
+        Self(Arc::new(Shared { limit, slots: Arc::new(Semaphore::new(limit)), table: Mutex::default(), backlog }))
     }
 
     /// The number of connections that hold a permit now.
     pub fn count(&self) -> usize {
         self.0.limit - self.0.slots.available_permits()
+    }
+
+    /// The number of connections that wait for their handshake to start.
+    pub fn count_waiting(&self) -> usize {
+        self.lock_backlog().len()
+    }
+
+    /// The most memory that the connections of both kinds hold now.
+    pub fn count_bytes(&self) -> usize {
+        self.count() * PENDING_HANDSHAKE_BYTES + self.lock_backlog().size()
+    }
+
+    pub(super) fn lock_backlog(&self) -> MutexGuard<'_, Backlog<Greeted>> {
+        self.0.backlog.lock().expect("no code panics while it holds the backlog")
+    }
+
+    /// Waits until a handshake can start and leave a quarter of the slots to new connections, whose priority is not
+    /// known before they have had one. It does not wait for handshakes that have stalled.
+    pub(super) async fn wait_for_room(&self) {
+        let must_wait = || {
+            let started = &self.lock_table().stages[Stage::HelloReceived as usize..];
+            let mut oldest_entries = started.iter().filter_map(|stage| stage.values().next());
+            started.iter().map(BTreeMap::len).sum::<usize>() >= self.0.limit - self.0.limit / 4
+                && oldest_entries.all(|entry| entry.since.elapsed() < MIN_STAGE_AGE)
+        };
+        while must_wait() {
+            sleep(Duration::from_millis(1)).await;
+        }
     }
 
     /// Waits for a free slot, evicting if there is none. An evicted connection holds its slot until it is dropped.
@@ -100,6 +135,10 @@ impl PendingHandshakes {
                 break slot;
             }
         };
+        self.create_permit(slot)
+    }
+
+    fn create_permit(&self, slot: OwnedSemaphorePermit) -> HandshakePermit {
         let eviction = Arc::new(Notify::new());
         let key = self.lock_table().insert(Stage::Silent, eviction.clone());
         HandshakePermit(Arc::new(PermitState { pending: self.clone(), eviction, held: Mutex::new(Some((key, slot))) }))
@@ -142,6 +181,13 @@ impl HandshakePermit {
         if let Some((key, _slot)) = self.lock_held().take() {
             self.0.pending.lock_table().remove(key);
         }
+    }
+
+    /// Moves the slot to a new permit, for another task.
+    pub(super) fn transfer_slot(&self) -> Option<Self> {
+        let (key, slot) = self.lock_held().take()?;
+        self.0.pending.lock_table().remove(key);
+        Some(self.0.pending.create_permit(slot))
     }
 
     pub(crate) fn record_progress(&self, stage: Stage) {

@@ -25,7 +25,7 @@ use self::verifier::{AnyKey, PinnedKey, WRONG_KEY, decode_key, encode_key};
 use crate::{
     Incoming, KEY_UPDATE_RECORD_SIZE, MAX_RECORD_PLAINTEXT, MAX_RECORD_SIZE, RECORD_HEADER_SIZE, RECORD_TRAILER_SIZE,
     RecordCipher, RecordLayer, Socket,
-    listener::Stage,
+    listener::{Priority, Stage, decode_refusal},
     record::{KeySchedule, get_record_size},
     socket::read_more,
 };
@@ -44,6 +44,9 @@ pub enum HandshakeError {
     Tls(String),
     #[error("the peer's key is not the expected key")]
     WrongKey,
+    /// The listener refused before its handshake, so no other mode is tried.
+    #[error("the peer is overloaded; retry in {retry_after_ms} ms")]
+    Busy { retry_after_ms: u16 },
     /// For the caller's part of a handshake: the authenticated peer refused, so no other mode is tried.
     #[error("{0}")]
     Rejected(String),
@@ -108,6 +111,12 @@ impl LinkTls {
         Self { client: Arc::new(client), server: Arc::new(server) }
     }
 
+    /// Sets how soon an overloaded listener should serve this node's dials.
+    pub fn with_priority(mut self, priority: Priority) -> Self {
+        Arc::make_mut(&mut self.client).alpn_protocols.extend(priority.get_alpn_name().map(Vec::from));
+        self
+    }
+
     /// Authenticates the peer as `expected` in one round trip. No other peer learns this node's key.
     pub async fn connect(&self, socket: Socket, expected: VerifyingKey) -> Result<SecureConnection, HandshakeError> {
         let mut config = ClientConfig::clone(&self.client);
@@ -119,7 +128,7 @@ impl LinkTls {
 
     /// Accepts any peer that proves possession of an Ed25519 key. The caller decides whether to admit `peer_key`.
     pub async fn accept(&self, incoming: Incoming) -> Result<SecureConnection, HandshakeError> {
-        let Incoming { socket, received, permit } = incoming;
+        let Incoming { socket, received, permit, .. } = incoming;
         let handshake = Box::new(UnbufferedServerConnection::new(self.server.clone())?);
         let connection = run_handshake(handshake, socket, received).await?;
         if let Some(permit) = permit {
@@ -202,7 +211,10 @@ async fn run_handshake(
             match get_record_size(unread) {
                 Some(_) if unread.starts_with(b"HTTP/") => return Err(HandshakeError::PlainHttp),
                 Some(_) if unread[1] != 3 => return Err(HandshakeError::Tls("its data is not a TLS record".into())),
-                Some(size) if size <= unread.len() => break size,
+                Some(size) if size <= unread.len() => match decode_refusal(&unread[..size]) {
+                    Some(retry_after_ms) => return Err(HandshakeError::Busy { retry_after_ms }),
+                    None => break size,
+                },
                 _ => read_more(&mut socket, &mut received, MAX_RECORD_SIZE).await?,
             }
         };

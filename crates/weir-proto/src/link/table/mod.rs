@@ -35,6 +35,8 @@ pub struct Dial {
     pub key: VerifyingKey,
     pub purpose: Purpose,
     pub timeout: Duration,
+    /// False for a connection that no stream waits for, which an overloaded relay refuses first.
+    pub is_urgent: bool,
 }
 
 impl Dial {
@@ -42,7 +44,7 @@ impl Dial {
     pub fn new(directory: &Directory, relay: &Name, worker_index: Option<u8>, timeout: Duration) -> Option<Self> {
         let entry = directory.contents().relays.get(relay.as_str())?;
         let (key, purpose) = (entry.keys?.signing, Purpose::Link { worker_index });
-        Some(Self { relay: relay.clone(), addresses: entry.addresses.clone(), key, purpose, timeout })
+        Some(Self { relay: relay.clone(), addresses: entry.addresses.clone(), key, purpose, timeout, is_urgent: true })
     }
 }
 
@@ -184,6 +186,11 @@ impl<T: Copy> LinkTable<T> {
             }
             _ => self.remove_link(id, CloseReason::ConnectionLost, true),
         }
+    }
+
+    /// The driver reports that an overloaded relay has refused a link before its handshake.
+    pub fn handle_refusal(&mut self, id: LinkId, retry_after_ms: u32) {
+        self.remove_link(id, CloseReason::Unavailable { retry_after_ms }, true);
     }
 
     /// The driver reports that bytes arrived. `plaintext_length` is 0 for part of a record.
@@ -365,6 +372,10 @@ fn start_bulk_dial<T>(actions: &mut VecDeque<Action>, now: Instant, id: LinkId, 
     if let (true, Some(dial)) = (link.tuning.bulk_connection, &link.dial)
         && let Some(purpose) = link.bulk_connection.start_dial(now)
     {
-        actions.push_back(Action::Dial(id, Connection::Bulk, Box::new(Dial { purpose, ..Dial::clone(dial) })));
+        actions.push_back(Action::Dial(
+            id,
+            Connection::Bulk,
+            Box::new(Dial { purpose, is_urgent: false, ..Dial::clone(dial) }),
+        ));
     }
 }
