@@ -41,6 +41,8 @@ pub(crate) async fn collect_metrics(relay: &Relay) -> Registry {
         "Circuit handshakes completed",
         workers.iter().map(|it| it.created_circuit_count).sum(),
     );
+    let shed_count = workers.iter().map(|it| it.shed_circuit_count).sum();
+    metrics.add_counter("shed_circuits", "Circuits whose clients were asked to move them to another relay", shed_count);
     let refused = workers.iter().flat_map(|it| it.refused_circuit_counts.clone());
     metrics.add_counters("refused_circuits", "Circuits refused", "reason", refused);
     let destroyed = workers.iter().flat_map(|it| it.destroyed_circuit_counts.clone());

@@ -4,7 +4,7 @@ use std::{collections::hash_map::Entry, time::Duration};
 
 use weir_directory::{Name, Role};
 
-use super::{CircuitKey, CircuitSide, Relay, Side, queue::CellQueue};
+use super::{CircuitKey, CircuitSide, Relay, Side, queue::CellQueue, shedding::Activity};
 use crate::{
     Instant,
     handshake::{CONNECTOR_HOP_INDEX, MAX_REQUEST_SIZE, Responder},
@@ -31,6 +31,7 @@ pub(super) struct Circuit {
     /// Cells by the side that they leave through, then by lane.
     pub queues: [[CellQueue; Lane::ALL.len()]; 2],
     pub has_grown_queue: bool,
+    pub activity: Activity,
     /// This relay's own encoded message to the client. A newer one replaces it.
     pub reply: Option<Box<[u8]>>,
 }
@@ -125,6 +126,7 @@ impl Relay {
                 layer: None,
                 queues: Default::default(),
                 has_grown_queue: false,
+                activity: Activity::default(),
                 reply: None,
             }))
         })

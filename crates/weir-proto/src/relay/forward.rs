@@ -132,6 +132,7 @@ impl Relay {
                 }
                 queue.push_cells(&payloads[..passing_count], &mut self.forwarder.pool);
                 self.forwarder.queued_cell_count += passing_count;
+                circuit.activity.cell_count = circuit.activity.cell_count.wrapping_add(passing_count as u32);
                 if queue.capacity() > RETAINED_QUEUE_CAPACITY && !std::mem::replace(&mut circuit.has_grown_queue, true)
                 {
                     self.forwarder.grown_circuits.push(key);

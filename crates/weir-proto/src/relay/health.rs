@@ -23,7 +23,7 @@ const LOAD_THRESHOLDS_PERCENT: (u8, u8) = (90, 75);
 /// The score of a backlog rises by 1 in each tick that has one, up to the first value, and otherwise falls by 1.
 const BACKLOG_THRESHOLDS: (u8, u8) = (20, 1);
 /// Fewer clients would fill any link, and reporting that would only chase them from one relay to the next.
-const MIN_CONTENDING_COUNT: usize = 4;
+pub(super) const MIN_CONTENDING_COUNT: usize = 4;
 /// The relay judges itself by this many of its nearest links, whose routes are the least likely to be at fault.
 const PANEL_SIZE: usize = 6;
 const MAX_PROBES_PER_TICK: usize = 16;

@@ -10,6 +10,7 @@ mod publication;
 mod queue;
 mod renewal;
 mod shared;
+mod shedding;
 mod statuses;
 mod synchronization;
 
@@ -117,6 +118,8 @@ pub struct RelayStatistics {
     pub pending_handshake_count: usize,
     pub forwarded_cell_count: u64,
     pub created_circuit_count: u64,
+    /// Circuits whose clients were asked to move them.
+    pub shed_circuit_count: u64,
     /// By [`crate::wire::Reason::code`].
     pub refused_circuit_counts: BTreeMap<&'static str, u64>,
     pub destroyed_circuit_counts: BTreeMap<&'static str, u64>,
@@ -146,6 +149,8 @@ pub struct Relay {
     publication: Publication,
     statistics: RelayStatistics,
     is_draining: bool,
+    /// The last sweep found that circuits should move to other relays.
+    is_hot: bool,
     tick_at: Instant,
     sweep_at: Instant,
     /// The forwarder's count at the last sweep.
@@ -173,6 +178,7 @@ impl Relay {
             publication: Publication::default(),
             statistics: RelayStatistics::default(),
             is_draining: false,
+            is_hot: false,
             tick_at: Instant::ZERO,
             sweep_at: Instant::ZERO,
             swept_cell_count: 0,
@@ -243,6 +249,7 @@ impl Relay {
             self.shared.record_forwarding(self.worker_index, cell_count * CELL_SIZE as u64, interval);
             (self.sweep_at, self.swept_cell_count) = (now + SWEEP_INTERVAL, self.forwarder.forwarded_cell_count);
             self.sweep_links(now);
+            self.shed_circuits(now);
             self.forwarder.release_idle_memory(&mut self.circuits);
         }
         // A dial may reuse the slot of a link that was closed above, so that link's state must be removed first.

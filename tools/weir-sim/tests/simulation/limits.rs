@@ -4,6 +4,7 @@ use weir_directory::Role;
 use weir_proto::{
     connector::ServiceLimits,
     link::WaitCounts,
+    relay::RelayConfig,
     wire::{CloseReason, Hello, Outcome, Purpose, Reason},
 };
 use weir_sim::{
@@ -190,5 +191,40 @@ fn wait_counts_name_the_limit_that_holds_a_lane() -> TestResult {
     topology.relay_config.bandwidth_limit = Some(100_000);
     let counts = sample_wait_counts(topology)?;
     assert_eq!((counts.bandwidth_limit, counts.pacing), (1, 0), "{counts:?}");
+    Ok(())
+}
+
+/// Returns how many circuits were asked to leave a relay in 10 s, and its load then. Each of 40 clients has a video.
+fn run_hot_relay(relay_count: usize, is_every_relay_limited: bool) -> Result<(u64, u8), Failure> {
+    let mut topology = create_topology(relay_count);
+    let (hot_relay, config) = (
+        topology.select_hosts(Role::Relay)[0],
+        RelayConfig { bandwidth_limit: Some(300_000), ..RelayConfig::default() },
+    );
+    if is_every_relay_limited {
+        topology.relay_config = config;
+    } else {
+        topology.set_relay_config(hot_relay, config);
+    }
+    let clients: Vec<_> = (0..40).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    simulation.steps_per_conservation_check = 100;
+    let video = Source::Periodic { size: 10_000, interval: millis(500), count: 1 << 30 };
+    clients
+        .into_iter()
+        .for_each(|client| _ = simulation.add_stream(StreamPlan::new(client, 0, Source::Bytes(0), video)));
+    simulation.run_for(seconds(15))?;
+    assert_eq!(count_interruptions(&simulation), 0);
+    let relay = simulation.get_relay_workers(hot_relay).next().unwrap();
+    Ok((relay.collect_statistics().shed_circuit_count, relay.shared().get_load_percent()))
+}
+
+#[test]
+fn a_hot_relay_sheds_circuits_only_while_another_has_room() -> TestResult {
+    let (shed_count, load_percent) = run_hot_relay(6, false)?;
+    assert!(shed_count >= 3, "{shed_count} circuits, {load_percent}%");
+    // The first seconds pass before the others have published their load.
+    let (shed_count, load_percent) = run_hot_relay(3, true)?;
+    assert!(shed_count <= 8 && load_percent >= 90, "{shed_count} circuits, {load_percent}%");
     Ok(())
 }

@@ -1,0 +1,73 @@
+//! Asks clients to move circuits away from a relay that is nearly saturated, while a neighbor has room.
+//!
+//! A circuit is only asked, never closed, and only a few a second, so that the next relay is not overloaded in turn.
+//! `journal/overload-control.md` has the reasons.
+
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use weir_directory::{Directory, StatusBody};
+
+use super::{Relay, health::MIN_CONTENDING_COUNT};
+use crate::{Instant, wire::Notice};
+
+/// Below the load at which the relay reports itself as saturated.
+const SHEDDING_LOAD_PERCENT: u8 = 85;
+/// A relay below this load has room. The gap keeps two relays from passing the same circuits back and forth.
+const SPARE_LOAD_PERCENT: u8 = 70;
+/// One in this many of the busier circuits is asked each second.
+const SHED_DIVISOR: usize = 10;
+const MAX_SHED_COUNT: usize = 100;
+/// A client that has not moved its circuit has no better path, and is not asked again for this long.
+const NOTICE_INTERVAL: Duration = Duration::from_secs(30);
+
+/// A circuit's part in shedding.
+#[derive(Debug, Default)]
+pub(super) struct Activity {
+    /// Cells received since the last sweep that found the relay hot. It wraps.
+    pub cell_count: u32,
+    asked_at: Instant,
+}
+
+impl Relay {
+    /// Runs once a second.
+    pub(super) fn shed_circuits(&mut self, now: Instant) {
+        let is_hot = (self.shared.get_load_percent() >= SHEDDING_LOAD_PERCENT
+            || self.shared.get_impairment().saturated_kbit_s.is_some())
+            && self.circuit_counts.len() >= MIN_CONTENDING_COUNT
+            && self.directory.as_ref().is_some_and(|directory| self.has_spare_relay(directory));
+        // The first hot sweep only starts the counts, which also lets a short peak pass.
+        let was_hot = std::mem::replace(&mut self.is_hot, is_hot);
+        if !is_hot {
+            return;
+        }
+        let counts =
+            self.circuits.iter_mut().map(|(key, circuit)| (key, std::mem::take(&mut circuit.activity.cell_count)));
+        let counts: Vec<_> = counts.filter(|&(_, cell_count)| was_hot && cell_count > 0).collect();
+        let mean_count = counts.iter().map(|&(_, cell_count)| cell_count as usize).sum::<usize>() / counts.len().max(1);
+        let busier =
+            counts.into_iter().filter(|&(_, cell_count)| cell_count as usize >= mean_count / 2).map(|(key, _)| key);
+        let shed_count = busier.clone().count().div_ceil(SHED_DIVISOR).min(MAX_SHED_COUNT);
+        let candidates = busier.filter(|&key| now - self.circuits[key].activity.asked_at >= NOTICE_INTERVAL);
+        for key in candidates.sample(&mut self.rng, shed_count) {
+            let circuit = &mut self.circuits[key];
+            circuit.activity.asked_at = now;
+            self.links.send_notice(circuit.previous, Notice::Overloaded { hop_index: circuit.hop_index });
+            self.statistics.shed_circuit_count += 1;
+        }
+    }
+
+    /// Whether another relay of this region has room, or of any region if this one has no other.
+    fn has_spare_relay(&self, directory: &Directory) -> bool {
+        let (statuses, name) = (self.shared.statuses.lock(), &self.shared.name);
+        let region = directory.get_relay_region(name);
+        let is_alone = region.is_none_or(|region| directory.mesh().select_peers(name, region).next().is_none());
+        statuses.iter().any(|status| {
+            matches!(&status.body, StatusBody::Relay(body) if !body.impairment.is_degraded())
+                && status.load_percent < SPARE_LOAD_PERCENT
+                && !status.is_draining
+                && status.name != *name
+                && (is_alone || directory.get_relay_region(&status.name) == region)
+        })
+    }
+}
