@@ -1,5 +1,6 @@
 //! Runs a network of any size through fixed phases, to show which costs of one relay grow with the network.
 
+mod degradation;
 mod meter;
 
 use std::{num::NonZeroUsize, time::Duration};
@@ -52,7 +53,8 @@ pub struct GrowthOptions {
     pub seed: u64,
 }
 
-/// Calls `report` after each phase: `startup`, `idle`, `ramp`, `loaded`, `crash` and `revocation`.
+/// Calls `report` after each phase: `startup`, `idle`, `ramp`, `loaded`, `crash`, `revocation`, `delay`, `loss`
+/// and `mass_crash`.
 pub fn measure_growth(options: &GrowthOptions, mut report: impl FnMut(Value)) -> Result<(), Failure> {
     let mut run = Run::start(options);
     report(run.measure_phase("startup", STARTUP_DURATION)?);
@@ -64,6 +66,9 @@ pub fn measure_growth(options: &GrowthOptions, mut report: impl FnMut(Value)) ->
     report(loaded);
     report(run.measure_crash()?);
     report(run.measure_revocation()?);
+    report(run.measure_degradation("delay", |config| config.with_delay(Duration::from_millis(150)))?);
+    report(run.measure_degradation("loss", |config| config.with_loss(0.05))?);
+    report(run.measure_mass_crash()?);
     Ok(())
 }
 
@@ -114,6 +119,7 @@ struct Run {
     meter: Meter,
     relays: Vec<HostId>,
     clients: Vec<HostId>,
+    degraded_relays: Vec<HostId>,
 }
 
 impl Run {
@@ -124,7 +130,7 @@ impl Run {
         // Late and lost streams are counted, so that one of them does not end a long run.
         simulation.expectation = Expectation::Safety;
         simulation.steps_per_conservation_check = options.steps_per_check;
-        Self { meter: Meter::install(&mut simulation), simulation, relays, clients }
+        Self { meter: Meter::install(&mut simulation), simulation, relays, clients, degraded_relays: Vec::new() }
     }
 
     fn select_running_relays(&self) -> impl Iterator<Item = (HostId, &Relay)> {
