@@ -74,11 +74,16 @@ fn the_growth_run_reports_every_phase() -> TestResult {
     let options = GrowthOptions { relays: 24, clients, active_percent: 80, regions, steps_per_check: 1, seed: 0 };
     let mut phases = Vec::new();
     measure_growth(&options, |phase| phases.push(phase))?;
-    let [_, idle, _, loaded, crash, revocation] = &phases[..] else { panic!("expected six phases: {phases:?}") };
+    let [_, idle, _, loaded, crash, revocation, delay, loss, _] = &phases[..] else {
+        panic!("expected nine phases: {phases:?}")
+    };
     // Four copies of 32 statuses of about 130 bytes, once in 45 s.
     assert!((250.0..450.0).contains(&idle["relay"]["gossip_bytes_s"]["max"].as_f64().unwrap()), "{idle}");
     assert_eq!(loaded["streams"]["echoed"], 80);
     assert!(crash["streams"]["interrupted"] != 0 && crash["streams"]["lost"] == 0, "{crash}");
     assert!(revocation["propagation_ms"].as_f64().unwrap() < 1000.0, "{revocation}");
+    for phase in [delay, loss] {
+        assert!(phase["unaware_observers"] == 0 && phase["wrongly_blamed_relays"] == 0, "{phase}");
+    }
     Ok(())
 }
