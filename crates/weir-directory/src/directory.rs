@@ -6,8 +6,8 @@ use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdmissionError, Credential, GroupId, KeyChain, Mesh, Name, PublicKeys, Role, Signature, SignedCredential, Table,
-    UnixSeconds,
+    AdmissionError, Credential, GroupId, KeyChain, Mesh, Name, PublicKeys, Role, Service, Signature, SignedCredential,
+    Table, UnixSeconds,
 };
 
 pub(crate) const HEAD_CONTEXT: &str = "weir/1 directory";
@@ -26,15 +26,6 @@ pub struct Connector {
     pub site: Name,
     /// `None` until the connector has enrolled.
     pub keys: Option<PublicKeys>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Service {
-    pub site: Name,
-    /// The port that applications are told to use. The target's address is in the connector's configuration.
-    pub port: u16,
-    /// Members of any of these groups may connect. Nobody else may.
-    pub allowed_groups: Vec<GroupId>,
 }
 
 /// What has changed about an identity since credentials were issued for it.

@@ -5,6 +5,7 @@
 
 mod authority;
 mod credential;
+mod destination;
 mod directory;
 pub mod health;
 mod keys;
@@ -12,22 +13,23 @@ mod mesh;
 mod name;
 pub mod path;
 mod report;
-mod service_health;
+mod service;
 mod status;
 mod store;
 mod table;
 
 pub use authority::Authority;
 pub use credential::{AdmissionError, Credential, GroupId, Identity, MAX_CREDENTIAL_SIZE, Role, SignedCredential};
+pub use destination::{DOMAIN_SUFFIX, Destination, DestinationError, PortError, normalize_host};
 pub use directory::{
-    AccessError, Connector, Contents, Directory, DirectoryError, Head, IdentityOverride, Relay, Scope, Service,
-    SignedHead, Update,
+    AccessError, Connector, Contents, Directory, DirectoryError, Head, IdentityOverride, Relay, Scope, SignedHead,
+    Update,
 };
 pub use keys::{KeyChain, NodeKeys, PublicKeys, Signature, SigningKey, VerifyingKey};
 pub use mesh::{Mesh, Placement};
 pub use name::{Name, NameError};
 pub use report::{NodeReport, SessionSummary};
-pub use service_health::ServiceHealth;
+pub use service::{Service, ServiceHealth};
 pub use status::{
     ConnectorStatus, Extensions, MAX_STATUS_SIZE, RelayStatus, SignedStatus, Status, StatusBody, StatusTable,
 };

@@ -7,7 +7,9 @@ use tokio::{
     net::TcpStream,
     sync::{mpsc, oneshot, watch},
 };
-use weir_directory::{AdmissionError, Credential, Directory, Identity, Name, Role, StateDirectory, path::Path};
+use weir_directory::{
+    AdmissionError, Credential, Destination, Directory, Identity, Name, Role, StateDirectory, path::Path,
+};
 use weir_proto::{
     Instant, Node,
     client::{ClientConfig, ClientSnapshot, PingResult},
@@ -94,6 +96,8 @@ pub struct ClientStatus {
 pub struct Client {
     handle: Handle<ClientWorker>,
     runtime: tokio::runtime::Handle,
+    directory: watch::Receiver<Option<Arc<Directory>>>,
+    dialer: Dialer,
 }
 
 impl Client {
@@ -146,19 +150,31 @@ impl Client {
         };
         worker.unconnected_since = Some(worker.endpoint.clock.now());
         worker.start_measurement();
+        let (directory, dialer) = (worker.endpoint.state.directory.subscribe(), worker.endpoint.dialer.clone());
         let (handle, commands) = create_channel();
         tokio::spawn(run_worker(worker, commands));
-        Self { handle, runtime: tokio::runtime::Handle::current() }
+        Self { handle, runtime: tokio::runtime::Handle::current(), directory, dialer }
     }
 
-    /// Opens a stream to `service`, and returns once the service has accepted it.
+    pub fn get_directory(&self) -> Arc<Directory> {
+        self.directory.borrow().clone().expect("a client starts with a directory")
+    }
+
+    pub fn dialer(&self) -> &Dialer {
+        &self.dialer
+    }
+
+    /// Opens a stream to `service`, which is a [`Destination`], and returns once the service has accepted it.
     pub async fn connect(&self, service: &str) -> Result<Stream, StreamError> {
         self.connect_isolated(service, 0).await
     }
 
     /// Like [`Self::connect`]. Streams with different isolation keys use different circuits.
     pub async fn connect_isolated(&self, service: &str, isolation_key: u64) -> Result<Stream, StreamError> {
-        let mut stream = self.open(service.parse().map_err(|_| Reason::UnknownService)?, isolation_key);
+        let destination: Destination = service.parse().or(Err(Reason::UnknownService))?;
+        let listed = self.get_directory().find_host(&destination).or(Err(Reason::UnknownService))?.cloned();
+        let service = listed.or_else(|| destination.to_service_name()).ok_or(Reason::UnknownService)?;
+        let mut stream = self.open(service, isolation_key);
         stream.reports.wait_opened().await?;
         Ok(stream)
     }

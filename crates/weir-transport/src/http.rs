@@ -2,20 +2,24 @@
 
 use std::io;
 
-use httparse::{EMPTY_HEADER, Header, Status};
+use httparse::{EMPTY_HEADER, Header, ParserConfig, Status};
 use tokio::io::AsyncRead;
 
 use crate::socket::read_more;
 
-const MAX_HEAD_SIZE: usize = 16 * 1024;
-const MAX_HEADER_COUNT: usize = 100;
+/// A listener reads requests from anyone, within its memory for a pending handshake.
+const MAX_REQUEST_SIZE: usize = 16 << 10;
+const MAX_REQUEST_HEADER_COUNT: usize = 100;
+/// As much as browsers accept.
+const MAX_RESPONSE_SIZE: usize = 256 << 10;
 
-/// A complete head, and the bytes that were read after it. Headers are parsed on demand, which keeps one copy.
+/// A complete head, and the bytes that were read after it.
 pub struct Head<StartLine> {
     pub start_line: StartLine,
     /// Everything that was read.
     pub received: Vec<u8>,
     length: usize,
+    headers: Vec<(String, String)>,
 }
 
 pub struct RequestLine {
@@ -23,37 +27,52 @@ pub struct RequestLine {
     pub path: String,
 }
 
-/// Reads a response head, whose start line is reduced to the status code.
+/// Reads a response head, whose start line is reduced to the status code. Interim responses are skipped.
 pub async fn read_response(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Head<u16>> {
-    read_head(stream, |bytes| {
-        let mut headers = [EMPTY_HEADER; MAX_HEADER_COUNT];
-        let mut response = httparse::Response::new(&mut headers);
-        let Status::Complete(length) = response.parse(bytes)? else { return Ok(None) };
-        Ok(response.code.map(|code| (code, length)))
+    let mut config = ParserConfig::default();
+    config
+        .allow_spaces_after_header_name_in_responses(true)
+        .allow_obsolete_multiline_headers_in_responses(true)
+        .allow_multiple_spaces_in_response_status_delimiters(true)
+        .allow_space_before_first_header_name(true)
+        .ignore_invalid_headers_in_responses(true);
+    read_head(stream, MAX_RESPONSE_SIZE, |bytes| {
+        let (mut headers, mut offset) = (vec![EMPTY_HEADER; bytes.iter().filter(|&&byte| byte == b'\n').count()], 0);
+        loop {
+            let mut response = httparse::Response::new(&mut headers);
+            let Status::Complete(length) = config.parse_response(&mut response, &bytes[offset..])? else {
+                return Ok(None);
+            };
+            offset += length;
+            if !matches!(response.code, Some(100 | 102..200)) {
+                return Ok(response.code.map(|code| Head::new(code, offset, response.headers)));
+            }
+        }
     })
     .await
 }
 
 pub async fn read_request(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Head<RequestLine>> {
-    read_head(stream, |bytes| {
-        let mut headers = [EMPTY_HEADER; MAX_HEADER_COUNT];
+    read_head(stream, MAX_REQUEST_SIZE, |bytes| {
+        let mut headers = [EMPTY_HEADER; MAX_REQUEST_HEADER_COUNT];
         let mut request = httparse::Request::new(&mut headers);
         let Status::Complete(length) = request.parse(bytes)? else { return Ok(None) };
-        let fields = request.method.zip(request.path);
-        Ok(fields.map(|(method, path)| (RequestLine { method: method.into(), path: path.into() }, length)))
+        let Some((method, path)) = request.method.zip(request.path) else { return Ok(None) };
+        Ok(Some(Head::new(RequestLine { method: method.into(), path: path.into() }, length, request.headers)))
     })
     .await
 }
 
 async fn read_head<StartLine>(
     stream: &mut (impl AsyncRead + Unpin),
-    parse: impl Fn(&[u8]) -> Result<Option<(StartLine, usize)>, httparse::Error>,
+    max_size: usize,
+    parse: impl Fn(&[u8]) -> Result<Option<Head<StartLine>>, httparse::Error>,
 ) -> io::Result<Head<StartLine>> {
     let mut received = Vec::new();
     loop {
-        read_more(stream, &mut received, MAX_HEAD_SIZE).await?;
+        read_more(stream, &mut received, max_size).await?;
         match parse(&received) {
-            Ok(Some((start_line, length))) => return Ok(Head { start_line, received, length }),
+            Ok(Some(head)) => return Ok(Head { received, ..head }),
             Ok(None) => {}
             Err(error) => return Err(io::Error::new(io::ErrorKind::InvalidData, format!("malformed HTTP: {error}"))),
         }
@@ -61,21 +80,35 @@ async fn read_head<StartLine>(
 }
 
 impl<StartLine> Head<StartLine> {
+    fn new(start_line: StartLine, length: usize, headers: &[Header<'_>]) -> Self {
+        let copy_header = |header: &Header<'_>| Some((header.name.into(), str::from_utf8(header.value).ok()?.into()));
+        Self { start_line, received: Vec::new(), length, headers: headers.iter().filter_map(copy_header).collect() }
+    }
+
     /// Returns the values of every header called `name`.
     pub fn get_headers(&self, name: &str) -> Vec<&str> {
-        let head = self.received[..self.length].trim_ascii_start();
-        let start = head.iter().position(|byte| *byte == b'\n').map_or(0, |index| index + 1);
-        let mut headers = [EMPTY_HEADER; MAX_HEADER_COUNT];
-        let headers: &[Header<'_>] = match httparse::parse_headers(&head[start..], &mut headers) {
-            Ok(Status::Complete((_, headers))) => headers,
-            _ => &[],
-        };
-        let matching = headers.iter().filter(|header| header.name.eq_ignore_ascii_case(name));
-        matching.filter_map(|header| str::from_utf8(header.value).ok()).collect()
+        self.headers.iter().filter(|(key, _)| key.eq_ignore_ascii_case(name)).map(|(_, value)| value.as_str()).collect()
     }
 
     /// Returns the bytes that were read after the head.
     pub fn into_remainder(mut self) -> Vec<u8> {
         self.received.split_off(self.length)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn response_may_be_as_irregular_as_browsers_allow() {
+        let cookies = format!("Set-Cookie: {}\r\n", "a".repeat(200)).repeat(120);
+        let text = format!(
+            "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Early Hints\r\nLink: a\r\n\r\nHTTP/1.0  407  No\r\n{cookies}\
+             Via : a,\r\n b\r\nno colon\r\nProxy-Authenticate : Basic\n\r\nbody"
+        );
+        let head = read_response(&mut text.as_bytes()).await.unwrap();
+        assert_eq!((head.start_line, head.get_headers("proxy-authenticate")), (407, vec!["Basic"]));
+        assert_eq!(head.into_remainder(), b"body");
     }
 }

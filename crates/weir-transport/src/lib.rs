@@ -16,7 +16,8 @@ mod tls;
 mod websocket;
 
 pub use dialer::{
-    Address, Answer, ConfigError, DialError, Dialer, DialerConfig, Interception, Mode, ModeSetting, Resolver,
+    Address, Answer, ConfigError, DialError, Dialer, DialerConfig, Interception, Mode, ModeSetting, PROXY_VARIABLES,
+    ProxyException, Resolver,
 };
 pub use listener::{
     HandshakePermit, Incoming, ListenError, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes,

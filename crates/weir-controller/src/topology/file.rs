@@ -8,7 +8,7 @@ use std::{
 
 use serde::Deserialize;
 use toml::Spanned;
-use weir_directory::Name;
+use weir_directory::{DOMAIN_SUFFIX, Destination, Name};
 use weir_enrollment::api::Refusal;
 
 use crate::error::refuse_input;
@@ -49,6 +49,8 @@ struct ServiceEntry {
     name: Spanned<Name>,
     site: Spanned<Name>,
     port: NonZeroU16,
+    #[serde(default)]
+    hosts: Vec<Spanned<Destination>>,
 }
 
 #[derive(Deserialize)]
@@ -82,6 +84,7 @@ pub(crate) type Declarations = BTreeMap<Name, usize>;
 pub(crate) struct ServiceDeclaration {
     pub site: Name,
     pub port: u16,
+    pub hosts: Vec<Destination>,
     pub groups: BTreeSet<Name>,
 }
 
@@ -138,13 +141,37 @@ impl<'a> Topology<'a> {
                 site_groups.entry(self.resolve_name("site", &self.sites, site)?).or_default().extend(groups.clone());
             }
         }
+        let mut host_offsets = BTreeMap::new();
         let declare_service = |service: &ServiceEntry| {
             let (name, site) = (service.name.get_ref(), self.resolve_name("site", &self.sites, &service.site)?);
             let groups =
                 service_groups.get(name).into_iter().chain(site_groups.get(&site)).flatten().cloned().collect();
-            Ok((name.clone(), ServiceDeclaration { site, port: service.port.get(), groups }))
+            let hosts = self.declare_hosts(service, &mut host_offsets)?;
+            Ok((name.clone(), ServiceDeclaration { site, port: service.port.get(), hosts, groups }))
         };
         file.service.iter().map(declare_service).collect()
+    }
+
+    /// A host without a port gets the service's. `offsets` has those that are already declared.
+    fn declare_hosts(
+        &self,
+        service: &ServiceEntry,
+        offsets: &mut BTreeMap<Destination, usize>,
+    ) -> Result<Vec<Destination>, Refusal> {
+        let declare_host = |entry: &Spanned<Destination>| {
+            let (mut host, offset) = (entry.get_ref().clone(), entry.span().start);
+            host.port.get_or_insert(service.port.get());
+            if !is_dialable(&host.to_string()) || host.host().ends_with(DOMAIN_SUFFIX) {
+                let message =
+                    format!("invalid host \"{host}\": expected a DNS name outside {DOMAIN_SUFFIX} and a port");
+                return Err(self.refuse_at(offset, message));
+            }
+            match offsets.insert(host.clone(), offset).map(|first| self.find_line(first)) {
+                Some(line) => Err(self.refuse_at(offset, format!("duplicate host \"{host}\", first on line {line}"))),
+                None => Ok(host),
+            }
+        };
+        service.hosts.iter().map(declare_host).collect()
     }
 
     fn declare_names<'n>(

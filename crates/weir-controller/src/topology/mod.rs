@@ -159,6 +159,7 @@ fn replace_contents(contents: &mut Contents, topology: &Topology<'_>, groups: BT
     contents.services.replace_all(map_values(&topology.services, |_, service| Service {
         site: service.site.clone(),
         port: service.port,
+        hosts: service.hosts.clone(),
         allowed_groups: service.groups.iter().map(|group| groups[group]).collect(),
     }));
     contents.groups.replace_all(groups);
@@ -202,7 +203,8 @@ pub(crate) fn describe_contents(contents: &Contents) -> BTreeMap<(&'static str, 
     let describe_relay = |relay: &Relay| format!("region {}, addresses [{}]", relay.region, relay.addresses.join(" "));
     let describe_service = |service: &Service| {
         let groups = join_names(&group_names.get_names(&service.allowed_groups));
-        format!("site {}, port {}, groups [{groups}]", service.site, service.port)
+        let hosts: String = service.hosts.iter().map(|host| format!(", host {host}")).collect();
+        format!("site {}, port {}{hosts}, groups [{groups}]", service.site, service.port)
     };
     describe_table("region", &contents.regions, |()| String::new())
         .chain(describe_table("site", &contents.sites, |()| String::new()))

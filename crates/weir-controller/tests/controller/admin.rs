@@ -43,6 +43,9 @@ async fn invalid_topology_changes_nothing_and_names_the_line() {
     for (from, to, expected) in [
         ("port = 443", "port = ", "line 26: "),
         ("port = 443", "port = 70000", "line 26: invalid value"),
+        ("port = 443", "port = 443\nhosts = ['a.example', 'A.example.:443']", "line 27: duplicate host"),
+        ("port = 443", "port = 443\nhosts = ['a.weir']", "line 27: invalid host"),
+        ("port = 443", "port = 443\nhosts = ['https://a.example']", "line 27: expected a service's name or host"),
         ("port = 443", "prot = 443", "line 26: unknown field `prot`"),
         ("name = \"tickets\"", "name = \"SSH\"", "line 24: duplicate service name \"ssh\", first on line 19"),
         ("name = \"tickets\"", "name = \"help desk\"", "line 24: invalid name \"help desk\""),

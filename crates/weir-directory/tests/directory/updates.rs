@@ -37,7 +37,10 @@ fn apply_edit(contents: &mut Contents, edit: &Edit, version: u64) {
     match *edit {
         Edit::SetService(_, None) => contents.services.remove(&name),
         Edit::SetService(_, Some(port)) => {
-            contents.services.insert(name, Service { site: parse_name("york"), port, allowed_groups: Vec::new() });
+            let hosts = (0..port % 3).map(|index| format!("host-{index}.example:{port}").parse().unwrap()).collect();
+            contents
+                .services
+                .insert(name, Service { site: parse_name("york"), port, allowed_groups: Vec::new(), hosts });
         }
         Edit::Revoke(_) => {
             contents.identities.insert(name, IdentityOverride { minimum_generation: version, groups: None })

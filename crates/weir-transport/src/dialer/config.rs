@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::proxy::Proxy;
 
+pub const PROXY_VARIABLES: [&str; 4] = ["HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"];
+
 /// How a connection reaches its peer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -87,7 +89,7 @@ impl DialerConfig {
             self.no_proxy = list.split([',', ' ']).filter(|entry| !entry.is_empty()).map(String::from).collect();
         }
         if self.proxy.is_none() {
-            self.proxy = ["HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"].into_iter().find_map(|variable| {
+            self.proxy = PROXY_VARIABLES.into_iter().find_map(|variable| {
                 let url = get_value(variable)?;
                 let parsed = Proxy::parse(&url, &[]);
                 parsed

@@ -18,8 +18,9 @@ use socket2::SockRef;
 use tokio::{net::TcpSocket, time::Instant};
 
 pub use self::{
-    config::{ConfigError, DialerConfig, Mode, ModeSetting},
+    config::{ConfigError, DialerConfig, Mode, ModeSetting, PROXY_VARIABLES},
     error::{DialError, Interception},
+    proxy::ProxyException,
     resolver::{Address, Answer, Resolver},
 };
 use self::{
@@ -36,6 +37,7 @@ const WEBSOCKET_RECHECK_INTERVAL: Duration = Duration::from_secs(600);
 #[derive(Clone)]
 pub struct Dialer {
     proxy: Option<Arc<Proxy>>,
+    ignored_proxy_variable: Option<&'static str>,
     setting: ModeSetting,
     congestion_control: Option<Arc<str>>,
     step_timeout: Duration,
@@ -65,6 +67,7 @@ impl Dialer {
         }
         Ok(Self {
             proxy: proxy.map(Arc::new),
+            ignored_proxy_variable: None,
             setting: config.mode,
             congestion_control: config.congestion_control.as_deref().map(Arc::from),
             step_timeout: DEFAULT_STEP_TIMEOUT,
@@ -75,7 +78,20 @@ impl Dialer {
 
     /// Builds a dialer from `config` and the process environment. See [`DialerConfig::with_environment`].
     pub fn from_environment(config: &DialerConfig) -> Result<Self, ConfigError> {
-        Self::new(&config.clone().with_environment(|name| std::env::var(name).ok()))
+        let get_variable = |name: &str| std::env::var(name).ok().filter(|value| !value.trim().is_empty());
+        let config = config.clone().with_environment(get_variable);
+        let set_variable = PROXY_VARIABLES.into_iter().find(|name| get_variable(name).is_some());
+        Ok(Self { ignored_proxy_variable: set_variable.filter(|_| config.proxy.is_none()), ..Self::new(&config)? })
+    }
+
+    /// Returns the variable whose value would be the proxy if it were valid.
+    pub fn get_ignored_proxy_variable(&self) -> Option<&'static str> {
+        self.ignored_proxy_variable
+    }
+
+    /// Returns the proxy and the hosts that bypass it.
+    pub fn get_proxy(&self) -> Option<(&Address, &[ProxyException])> {
+        self.proxy.as_ref().map(|proxy| (&proxy.address, proxy.exceptions.as_slice()))
     }
 
     /// Sets the timeout of each step of an attempt: lookup, TCP connect, CONNECT and handshake. The default is 10 s.

@@ -16,7 +16,17 @@ pub struct Proxy {
     pub address: Address,
     /// The Base64 of `USER:PASSWORD`.
     authorization: Option<String>,
-    no_proxy: Vec<String>,
+    pub exceptions: Vec<ProxyException>,
+}
+
+/// An entry of `no_proxy`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ProxyException {
+    All,
+    /// With an optional port.
+    Network(IpNet, Option<u16>),
+    /// A name and its subdomains, with an optional port.
+    Domain(String, Option<u16>),
 }
 
 impl Proxy {
@@ -31,12 +41,12 @@ impl Proxy {
             address: Address { host: host.to_owned(), port: url.port().unwrap_or(80) },
             authorization: (credentials != ":")
                 .then(|| BASE64_STANDARD.encode(percent_decode_str(&credentials).collect::<Vec<_>>())),
-            no_proxy: no_proxy.iter().map(|entry| entry.trim().to_ascii_lowercase()).collect(),
+            exceptions: no_proxy.iter().filter_map(|entry| ProxyException::parse(entry.trim())).collect(),
         })
     }
 
     pub fn is_used_for(&self, target: &Address) -> bool {
-        !self.no_proxy.iter().any(|entry| matches_exception(entry, target))
+        !self.exceptions.iter().any(|exception| exception.matches(target))
     }
 
     pub fn build_unreachable_error(&self, reason: impl ToString) -> DialError {
@@ -69,24 +79,37 @@ impl Proxy {
     }
 }
 
-fn matches_exception(entry: &str, target: &Address) -> bool {
-    if entry == "*" {
-        return true;
-    }
-    if let Ok(network) = entry.parse::<IpNet>().or_else(|_| entry.parse::<IpAddr>().map(IpNet::from)) {
-        return target.ip().is_some_and(|ip| network.contains(&ip));
-    }
-    let entry = entry.trim_start_matches(['*', '.']);
-    let host = match Address::parse(entry) {
-        Some(address) => (address.port == target.port).then_some(address.host),
-        None => Host::parse(entry).ok(),
-    };
-    match (host, &target.host) {
-        (Some(Host::Domain(suffix)), Host::Domain(name)) => {
-            let prefix = name.trim_end_matches('.').strip_suffix(suffix.trim_end_matches('.'));
-            prefix.is_some_and(|prefix| prefix.is_empty() || prefix.ends_with('.'))
+impl ProxyException {
+    fn parse(entry: &str) -> Option<Self> {
+        if entry == "*" {
+            return Some(Self::All);
         }
-        (host, target_host) => host.as_ref() == Some(target_host),
+        if let Ok(network) = entry.parse::<IpNet>().or_else(|_| entry.parse::<IpAddr>().map(IpNet::from)) {
+            return Some(Self::Network(network, None));
+        }
+        let entry = entry.trim_start_matches(['*', '.']);
+        let (host, port) = match Address::parse(entry) {
+            Some(address) => (address.host, Some(address.port)),
+            None => (Host::parse(entry).ok()?, None),
+        };
+        Some(match host {
+            Host::Domain(name) => Self::Domain(name.trim_end_matches('.').into(), port),
+            Host::Ipv4(address) => Self::Network(IpAddr::from(address).into(), port),
+            Host::Ipv6(address) => Self::Network(IpAddr::from(address).into(), port),
+        })
+    }
+
+    fn matches(&self, target: &Address) -> bool {
+        match (self, &target.host) {
+            (Self::All, _) => true,
+            (Self::Network(_, Some(port)) | Self::Domain(_, Some(port)), _) if *port != target.port => false,
+            (Self::Network(network, _), _) => target.ip().is_some_and(|ip| network.contains(&ip)),
+            (Self::Domain(suffix, _), Host::Domain(name)) => {
+                let prefix = name.trim_end_matches('.').strip_suffix(suffix.as_str());
+                prefix.is_some_and(|prefix| prefix.is_empty() || prefix.ends_with('.'))
+            }
+            (Self::Domain(..), _) => false,
+        }
     }
 }
 
