@@ -69,3 +69,39 @@ request, POST included, when a reused connection is reset.
 Windows cannot count its send queue, so bytes are confirmed 512 KiB late, and the last ones when `SIO_TCP_INFO` shows that
 the FIN is acknowledged. Assuming them delivered at the FIN was wrong, because a later reset discards them. The rules for
 Windows and macOS are unit tested as pure functions, and their system calls have not been run.
+
+## Who is at the other end of a local socket
+
+The client accepts its own user and root. Linux names the owner through one `sock_diag` lookup by hash; the libraries for
+this list every socket of the machine, and are used only on Windows and macOS.
+
+A program can write and close before its connection is accepted, and the kernel then shows root or nothing as the owner.
+
+| For a closed socket | Consequence |
+|---|---|
+| Believe the kernel | Any user can send a request blind by closing quickly |
+| Refuse | `echo job > /dev/tcp/...` by the technician loses its data, depending on a race |
+| **Refuse only while another person has a process running** | Chosen. Nothing is lost on a laptop with one user. A blind write remains possible for a daemon, or for a user whose last process ends before the check |
+
+## Which names a page may have
+
+0.1.0 trusted every name without a dot or in `.weir`, but a hotel's DNS can answer for those too. A name is now trusted
+only if the browser cannot have looked it up: `localhost`, or a service's name on a request that came through the proxy.
+Origins are compared with their port, because the PAC file sends an unlisted port of a real name to the local network.
+
+## Real names without a new directory format
+
+The signed hash covers the postcard encoding of each service, and postcard has no optional fields. A new table or field
+would have invalidated every stored directory. `hosts` is instead announced by bit 16 of the port's varint, so a service
+without hosts keeps its bytes.
+
+## HTTP through hyper
+
+| Need | Way |
+|---|---|
+| Relay 1xx | hyper's server cannot send one, so the handler writes it to the socket while hyper's buffer is empty |
+| Invent no 100 | hyper always sends one when the body is first read. The socket wrapper drops those bytes |
+| An abandoned request | A close looks like a half-close. Aborting at EOF would break `nc -N`, so the FIN is passed on after the request, and the service decides as it would without a proxy |
+
+A proxy that only tracks message boundaries and copies bytes would need none of these. It was not built, because it
+would be a second HTTP parser to keep free of request smuggling.

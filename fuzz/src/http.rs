@@ -11,7 +11,9 @@ use weir_local::parsers::{HeadScanner, HostPolicy, parse_username, rewrite_reque
 fn is_request_allowed(input: &[u8], chunk_size: usize) -> Option<bool> {
     let (mut scanner, service) = (HeadScanner::default(), "wiki".parse().unwrap());
     let mut chunks = input.chunks(chunk_size.max(1));
-    chunks.find_map(|chunk| Some(scanner.scan_chunk(chunk)?.check_request(&HostPolicy::default(), &service).is_ok()))
+    chunks.find_map(|chunk| {
+        Some(scanner.scan_chunk(chunk)?.check_request(&HostPolicy::default(), &service, None).is_ok())
+    })
 }
 
 async fn check_rewrite(request: Request<Incoming>) -> Result<Response<String>, Infallible> {

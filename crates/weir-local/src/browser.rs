@@ -2,16 +2,20 @@
 //!
 //! A page chooses a request's URL and body, but not `Host`, `Origin` or `Sec-Fetch-*`, and it cannot remove
 //! `Accept-Language`. Requests of other programs are never refused.
+//!
+//! The access network's DNS can serve a page under any name that the browser looks up, with or without a dot. Only
+//! `localhost` is never looked up, and a service's name is not when the browser sends it to the proxy.
 
 use std::{net::IpAddr, sync::Arc};
 
 use hyper::http::uri::Authority;
-use weir_directory::Name;
-
-use crate::target::{DOMAIN_SUFFIX, normalize_host};
+use weir_directory::{DOMAIN_SUFFIX, Destination, Directory, Name, normalize_host};
+use wildmatch::WildMatch;
 
 /// Longer than any header that the verdict depends on.
 const MAX_LINE_PREFIX: usize = 512;
+const HTTP_PORT: u16 = 80;
+const HTTPS_PORT: u16 = 443;
 const REQUEST_LINE_SUFFIX: &[u8; 10] = b" HTTP/1.1\r";
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -26,18 +30,18 @@ pub enum BrowserError {
 
 #[derive(Debug, Clone, Default)]
 pub struct HostPolicy {
-    allowed_hosts: Arc<[String]>,
+    allowed_hosts: Arc<[WildMatch]>,
 }
 
 impl HostPolicy {
     pub fn new(allowed_hosts: &[String]) -> Self {
-        Self { allowed_hosts: allowed_hosts.iter().map(|host| normalize_host(host)).collect() }
+        Self { allowed_hosts: allowed_hosts.iter().map(|pattern| WildMatch::new(&normalize_host(pattern))).collect() }
     }
 
     /// Returns whether `authority` cannot be a public DNS name that has been rebound to a local port.
     pub fn allows_authority(&self, authority: &str) -> bool {
         // A browser marks no request to the unspecified address as cross-site, yet it reaches loopback.
-        parse_host(authority).is_some_and(|host| {
+        parse_authority(authority, HTTP_PORT).is_some_and(|(host, _)| {
             self.trusts_host(&host) || host.parse::<IpAddr>().is_ok_and(|ip| !ip.to_canonical().is_unspecified())
         })
     }
@@ -46,14 +50,25 @@ impl HostPolicy {
     fn trusts_host(&self, host: &str) -> bool {
         let is_private = match host.parse::<IpAddr>() {
             Ok(address) => address.to_canonical().is_loopback(),
-            Err(_) => !host.contains('.') || host.ends_with(DOMAIN_SUFFIX) || host.ends_with(".localhost"),
+            Err(_) => host == "localhost" || host.ends_with(".localhost"),
         };
-        is_private || self.allowed_hosts.iter().any(|allowed| allowed == host)
+        is_private || self.allowed_hosts.iter().any(|pattern| pattern.matches(host))
     }
 }
 
-fn parse_host(authority: &str) -> Option<String> {
-    Some(normalize_host(authority.parse::<Authority>().ok()?.host()))
+fn parse_authority(authority: &str, default_port: u16) -> Option<(String, u16)> {
+    let authority: Authority = authority.parse().ok()?;
+    Some((normalize_host(authority.host()), authority.port_u16().unwrap_or(default_port)))
+}
+
+/// Returns the service that a browser with the PAC file loads `host` and `port` from.
+fn find_proxied_service(directory: &Directory, (host, port): &(String, u16)) -> Option<Name> {
+    let destination = Destination::new(host, Some(*port)).ok()?;
+    if host.ends_with(DOMAIN_SUFFIX) {
+        destination.to_service_name().filter(|name| directory.contents().services.get(name.as_str()).is_some())
+    } else {
+        directory.find_host(&destination).ok()?.cloned()
+    }
 }
 
 /// The headers that show where a request comes from.
@@ -80,27 +95,48 @@ impl Provenance {
         }
     }
 
-    /// A refusal is logged, because on a tunnel the browser shows only a reset.
-    pub fn check_request(&self, policy: &HostPolicy, service: &Name) -> Result<(), BrowserError> {
+    /// `proxy_directory` is given if the request came through a proxy. A refusal is logged, because on a tunnel the
+    /// browser shows only a reset.
+    pub fn check_request(
+        &self,
+        policy: &HostPolicy,
+        service: &Name,
+        proxy_directory: Option<&Directory>,
+    ) -> Result<(), BrowserError> {
         let log_refusal = |error: &BrowserError| tracing::warn!(event = "browser_request_refused", %service, %error);
-        self.apply_policy(policy, service).inspect_err(log_refusal)
+        self.apply_policy(policy, service, proxy_directory).inspect_err(log_refusal)
     }
 
-    fn apply_policy(&self, policy: &HostPolicy, service: &Name) -> Result<(), BrowserError> {
-        if !self.is_browser || policy.allowed_hosts.iter().any(|host| host == "*") {
+    fn apply_policy(
+        &self,
+        policy: &HostPolicy,
+        service: &Name,
+        directory: Option<&Directory>,
+    ) -> Result<(), BrowserError> {
+        // Only `*` matches the empty name.
+        if !self.is_browser || policy.trusts_host("") {
             return Ok(());
         }
-        if !policy.allows_authority(&self.host) && parse_host(&self.host).as_deref() != Some(service.as_str()) {
+        let authority = parse_authority(&self.host, HTTP_PORT);
+        let is_proxied_name = directory.zip(authority.as_ref()).is_some_and(|(directory, authority)| {
+            authority.0 == service.as_str() || find_proxied_service(directory, authority).as_ref() == Some(service)
+        });
+        if !is_proxied_name && !policy.allows_authority(&self.host) {
             return Err(BrowserError::ForeignHost(self.host.clone()));
         }
         match &self.origin {
             // A page with the referrer policy `no-referrer` sends the origin `null` even to its own server.
             Some(_) if self.fetch_site == "same-origin" => Ok(()),
-            Some(origin) => {
-                let host = origin.split_once("://").and_then(|(_, authority)| parse_host(authority));
-                let is_trusted =
-                    host.is_some_and(|host| policy.trusts_host(&host) || Some(host) == parse_host(&self.host));
-                if is_trusted { Ok(()) } else { Err(BrowserError::ForeignOrigin(origin.clone())) }
+            Some(text) => {
+                let origin = text.split_once("://").and_then(|(scheme, authority)| {
+                    parse_authority(authority, if scheme == "https" { HTTPS_PORT } else { HTTP_PORT })
+                });
+                let is_trusted = origin.is_some_and(|origin| {
+                    policy.trusts_host(&origin.0)
+                        || Some(&origin) == authority.as_ref()
+                        || directory.is_some_and(|directory| find_proxied_service(directory, &origin).is_some())
+                });
+                if is_trusted { Ok(()) } else { Err(BrowserError::ForeignOrigin(text.clone())) }
             }
             // Without an origin the method is GET or HEAD. A link that the user follows has the destination `document`.
             None if self.fetch_site == "cross-site" && self.fetch_destination != "document" => {
@@ -152,16 +188,31 @@ impl HeadScanner {
 
 #[cfg(test)]
 mod tests {
+    use weir_directory::{Authority, Contents, Service, SigningKey};
+
     use super::*;
 
-    /// Scans a browser's request with `headers`, one byte at a time.
+    fn create_directory() -> Directory {
+        let mut contents = Contents::default();
+        for (name, host) in [("git.paris", "git.corp.example:80"), ("wiki", "wiki.corp.example:443")] {
+            let (site, hosts) = ("site".parse().unwrap(), vec![host.parse().unwrap()]);
+            contents.services.insert(name.parse().unwrap(), Service { site, port: 80, allowed_groups: vec![], hosts });
+        }
+        Authority::new(SigningKey::from([1; 32]), Vec::new()).sign_directory(contents, 1, 0, 0)
+    }
+
     fn check_headers(headers: &str, allowed_hosts: &[&str]) -> Result<(), BrowserError> {
+        scan_request(headers, allowed_hosts, Some(&create_directory()))
+    }
+
+    /// Scans a browser's request with `headers`, one byte at a time.
+    fn scan_request(headers: &str, allowed_hosts: &[&str], directory: Option<&Directory>) -> Result<(), BrowserError> {
         let padding = "a".repeat(100_000);
         let head = format!("POST /{padding} HTTP/1.1\r\n{padding}: 1\r\nAccept-Language: en\r\n{headers}\r\n\r\n");
         let (mut scanner, (start, end)) = (HeadScanner::default(), head.as_bytes().split_at(head.len() - 1));
         assert!(start.chunks(1).all(|chunk| scanner.scan_chunk(chunk).is_none()));
         let policy = HostPolicy::new(&allowed_hosts.iter().map(|host| host.to_string()).collect::<Vec<_>>());
-        scanner.scan_chunk(end).unwrap().check_request(&policy, &"git.paris".parse().unwrap())
+        scanner.scan_chunk(end).unwrap().check_request(&policy, &"git.paris".parse().unwrap(), directory)
     }
 
     #[test]
@@ -172,10 +223,21 @@ mod tests {
             "Host: localhost:8000\r\nOrigin: null\r\nSec-Fetch-Site: same-origin",
             "Host: localhost:8000\r\nSec-Fetch-Site: cross-site\r\nSec-Fetch-Dest: document",
             "Host: 192.0.2.7:8000\r\nOrigin: http://192.0.2.7:8000",
-            "Host: Tickets.weir.\r\nOrigin: http://wiki.weir",
+        ] {
+            assert_eq!(scan_request(headers, &[], None), Ok(()), "{headers}");
+        }
+    }
+
+    #[test]
+    fn names_of_services_are_trusted_only_through_a_proxy() {
+        for headers in [
+            "Host: Git.Paris.weir.\r\nOrigin: http://wiki.weir",
             "Host: git.paris\r\nOrigin: http://git.paris",
+            "Host: git.corp.example\r\nOrigin: https://wiki.corp.example",
+            "Host: localhost\r\nOrigin: http://wiki.weir",
         ] {
             assert_eq!(check_headers(headers, &[]), Ok(()), "{headers}");
+            assert!(scan_request(headers, &[], None).is_err(), "{headers}");
         }
     }
 
@@ -187,7 +249,12 @@ mod tests {
             "Host: 0.0.0.0:8000",
             "Host: localhost:8000\r\nOrigin: https://localhost.example",
             "Host: localhost:8000\r\nOrigin: http://192.0.2.7",
-            "Host: tickets.weir\r\nOrigin: null",
+            "Host: git.paris.weir\r\nOrigin: null",
+            "Host: portal\r\nOrigin: http://portal",
+            "Host: git.paris.weir\r\nOrigin: http://portal",
+            "Host: git.paris.weir\r\nOrigin: http://wiki",
+            "Host: git.paris.weir\r\nOrigin: http://hotel.weir",
+            "Host: git.corp.example\r\nOrigin: http://git.corp.example:8080",
             "Host: 127.0.0.1:8000\r\nSec-Fetch-Site: cross-site\r\nSec-Fetch-Dest: image",
         ] {
             assert!(check_headers(headers, &[]).is_err(), "{headers}");
@@ -199,6 +266,8 @@ mod tests {
     fn allowed_hosts_cover_aliases_and_origins() {
         let headers = "Host: tickets.example\r\nOrigin: https://login.example";
         assert_eq!(check_headers(headers, &["Tickets.example", "login.example"]), Ok(()));
+        assert_eq!(check_headers(headers, &["*.Example"]), Ok(()));
+        assert!(check_headers(headers, &["*.tickets.example", "login.example"]).is_err());
         let expected = BrowserError::ForeignOrigin("https://login.example".into());
         assert_eq!(check_headers(headers, &["tickets.example"]), Err(expected));
     }
@@ -209,7 +278,7 @@ mod tests {
         for start in [&b"SSH-2.0-OpenSSH\r\n"[..], b"\x16\x03\x01", b"OPTIONS * RTSP/1.0\r\n", curl_request] {
             let mut scanner = HeadScanner::default();
             let provenance = scanner.scan_chunk(start).unwrap();
-            assert_eq!(provenance.check_request(&HostPolicy::default(), &"app".parse().unwrap()), Ok(()));
+            assert_eq!(provenance.check_request(&HostPolicy::default(), &"app".parse().unwrap(), None), Ok(()));
         }
     }
 }

@@ -2,11 +2,13 @@
 
 use std::{
     collections::BTreeMap,
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
 };
 
 use serde::{Deserialize, Serialize};
-use weir_directory::Name;
+use weir_directory::Destination;
+
+use crate::BindError;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -22,11 +24,14 @@ pub struct LocalConfig {
     pub control: Option<SocketAddr>,
     /// Allows listen addresses other than loopback. Whoever reaches them uses this client's identity.
     pub allow_remote: bool,
+    /// Lets every user of this computer use the proxies and forwards, and so this client's identity.
+    pub allow_other_users: bool,
     /// Further host names that a browser may use for a local port, and whose pages may send requests to services.
-    /// `*` turns the check of browser requests off.
+    /// `*` stands for any text, and alone it turns the check of browser requests off.
+    #[serde(deserialize_with = "parse_host_patterns")]
     pub allowed_hosts: Vec<String>,
     /// The listen address for each forwarded service.
-    pub forwards: BTreeMap<Name, SocketAddr>,
+    pub forwards: BTreeMap<Destination, SocketAddr>,
 }
 
 impl Default for LocalConfig {
@@ -37,9 +42,32 @@ impl Default for LocalConfig {
             http: create_address(8118),
             control: create_address(0),
             allow_remote: false,
+            allow_other_users: false,
             allowed_hosts: Vec::new(),
             forwards: BTreeMap::new(),
         }
+    }
+}
+
+impl LocalConfig {
+    /// `key` names the setting in the error.
+    pub fn check_address(&self, key: &str, address: SocketAddr) -> Result<(), BindError> {
+        let is_allowed = self.allow_remote || address.ip().to_canonical().is_loopback();
+        if is_allowed { Ok(()) } else { Err(BindError::NotLoopback { key: key.into(), address }) }
+    }
+}
+
+fn parse_host_patterns<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    let patterns = Vec::<String>::deserialize(deserializer)?;
+    let is_valid = |pattern: &&String| {
+        let host = weir_directory::normalize_host(pattern);
+        host.parse::<IpAddr>().is_ok() || Destination::new(&host.replace('*', "a"), None).is_ok()
+    };
+    match patterns.iter().find(|pattern| !is_valid(pattern)) {
+        Some(pattern) => {
+            Err(serde::de::Error::custom(format!("{pattern:?} is not a host, such as \"*.corp.example\"")))
+        }
+        None => Ok(patterns),
     }
 }
 
@@ -92,8 +120,15 @@ mod tests {
         let text = "socks = false\nhttp = 'off'\nforwards = { Files = '[::1]:4450' }";
         let config: LocalConfig = toml::from_str(text).unwrap();
         assert_eq!((config.socks, config.http, config.control), (None, None, LocalConfig::default().control));
-        assert_eq!(config.forwards["files"].port(), 4450);
+        assert_eq!(config.forwards[&"files".parse().unwrap()].port(), 4450);
         assert_eq!(toml::from_str::<LocalConfig>(&toml::to_string(&config).unwrap()).unwrap(), config);
+    }
+
+    #[test]
+    fn allowed_host_that_could_never_match_is_refused() {
+        let parse = |pattern| toml::from_str::<LocalConfig>(&format!("allowed_hosts = ['{pattern}']"));
+        assert!(["*", "*.Corp.example.", "web-*.example", "[::1]", "192.0.2.1"].map(parse).iter().all(Result::is_ok));
+        assert!(["", ".corp.example", "https://a.example", "a.example:80"].map(parse).iter().all(Result::is_err));
     }
 
     #[test]

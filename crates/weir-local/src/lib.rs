@@ -8,17 +8,19 @@ mod command;
 mod config;
 pub mod control;
 mod diagnosis;
+mod forwards;
 mod gateway;
 mod http;
 mod listeners;
 mod socket;
 mod socks;
 mod target;
+mod users;
 
 pub use command::{Command, CommandContext, run_command};
 pub use config::LocalConfig;
 pub use control::ControlClient;
-pub use listeners::{BindError, ListenAddresses, Listeners};
+pub use listeners::{BindError, Interfaces, ListenAddresses, Listeners};
 
 /// The code that reads an application's bytes, for the fuzz targets.
 #[doc(hidden)]

@@ -7,7 +7,7 @@ use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     task::JoinSet,
 };
-use weir_directory::{Name, StateDirectory};
+use weir_directory::{Destination, StateDirectory};
 use weir_endpoint::{BackgroundRuntime, Client};
 use weir_transport::local_socket;
 
@@ -15,10 +15,11 @@ use crate::{
     LocalConfig,
     browser::HostPolicy,
     control::{ControlFile, ControlServer, Publication},
-    gateway::{Gateway, Tunnel},
+    forwards::{BoundForward, Forwards},
+    gateway::Gateway,
     http::proxy,
     socks,
-    target::Target,
+    users::UserPolicy,
 };
 
 const BACKLOG: u32 = 4096;
@@ -44,7 +45,7 @@ pub struct ListenAddresses {
     pub socks: Option<SocketAddr>,
     pub http: Option<SocketAddr>,
     pub control: Option<SocketAddr>,
-    pub forwards: BTreeMap<Name, SocketAddr>,
+    pub forwards: BTreeMap<Destination, SocketAddr>,
 }
 
 enum Interface {
@@ -52,24 +53,19 @@ enum Interface {
     /// Plain requests are parsed and copied on their own thread, which leaves the client's to the cells.
     Http(BackgroundRuntime),
     Control(Publication),
-    Forward(Name),
 }
 
 pub struct Listeners {
     listeners: Vec<(Interface, TcpListener)>,
+    forwards: BTreeMap<Destination, BoundForward>,
     addresses: ListenAddresses,
-    policy: HostPolicy,
+    config: LocalConfig,
 }
 
 impl Listeners {
     /// Binds every port, and publishes the control API in `state_directory`. Connections wait for [`Self::serve`].
     pub async fn bind(config: &LocalConfig, state_directory: &StateDirectory) -> Result<Self, BindError> {
-        let bind_key = |key: &str, address: SocketAddr| {
-            if !config.allow_remote && !address.ip().to_canonical().is_loopback() {
-                return Err(BindError::NotLoopback { key: key.into(), address });
-            }
-            bind_address(address).map_err(|error| BindError::Listen { key: key.into(), address, error })
-        };
+        let bind_key = |key: &str, address| bind_setting(config, key, address);
         let (mut listeners, mut addresses) = (Vec::new(), ListenAddresses::default());
         // First, so that a second client is told about the first rather than about a port in use.
         if let Some(address) = config.control {
@@ -92,45 +88,86 @@ impl Listeners {
             let _context = handle.enter();
             addresses.http = Some(add_listener("http", Interface::Http(runtime), address)?);
         }
-        for (service, &address) in &config.forwards {
-            let address = add_listener(&format!("forwards.{service}"), Interface::Forward(service.clone()), address)?;
-            addresses.forwards.insert(service.clone(), address);
+        let mut forwards = BTreeMap::new();
+        for (destination, &address) in &config.forwards {
+            let forward = BoundForward::bind(config, destination, address)?;
+            addresses.forwards.insert(destination.clone(), forward.bound_address);
+            forwards.insert(destination.clone(), forward);
         }
-        Ok(Self { listeners, addresses, policy: HostPolicy::new(&config.allowed_hosts) })
+        Ok(Self { listeners, forwards, addresses, config: config.clone() })
     }
 
     pub fn addresses(&self) -> &ListenAddresses {
         &self.addresses
     }
 
-    /// Serves until the future is dropped, which closes the ports and withdraws the control file.
-    pub async fn serve(self, client: Client) {
-        let gateway = Gateway { client, policy: self.policy };
-        let mut tasks = JoinSet::new();
-        let (mut publications, mut runtimes) = (Vec::new(), Vec::new());
-        for (interface, listener) in self.listeners {
-            let gateway = gateway.clone();
+    /// Serves until the result is dropped, which closes the ports and withdraws the control file.
+    pub fn serve(self, client: Client) -> Interfaces {
+        let Self { listeners, forwards, addresses, config } = self;
+        let gateway = Gateway { client, policy: HostPolicy::new(&config.allowed_hosts) };
+        let users = Arc::new(UserPolicy::new(config.allow_other_users || config.allow_remote));
+        let forwards = Arc::new(Forwards::new(gateway.clone(), users.clone(), config, forwards));
+        let (mut tasks, mut publications, mut runtimes) = (JoinSet::new(), Vec::new(), Vec::new());
+        for (interface, listener) in listeners {
+            let (gateway, users) = (gateway.clone(), users.clone());
             match interface {
-                Interface::Socks => tasks.spawn(accept_connections(listener, move |socket| {
-                    socks::serve_connection(gateway.clone(), socket)
-                })),
+                Interface::Socks => tasks.spawn(accept_applications(listener, gateway, users, socks::serve_connection)),
                 Interface::Http(runtime) => {
-                    let serve_connection = move |socket| proxy::serve_connection(gateway.clone(), socket);
-                    tasks.spawn_on(accept_connections(listener, serve_connection), runtimes.push_mut(runtime).handle())
+                    let accept = accept_applications(listener, gateway, users, proxy::serve_connection);
+                    tasks.spawn_on(accept, runtimes.push_mut(runtime).handle())
                 }
-                Interface::Forward(service) => tasks.spawn(accept_connections(listener, move |socket| {
-                    serve_forward(gateway.clone(), service.clone(), socket)
-                })),
                 Interface::Control(publication) => {
-                    let server = ControlServer::new(gateway, publication.file(), self.addresses.clone());
+                    let server =
+                        ControlServer::new(gateway, publication.file(), addresses.clone(), Some(forwards.clone()));
                     publications.push(publication);
                     tasks.spawn(Arc::new(server).serve(listener))
                 }
             };
         }
-        tasks.join_all().await;
-        std::future::pending().await
+        Interfaces { forwards, _tasks: tasks, _publications: publications, _runtimes: runtimes }
     }
+}
+
+/// The ports of a running client.
+pub struct Interfaces {
+    forwards: Arc<Forwards>,
+    _tasks: JoinSet<()>,
+    _publications: Vec<Publication>,
+    _runtimes: Vec<BackgroundRuntime>,
+}
+
+impl Interfaces {
+    /// Open streams continue. Returns the error of each forward that cannot be bound.
+    pub async fn replace_forwards(&self, forwards: BTreeMap<Destination, SocketAddr>) -> Vec<BindError> {
+        self.forwards.replace_forwards(forwards).await
+    }
+}
+
+/// `serve_connection` is told whether the connection's user may use the client.
+async fn accept_applications<F: Future<Output = ()> + Send + 'static>(
+    listener: TcpListener,
+    gateway: Gateway,
+    users: Arc<UserPolicy>,
+    serve_connection: fn(Gateway, TcpStream, bool) -> F,
+) {
+    accept_connections(listener, |socket| {
+        let (gateway, users) = (gateway.clone(), users.clone());
+        async move {
+            let is_user_allowed = users.allows_peer(&socket).await;
+            serve_connection(gateway, socket, is_user_allowed).await;
+        }
+    })
+    .await;
+}
+
+/// `key` names the setting in an error.
+pub(crate) fn bind_setting(
+    config: &LocalConfig,
+    key: &str,
+    address: SocketAddr,
+) -> Result<(TcpListener, SocketAddr), BindError> {
+    config.check_address(key, address)?;
+    bind_address(address).map_err(|error| BindError::Listen { key: key.into(), address, error })
 }
 
 pub(crate) fn bind_address(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
@@ -186,11 +223,4 @@ where
 
 fn has_spare_descriptor() -> bool {
     TcpSocket::new_v4().is_ok_and(|socket| !local_socket::is_descriptor_reserved((&socket).into()))
-}
-
-async fn serve_forward(gateway: Gateway, service: Name, socket: TcpStream) {
-    let tunnel =
-        Tunnel { target: Target::new(service, b""), socket, initial_data: Vec::new(), success_reply: Vec::new() };
-    // A refusal drops the socket, which resets it.
-    drop(gateway.attach_socket(tunnel).await);
 }

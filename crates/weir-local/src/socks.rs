@@ -7,12 +7,13 @@ use tokio::{
     net::TcpStream,
     time::timeout,
 };
+use weir_directory::{Destination, DestinationError};
 use weir_proto::wire::Reason;
 
 use crate::{
     gateway::{Gateway, HANDSHAKE_TIMEOUT, Tunnel},
     socket::{SocketIo, close_with_reply},
-    target::{HostError, Target, parse_service},
+    target::Target,
 };
 
 const VERSION: u8 = 5;
@@ -59,18 +60,25 @@ impl From<Reason> for ReplyCode {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Negotiation {
-    Connect(Target),
+    Connect {
+        destination: Destination,
+        username: Vec<u8>,
+    },
     /// Holds the last reply.
     Refuse(Vec<u8>),
 }
 
-pub async fn serve_connection(gateway: Gateway, socket: TcpStream) {
+pub async fn serve_connection(gateway: Gateway, socket: TcpStream, is_user_allowed: bool) {
     let mut reader = BufReader::with_capacity(1024, SocketIo(&socket));
     match timeout(HANDSHAKE_TIMEOUT, negotiate_target(&mut reader)).await {
-        Ok(Ok(Negotiation::Connect(target))) => {
+        Ok(Ok(_)) if !is_user_allowed => close_with_reply(socket, &ReplyCode::NotAllowed.encode()).await,
+        Ok(Ok(Negotiation::Connect { destination, username })) => {
             let (initial_data, success_reply) = (reader.buffer().to_vec(), ReplyCode::Succeeded.encode());
-            let tunnel = Tunnel { target, socket, initial_data, success_reply };
-            gateway.open_tunnel(tunnel, |reason| ReplyCode::from(reason).encode()).await;
+            let Ok(service) = gateway.resolve_service(&destination).await else {
+                return close_with_reply(socket, &ReplyCode::HostUnreachable.encode()).await;
+            };
+            let tunnel = Tunnel { target: Target::new(service, &username), socket, initial_data, success_reply };
+            gateway.open_tunnel(tunnel, |reason| std::future::ready(ReplyCode::from(reason).encode())).await;
         }
         Ok(Ok(Negotiation::Refuse(reply))) => close_with_reply(socket, &reply).await,
         Ok(Err(error)) => tracing::debug!(event = "socks_handshake_failed", %error),
@@ -100,19 +108,24 @@ pub async fn negotiate_target(stream: &mut (impl AsyncBufRead + AsyncWrite + Unp
     let mut header = [0; 3];
     stream.read_exact(&mut header).await?;
     let [command, _reserved, address_type] = header;
-    let service = match address_type {
-        ADDRESS_DOMAIN => parse_service(&String::from_utf8_lossy(&read_field(stream).await?)),
-        ADDRESS_IPV4 => stream.read_u32().await.map(|_| Err(HostError::IpAddress))?,
-        ADDRESS_IPV6 => stream.read_u128().await.map(|_| Err(HostError::IpAddress))?,
+    let destination = match address_type {
+        ADDRESS_DOMAIN => Destination::new(&String::from_utf8_lossy(&read_field(stream).await?), None),
+        ADDRESS_IPV4 => stream.read_u32().await.map(|_| Err(DestinationError::IpAddress))?,
+        ADDRESS_IPV6 => stream.read_u128().await.map(|_| Err(DestinationError::IpAddress))?,
         _ => return Ok(Negotiation::Refuse(ReplyCode::AddressTypeNotSupported.encode())),
     };
-    let _port = stream.read_u16().await?;
-    Ok(match (command, service) {
-        (COMMAND_CONNECT, Ok(service)) => Negotiation::Connect(Target::new(service, &username)),
-        (COMMAND_CONNECT, Err(HostError::IpAddress)) => {
+    let port = stream.read_u16().await?;
+    Ok(match (command, destination) {
+        (COMMAND_CONNECT, Ok(mut destination)) => {
+            destination.port = Some(port);
+            Negotiation::Connect { destination, username }
+        }
+        (COMMAND_CONNECT, Err(DestinationError::IpAddress)) => {
             Negotiation::Refuse(ReplyCode::AddressTypeNotSupported.encode())
         }
-        (COMMAND_CONNECT, Err(HostError::InvalidName)) => Negotiation::Refuse(ReplyCode::HostUnreachable.encode()),
+        (COMMAND_CONNECT, Err(DestinationError::InvalidName)) => {
+            Negotiation::Refuse(ReplyCode::HostUnreachable.encode())
+        }
         _ => Negotiation::Refuse(ReplyCode::CommandNotSupported.encode()),
     })
 }
@@ -175,8 +188,9 @@ mod tests {
             let host = prefix_length(format!("{name}.weir").as_bytes());
             let input = [&greeting[..], &[5, 1, 0, 3], &host, &port, &data].concat();
             let (result, replies, remainder) = run_handshake(&input, &chunk_sizes);
-            let expected = Target::new(name.parse().unwrap(), &credentials.unwrap_or_default().0);
-            prop_assert_eq!((result.unwrap(), replies, remainder), (Negotiation::Connect(expected), expected_replies, data));
+            let destination = format!("{name}.weir:{}", u16::from_be_bytes(port)).parse().unwrap();
+            let expected = Negotiation::Connect { destination, username: credentials.unwrap_or_default().0 };
+            prop_assert_eq!((result.unwrap(), replies, remainder), (expected, expected_replies, data));
         }
 
         #[test]

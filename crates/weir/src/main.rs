@@ -3,7 +3,9 @@
 mod config;
 #[cfg(feature = "server")]
 mod dev;
+mod forward;
 mod http;
+mod install;
 mod logging;
 mod node;
 mod signals;
@@ -44,7 +46,13 @@ enum Command {
         replace: bool,
     },
     /// Run a client, which offers the network's services through local proxies and port forwards
-    Client,
+    Client {
+        #[command(subcommand)]
+        command: Option<install::InstallCommand>,
+    },
+    /// Add or remove a port forward, in the running client and in its file
+    #[command(subcommand)]
+    Forward(forward::ForwardCommand),
     #[command(flatten)]
     Local(weir_local::Command),
     /// Run a connector, which connects streams to a site's services
@@ -79,13 +87,16 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
         #[cfg(feature = "server")]
         Command::Dev(args) => run_single_threaded(dev::run_network(args))?,
         Command::Enroll { token, replace } => run_single_threaded(enroll_node(load_config()?, &token, replace))?,
-        Command::Client => run_single_threaded(node::run_client(load_config()?))?,
+        Command::Client { command: None } => run_single_threaded(node::run_client(load_config()?))?,
+        Command::Client { command: Some(command) } => install::run_command(command, &load_config()?)?,
+        Command::Forward(command) => run_single_threaded(forward::run_command(command, load_config()?))?,
         Command::Local(command) => {
             let config = load_config()?;
             let context = weir_local::CommandContext {
                 state_directory: config.get_state_directory()?,
                 dialer: config.create_dialer()?,
                 client_config: config.client.to_client_config(),
+                forwards: config.client.local.forwards,
             };
             return run_single_threaded(async { Ok(weir_local::run_command(command, context).await) });
         }

@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, future::pending, pin::pin};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use prometheus_client::{
     encoding::text::{encode, encode_registry},
     registry::Registry,
@@ -19,6 +19,7 @@ use crate::{
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub async fn run_client(config: Config) -> Result<()> {
+    let mut reload_signal = ReloadSignal::new()?;
     let process = Process::start("client", &config).await?;
     let state_directory = config.get_state_directory()?;
     let listeners = weir_local::Listeners::bind(&config.client.local, &state_directory).await?;
@@ -28,11 +29,27 @@ pub async fn run_client(config: Config) -> Result<()> {
         config: config.client.to_client_config(),
     })
     .await?;
-    let serve_listeners = async {
-        listeners.serve(client.clone()).await;
-        bail!("the local listeners stopped")
+    let interfaces = listeners.serve(client.clone());
+    // It owns the ports, which therefore close before the shutdown.
+    let reload_forwards = async move {
+        loop {
+            reload_signal.receive().await;
+            let errors = match Config::load(config.path.as_deref()) {
+                Ok(config) => interfaces
+                    .replace_forwards(config.client.local.forwards)
+                    .await
+                    .into_iter()
+                    .map(Into::into)
+                    .collect(),
+                Err(error) => vec![error],
+            };
+            errors.iter().for_each(|error| tracing::error!(event = "reload_failed", error = format!("{error:#}")));
+            if errors.is_empty() {
+                tracing::info!(event = "forwards_reloaded");
+            }
+        }
     };
-    process.run(async || client.collect_metrics().await, serve_listeners, client.shutdown()).await
+    process.run(async || client.collect_metrics().await, reload_forwards, client.shutdown()).await
 }
 
 pub async fn run_connector(config: Config) -> Result<()> {

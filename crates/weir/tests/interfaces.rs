@@ -12,5 +12,7 @@ mod interfaces {
     mod http_proxy;
     #[cfg(target_os = "linux")]
     mod load_generator;
+    mod names;
+    mod settings;
     mod tunnels;
 }

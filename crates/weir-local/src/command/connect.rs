@@ -7,7 +7,7 @@ use std::{
 };
 
 use tokio::sync::oneshot;
-use weir_directory::Name;
+use weir_directory::Destination;
 
 use super::{CommandError, stdio::StandardStream};
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
 const BUFFER_SIZE: usize = 256 * 1024;
 
 /// Succeeds only if both applications have all data. Each direction has a blocking thread.
-pub async fn copy_standard_streams(control: &ControlClient, service: &Name) -> Result<(), CommandError> {
+pub async fn copy_standard_streams(control: &ControlClient, service: &Destination) -> Result<(), CommandError> {
     let input = StandardStream::open_input().map_err(CommandError::Input)?;
     let output = StandardStream::open_output().map_err(CommandError::Output)?;
     let OpenTunnel { socket, initial_data, report } = control.open_tunnel(service).await?;

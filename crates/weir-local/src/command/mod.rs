@@ -5,15 +5,16 @@ mod output;
 mod stdio;
 
 use std::{
+    collections::BTreeMap,
     io::{self, Write},
-    net::Ipv4Addr,
+    net::{Ipv4Addr, SocketAddr},
     process::ExitCode,
     sync::Arc,
 };
 
 use http_body_util::BodyExt;
 use serde::Serialize;
-use weir_directory::{Name, StateDirectory};
+use weir_directory::{Destination, StateDirectory};
 use weir_endpoint::{Client, ClientConfig, ClientOptions};
 use weir_transport::Dialer;
 
@@ -23,28 +24,30 @@ use crate::{
     control::{ControlClient, ControlError, ControlFile, ControlServer, Diagnosis},
     gateway::Gateway,
     listeners::bind_address,
-    target::parse_service,
 };
 
 #[derive(Debug, Clone, clap::Subcommand)]
 pub enum Command {
     /// Join standard input and output to a service, as ssh's ProxyCommand needs
     Connect {
-        /// NAME or NAME.weir
-        #[arg(value_parser = parse_service)]
-        service: Name,
+        /// NAME, NAME.weir or one of the service's hosts, each optionally with :PORT
+        service: Destination,
+        /// Selects among the services of one host
+        port: Option<u16>,
     },
     /// Show the running client's connection, paths and streams, and the services that you may use
     Status {
+        /// List every service and stream, however many
+        #[arg(long)]
+        all: bool,
         /// Print JSON
         #[arg(long)]
         json: bool,
     },
     /// Measure the round trip to each hop of the path to a service
     Ping {
-        /// NAME or NAME.weir
-        #[arg(value_parser = parse_service)]
-        service: Name,
+        /// NAME, NAME.weir or one of the service's hosts, each optionally with :PORT
+        service: Destination,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -54,8 +57,7 @@ pub enum Command {
     /// Say what is wrong and what to do
     Doctor {
         /// The service to check
-        #[arg(value_parser = parse_service)]
-        service: Option<Name>,
+        service: Option<Destination>,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -67,6 +69,8 @@ pub struct CommandContext {
     /// For the embedded client, which is started if none is running.
     pub dialer: Dialer,
     pub client_config: ClientConfig,
+    /// The configured forwards, which `doctor` checks. The embedded client does not serve them.
+    pub forwards: BTreeMap<Destination, SocketAddr>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -80,7 +84,7 @@ enum CommandError {
     #[error("cannot write standard output: {0}")]
     Output(io::Error),
     #[error("The stream to {0} was reset: the client stopped [reason=client_stopped confirmed_offset=unknown]")]
-    ClientStopped(Name),
+    ClientStopped(Destination),
     #[error("the client has stopped, or has dropped this subscriber for falling behind")]
     EventsEnded,
 }
@@ -107,16 +111,17 @@ struct Session {
 impl Session {
     async fn execute_command(&mut self, command: Command) -> Result<ExitCode, CommandError> {
         let is_success = match command {
-            Command::Connect { service } => {
+            Command::Connect { mut service, port } => {
+                service.port = port.or(service.port);
                 let control = self.locate_or_start_client().await?;
                 tokio::select! {
                     result = connect::copy_standard_streams(&control, &service) => result.map(|()| true)?,
                     () = wait_for_hangup() => false,
                 }
             }
-            Command::Status { json } => {
+            Command::Status { all, json } => {
                 let status = ControlClient::locate(&self.context.state_directory)?.get_status().await?;
-                print_value(&status, json, output::format_status)?;
+                print_value(&status, json, |status| output::format_status(status, all))?;
                 status.connected
             }
             Command::Ping { service, json } => {
@@ -135,11 +140,17 @@ impl Session {
                 return Err(CommandError::EventsEnded);
             }
             Command::Doctor { service, json } => {
-                let diagnosis = match self.locate_or_start_client().await {
-                    Ok(control) => control.get_diagnosis(service.as_ref()).await?,
-                    Err(CommandError::Control(ControlError::Failed(diagnosis))) => diagnosis,
+                let request = async { Ok(self.locate_or_start_client().await?.get_diagnosis(service.as_ref()).await?) };
+                let mut diagnosis = match request.await {
+                    Ok(diagnosis) | Err(CommandError::Control(ControlError::Failed(diagnosis))) => diagnosis,
                     Err(error) => return Err(error),
                 };
+                // The variable may be meant for other programs, so it is no failure while the relays answer.
+                if let Some(note) = self.context.dialer.get_ignored_proxy_variable().map(Diagnosis::for_invalid_proxy)
+                    && note.code != diagnosis.code
+                {
+                    diagnosis = diagnosis.append(&note);
+                }
                 print_value(&diagnosis, json, |diagnosis| format!("{}\n", diagnosis.message))?;
                 diagnosis.is_ok()
             }
@@ -149,7 +160,7 @@ impl Session {
 
     /// An embedded client serves the control API too, with a token that stays in this process.
     async fn locate_or_start_client(&mut self) -> Result<ControlClient, CommandError> {
-        let CommandContext { state_directory, dialer, client_config } = &self.context;
+        let CommandContext { state_directory, dialer, client_config, forwards } = &self.context;
         match ControlClient::locate(state_directory) {
             Err(ControlError::NotRunning) => {}
             result => return Ok(result?),
@@ -164,7 +175,8 @@ impl Session {
         let (listener, address) = bind_address((Ipv4Addr::LOCALHOST, 0).into()).map_err(CommandError::Listen)?;
         let (file, gateway) =
             (ControlFile::generate(address), Gateway { client: client.clone(), policy: HostPolicy::default() });
-        tokio::spawn(Arc::new(ControlServer::new(gateway, &file, ListenAddresses::default())).serve(listener));
+        let addresses = ListenAddresses { forwards: forwards.clone(), ..ListenAddresses::default() };
+        tokio::spawn(Arc::new(ControlServer::new(gateway, &file, addresses, None)).serve(listener));
         self.embedded_client = Some(client);
         Ok(ControlClient { file })
     }
@@ -181,7 +193,7 @@ async fn wait_for_hangup() {
     std::future::pending().await
 }
 
-fn print_value<T: Serialize>(value: &T, is_json: bool, format_text: fn(&T) -> String) -> Result<(), CommandError> {
+fn print_value<T: Serialize>(value: &T, is_json: bool, format_text: impl Fn(&T) -> String) -> Result<(), CommandError> {
     let format_json = || serde_json::to_string_pretty(value).expect("the API's maps have string keys") + "\n";
     let text = if is_json { format_json() } else { format_text(value) };
     match print_bytes(text.as_bytes()) {

@@ -4,7 +4,10 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use crate::control::{PathStatus, Ping, Status};
 
-pub fn format_status(status: &Status) -> String {
+/// A longer table would push the connection's state off the screen.
+const MAX_ROW_COUNT: usize = 10;
+
+pub fn format_status(status: &Status, lists_all: bool) -> String {
     let state = match (&status.problem, status.dial_mode) {
         (Some(problem), _) => format!("not connected. {}", problem.message),
         (None, Some(mode)) => format!("connected ({mode})"),
@@ -39,15 +42,21 @@ pub fn format_status(status: &Status) -> String {
             humantime::format_duration(Duration::from_secs(stream.age_ms / 1000)).to_string(),
         ]
     });
-    let services =
-        status.services.iter().map(|service| [service.name.to_string(), format!("{}:{}", service.host, service.port)]);
+    let services = status.services.iter().map(|service| {
+        let hosts: String = service.hosts.iter().map(|host| format!(" {host}")).collect();
+        [service.name.to_string(), format!("{}:{}{hosts}", service.host, service.port)]
+    });
+    let summarize = |count: usize, noun: &str| {
+        (count > MAX_ROW_COUNT && !lists_all).then(|| format!("{count} {noun}; `weir status --all` lists them\n"))
+    };
     let sections = [
         Some(summary),
         format_table(["LISTENER", "ADDRESS"], proxies.chain(forwards)),
         format_table(["RELAY", "STATE", "RTT"], relays),
-        format_table(["SITE", "STATE", "PATH"], paths),
-        format_table(["STREAM", "SERVICE", "STATE", "SENT", "CONFIRMED", "RECEIVED", "AGE"], streams),
-        format_table(["SERVICE", "ADDRESS"], services),
+        summarize(status.sites.len(), "sessions").or_else(|| format_table(["SITE", "STATE", "PATH"], paths)),
+        summarize(status.streams.len(), "streams")
+            .or_else(|| format_table(["STREAM", "SERVICE", "STATE", "SENT", "CONFIRMED", "RECEIVED", "AGE"], streams)),
+        summarize(status.services.len(), "services").or_else(|| format_table(["SERVICE", "ADDRESS"], services)),
     ];
     sections.into_iter().flatten().collect::<Vec<_>>().join("\n")
 }

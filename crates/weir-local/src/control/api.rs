@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_directory::{Name, UnixSeconds, path::Path};
-use weir_endpoint::{ClientStatus, ReportKind};
+use weir_directory::{DOMAIN_SUFFIX, Destination, Name, UnixSeconds, path::Path};
+use weir_endpoint::{Client, ClientStatus, ReportKind};
 use weir_transport::Mode;
 
 use crate::{
     ListenAddresses,
     diagnosis::{Diagnosis, Observation},
-    target::DOMAIN_SUFFIX,
 };
 
 /// GET: a [`Status`].
@@ -19,6 +18,8 @@ pub const STATUS_PATH: &str = "/v1/status";
 pub const PING_PATH: &str = "/v1/ping";
 /// GET, optionally followed by `/SERVICE`: a `Diagnosis`.
 pub const DIAGNOSIS_PATH: &str = "/v1/diagnosis";
+/// Followed by `/SERVICE`. PUT with the query `IP:PORT`: the bound address. DELETE: the address that it had, or null.
+pub const FORWARD_PATH: &str = "/v1/forwards";
 /// GET: JSON lines.
 pub const EVENTS_PATH: &str = "/v1/events";
 /// POST: a [`REPORT_HEADER`] at once. The body is a `Diagnosis`, sent when the stream of the CONNECT request with the
@@ -83,6 +84,9 @@ pub struct ServiceStatus {
     pub name: Name,
     pub host: String,
     pub port: u16,
+    /// Its real names.
+    #[serde(default)]
+    pub hosts: Vec<Destination>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -100,8 +104,8 @@ pub struct Hop {
 }
 
 impl Status {
-    pub(super) fn new(observation: Observation, listeners: ListenAddresses) -> Self {
-        let problem = observation.diagnose_connection();
+    pub(super) fn new(client: &Client, observation: Observation, listeners: ListenAddresses) -> Self {
+        let problem = observation.diagnose_connection(client);
         let ClientStatus { snapshot, credential, directory_version, streams, dial_mode, .. } = observation.status;
         let convert_path = |Path { relays, connector, .. }| PathStatus { relays, connector };
         let relays = snapshot.links.into_iter().map(|link| RelayStatus {
@@ -126,7 +130,11 @@ impl Status {
             received_offset: report.received_offset,
             age_ms: report.age.as_millis() as u64,
         });
-        let convert_service = |(name, port)| ServiceStatus { host: format!("{name}{DOMAIN_SUFFIX}"), name, port };
+        let directory = client.get_directory();
+        let convert_service = |(name, port): (Name, _)| {
+            let hosts = directory.contents().services.get(name.as_str()).map(|service| service.hosts.clone());
+            ServiceStatus { host: format!("{name}{DOMAIN_SUFFIX}"), name, port, hosts: hosts.unwrap_or_default() }
+        };
         Self {
             name: credential.name,
             connected: problem.is_none(),

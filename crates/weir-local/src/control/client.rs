@@ -1,6 +1,6 @@
 //! The calling side of the control API.
 
-use std::{io, time::Duration};
+use std::{fmt::Display, io, net::SocketAddr, time::Duration};
 
 use http_body_util::{BodyExt, Empty};
 use hyper::{
@@ -12,13 +12,12 @@ use hyper::{
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
-use weir_directory::{Name, StateDirectory};
+use weir_directory::{Destination, StateDirectory};
 
 use super::{
     ControlFile, Diagnosis, Ping, Status,
-    api::{DIAGNOSIS_PATH, EVENTS_PATH, PING_PATH, REPORT_HEADER, REPORT_PATH, STATUS_PATH},
+    api::{DIAGNOSIS_PATH, EVENTS_PATH, FORWARD_PATH, PING_PATH, REPORT_HEADER, REPORT_PATH, STATUS_PATH},
 };
-use crate::target::DOMAIN_SUFFIX;
 
 /// Above the longest time that a client takes to answer, so it expires only if the client is suspended.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -76,13 +75,23 @@ impl ControlClient {
     }
 
     /// Measures the round trip to each hop of the path to `service`, which is built if need be.
-    pub async fn ping_service(&self, service: &Name) -> Result<Ping, ControlError> {
+    pub async fn ping_service(&self, service: &impl Display) -> Result<Ping, ControlError> {
         decode_body(self.send_request(Method::GET, &format!("{PING_PATH}/{service}"), None).await?).await
     }
 
-    pub async fn get_diagnosis(&self, service: Option<&Name>) -> Result<Diagnosis, ControlError> {
+    pub async fn get_diagnosis(&self, service: Option<&Destination>) -> Result<Diagnosis, ControlError> {
         let path = service.map_or(DIAGNOSIS_PATH.into(), |service| format!("{DIAGNOSIS_PATH}/{service}"));
         decode_body(self.send_request(Method::GET, &path, None).await?).await
+    }
+
+    /// Adds a forward or moves it, and returns the bound address.
+    pub async fn add_forward(&self, service: &Destination, address: SocketAddr) -> Result<SocketAddr, ControlError> {
+        decode_body(self.send_request(Method::PUT, &format!("{FORWARD_PATH}/{service}?{address}"), None).await?).await
+    }
+
+    /// Returns the address that the forward had. Its open streams continue.
+    pub async fn remove_forward(&self, service: &Destination) -> Result<Option<SocketAddr>, ControlError> {
+        decode_body(self.send_request(Method::DELETE, &format!("{FORWARD_PATH}/{service}"), None).await?).await
     }
 
     /// Returns a body of JSON lines: the recent events, then new ones until the client stops.
@@ -90,10 +99,10 @@ impl ControlClient {
         Ok(self.send_request(Method::GET, EVENTS_PATH, None).await?.into_body())
     }
 
-    pub(crate) async fn open_tunnel(&self, service: &Name) -> Result<OpenTunnel, ControlError> {
+    pub(crate) async fn open_tunnel(&self, service: &Destination) -> Result<OpenTunnel, ControlError> {
         let report = self.send_request(Method::POST, REPORT_PATH, None).await?;
-        let authority = format!("{service}{DOMAIN_SUFFIX}");
-        let response = self.send_request(Method::CONNECT, &authority, report.headers().get(REPORT_HEADER)).await?;
+        let response =
+            self.send_request(Method::CONNECT, &service.to_string(), report.headers().get(REPORT_HEADER)).await?;
         let upgraded = hyper::upgrade::on(response).await?;
         let parts = upgraded.downcast::<TokioIo<TcpStream>>().expect("`send_request` uses this type");
         let socket = parts.io.into_inner().into_std()?;

@@ -3,14 +3,13 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex, MutexGuard},
-    time::Duration,
 };
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{Stream, StreamExt, future::OptionFuture, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::{
-    Method, Request, Response, StatusCode,
+    Method, Request, Response, StatusCode, Uri,
     body::{Bytes, Frame, Incoming},
     header::{self, HeaderValue},
 };
@@ -20,16 +19,17 @@ use tokio::{
     net::{TcpListener, TcpStream},
     sync::oneshot,
 };
-use weir_directory::Name;
+use weir_directory::{Destination, Name};
 use weir_endpoint::StreamError;
 
 use super::{
     ControlFile, Diagnosis, Ping, Status,
-    api::{DIAGNOSIS_PATH, EVENTS_PATH, PING_PATH, REPORT_HEADER, REPORT_PATH, STATUS_PATH},
+    api::{DIAGNOSIS_PATH, EVENTS_PATH, FORWARD_PATH, PING_PATH, REPORT_HEADER, REPORT_PATH, STATUS_PATH},
 };
 use crate::{
     ListenAddresses,
     diagnosis::{Observation, diagnose_client, explain_refusal},
+    forwards::Forwards,
     gateway::{Gateway, Tunnel},
     http::{
         Body, create_response,
@@ -37,12 +37,10 @@ use crate::{
         wrap_body,
     },
     listeners::accept_connections,
-    target::{Target, parse_service},
+    target::Target,
 };
 
 const JSON_TYPE: &str = "application/json";
-/// How long the status waits for a relay's reply. It covers a new link over a satellite.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 type ReportSender = oneshot::Sender<Diagnosis>;
 
@@ -50,13 +48,26 @@ pub struct ControlServer {
     gateway: Gateway,
     authorization: String,
     addresses: ListenAddresses,
+    /// `None` in an embedded client.
+    forwards: Option<Arc<Forwards>>,
     /// The report requests whose CONNECT has not arrived yet.
     reports: Mutex<HashMap<HeaderValue, ReportSender>>,
 }
 
 impl ControlServer {
-    pub fn new(gateway: Gateway, file: &ControlFile, addresses: ListenAddresses) -> Self {
-        Self { gateway, authorization: format!("Bearer {}", file.token), addresses, reports: Mutex::default() }
+    pub fn new(
+        gateway: Gateway,
+        file: &ControlFile,
+        addresses: ListenAddresses,
+        forwards: Option<Arc<Forwards>>,
+    ) -> Self {
+        Self {
+            gateway,
+            authorization: format!("Bearer {}", file.token),
+            addresses,
+            forwards,
+            reports: Mutex::default(),
+        }
     }
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
@@ -64,7 +75,7 @@ impl ControlServer {
     }
 
     async fn serve_connection(self: Arc<Self>, socket: TcpStream) {
-        let detached = serve_requests(socket, |request| self.handle_request(request)).await;
+        let detached = serve_requests(socket, |request, _| self.handle_request(request)).await;
         let Some(Detached { mut socket, unread_data, value: (service, report_sender) }) = detached else { return };
         // The reply does not wait for the service, so that the caller's first bytes travel with the open.
         if socket.write_all(CONNECT_REPLY).await.is_err() {
@@ -89,33 +100,53 @@ impl ControlServer {
         }
         if request.method() == Method::CONNECT {
             let report_sender = request.headers().get(REPORT_HEADER).and_then(|id| self.lock_reports().remove(id));
-            return match request.uri().authority().map(|authority| parse_service(authority.as_str())) {
-                Some(Ok(service)) => Reply::Detach((service, report_sender)),
-                _ => Reply::Response(create_status_response(StatusCode::BAD_REQUEST)),
+            let Some(Ok(destination)) = request.uri().authority().map(|authority| authority.as_str().parse()) else {
+                return Reply::Response(create_status_response(StatusCode::BAD_REQUEST));
+            };
+            return match self.gateway.resolve_service(&destination).await {
+                Ok(service) => Reply::Detach((service, report_sender)),
+                Err(diagnosis) => Reply::Response(create_json_response(StatusCode::BAD_GATEWAY, &diagnosis)),
             };
         }
-        let path = request.uri().path();
-        let (path, service) = match path.rsplit_once('/') {
-            Some((prefix @ (PING_PATH | DIAGNOSIS_PATH), name)) => match name.parse::<Name>() {
-                Ok(service) => (prefix, Some(service)),
-                Err(_) => return Reply::Response(create_status_response(StatusCode::BAD_REQUEST)),
+        let result = self.answer_request(request.method(), request.uri()).await;
+        Reply::Response(result.unwrap_or_else(|diagnosis| create_json_response(StatusCode::BAD_GATEWAY, &diagnosis)))
+    }
+
+    async fn answer_request(&self, method: &Method, uri: &Uri) -> Result<Response<Body>, Diagnosis> {
+        let (path, destination) = match uri.path().rsplit_once('/') {
+            Some((prefix @ (PING_PATH | DIAGNOSIS_PATH | FORWARD_PATH), name)) => match name.parse::<Destination>() {
+                Ok(destination) => (prefix, Some(destination)),
+                Err(_) => return Ok(create_status_response(StatusCode::BAD_REQUEST)),
             },
-            _ => (path, None),
+            _ => (uri.path(), None),
         };
-        let client = &self.gateway.client;
-        Reply::Response(match (request.method(), path, service) {
+        let (gateway, client, forwards) = (&self.gateway, &self.gateway.client, &self.forwards);
+        Ok(match (method, path, destination) {
             (&Method::GET, STATUS_PATH, _) => {
-                let observation = Observation::take(client, STATUS_TIMEOUT).await;
-                create_json_response(StatusCode::OK, &Status::new(observation, self.addresses.clone()))
+                let addresses = self.list_addresses().await;
+                create_json_response(StatusCode::OK, &Status::new(client, Observation::take(client).await, addresses))
             }
-            (&Method::GET, PING_PATH, Some(service)) => match client.ping(&service).await {
-                Ok(rtts) => create_json_response(StatusCode::OK, &Ping::new(service, rtts)),
-                Err(reason) => {
-                    create_json_response(StatusCode::BAD_GATEWAY, &explain_refusal(client, &service, reason).await)
+            (&Method::GET, PING_PATH, Some(destination)) => {
+                let service = gateway.resolve_service(&destination).await?;
+                match client.ping(&service).await {
+                    Ok(rtts) => create_json_response(StatusCode::OK, &Ping::new(service, rtts)),
+                    Err(reason) => return Err(explain_refusal(client, &service, reason).await),
                 }
-            },
-            (&Method::GET, DIAGNOSIS_PATH, service) => {
-                create_json_response(StatusCode::OK, &diagnose_client(client, service).await)
+            }
+            (&Method::GET, DIAGNOSIS_PATH, destination) => {
+                let service = OptionFuture::from(destination.as_ref().map(|it| gateway.resolve_service(it))).await;
+                let forwards: Vec<_> = self.list_addresses().await.forwards.into_keys().collect();
+                create_json_response(StatusCode::OK, &diagnose_client(client, service.transpose()?, &forwards).await)
+            }
+            (&Method::PUT, FORWARD_PATH, Some(destination)) if let Some(forwards) = forwards => {
+                let Some(Ok(address)) = uri.query().map(str::parse) else {
+                    return Ok(create_status_response(StatusCode::BAD_REQUEST));
+                };
+                let result = forwards.add_forward(destination, address).await;
+                create_json_response(StatusCode::OK, &result.map_err(Diagnosis::for_forward_failure)?)
+            }
+            (&Method::DELETE, FORWARD_PATH, Some(destination)) if let Some(forwards) = forwards => {
+                create_json_response(StatusCode::OK, &forwards.remove_forward(&destination).await)
             }
             (&Method::GET, EVENTS_PATH, _) => {
                 let mut events = client.subscribe().await;
@@ -124,6 +155,13 @@ impl ControlServer {
             (&Method::POST, REPORT_PATH, _) => self.register_report(),
             _ => create_status_response(StatusCode::NOT_FOUND),
         })
+    }
+
+    async fn list_addresses(&self) -> ListenAddresses {
+        match &self.forwards {
+            Some(forwards) => ListenAddresses { forwards: forwards.list_addresses().await, ..self.addresses.clone() },
+            None => self.addresses.clone(),
+        }
     }
 
     /// The token alone stops a web page. The other checks keep a token that has leaked to one useless.

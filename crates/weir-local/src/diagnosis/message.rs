@@ -1,9 +1,9 @@
 //! One sentence for each problem: what is wrong, and what to do.
 
-use std::time::Duration;
+use std::{fmt::Display, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use weir_directory::{AdmissionError, Name};
+use weir_directory::{AdmissionError, Destination, Name, PortError};
 use weir_endpoint::{Reason, StartError, StreamError, StreamReport};
 use weir_transport::{DialError, Interception};
 
@@ -27,6 +27,11 @@ impl Diagnosis {
         Self { code: code.into(), message: message.as_ref().replace(char::is_control, "\u{fffd}") }
     }
 
+    /// Adds the message of `other`.
+    pub(crate) fn append(self, other: &Self) -> Self {
+        Self { message: format!("{} {}", self.message, other.message), ..self }
+    }
+
     pub(crate) fn for_success(identity: &Name, services: &[Name]) -> Self {
         let detail = match services {
             [] => "; run `weir doctor SERVICE` to check a service".into(),
@@ -40,6 +45,37 @@ impl Diagnosis {
         let message =
             format!("Access is denied: the policy allows {identity} no service; ask your administrator for access.");
         Self::new(Reason::Denied.code(), message)
+    }
+
+    pub(crate) fn for_unknown_service(name: impl Display) -> Self {
+        let message =
+            format!("There is no service named {name}; run `weir status --all` to list those that you may use.");
+        Self::new(Reason::UnknownService.code(), message)
+    }
+
+    pub(crate) fn from_port_error(error: PortError) -> Self {
+        Self::new(Reason::UnknownService.code(), format!("The host {error}."))
+    }
+
+    pub(crate) fn for_unknown_forward(destination: &Destination) -> Self {
+        let message = format!(
+            "The forward {destination} leads to no service; run `weir forward remove {destination}`, and \
+             `weir status --all` to list the services."
+        );
+        Self::new(Reason::UnknownService.code(), message)
+    }
+
+    /// The value is not quoted, because it may hold a password.
+    pub(crate) fn for_invalid_proxy(variable: &str) -> Self {
+        let message = format!(
+            "{variable} is invalid and is ignored; set it to http://[USER:PASSWORD@]HOST[:PORT], with USER and \
+             PASSWORD percent-encoded."
+        );
+        Self::new("proxy_invalid", message)
+    }
+
+    pub(crate) fn for_forward_failure(error: impl Display) -> Self {
+        Self::new("forward_failed", error.to_string())
     }
 
     pub(crate) fn for_silence() -> Self {
@@ -170,9 +206,7 @@ impl Diagnosis {
     pub(crate) fn from_reason(service: &Name, reason: Reason) -> Self {
         let message = match reason {
             Reason::Refused(error) => return Self::from_admission_error(error),
-            Reason::UnknownService => {
-                format!("There is no service named {service}; run `weir status` to list the services that you may use.")
-            }
+            Reason::UnknownService => return Self::for_unknown_service(service),
             Reason::Denied => {
                 format!("Access to {service} is denied by the policy; ask your administrator for access.")
             }

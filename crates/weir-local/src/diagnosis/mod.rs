@@ -6,13 +6,15 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
-use weir_directory::{AdmissionError, Name};
+use weir_directory::{AdmissionError, DOMAIN_SUFFIX, Destination, Directory, Name};
 use weir_endpoint::{Client, ClientStatus, Reason, ReportKind};
 
 pub use self::message::Diagnosis;
 
 /// Longer than a dial's timeout, so that a port that drops packets is reported as such.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(12);
+/// Covers a new link over a satellite.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// After the first failure, other relays or a renewal may still succeed.
 const FAILURE_GRACE: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -27,8 +29,12 @@ pub struct Observation {
 }
 
 impl Observation {
+    pub async fn take(client: &Client) -> Self {
+        Self::take_within(client, REPLY_TIMEOUT).await
+    }
+
     /// Returns when a relay has answered, when failures have lasted for [`FAILURE_GRACE`], or after `timeout`.
-    pub async fn take(client: &Client, timeout: Duration) -> Self {
+    async fn take_within(client: &Client, timeout: Duration) -> Self {
         let started_at = Instant::now();
         let mut deadline = started_at + timeout;
         client.refresh();
@@ -50,42 +56,58 @@ impl Observation {
     }
 
     /// Returns `None` if the client is connected.
-    pub fn diagnose_connection(&self) -> Option<Diagnosis> {
-        (!self.has_round_trip).then(|| explain_outage(&self.status))
+    pub fn diagnose_connection(&self, client: &Client) -> Option<Diagnosis> {
+        (!self.has_round_trip).then(|| explain_outage(client, &self.status))
     }
 }
 
-fn explain_outage(status: &ClientStatus) -> Diagnosis {
-    match (status.snapshot.refusal, &status.last_dial_error) {
-        (Some(error), _) => Diagnosis::from_admission_error(error),
-        (None, Some(error)) => Diagnosis::from_dial_error(error),
-        (None, None) => Diagnosis::for_silence(),
+fn explain_outage(client: &Client, status: &ClientStatus) -> Diagnosis {
+    match (status.snapshot.refusal, client.dialer().get_ignored_proxy_variable(), &status.last_dial_error) {
+        (Some(error), ..) => Diagnosis::from_admission_error(error),
+        (None, variable, error) => {
+            let outage = error.as_ref().map_or_else(Diagnosis::for_silence, Diagnosis::from_dial_error);
+            variable.map(Diagnosis::for_invalid_proxy).map_or(outage.clone(), |proxy| proxy.append(&outage))
+        }
     }
 }
 
 /// Like [`Diagnosis::from_reason`], but says why the network is unavailable.
 pub async fn explain_refusal(client: &Client, service: &Name, reason: Reason) -> Diagnosis {
-    match reason {
-        Reason::NetworkUnavailable => explain_outage(&client.get_status().await),
-        _ => Diagnosis::from_reason(service, reason),
+    if let Reason::NetworkUnavailable | Reason::Timeout = reason {
+        let status = client.get_status().await;
+        if reason == Reason::NetworkUnavailable || status.snapshot.links.is_empty() {
+            return explain_outage(client, &status);
+        }
     }
+    Diagnosis::from_reason(service, reason)
 }
 
-/// Checks the connection, then the services, then the clock, and reports the first problem.
-pub async fn diagnose_client(client: &Client, service: Option<Name>) -> Diagnosis {
-    let observation = Observation::take(client, CONNECTION_TIMEOUT).await;
-    if let Some(problem) = observation.diagnose_connection() {
+fn is_known_destination(directory: &Directory, destination: &Destination) -> bool {
+    let is_service = |name: Name| directory.contents().services.get(name.as_str()).is_some();
+    directory
+        .find_host(destination)
+        .is_ok_and(|listed| listed.is_some() || destination.to_service_name().is_some_and(is_service))
+}
+
+/// Checks the connection, the forwards unless `service` is given, the services and the clock, and reports the first
+/// problem.
+pub async fn diagnose_client(client: &Client, service: Option<Name>, forwards: &[Destination]) -> Diagnosis {
+    let observation = Observation::take_within(client, CONNECTION_TIMEOUT).await;
+    if let Some(problem) = observation.diagnose_connection(client) {
         return problem;
     }
     let ClientStatus { snapshot, credential, .. } = observation.status;
     let skew = snapshot.relay_time.map_or(0, |time| weir_enrollment::get_unix_seconds().wrapping_sub(time) as i64);
     let allowed: BTreeSet<_> = snapshot.services.into_iter().map(|(name, _)| name).collect();
-    let services = match service {
-        Some(service) => vec![service],
-        None if allowed.is_empty() => return Diagnosis::for_empty_policy(&credential.name),
-        None => select_probes(client, allowed).await,
+    let directory = client.get_directory();
+    let services = match (service, forwards.iter().find(|forward| !is_known_destination(&directory, forward))) {
+        (Some(service), _) => vec![service],
+        (None, Some(forward)) => return Diagnosis::for_unknown_forward(forward),
+        (None, None) if allowed.is_empty() => return Diagnosis::for_empty_policy(&credential.name),
+        (None, None) => select_probes(client, allowed).await,
     };
-    let results = join_all(services.iter().map(|service| client.connect(service.as_str()))).await;
+    let hosts: Vec<_> = services.iter().map(|service| format!("{service}{DOMAIN_SUFFIX}")).collect();
+    let results = join_all(hosts.iter().map(|host| client.connect(host))).await;
     if let Some((service, error)) = services.iter().zip(results).find_map(|(name, result)| Some((name, result.err()?)))
     {
         return explain_refusal(client, service, error.reason).await;

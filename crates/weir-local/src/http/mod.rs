@@ -1,12 +1,17 @@
 //! The HTTP proxy, and the server that it shares with the control API.
 
+mod pac;
 pub mod pages;
+pub mod peer;
 pub mod proxy;
 pub mod server;
 mod upstream;
 
 use http_body_util::{BodyExt, Full, combinators::UnsyncBoxBody};
 use hyper::{Response, StatusCode, body::Bytes, header};
+
+/// As many as curl accepts in one message.
+const MAX_HEADER_COUNT: usize = 5000;
 
 pub type Body = UnsyncBoxBody<Bytes, hyper::Error>;
 

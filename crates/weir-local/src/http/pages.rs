@@ -1,40 +1,27 @@
-//! What the HTTP proxy itself says: error pages and the PAC file.
-
-use std::net::SocketAddr;
+//! The HTTP proxy's own error pages.
 
 use hyper::{Response, StatusCode, header::HeaderValue};
-use weir_directory::Name;
 use weir_proto::wire::Reason;
 
 use super::{Body, create_response};
-use crate::{diagnosis::Diagnosis, target::DOMAIN_SUFFIX};
+use crate::diagnosis::Diagnosis;
 
-pub const PAC_PATH: &str = "/proxy.pac";
 const HTML_TYPE: &str = "text/html; charset=utf-8";
-
-pub fn create_pac_file(proxy: SocketAddr) -> Response<Body> {
-    let proxy = SocketAddr::new(proxy.ip().to_canonical(), proxy.port());
-    let script = format!(
-        "function FindProxyForURL(url, host) {{\n  \
-         return /\\{DOMAIN_SUFFIX}\\.?$/i.test(host) ? \"PROXY {proxy}\" : \"DIRECT\";\n}}\n"
-    );
-    create_response(StatusCode::OK, "application/x-ns-proxy-autoconfig", script)
-}
 
 pub fn create_error_page(status: StatusCode, message: &str) -> Response<Body> {
     create_response(status, HTML_TYPE, format_page(status, message))
 }
 
-pub fn create_refusal_page(service: &Name, reason: Reason) -> Response<Body> {
-    let mut response = create_error_page(get_status(reason), &Diagnosis::from_reason(service, reason).message);
+pub fn create_refusal_page(reason: Reason, diagnosis: &Diagnosis) -> Response<Body> {
+    let mut response = create_error_page(get_status(reason), &diagnosis.message);
     response.headers_mut().insert("weir-reason", HeaderValue::from_static(reason.code()));
     response
 }
 
 /// Returns the whole response to a refused CONNECT.
-pub fn encode_refusal(service: &Name, reason: Reason) -> Vec<u8> {
+pub fn encode_refusal(reason: Reason, diagnosis: &Diagnosis) -> Vec<u8> {
     let (status, code) = (get_status(reason), reason.code());
-    let page = format_page(status, &Diagnosis::from_reason(service, reason).message);
+    let page = format_page(status, &diagnosis.message);
     let headers = format!("Weir-Reason: {code}\r\nContent-Type: {HTML_TYPE}\r\nContent-Length: {}", page.len());
     format!("HTTP/1.1 {status}\r\n{headers}\r\nConnection: close\r\n\r\n{page}").into()
 }

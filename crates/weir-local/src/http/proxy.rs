@@ -1,6 +1,10 @@
-//! The HTTP proxy: CONNECT, plain requests and upgrades, for Weir names only.
+//! The HTTP proxy: CONNECT, plain requests and upgrades, for services only.
 
-use std::{net::SocketAddr, sync::Mutex};
+use std::{
+    net::SocketAddr,
+    pin::pin,
+    sync::{Arc, Mutex},
+};
 
 use data_encoding::BASE64;
 use http_body_util::BodyExt;
@@ -11,20 +15,28 @@ use hyper::{
     upgrade::OnUpgrade,
 };
 use hyper_util::rt::TokioIo;
-use tokio::{io::AsyncWriteExt, net::TcpStream};
+use tokio::{io::AsyncWriteExt, net::TcpStream, sync::mpsc};
+use weir_directory::{DOMAIN_SUFFIX, Destination};
+use weir_endpoint::Reason;
 
 use super::{
-    pages::{PAC_PATH, create_error_page, create_pac_file, create_refusal_page, encode_refusal},
+    create_response,
+    pac::{PAC_PATH, PAC_TYPE, format_pac_file},
+    pages::{create_error_page, create_refusal_page, encode_refusal},
+    peer::Peer,
     server::{CONNECT_REPLY, Detached, Reply, serve_requests},
     upstream::{Upstream, UpstreamError},
 };
 use crate::{
     browser::Provenance,
+    diagnosis::{Diagnosis, explain_refusal},
     gateway::{Gateway, Tunnel},
     socket::join_streams,
-    target::{DOMAIN_SUFFIX, Target, normalize_host, parse_service},
+    target::Target,
 };
 
+/// Further interim responses are dropped while the application does not read.
+const MAX_INTERIM_COUNT: usize = 16;
 /// `Transfer-Encoding` is not among them: hyper frames the body again according to it.
 const HOP_BY_HOP_HEADERS: [&str; 7] =
     ["connection", "keep-alive", "proxy-authenticate", "proxy-authorization", "proxy-connection", "te", "upgrade"];
@@ -37,20 +49,23 @@ enum Handover {
 struct ProxyConnection<'a> {
     gateway: &'a Gateway,
     local_address: SocketAddr,
+    is_user_allowed: bool,
     /// The stream of the previous request. Only a request for the same target may use it.
     upstream: Mutex<Option<Upstream>>,
 }
 
-pub async fn serve_connection(gateway: Gateway, socket: TcpStream) {
+pub async fn serve_connection(gateway: Gateway, socket: TcpStream, is_user_allowed: bool) {
     let Ok(local_address) = socket.local_addr() else { return };
-    let connection = ProxyConnection { gateway: &gateway, local_address, upstream: Mutex::new(None) };
-    let detached = serve_requests(socket, |request| connection.handle_request(request)).await;
+    let connection = ProxyConnection { gateway: &gateway, local_address, is_user_allowed, upstream: Mutex::new(None) };
+    let detached = serve_requests(socket, |request, peer| connection.handle_request(request, peer)).await;
     drop(connection);
     match detached {
         Some(Detached { socket, unread_data, value: Handover::Connect(target) }) => {
             let service = target.service.clone();
             let tunnel = Tunnel { target, socket, initial_data: unread_data, success_reply: CONNECT_REPLY.into() };
-            gateway.open_tunnel(tunnel, |reason| encode_refusal(&service, reason)).await;
+            let encode =
+                async |reason| encode_refusal(reason, &explain_refusal(&gateway.client, &service, reason).await);
+            gateway.open_tunnel(tunnel, encode).await;
         }
         Some(Detached { socket, unread_data, value: Handover::Upgrade(upgrade) }) => {
             let Ok(mut stream) = upgrade.await.map(TokioIo::new) else { return };
@@ -63,36 +78,61 @@ pub async fn serve_connection(gateway: Gateway, socket: TcpStream) {
 }
 
 impl ProxyConnection<'_> {
-    async fn handle_request(&self, request: Request<Incoming>) -> Reply<Handover> {
+    async fn handle_request(&self, request: Request<Incoming>, peer: Arc<Peer>) -> Reply<Handover> {
+        let client = &self.gateway.client;
         let refuse = |status, message: &str| Reply::Response(create_error_page(status, message));
-        let Some(host) = request.uri().host().map(normalize_host) else {
+        let Some(host) = request.uri().host() else {
             // A page can send any origin-form request to this port.
             let authority = request.headers().get(header::HOST).and_then(|value| value.to_str().ok());
             let is_local = authority.is_some_and(|authority| self.gateway.policy.allows_authority(authority));
             return match (is_local, request.method(), request.uri().path()) {
-                (true, &Method::GET | &Method::HEAD, PAC_PATH) => Reply::Response(create_pac_file(self.local_address)),
+                (true, &Method::GET | &Method::HEAD, PAC_PATH) => {
+                    let script = format_pac_file(self.local_address, &client.get_directory(), client.dialer());
+                    Reply::Response(create_response(StatusCode::OK, PAC_TYPE, script))
+                }
                 _ => {
                     let url = format!("http://{}{PAC_PATH}", self.local_address);
                     refuse(StatusCode::FORBIDDEN, &format!("This is Weir's HTTP proxy. Its PAC file is {url}"))
                 }
             };
         };
-        let is_weir_name = host.ends_with(DOMAIN_SUFFIX) || !host.contains('.');
-        let Some(service) = parse_service(&host).ok().filter(|_| is_weir_name) else {
-            return refuse(StatusCode::FORBIDDEN, &format!("This proxy serves only NAME{DOMAIN_SUFFIX}, not {host}."));
+        // The PAC file is for everyone, because a system service may fetch it for the user.
+        if !self.is_user_allowed {
+            return refuse(StatusCode::FORBIDDEN, "This proxy belongs to another user of this computer.");
+        }
+        let port = request.uri().port_u16().or((request.method() != Method::CONNECT).then_some(80));
+        let destination = Destination::new(host, port).ok();
+        let listed = match &destination {
+            Some(destination) => self.gateway.find_host(destination).await,
+            None => Ok(None),
+        };
+        let weir_name = destination.filter(|it| it.host().ends_with(DOMAIN_SUFFIX) || !it.host().contains('.'));
+        let service = match listed.map(|listed| listed.or_else(|| weir_name?.to_service_name())) {
+            Ok(Some(service)) => service,
+            Ok(None) => {
+                let message = format!("This proxy serves only NAME{DOMAIN_SUFFIX} and services' hosts, not {host}.");
+                return refuse(StatusCode::FORBIDDEN, &message);
+            }
+            Err(error) => {
+                return Reply::Response(create_refusal_page(
+                    Reason::UnknownService,
+                    &Diagnosis::from_port_error(error),
+                ));
+            }
         };
         let target = Target::new(service, &parse_username(request.headers()).unwrap_or_default());
         match (request.method() == Method::CONNECT, request.uri().scheme_str()) {
             (true, _) if request.body().is_end_stream() => Reply::Detach(Handover::Connect(target)),
             (true, _) => refuse(StatusCode::BAD_REQUEST, "A CONNECT request must not have a body."),
             (false, Some("http" | "ws")) => {
+                let accepts_interim = request.version() == Version::HTTP_11;
                 let request = rewrite_request(request);
                 let mut provenance = Provenance::default();
                 for (name, value) in request.headers() {
                     provenance.record_header(name.as_str(), value.as_bytes());
                 }
-                match provenance.check_request(&self.gateway.policy, &target.service) {
-                    Ok(()) => self.forward_request(target, request).await,
+                match provenance.check_request(&self.gateway.policy, &target.service, Some(&client.get_directory())) {
+                    Ok(()) => self.forward_request(target, request, &peer, accepts_interim).await,
                     Err(error) => refuse(StatusCode::FORBIDDEN, &format!("The request is refused: {error}.")),
                 }
             }
@@ -100,7 +140,13 @@ impl ProxyConnection<'_> {
         }
     }
 
-    async fn forward_request(&self, target: Target, request: Request<Incoming>) -> Reply<Handover> {
+    async fn forward_request(
+        &self,
+        target: Target,
+        mut request: Request<Incoming>,
+        peer: &Peer,
+        accepts_interim: bool,
+    ) -> Reply<Handover> {
         let lock_upstream = || self.upstream.lock().expect("no code panics while it holds the upstream");
         let previous = lock_upstream().take().filter(|upstream| upstream.target == target);
         let is_upgrade = request.headers().contains_key(header::UPGRADE);
@@ -108,10 +154,28 @@ impl ProxyConnection<'_> {
             let message = format!("The service {} gave no valid HTTP response: {detail}.", target.service);
             Reply::Response(create_error_page(StatusCode::BAD_GATEWAY, &message))
         };
-        let (mut response, upstream) = match Upstream::send_request(self.gateway, &target, previous, request).await {
+        let (sender, mut interim_heads) = mpsc::channel(MAX_INTERIM_COUNT);
+        hyper::ext::on_informational(&mut request, move |response| {
+            if accepts_interim && response.status() != StatusCode::SWITCHING_PROTOCOLS {
+                let _ = sender.try_send(encode_interim(response.status(), response.headers().clone()));
+            }
+        });
+        peer.start_exchange().await;
+        let result = {
+            let mut exchange = pin!(Upstream::send_request(self.gateway, &target, previous, request, peer));
+            loop {
+                tokio::select! {
+                    biased;
+                    Some(head) = interim_heads.recv() => peer.write_interim(&head).await,
+                    result = &mut exchange => break result,
+                }
+            }
+        };
+        let (mut response, upstream) = match result {
             Ok(exchange) => exchange,
             Err(UpstreamError::Refused(reason)) => {
-                return Reply::Response(create_refusal_page(&target.service, reason));
+                let diagnosis = explain_refusal(&self.gateway.client, &target.service, reason).await;
+                return Reply::Response(create_refusal_page(reason, &diagnosis));
             }
             // Not a reset, after which a browser would send the request again.
             Err(UpstreamError::Cut(reason)) => {
@@ -135,6 +199,16 @@ impl ProxyConnection<'_> {
             }
         }
     }
+}
+
+fn encode_interim(status: StatusCode, mut headers: HeaderMap) -> Vec<u8> {
+    remove_hop_by_hop_headers(&mut headers, false);
+    let mut head =
+        format!("HTTP/1.1 {} {}\r\n", status.as_str(), status.canonical_reason().unwrap_or_default()).into_bytes();
+    for (name, value) in &headers {
+        head.extend([name.as_str().as_bytes(), b": ", value.as_bytes(), b"\r\n"].concat());
+    }
+    [&head, &b"\r\n"[..]].concat()
 }
 
 /// Converts an absolute-form request to origin form (RFC 9112, section 3.2.2).

@@ -3,7 +3,6 @@
 use std::{
     convert::Infallible,
     future::poll_fn,
-    io::{self, IoSlice},
     pin::Pin,
     sync::{
         Arc, Mutex,
@@ -21,15 +20,15 @@ use hyper::{
 };
 use hyper_util::rt::TokioIo;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::TcpStream,
-};
+use tokio::net::TcpStream;
 
-use super::Body;
+use super::{
+    Body, MAX_HEADER_COUNT,
+    peer::{InputEnd, Peer, PeerIo},
+};
 use crate::{
     gateway::HANDSHAKE_TIMEOUT,
-    socket::{SocketIo, close_with_reply, reset_after_delivery},
+    socket::{close_with_reply, reset_after_delivery},
 };
 
 pub const CONNECT_REPLY: &[u8] = b"HTTP/1.1 200 Connection established\r\n\r\n";
@@ -55,25 +54,25 @@ pub struct Detached<T> {
 /// The socket is closed with a FIN only if every response was complete.
 pub async fn serve_requests<T, F>(
     socket: TcpStream,
-    handle_request: impl Fn(Request<Incoming>) -> F,
+    handle_request: impl Fn(Request<Incoming>, Arc<Peer>) -> F,
 ) -> Option<Detached<T>>
 where
     F: Future<Output = Reply<T>>,
 {
-    let shared = Arc::new(SharedSocket { socket, is_flushed: AtomicBool::new(true) });
+    let peer = Arc::new(Peer::new(socket));
     let is_cut = &Arc::new(AtomicBool::new(false));
     let (has_request, is_detached, slot) = (&AtomicBool::new(false), &AtomicBool::new(false), &Mutex::new(None));
     let store_value = |value| *slot.lock().expect("no code panics while it holds the slot") = Some(value);
     let service = service_fn(|request| {
         has_request.store(true, Relaxed);
-        let reply = handle_request(request);
+        let reply = handle_request(request, peer.clone());
         Box::pin(async move {
-            match reply.await {
-                Reply::Response(response) => Ok(response.map(|body| ResponseBody { body, is_cut: is_cut.clone() })),
+            let response = match reply.await {
+                Reply::Response(response) => response,
                 Reply::Upgrade(response, value) => {
                     debug_assert_eq!(response.status(), StatusCode::SWITCHING_PROTOCOLS);
                     store_value(value);
-                    Ok(response.map(|body| ResponseBody { body, is_cut: is_cut.clone() }))
+                    response
                 }
                 Reply::Detach(value) => {
                     store_value(value);
@@ -82,9 +81,10 @@ where
                 }
                 Reply::Abort => {
                     is_cut.store(true, Relaxed);
-                    std::future::pending::<Result<_, Infallible>>().await
+                    std::future::pending().await
                 }
-            }
+            };
+            Ok::<_, Infallible>(response.map(|body| ResponseBody { body, is_cut: is_cut.clone() }))
         })
     });
     let mut connection = http1::Builder::new()
@@ -92,22 +92,30 @@ where
         .preserve_header_case(true)
         .auto_date_header(false)
         .header_read_timeout(None)
-        .serve_connection(TokioIo::new(SocketHandle(shared.clone())), service);
+        .max_headers(MAX_HEADER_COUNT)
+        .serve_connection(TokioIo::new(PeerIo(peer.clone())), service);
     let serve = poll_fn(|context| match connection.poll_without_shutdown(context) {
         // A response may still be in hyper's buffer.
-        Poll::Pending if (is_detached.load(Relaxed) || is_cut.load(Relaxed)) && shared.is_flushed.load(Relaxed) => {
+        Poll::Pending if (is_detached.load(Relaxed) || is_cut.load(Relaxed)) && peer.is_flushed() => {
             Poll::Ready(Ok(()))
+        }
+        Poll::Pending => {
+            peer.poll_input_end(context);
+            Poll::Pending
         }
         poll => poll,
     });
     let result = tokio::select! {
         result = serve => result,
-        () = wait_until_abandoned(&shared.socket, has_request) => return None,
+        () = wait_until_abandoned(&peer.socket, has_request) => return None,
     };
     let unread_data = connection.into_parts().read_buf.to_vec();
-    let socket = Arc::into_inner(shared)?.socket;
+    let is_reset = *peer.watch_input_end().borrow() == Some(InputEnd::Reset);
+    let socket = Arc::into_inner(peer)?.socket;
     let value = slot.lock().ok()?.take();
     match (result, value) {
+        // The socket's error has been taken, so a further read would find EOF.
+        _ if is_reset => {}
         _ if is_cut.load(Relaxed) => reset_after_delivery(socket).await,
         (Ok(()), Some(value)) => return Some(Detached { socket, unread_data, value }),
         // After a parse error, hyper has sent an error response of its own.
@@ -158,48 +166,5 @@ impl hyper::body::Body for ResponseBody {
 
     fn size_hint(&self) -> SizeHint {
         self.body.size_hint()
-    }
-}
-
-struct SharedSocket {
-    socket: TcpStream,
-    /// Whether hyper's write buffer is empty.
-    is_flushed: AtomicBool,
-}
-
-struct SocketHandle(Arc<SharedSocket>);
-
-impl AsyncRead for SocketHandle {
-    fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut SocketIo(&self.0.socket)).poll_read(context, buffer)
-    }
-}
-
-impl AsyncWrite for SocketHandle {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(data)])
-    }
-
-    fn poll_write_vectored(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        self.0.is_flushed.store(false, Relaxed);
-        Pin::new(&mut SocketIo(&self.0.socket)).poll_write_vectored(context, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.0.is_flushed.store(true, Relaxed);
-        Poll::Ready(Ok(()))
-    }
-
-    /// [`serve_requests`] decides between a FIN and a reset.
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
     }
 }

@@ -3,13 +3,22 @@
 use std::{
     io,
     pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
 };
 
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, Fuse},
+};
 use hyper::{
     Request, Response,
-    body::Incoming,
+    body::{Body, Bytes, Frame, Incoming, SizeHint},
     client::conn::http1::{self, SendRequest},
+    header,
 };
 use hyper_util::rt::TokioIo;
 use tokio::{
@@ -18,12 +27,18 @@ use tokio::{
 };
 use weir_endpoint::{Reason, ReportKind, Stream, StreamReport};
 
+use super::{
+    MAX_HEADER_COUNT,
+    peer::{InputEnd, Peer},
+};
 use crate::{gateway::Gateway, target::Target};
 
 pub struct Upstream {
     pub target: Target,
-    sender: SendRequest<Incoming>,
+    sender: SendRequest<RequestBody>,
     reports: Reports,
+    /// hyper has taken all of the latest request, and no data of another protocol will follow it.
+    is_request_complete: Arc<AtomicBool>,
 }
 
 type Reports = watch::Receiver<Option<Box<StreamReport>>>;
@@ -45,30 +60,47 @@ impl Upstream {
         target: &Target,
         previous: Option<Self>,
         mut request: Request<Incoming>,
+        peer: &Peer,
     ) -> Result<(Response<Incoming>, Self), UpstreamError> {
+        let mut input_end = peer.watch_input_end();
         if let Some(mut upstream) = previous
             && upstream.sender.ready().await.is_ok()
+            && input_end.borrow().is_none()
         {
-            match upstream.sender.try_send_request(request).await {
+            match upstream.sender.try_send_request(RequestBody::wrap(request, &upstream.is_request_complete)).await {
                 Ok(response) => return Ok((response, upstream)),
                 Err(mut error) => {
-                    request = error.take_message().ok_or_else(|| match get_stream_error(&upstream.reports) {
+                    let unsent = error.take_message().ok_or_else(|| match get_stream_error(&upstream.reports) {
                         None | Some(UpstreamError::Cut(Reason::ApplicationReset)) => UpstreamError::ClosedOnReuse,
                         Some(error) => error,
                     })?;
+                    request = unsent.map(|body| body.body);
                 }
             }
         }
         let stream = gateway.client.open(target.service.clone(), target.isolation_key);
-        let reports = stream.watch_reports();
+        let (reports, is_request_complete) = (stream.watch_reports(), Arc::<AtomicBool>::default());
         let classify_error = |error| get_stream_error(&reports).unwrap_or(UpstreamError::Http(error));
-        let io = TokioIo::new(ResettingStream { stream, is_shut_down: false, has_read_eof: false });
-        let handshake = http1::Builder::new().preserve_header_case(true).handshake(io).await;
-        let (mut sender, connection) = handshake.map_err(classify_error)?;
+        let io = TokioIo::new(ServiceIo {
+            stream,
+            is_shut_down: false,
+            has_read_eof: false,
+            is_request_complete: is_request_complete.clone(),
+            input_end: async move { *input_end.wait_for(Option::is_some).await.ok()? }.boxed().fuse(),
+        });
+        let mut builder = http1::Builder::new();
+        builder
+            .preserve_header_case(true)
+            .allow_spaces_after_header_name_in_responses(true)
+            .allow_obsolete_multiline_headers_in_responses(true)
+            .ignore_invalid_headers_in_responses(true)
+            .max_headers(MAX_HEADER_COUNT);
+        let (mut sender, connection) = builder.handshake(io).await.map_err(classify_error)?;
         // It ends with the sender and the response body, which also receive its errors.
         tokio::spawn(connection.with_upgrades());
-        let response = sender.send_request(request).await.map_err(classify_error)?;
-        Ok((response, Self { target: target.clone(), sender, reports }))
+        let response =
+            sender.send_request(RequestBody::wrap(request, &is_request_complete)).await.map_err(classify_error)?;
+        Ok((response, Self { target: target.clone(), sender, reports, is_request_complete }))
     }
 }
 
@@ -82,14 +114,61 @@ fn get_stream_error(reports: &Reports) -> Option<UpstreamError> {
     }
 }
 
+struct RequestBody {
+    body: Incoming,
+    end: RequestEnd,
+}
+
+/// hyper drops a body once it has buffered the whole request.
+struct RequestEnd {
+    is_complete: bool,
+    /// `None` for an upgrade.
+    flag: Option<Arc<AtomicBool>>,
+}
+
+impl Drop for RequestEnd {
+    fn drop(&mut self) {
+        self.flag.iter().for_each(|flag| flag.store(self.is_complete, Relaxed));
+    }
+}
+
+impl RequestBody {
+    fn wrap(request: Request<Incoming>, is_request_complete: &Arc<AtomicBool>) -> Request<Self> {
+        is_request_complete.store(false, Relaxed);
+        let flag = (!request.headers().contains_key(header::UPGRADE)).then(|| is_request_complete.clone());
+        request.map(|body| Self { end: RequestEnd { is_complete: body.is_end_stream(), flag }, body })
+    }
+}
+
+impl Body for RequestBody {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(context)).transpose()?;
+        self.end.is_complete = frame.as_ref().is_none_or(Frame::is_trailers) || self.body.is_end_stream();
+        Poll::Ready(frame.map(Ok))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
 /// Gives the service EOF only after a shutdown, so that a cut upload or upgraded connection is a reset.
-struct ResettingStream {
+struct ServiceIo {
     stream: Stream,
     is_shut_down: bool,
     has_read_eof: bool,
+    is_request_complete: Arc<AtomicBool>,
+    input_end: Fuse<BoxFuture<'static, Option<InputEnd>>>,
 }
 
-impl Drop for ResettingStream {
+impl Drop for ServiceIo {
     fn drop(&mut self) {
         if !self.is_shut_down {
             self.stream.reset_on_drop();
@@ -97,7 +176,7 @@ impl Drop for ResettingStream {
     }
 }
 
-impl AsyncRead for ResettingStream {
+impl AsyncRead for ServiceIo {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -113,7 +192,7 @@ impl AsyncRead for ResettingStream {
     }
 }
 
-impl AsyncWrite for ResettingStream {
+impl AsyncWrite for ServiceIo {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
         match ready!(Pin::new(&mut self.stream).poll_write(context, data)) {
             // hyper would drop the response that it has not read yet. The error follows that response.
@@ -122,8 +201,14 @@ impl AsyncWrite for ResettingStream {
         }
     }
 
+    /// hyper calls this whenever its buffer is empty. The end of the application's input follows its request at once,
+    /// as it would without a proxy, so that the service learns that the request was abandoned.
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+        match self.is_request_complete.load(Relaxed).then(|| self.input_end.poll_unpin(context)) {
+            Some(Poll::Ready(Some(InputEnd::Fin))) => self.poll_shutdown(context),
+            Some(Poll::Ready(Some(InputEnd::Reset))) => Poll::Ready(Err(io::ErrorKind::ConnectionReset.into())),
+            _ => Poll::Ready(Ok(())),
+        }
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

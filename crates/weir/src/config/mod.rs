@@ -78,8 +78,8 @@ struct KeyError {
 impl Config {
     /// Reads `path`. Without one it reads the default file, which need not exist.
     pub fn load(path: Option<&Path>) -> Result<Self> {
-        let default_path = || Some(get_project_directories()?.config_dir().join(DEFAULT_FILE_NAME));
-        let Some(path) = path.map(PathBuf::from).or_else(|| default_path().filter(|path| path.exists())) else {
+        let Some(path) = path.map(PathBuf::from).or_else(|| Self::get_default_path().filter(|path| path.exists()))
+        else {
             return Ok(Self::default());
         };
         let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -88,7 +88,11 @@ impl Config {
         Ok(Self { path: Some(path), ..config })
     }
 
-    fn parse(text: &str) -> Result<Self> {
+    pub fn get_default_path() -> Option<PathBuf> {
+        Some(get_project_directories()?.config_dir().join(DEFAULT_FILE_NAME))
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
         let text = text.strip_prefix('\u{feff}').unwrap_or(text);
         Self::from_table(text.parse().map_err(|error| describe_syntax_error(text, &error))?)
     }

@@ -169,7 +169,8 @@ fn status_and_ping_describe_the_path_and_status_needs_a_round_trip() {
     let fixture = Fixture::start(&[]);
     let run_command = |arguments: &[&str]| read_output(&mut fixture.client.create_command(arguments));
     let status = fixture.client.get_status();
-    let expected_service = json!({"name": "app", "host": "app.weir", "port": fixture.network.services["app"].port});
+    let expected_service =
+        json!({"name": "app", "host": "app.weir", "hosts": [], "port": fixture.network.services["app"].port});
     assert_eq!((&status["connected"], &status["services"][0]), (&json!(true), &expected_service));
     assert_eq!(status["sites"][0]["standby_path"]["connector"], "connector-0");
     assert!(run_command(&["status"]).starts_with("client-0: connected (direct)\n"));

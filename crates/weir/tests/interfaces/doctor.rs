@@ -68,8 +68,18 @@ fn blocked_port_with_and_without_a_running_client() {
     let fixture = Fixture::start(&[]);
     fixture.network.select_nodes("relay").iter().for_each(|relay| relay.kill());
     assert_diagnosis(fixture.client.create_command(&["doctor"]), "port_blocked", "refused the connection");
+    for request in [CONNECT_REQUEST, "GET http://app/ HTTP/1.1\r\n\r\n"] {
+        let (status, page) = read_response(&mut send_request(fixture.client.http, request));
+        assert!(status == 503 && page.contains("refused the connection"), "{status} {page}");
+    }
     fixture.get_client_node().kill();
     assert_diagnosis(fixture.client.create_command(&["doctor"]), "port_blocked", "refused the connection");
+
+    let config = fixture.client.config.with_file_name("environment.toml");
+    fs::write(&config, "state_directory = 'state'").unwrap();
+    let mut doctor = create_command(&["doctor", "--config", config.to_str().unwrap()]);
+    doctor.env_clear().env("HTTPS_PROXY", "http://user:pass#word@127.0.0.1:3128");
+    assert_diagnosis(doctor, "proxy_invalid", "HTTPS_PROXY is invalid");
 }
 
 #[test]

@@ -1,6 +1,12 @@
-//! What a web page, or another machine, can do to the client's ports.
+//! What a web page, another user or another machine can do to the client's ports.
 
-use std::{fs, io::Write, os::unix::fs::PermissionsExt};
+use std::{
+    fs,
+    io::Write,
+    net::SocketAddr,
+    os::unix::{fs::PermissionsExt, process::CommandExt},
+    process::Command,
+};
 
 use super::fixture::*;
 use crate::support::*;
@@ -17,7 +23,7 @@ fn proxy_ports_serve_a_page_nothing_but_the_pac_file() {
         read_response(&mut send_request(http, format!("GET {path} HTTP/1.1\r\nHost: {host}\r\n\r\n")))
     };
     let (status, script) = fetch("/proxy.pac", "localhost");
-    assert!(status == 200 && script.contains(&format!("\"PROXY {http}\" : \"DIRECT\"")), "{script}");
+    assert!(status == 200 && script.contains(&format!("\"PROXY {http}\"")), "{script}");
     for (path, host) in [("/proxy.pac", "rebound.example"), ("/", "app.weir"), ("//app.weir/", "localhost")] {
         assert_eq!(fetch(path, host).0, 403, "{path} {host}");
     }
@@ -30,7 +36,13 @@ fn proxy_ports_serve_a_page_nothing_but_the_pac_file() {
 #[test]
 fn foreign_page_cannot_send_a_request_through_any_interface() {
     let fixture = Fixture::start(&["--set", "client.allowed_hosts=['login.example']"]);
-    let foreign_headers = ["Host: app.weir\r\nOrigin: https://page.example", "Host: rebound.example"];
+    let foreign_headers = [
+        "Host: app.weir\r\nOrigin: https://page.example",
+        "Host: rebound.example",
+        "Host: portal",
+        "Host: hotel.weir",
+        "Host: localhost\r\nOrigin: http://portal",
+    ];
     for interface in INTERFACES {
         // The request comes after the service's greeting, as on a connection that a browser has opened in advance.
         let send_late_request = |request: &str| {
@@ -45,7 +57,7 @@ fn foreign_page_cannot_send_a_request_through_any_interface() {
             assert_eq!((read_until_reset(&mut application), read_until_reset(&mut service)), (vec![], vec![]));
         }
         for headers in
-            ["Host: localhost:80\r\nOrigin: http://localhost:80", "Host: app\r\nOrigin: https://login.example"]
+            ["Host: localhost:80\r\nOrigin: http://localhost:80", "Host: localhost\r\nOrigin: https://login.example"]
         {
             let request = format_browser_request("/", headers);
             assert_received(&mut send_late_request(&request).1, request);
@@ -55,7 +67,52 @@ fn foreign_page_cannot_send_a_request_through_any_interface() {
     let (status, page) = read_response(&mut send_request(fixture.client.http, request));
     assert!(status == 403 && page.contains("&lt;b&gt;.example"), "{status} {page}");
     assert!(fixture.app.try_accept_connection().is_none());
-    fixture.get_client_node().wait_for_events("browser_request_refused", 7);
+    fixture.get_client_node().wait_for_events("browser_request_refused", 16);
+}
+
+/// A shell that has connected to `address` as descriptor 3 runs `script`.
+fn create_shell(user_id: u32, address: SocketAddr, script: &str) -> Command {
+    let mut command = Command::new("bash");
+    command.uid(user_id).args(["-c", &format!("exec 3<>/dev/tcp/{}/{}; {script}", address.ip(), address.port())]);
+    command
+}
+
+#[test]
+fn other_users_are_refused_unless_they_are_allowed() {
+    const OTHER_USER_ID: u32 = 4321;
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("Not root: no other user is available.");
+    }
+    let fixture = Fixture::start(&[]);
+    let (client, forward) = (&fixture.client, fixture.client.forwards["app"]);
+    let send_as_other = |address, request: &str| {
+        create_shell(OTHER_USER_ID, address, &format!("printf '{request}' >&3; head -c 12 <&3"))
+            .output()
+            .unwrap()
+            .stdout
+    };
+    assert_eq!(send_as_other(client.socks, r"\5\1\0\5\1\0\3\3app\0\0")[..4], [5, 0, 5, 2]);
+    assert_eq!(send_as_other(client.http, CONNECT_REQUEST), b"HTTP/1.1 403");
+    assert_eq!(send_as_other(client.http, "GET http://app/ HTTP/1.1\r\n\r\n"), b"HTTP/1.1 403");
+    assert_eq!(send_as_other(client.http, "GET /proxy.pac HTTP/1.1\r\nHost: localhost\r\n\r\n"), b"HTTP/1.1 200");
+    assert_eq!(send_as_other(forward, "request"), b"");
+
+    // Its socket is closed before the client looks for the owner.
+    let send_and_close = |user_id| {
+        fixture.get_client_node().pause();
+        read_output(&mut create_shell(user_id, forward, "printf request >&3; exec 3>&-; sleep 0.1"));
+        fixture.get_client_node().resume();
+    };
+    let other_process = Process::spawn(Command::new("sleep").arg("600").uid(OTHER_USER_ID));
+    send_and_close(OTHER_USER_ID);
+    fixture.get_client_node().wait_for_events("other_user_refused", 6);
+    assert!(fixture.app.try_accept_connection().is_none());
+    drop(other_process);
+
+    let fixture = Fixture::start(&["--set", "client.allow_other_users=true"]);
+    let mut shell = create_shell(OTHER_USER_ID, fixture.client.forwards["app"], "printf request >&3; cat <&3");
+    let _shell = Process::spawn(&mut shell);
+    assert_received(&mut fixture.app.accept_connection(), "request");
 }
 
 #[test]

@@ -161,6 +161,68 @@ fn response_to_an_unfinished_upload_arrives_whole_although_the_service_resets() 
 }
 
 #[test]
+fn response_may_be_as_irregular_as_browsers_allow() {
+    let fixture = Fixture::start(&[]);
+    let mut application = send_request(fixture.client.http, format_request("app.weir", "/"));
+    let headers = format!("{}Folded: a;\r\n b\r\nSpaced : c\r\nno colon\r\n", "Set-Cookie: a=1\r\n".repeat(1000));
+    let mut service = fixture.app.accept_connection();
+    read_head(&mut service);
+    service.write_all(format!("HTTP/1.1 200 OK\r\n{headers}Content-Length: 0\r\n\r\n").as_bytes()).unwrap();
+    let head = read_head(&mut application);
+    assert!(head.contains("Folded: a; b\r\n") && head.contains("Spaced: c\r\n"), "{head}");
+    assert_eq!(head.matches("Set-Cookie").count(), 1000);
+}
+
+#[test]
+fn interim_responses_are_the_services_own() {
+    let fixture = Fixture::start(&[]);
+    let request = "PUT http://app/ HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 4\r\n\r\n";
+    let mut application = send_request(fixture.client.http, request);
+    let mut service = fixture.app.accept_connection();
+    assert!(read_head(&mut service).contains("Expect: 100-continue"));
+    for interim in ["HTTP/1.1 103 Early Hints\r\nlink: </a>\r\n\r\n", "HTTP/1.1 100 Continue\r\n\r\n"] {
+        service.write_all(interim.as_bytes()).unwrap();
+        assert_eq!(read_head(&mut application), interim);
+    }
+    application.write_all(b"body").unwrap();
+    assert_received(&mut service, "body");
+    service.write_all(format!("HTTP/1.1 102 Processing\r\n\r\n{}", format_response("done")).as_bytes()).unwrap();
+    assert!(read_head(&mut application).starts_with("HTTP/1.1 102 "));
+    assert_eq!(read_response(&mut application), (200, "done".into()));
+
+    application.write_all(request.as_bytes()).unwrap();
+    read_head(&mut service);
+    service.write_all(b"HTTP/1.1 401 Unauthorized\r\nContent-Length: 0\r\n\r\n").unwrap();
+    assert_eq!(read_response(&mut application).0, 401);
+}
+
+#[test]
+fn service_learns_at_once_that_a_request_is_abandoned() {
+    let fixture = Fixture::start(&[]);
+    let partial_response = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
+    for (has_response, is_reset) in [(false, false), (false, true), (true, false), (true, true)] {
+        let request = "POST http://app/ HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n";
+        let mut application = send_request(fixture.client.http, request);
+        let mut service = fixture.app.accept_connection();
+        // Below the 10 s after which the proxy looks at a silent connection.
+        service.set_read_timeout(Some(std::time::Duration::from_secs(8))).unwrap();
+        read_head(&mut service);
+        assert_received(&mut service, "1\r\na\r\n0\r\n\r\n");
+        if has_response {
+            service.write_all(partial_response.as_bytes()).unwrap();
+            read_head(&mut application);
+        }
+        if is_reset {
+            reset_connection(application);
+            assert_eq!(read_until_reset(&mut service), b"");
+        } else {
+            drop(application);
+            assert_eq!(read_until_eof(&mut service), b"");
+        }
+    }
+}
+
+#[test]
 fn upgraded_connection_carries_early_data_half_close_and_reset() {
     let fixture = Fixture::start(&[]);
     let headers = "Connection: Upgrade\r\nUpgrade: websocket\r\n";

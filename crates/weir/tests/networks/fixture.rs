@@ -5,7 +5,7 @@ use std::{
     io::{self, BufRead, BufReader, Read, Write},
     net::{Ipv4Addr, TcpListener, TcpStream},
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Stdio},
     thread,
     time::Duration,
 };
@@ -63,6 +63,20 @@ pub fn create_curl_command(client: &HostedNode) -> Command {
     let mut command = client.create_host_command("curl");
     command.args(["-sSf", "--proxy", &format!("socks5h://{SOCKS_ADDRESS}"), "-o", "copy", "http://web.weir/payload"]);
     command
+}
+
+/// Returns a command that opens `url` with the PAC file. `hotel.example` is the client's own host.
+pub fn create_chromium_command(client: &HostedNode, url: &str) -> Command {
+    let arguments = format!(
+        "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-sync \
+         --disable-component-update --user-data-dir=profile --proxy-pac-url=http://{HTTP_PROXY_ADDRESS}/proxy.pac {url}"
+    );
+    let mut chromium = client.create_host_command("chromium");
+    chromium.args(arguments.split(' ')).arg(format!("--host-resolver-rules=MAP hotel.example {}", Ipv4Addr::LOCALHOST));
+    chromium.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+    mount_empty_directory(&client.host, "/dev/shm");
+    chromium.env("TMPDIR", "/dev/shm").stderr(Stdio::null());
+    chromium
 }
 
 #[track_caller]

@@ -14,6 +14,7 @@ macro_rules! require_lab {
 }
 
 mod access;
+mod browser;
 mod exhaustion;
 mod fixture;
 mod measurements;

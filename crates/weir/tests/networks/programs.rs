@@ -3,7 +3,6 @@
 use std::{
     fs,
     io::{BufRead, BufReader, Write},
-    net::Ipv4Addr,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
@@ -200,16 +199,7 @@ fn chromium_follows_the_pac_file_and_survives_a_relay_kill() {
          </script></html>"
     );
     fs::write(scenario.deployment.directory().join("index.html"), page).unwrap();
-    let arguments = format!(
-        "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-sync \
-         --disable-component-update --user-data-dir=profile --proxy-pac-url=http://{HTTP_PROXY_ADDRESS}/proxy.pac \
-         http://web.weir/index.html"
-    );
-    let mut chromium = scenario.create_command("chromium", &arguments);
-    chromium.arg(format!("--host-resolver-rules=MAP hotel.example {}", Ipv4Addr::LOCALHOST)).stderr(Stdio::null());
-    chromium.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
-    mount_empty_directory(&client.host, "/dev/shm");
-    chromium.env("TMPDIR", "/dev/shm");
+    let mut chromium = create_chromium_command(client, "http://web.weir/index.html");
     let _chromium = scenario.interrupt_transfer(MIDDLE_RELAY, &mut chromium);
     let copy = scenario.deployment.directory().join("copy");
     wait_until("the page has sent the payload back", || copy.exists());

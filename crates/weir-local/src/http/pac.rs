@@ -1,0 +1,49 @@
+//! The proxy auto-configuration file.
+
+use std::net::{IpAddr, SocketAddr};
+
+use serde_json::json;
+use weir_directory::{DOMAIN_SUFFIX, Directory};
+use weir_transport::{Dialer, ProxyException};
+
+pub const PAC_PATH: &str = "/proxy.pac";
+pub const PAC_TYPE: &str = "application/x-ns-proxy-autoconfig";
+
+/// In the JavaScript of 1999, which is all that some systems run. It makes no DNS lookup.
+const FUNCTION: &str = r#"function FindProxyForURL(url, host) {
+  host = host.toLowerCase().replace(/\.$|^\[|\]$/g, "");
+  var explicitPort = /^[^:]+:\/\/[^\/]*:(\d+)(\/|$)/.exec(url);
+  var port = explicitPort ? Number(explicitPort[1]) : /^(https|wss):/.test(url) ? 443 : 80;
+  if (dnsDomainIs(host, rules.suffix) || rules.hosts[host + ":" + port]) return rules.weir;
+  for (var index = 0; index < rules.exceptions.length; index++) {
+    var entry = rules.exceptions[index];
+    var isMatch = entry.mask
+      ? /^[\d.]+$/.test(host) && isInNet(host, entry.host, entry.mask)
+      : host == entry.host || dnsDomainIs(host, "." + entry.host);
+    if (isMatch && (!entry.port || entry.port == port)) return "DIRECT";
+  }
+  return rules.others;
+}
+"#;
+
+/// Sends services to `own_address`, and other hosts the way that `dialer` goes: through the user's proxy if it answers.
+pub fn format_pac_file(own_address: SocketAddr, directory: &Directory, dialer: &Dialer) -> String {
+    let proxy = dialer.get_proxy().filter(|(_, exceptions)| !exceptions.contains(&ProxyException::All));
+    let describe_exception = |exception: &ProxyException| match exception {
+        ProxyException::All => None,
+        ProxyException::Domain(name, port) => Some(json!({ "host": name, "port": port })),
+        ProxyException::Network(network, port) => {
+            let mask = Some(network.netmask()).filter(IpAddr::is_ipv4);
+            Some(json!({ "host": network.addr(), "mask": mask, "port": port }))
+        }
+    };
+    let exceptions = proxy.into_iter().flat_map(|(_, exceptions)| exceptions).filter_map(describe_exception);
+    let rules = json!({
+        "weir": format!("PROXY {}", SocketAddr::new(own_address.ip().to_canonical(), own_address.port())),
+        "suffix": DOMAIN_SUFFIX,
+        "hosts": directory.list_hosts().map(|(_, host)| (host.to_string(), json!(1))).collect::<serde_json::Map<_, _>>(),
+        "others": proxy.map_or("DIRECT".into(), |(address, _)| format!("PROXY {address}; DIRECT")),
+        "exceptions": exceptions.collect::<Vec<_>>(),
+    });
+    format!("var rules = {rules};\n{FUNCTION}")
+}

@@ -1,0 +1,105 @@
+//! Keeps the other users of a computer from using the client's identity.
+
+#[cfg(target_os = "linux")]
+mod linux;
+#[cfg(any(not(target_os = "linux"), test))]
+#[cfg_attr(target_os = "linux", allow(dead_code))]
+mod portable;
+
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr},
+};
+
+use tokio::net::TcpStream;
+
+#[cfg(target_os = "linux")]
+use self::linux::{OwnerFinder, has_other_users};
+#[cfg(not(target_os = "linux"))]
+use self::portable::{OwnerFinder, has_other_users};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Owner {
+    /// The client's user, or the system, which can read the client's keys anyway and mounts file shares.
+    Trusted,
+    Other,
+    /// The socket has been closed.
+    Unknown,
+}
+
+#[cfg(unix)]
+fn get_own_user_id() -> u32 {
+    // SAFETY: the call has no preconditions.
+    unsafe { libc::geteuid() }
+}
+
+/// Daemons have low ids, those of systemd's dynamic users, or that of `nobody`.
+#[cfg(unix)]
+fn is_other_person(user_id: u32) -> bool {
+    let first_id = if cfg!(target_os = "macos") { 500 } else { 1000 };
+    (first_id..1 << 31).contains(&user_id) && !(60_000..=65_535).contains(&user_id) && user_id != get_own_user_id()
+}
+
+/// `None` allows everyone.
+pub struct UserPolicy(Option<std::sync::Arc<OwnerFinder>>);
+
+impl UserPolicy {
+    pub fn new(allows_everyone: bool) -> Self {
+        let finder = (!allows_everyone).then(create_working_finder).and_then(|result| {
+            result.inspect_err(|error| tracing::warn!(event = "user_check_unavailable", %error)).ok()
+        });
+        Self(finder.map(Into::into))
+    }
+
+    /// A refusal is logged.
+    pub async fn allows_peer(&self, socket: &TcpStream) -> bool {
+        let Some(finder) = self.0.clone() else { return true };
+        let addresses = socket.peer_addr().ok().zip(socket.local_addr().ok());
+        let find_owner = move || addresses.map_or(Owner::Unknown, |(peer, own)| finder.find_owner(peer, own));
+        let owner = match cfg!(target_os = "linux") {
+            true => find_owner(),
+            false => tokio::task::spawn_blocking(find_owner).await.unwrap_or(Owner::Other),
+        };
+        // A program may write and close before its connection is accepted. Its data must arrive if it can only be the
+        // user's, and otherwise closing quickly would be a way around the check.
+        let is_allowed = owner == Owner::Trusted
+            || (owner == Owner::Unknown && !tokio::task::spawn_blocking(has_other_users).await.unwrap_or(true));
+        if !is_allowed {
+            let peer_address = addresses.map(|(peer, _)| tracing::field::display(peer));
+            tracing::warn!(event = "other_user_refused", peer_address, is_owner_known = owner == Owner::Other);
+        }
+        is_allowed
+    }
+}
+
+/// Some sandboxes and containers cannot name a socket's owner.
+fn create_working_finder() -> io::Result<OwnerFinder> {
+    let (finder, listener) = (OwnerFinder::new()?, std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?);
+    let socket = std::net::TcpStream::connect(listener.local_addr()?)?;
+    match finder.find_owner(socket.local_addr()?, socket.peer_addr()?) {
+        Owner::Trusted => Ok(finder),
+        _ => Err(io::Error::other("the system does not name the owner of a local socket")),
+    }
+}
+
+fn canonicalize_address(address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(address.ip().to_canonical(), address.port())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn own_socket_is_trusted_until_it_has_closed() {
+        let (native, portable) = (OwnerFinder::new().unwrap(), portable::OwnerFinder::new().unwrap());
+        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (local, remote) = (socket.local_addr().unwrap(), socket.peer_addr().unwrap());
+        let find_owners = || [native.find_owner(local, remote), portable.find_owner(local, remote)];
+        assert_eq!(find_owners(), [Owner::Trusted; 2]);
+        socket2::SockRef::from(&socket).set_linger(Some(std::time::Duration::ZERO)).unwrap();
+        drop(socket);
+        assert_eq!(find_owners(), [Owner::Unknown; 2]);
+    }
+}

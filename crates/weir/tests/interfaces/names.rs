@@ -1,0 +1,79 @@
+//! The names by which a service can be asked for.
+
+use std::{fs, io::Write};
+
+use super::fixture::*;
+use crate::support::*;
+
+fn edit_topology(fixture: &Fixture, edit: impl FnOnce(&mut Vec<toml::Value>)) {
+    let path = &fixture.network.topology;
+    let mut topology: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+    edit(topology["service"].as_array_mut().unwrap());
+    fs::write(path, topology.to_string()).unwrap();
+    fixture.network.run_admin(&["apply", path.to_str().unwrap()]);
+}
+
+#[test]
+fn every_interface_resolves_hosts_by_port() {
+    let fixture = Fixture::start(&[]);
+    edit_topology(&fixture, |services| {
+        for (name, hosts) in [
+            ("app", ["www.corp.example:443", "App.corp.example:80"]),
+            ("other", ["www.corp.example:80", "other.example"]),
+        ] {
+            let service = services.iter_mut().find(|service| service["name"].as_str() == Some(name)).unwrap();
+            service.as_table_mut().unwrap().insert("hosts".into(), hosts.to_vec().into());
+        }
+    });
+    let client = &fixture.client;
+    // The client has not been asked for its status, which would fetch the directory.
+    wait_until("a relay has the directory", || connect_socks(client.socks, "app.corp.example", 80).is_ok());
+    fixture.app.accept_connection();
+    for (port, service) in [(443, &fixture.app), (80, &fixture.other)] {
+        let destination = format!("WWW.corp.example.:{port}");
+        let expect_data = |mut application: Box<dyn Write>| {
+            application.write_all(b"data").unwrap();
+            assert_received(&mut service.accept_connection(), "data");
+        };
+        expect_data(Box::new(connect_socks(client.socks, "www.corp.example", port).unwrap()));
+        expect_data(Box::new(send_request(client.http, format!("CONNECT {destination} HTTP/1.1\r\n\r\n"))));
+        let output = read_output(&mut client.create_command(&["forward", "add", &destination, "0"]));
+        expect_data(Box::new(connect_tcp(output.split(' ').next().unwrap().parse().unwrap()).unwrap()));
+        let mut command = client.create_command(&["connect", "www.corp.example", &port.to_string()]);
+        let mut process = Process::spawn(command.stdin(std::process::Stdio::piped()));
+        expect_data(Box::new(process.0.stdin.take().unwrap()));
+    }
+    let _application = send_request(client.http, "GET http://www.corp.example/ HTTP/1.1\r\n\r\n");
+    assert!(read_head(&mut fixture.other.accept_connection()).contains("www.corp.example"));
+
+    assert_eq!(connect_socks(client.socks, "www.corp.example", 81).err(), Some(4));
+    assert_eq!(
+        read_response(&mut send_request(client.http, "GET http://www.corp.example:81/ HTTP/1.1\r\n\r\n")).0,
+        404
+    );
+    assert!(read_error(&mut client.create_command(&["ping", "www.corp.example"])).contains("the ports [443, 80]"));
+
+    let status = read_output(&mut client.create_command(&["status"]));
+    let rows = status.lines().skip_while(|line| !line.starts_with("SERVICE")).skip(1);
+    let names: Vec<_> = rows.flat_map(str::split_whitespace).chain(["app.corp.example"]).collect();
+    assert_eq!(names.len(), 11, "{status}");
+    names.iter().for_each(|name| drop(read_output(&mut client.create_command(&["ping", name]))));
+}
+
+#[test]
+fn status_summarizes_many_services() {
+    let fixture = Fixture::start(&[]);
+    edit_topology(&fixture, |services| {
+        for index in 0..1197 {
+            let mut service = services[0].clone();
+            service["name"] = format!("service-{index}").into();
+            services.push(service);
+        }
+    });
+    let read_status =
+        |options: &[&str]| read_output(&mut fixture.client.create_command(&[&["status"], options].concat()));
+    let status =
+        wait_for_value("the client has them", || Some(read_status(&[])).filter(|it| it.contains("1200 services")));
+    assert!(status.starts_with("client-0: connected") && status.lines().count() < 24, "{status}");
+    assert!(read_status(&["--all"]).contains("service-1196.weir"));
+}

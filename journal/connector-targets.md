@@ -1,0 +1,36 @@
+# A connector's dependencies: DNS, services, descriptors and its log
+
+None of them may delay an open stream. With a silent resolver and 640 waiting streams, the slowest echo on other streams
+fell from 10 s to 15 ms. A connector whose log nobody read carried an open stream through 90,000 refusals.
+
+## Lookups
+
+Each stream called `getaddrinfo` in tokio's blocking pool, which the socket jobs share. One resolver now serves the dialer
+and the targets: one lookup per name at a time, on its own thread, and the last answer while lookups fail.
+
+`getaddrinfo` gives no TTL, so targets use hickory. It is not a drop-in replacement. For a name that `/etc/hosts` has in
+one family it still asks DNS for the other, which stalls in an outage, and it knows no other NSS source. Names in the
+hosts file, and names that DNS denies, therefore go to the system resolver. A denial also ends the use of the old answer,
+since its address may have passed to another host.
+
+## Health before the first stream
+
+| Probe | Why not, or why |
+|---|---|
+| None until a stream fails, as in 0.1.0 | A technician finds the outage |
+| Connect and close | Every service logs a connection each 10 s, and a server that accepts only one loses it |
+| **SYN, SYN-ACK, RST** | Chosen. With `TCP_QUICKACK` off, Linux holds the last ACK for up to 200 ms, and a close with linger 0 comes first. `accept` never sees it. It cannot tell a hung program from a working one, but neither can a full connect |
+
+## Descriptors
+
+Streams took every descriptor, including each that a lost link freed. Counting them would have to know every other user
+in the process. The kernel gives out the lowest free number instead, so a stream's socket is refused if its number is in
+the top quarter of the limit, at most 256.
+
+## The log
+
+The logger made its caller write once 8 MiB were pending, so a full pipe froze the event loop and the exit. Diagnostic
+lines are now dropped above 16 MiB. Audit lines are kept, and bounded by refusing new streams.
+
+The log counts as blocked when it takes nothing for 2 s. The age of the oldest line was the first idea, and is wrong: one
+denied client can flood a slow log with refusals, and would have made the connector refuse everyone.
