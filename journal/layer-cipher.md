@@ -1,7 +1,8 @@
 # Layer cipher
 
 **Decision: each hop negotiates AEGIS-128X4, AEGIS-128L or ChaCha20-Poly1305,** whichever is fastest on the weaker of
-its two CPUs. The first design used AEGIS-128L alone; [Negotiation](#negotiation) says why that changed.
+its two CPUs. The first design used AEGIS-128L alone; [Negotiation](#negotiation) says why that changed. A relay now
+uses only that cipher's [keystream](cell-format.md#the-keystream); the figures here are for an AEAD over 1,024-byte cells.
 
 ## Problem
 
