@@ -22,6 +22,8 @@ pub enum Error {
     FileExists(PathBuf),
     #[error("nothing was changed; pass --yes to confirm the following\n{}", .0.trim_end())]
     ConfirmationRequired(String),
+    #[error("the audit log has been edited; entries removed: {missing_count}; sequence numbers altered: {altered:?}")]
+    AuditLogAltered { altered: Vec<u64>, missing_count: u64 },
     #[error("not confirmed, so nothing was changed")]
     Cancelled,
     #[error("the controller's reply does not match the request")]

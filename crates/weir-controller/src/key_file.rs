@@ -1,6 +1,9 @@
 //! The network's secrets on a replica's disk.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
+use aws_lc_rs::{
+    aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey},
+    hkdf, hmac,
+};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use weir_directory::{Authority, SigningKey, StateDirectory};
@@ -42,6 +45,11 @@ impl KeyFile {
         let mut bytes = ciphertext.to_vec();
         let plaintext = self.create_cipher().open_in_place(Nonce::from(nonce), Aad::empty(), &mut bytes);
         weir_directory::decode(plaintext.map_err(|_| Error::WrongNetwork)?).ok_or(Error::MalformedRecord("authority"))
+    }
+
+    pub fn derive_audit_key(&self) -> hmac::Key {
+        let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(&self.storage_key);
+        secret.expand(&[b"weir/2 audit"], hmac::HMAC_SHA256).expect("one hash is within HKDF's limit").into()
     }
 
     fn create_cipher(&self) -> RandomizedNonceKey {

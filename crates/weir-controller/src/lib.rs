@@ -4,6 +4,7 @@
 //! `weir admin` command line.
 
 pub mod admin;
+mod audit;
 mod catch_up;
 mod config;
 mod controller;

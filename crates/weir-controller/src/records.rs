@@ -1,4 +1,4 @@
-//! The rows of the identity and audit tables.
+//! The rows of the identity tables.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -276,54 +276,4 @@ pub(crate) async fn has_unrecorded_restoration(connection: &mut AnyConnection) -
         .fetch_optional(connection)
         .await?
         .is_some())
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AuditEntry {
-    pub sequence: u64,
-    pub recorded_at: UnixSeconds,
-    pub actor: String,
-    pub action: String,
-    pub subject: String,
-    pub detail: String,
-}
-
-/// Numbers `entries` and appends them. The caller holds the write lock.
-pub(crate) async fn append_audit_entries(
-    connection: &mut AnyConnection,
-    entries: &mut [AuditEntry],
-) -> Result<(), Error> {
-    if entries.is_empty() {
-        return Ok(());
-    }
-    let query = sqlx::query("SELECT COALESCE(MAX(sequence), 0) AS last_sequence FROM audit_log");
-    let last_sequence = get_unsigned(&query.fetch_one(&mut *connection).await?, "last_sequence")?;
-    entries.iter_mut().zip(last_sequence + 1..).for_each(|(entry, sequence)| entry.sequence = sequence);
-    let columns = ["sequence", "recorded_at", "actor", "action", "subject", "detail"];
-    upsert_rows(connection, "audit_log", &columns, entries, |query, entry| {
-        let query = query.bind(entry.sequence as i64).bind(entry.recorded_at as i64);
-        query.bind(&entry.actor).bind(&entry.action).bind(&entry.subject).bind(&entry.detail)
-    })
-    .await
-}
-
-/// Loads the newest `limit` entries that have `name` as their actor or subject, oldest first.
-pub(crate) async fn load_audit_entries(
-    connection: &mut AnyConnection,
-    name: Option<&Name>,
-    limit: u32,
-) -> Result<Vec<AuditEntry>, Error> {
-    let statement = "SELECT * FROM audit_log WHERE $1 IN ('', actor, subject) ORDER BY sequence DESC LIMIT $2";
-    let query = sqlx::query(statement).bind(name.map_or("", Name::as_str)).bind(i64::from(limit));
-    let parse_row = |row: &AnyRow| {
-        Ok(AuditEntry {
-            sequence: get_unsigned(row, "sequence")?,
-            recorded_at: get_unsigned(row, "recorded_at")?,
-            actor: row.try_get("actor")?,
-            action: row.try_get("action")?,
-            subject: row.try_get("subject")?,
-            detail: row.try_get("detail")?,
-        })
-    };
-    query.fetch_all(connection).await?.iter().rev().map(parse_row).collect()
 }

@@ -11,9 +11,10 @@ use weir_directory::{Authority, Contents, Directory, Scope, UnixSeconds};
 use weir_enrollment::get_unix_seconds;
 
 use crate::{
+    audit::{AuditEntry, append_audit_entries},
     controller::{Controller, Replica, Snapshot},
     error::Error,
-    records::{AuditEntry, Restoration, append_audit_entries},
+    records::Restoration,
 };
 
 /// Dropping it rolls everything back.
@@ -117,7 +118,7 @@ impl Transaction<'_> {
     }
 
     pub async fn commit_directory(mut self, directory: Option<Directory>) -> Result<Arc<Snapshot>, Error> {
-        append_audit_entries(&mut self.sql, &mut self.audit_entries).await?;
+        append_audit_entries(&mut self.sql, &self.replica.key_file.derive_audit_key(), &mut self.audit_entries).await?;
         if let Some(directory) = &directory {
             self.store_directory(directory).await?;
         }

@@ -7,9 +7,10 @@ use weir_directory::{Name, UnixSeconds, VerifyingKey};
 
 pub use super::certificate::AdminCertificate;
 pub use crate::{
+    audit::{AuditEntry, AuditVerification},
     fleet::{NodeEntry, NodeHealth, Problems, ServiceEntry, ServiceState, SessionEntry},
     identities::{IdentityState, IdentitySummary, InviteReply, InviteRequest, Invitee, IssuedToken, Roster},
-    records::{AuditEntry, Kind},
+    records::Kind,
     staff::{SyncReply, SyncRequest},
     topology::{Change, Loss},
 };
@@ -34,6 +35,7 @@ pub enum AdminRequest {
     RetireKeys { allow_unrenewed: bool },
     Backup,
     Sync { request: SyncRequest, approval: Approval<Vec<Change>> },
+    VerifyAudit,
     ListNodes,
     ListServices,
     ListSessions { name: Option<Name> },
@@ -78,6 +80,7 @@ pub enum AdminReply {
     Audit(Vec<AuditEntry>),
     Certificate(AdminCertificate),
     Backup(Vec<u8>),
+    AuditVerification(AuditVerification),
     Synced(SyncReply),
     Problems(Problems),
     Nodes(Vec<NodeEntry>),

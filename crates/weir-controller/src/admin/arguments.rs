@@ -76,6 +76,9 @@ pub enum AdminCommand {
         name: Option<Name>,
         #[arg(long, default_value_t = 100)]
         limit: u32,
+        /// Check that no entry has been altered or removed in the database
+        #[arg(long, conflicts_with_all = ["name", "limit"])]
+        verify: bool,
     },
     /// Create a credential file for another admin
     AddAdmin {

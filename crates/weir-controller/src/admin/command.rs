@@ -12,7 +12,10 @@ use weir_enrollment::api::Refusal;
 use weir_transport::Dialer;
 
 use super::{
-    api::{AdminReply, AdminRequest, AdminResponse, Approval, InviteRequest, Invitee, Kind, Roster, SyncRequest},
+    api::{
+        AdminReply, AdminRequest, AdminResponse, Approval, AuditVerification, InviteRequest, Invitee, Kind, Roster,
+        SyncRequest,
+    },
     arguments::{AdminArgs, AdminCommand, ApprovalArgs, InviteArgs, RosterArgs, SyncArgs},
     credential::AdminCredential,
     csv_file::{format_tokens, parse_roster},
@@ -81,7 +84,8 @@ impl Session<'_> {
             AdminCommand::Sessions { name } => (AdminRequest::ListSessions { name }, None),
             AdminCommand::Topology => (AdminRequest::GetTopology, None),
             AdminCommand::List { kind } => (AdminRequest::List { kind }, None),
-            AdminCommand::Audit { name, limit } => (AdminRequest::GetAudit { name, limit }, None),
+            AdminCommand::Audit { verify: true, .. } => (AdminRequest::VerifyAudit, None),
+            AdminCommand::Audit { name, limit, .. } => (AdminRequest::GetAudit { name, limit }, None),
             AdminCommand::SetGroups { name, groups, .. } => {
                 let confirmation = format!("The groups of {name} are now [{}].", join_names(&groups));
                 (AdminRequest::SetGroups { name, groups }, Some(confirmation))
@@ -104,6 +108,20 @@ impl Session<'_> {
             AdminReply::Topology(entries) => format_rows(&entries, self.is_json),
             AdminReply::Identities(identities) => format_rows(&identities, self.is_json),
             AdminReply::Audit(entries) => format_rows(&entries, self.is_json),
+            AdminReply::AuditVerification(AuditVerification { altered, missing_count, .. })
+                if !altered.is_empty() || missing_count > 0 =>
+            {
+                return Err(Error::AuditLogAltered { altered, missing_count });
+            }
+            AdminReply::AuditVerification(result) if !self.is_json => {
+                let since =
+                    result.verified_since.map(|time| format!(", since {}", format_time(time))).unwrap_or_default();
+                format!(
+                    "Entries verified: {}{since}. Older entries without a tag: {}.\n",
+                    result.verified_count, result.untagged_count
+                )
+            }
+            AdminReply::AuditVerification(result) => format_json(&result),
             AdminReply::Nodes(entries) => format_rows(&entries, self.is_json),
             AdminReply::Services(entries) => format_rows(&entries, self.is_json),
             AdminReply::Sessions(entries) => format_rows(&entries, self.is_json),

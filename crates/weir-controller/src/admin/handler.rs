@@ -6,9 +6,9 @@ use super::api::{
     AdminCertificate, AdminReply, AdminRequest, AdminResponse, IdentityState, Invitee, NetworkStatus, TopologyEntry,
 };
 use crate::{
+    audit::{load_audit_entries, verify_audit_log},
     controller::Controller,
     error::{Error, refuse_input},
-    records::load_audit_entries,
     topology::{Topology, describe_contents},
     transaction::Transaction,
 };
@@ -82,6 +82,11 @@ impl Controller {
                 return Ok(AdminReply::Synced(
                     self.sync_staff(actor, request, |changes| approval.allows(changes)).await?,
                 ));
+            }
+            AdminRequest::VerifyAudit => {
+                let key = self.replica.lock().await.key_file.derive_audit_key();
+                let mut connection = self.database.pool.acquire().await?;
+                return Ok(AdminReply::AuditVerification(verify_audit_log(&mut connection, &key).await?));
             }
             AdminRequest::GetAudit { name, limit } => {
                 let mut connection = self.database.pool.acquire().await?;

@@ -229,3 +229,17 @@ async fn retirement_ends_the_admin_credentials_that_were_not_renewed() {
     network.run_admin_as(&active, "list").await.unwrap();
     network.run_admin("list").await.unwrap();
 }
+
+#[tokio::test]
+async fn audit_verification_finds_altered_and_removed_entries() {
+    let network = Network::start().await;
+    let entry_count = network.query_admin("audit").await.as_array().unwrap().len();
+    assert_eq!(network.query_admin("audit --verify").await["verified_count"], entry_count);
+
+    let url = format!("sqlite://{}", network.get_path("replica-0/controller.db").display());
+    let edits = "UPDATE audit_log SET actor = 'ada' WHERE sequence = 2; UPDATE audit_log SET tag = 0 WHERE sequence = 3; \
+                 DELETE FROM audit_log WHERE sequence = 5";
+    sqlx::raw_sql(edits).execute(&sqlx::SqlitePool::connect(&url).await.unwrap()).await.unwrap();
+    let error = network.run_admin("audit --verify").await.unwrap_err();
+    assert!(error.ends_with("entries removed: 1; sequence numbers altered: [2, 3]"), "{error}");
+}

@@ -71,6 +71,9 @@ fn check_network(database: &str) {
     let get_rows = |text: String| serde_json::from_str::<Vec<Value>>(&text).unwrap();
     let load_rows = |name: &str| get_rows(fs::read_to_string(get_path(name)).unwrap());
     assert!(get_rows(run_admin(&["audit", "--json"])).starts_with(&load_rows("audit.json")));
+    assert!(
+        run_admin(&["audit", "--verify"]).ends_with(&format!("without a tag: {}.\n", load_rows("audit.json").len()))
+    );
     let (old, new) = (load_rows("list.json"), get_rows(run_admin(&["list", "--json"])));
     let (admins, others): (Vec<_>, Vec<_>) = new.iter().partition(|row| row["kind"] == "admin");
     // The client has renewed, so the expiry is left out.
