@@ -7,7 +7,7 @@ use weir_directory::Name;
 
 use crate::{
     controller::Controller,
-    error::Error,
+    error::{Error, refuse_input},
     identities::{IdentityState, Invitee, IssuedToken, Roster, join_names},
     invitation::{BATCH_SIZE, Terms},
     records::Kind,
@@ -20,6 +20,8 @@ pub struct SyncRequest {
     pub lifetime: Option<Duration>,
     /// Invites listed names that are revoked. Without it, a list that lags a dismissal cannot undo the revocation.
     pub allow_reinstatement: bool,
+    /// Protects a run that nobody watches from a truncated list.
+    pub max_revocations: Option<usize>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -49,7 +51,7 @@ impl Controller {
         request: SyncRequest,
         is_approved: impl FnOnce(&Vec<Change>) -> bool,
     ) -> Result<SyncReply, Error> {
-        let SyncRequest { roster, lifetime, allow_reinstatement } = request;
+        let SyncRequest { roster, lifetime, allow_reinstatement, max_revocations } = request;
         let terms = Terms { keeps_groups: false, ..self.create_terms(lifetime)? };
         let staff = self.validate_roster(roster, |invitee, kind| {
             let message = format!("{:?} is {}, not a technician", invitee.name, kind.get_noun_phrase());
@@ -60,6 +62,11 @@ impl Controller {
             self.plan_sync(staff, allow_reinstatement).await?;
         if !is_approved(&reply.changes) {
             return Ok(reply);
+        }
+        if let Some(limit) = max_revocations.filter(|limit| leavers.len() > *limit) {
+            let message =
+                format!("the file would revoke {} technicians, and --max-revocations is {limit}", leavers.len());
+            return Err(refuse_input(None, message).into());
         }
         for batch in leavers.chunks(BATCH_SIZE) {
             let mut transaction = self.begin_urgent_transaction(actor).await?;

@@ -139,6 +139,9 @@ pub struct SyncArgs {
     /// Also invite the names in the file that are revoked
     #[arg(long)]
     pub reinstate: bool,
+    /// Change nothing if more would be revoked [default with --yes: 10, or 5% of the rows if that is more]
+    #[arg(long, value_name = "COUNT")]
+    pub max_revocations: Option<usize>,
     #[command(flatten)]
     pub approval: ApprovalArgs,
 }

@@ -213,7 +213,9 @@ impl Session<'_> {
             UNGROUPED_WARNING,
             roster.invitees.iter().filter(|it| it.groups.is_empty()).map(|it| &it.name),
         );
-        let request = SyncRequest { roster, lifetime: *lifetime, allow_reinstatement: args.reinstate };
+        let max_revocations =
+            args.max_revocations.or(args.approval.yes.then_some((roster.invitees.len() / 20).max(10)));
+        let request = SyncRequest { max_revocations, roster, lifetime: *lifetime, allow_reinstatement: args.reinstate };
         let mut reply = loop {
             let response = self.send_request(AdminRequest::Sync { request: request.clone(), approval }).await;
             let AdminReply::Synced(reply) = response.map_err(name_file(&args.file))?.reply else {

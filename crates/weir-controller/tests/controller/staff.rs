@@ -68,3 +68,14 @@ async fn every_bad_row_is_reported_and_nothing_changes() {
     assert!(error.contains("cannot write"), "{error}");
     assert_eq!([network.get_state("zoe").await, network.get_state("bo").await], ["enrolled", "absent"]);
 }
+
+#[tokio::test]
+async fn truncated_file_revokes_nobody_in_an_unattended_run() {
+    let network = Network::start().await;
+    let rows: String = (0..12).map(|index| format!("user-{index},field\n")).collect();
+    sync_rows(&network, &rows, "--yes").await.unwrap();
+    assert!(sync_rows(&network, "user-0,field", "--yes").await.unwrap_err().contains("would revoke 11 technicians"));
+    assert_eq!(network.get_state("user-1").await, "invited");
+    sync_rows(&network, "user-0,field", "--yes --max-revocations 11").await.unwrap();
+    assert_eq!(network.get_state("user-1").await, "revoked");
+}
