@@ -14,6 +14,9 @@ use crate::{
     topology::{Change, create_change},
 };
 
+/// Each batch signs the whole directory, which grows with the batches before it.
+const MAX_BATCH_COUNT: usize = 40;
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct SyncRequest {
     pub roster: Roster,
@@ -68,12 +71,13 @@ impl Controller {
                 format!("the file would revoke {} technicians, and --max-revocations is {limit}", leavers.len());
             return Err(refuse_input(None, message).into());
         }
-        for batch in leavers.chunks(BATCH_SIZE) {
+        let batch_size = BATCH_SIZE.max((leavers.len() + regrouped.len()).div_ceil(MAX_BATCH_COUNT));
+        for batch in leavers.chunks(batch_size) {
             let mut transaction = self.begin_urgent_transaction(actor).await?;
             transaction.revoke(batch, false).await?;
             transaction.commit().await?;
         }
-        for batch in regrouped.chunks(BATCH_SIZE) {
+        for batch in regrouped.chunks(batch_size) {
             let mut transaction = self.begin_urgent_transaction(actor).await?;
             transaction.set_groups(batch).await?;
             transaction.commit().await?;
