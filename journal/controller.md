@@ -1,5 +1,7 @@
 # The controller
 
+**Decision.** One set of queries on SQLite or PostgreSQL under one write lock, with the signed directory as the only record of topology and revocations. A starting controller waits for all relays, or more than half after 3 s. A revocation reaches 60 polling relays in under 0.15 s, and waits at most 0.4 s behind an invitation of 40,000. PostgreSQL is reached through an in-process tunnel, which cut a silent failover from 23 s to 2.2 s. The last three sections are newer than the rest, and replace it where they differ.
+
 The problem: enroll and revoke 40,000 technicians with no single point of failure, and never let a revoked identity back in, even when the controller returns with an old or empty database. It is not the hot path, so the aim was few mechanisms. The alternatives below were rejected by reasoning unless a number is given.
 
 ## Storage
@@ -89,3 +91,57 @@ The first two "before" figures are from one run of a test build.
 **The restarted replica** was not known. A node polled all replicas at once and dropped those that failed until the next round, which is up to 25 s later. If the remaining replica then froze, the node waited out that poll and its 30 s transfer timeout. A rolling restart followed by a power loss is enough. A failed replica is now polled again every second.
 
 **The invitation.** Letting a revocation abort it keeps one transaction, but revocations every 20 s would starve it. A staging table keeps atomicity, but the final copy still holds the lock in proportion to the file. It is now validated whole and committed in batches of 2,048 rows in name order. A crash then leaves tokens that nobody received, and a repeated run would skip those names as invited. So each row has its request's id, and rows of a request that never finished count as absent. What is lost is that `--reissue` may have voided some old tokens before the crash. The invitation took 27.5 s on SQLite and 21.6 s on PostgreSQL, against 22.6 and 17.6 s before, but on 4 cores and beside the revocations, so the cost of batching alone is not known.
+
+## Mistakes that an admin could not see
+
+Each was found by using 05f4764 as an operator would.
+
+**`--re-enroll` erased the groups,** because an invitation always set them, to none by default. Reissuing an unused token did the same. An invitation without groups now keeps them, also across a revocation, since revoke and re-enroll is the documented answer to a stolen laptop. If nothing knows the groups, as after a restoration, it is refused.
+
+**A renamed group or a truncated file** deleted memberships and revoked nodes. Making that reversible by reusing a group's id was rejected: an old credential would gain from a new group with an old name. `apply` now lists the irreversible part and asks. The confirmation carries the list that was shown, and the controller compares it under the lock, so a change in between asks again. Removing a service needs no confirmation, because the old file undoes it and scripts rely on it.
+
+**`First name;Name;Email` invited surnames.** Preferring the email column would silently rename the people of a working `name,email` file, and guessing from the values fails on `Berg`. A `name` column beside another name or email column now needs `--name-column`. That breaks some valid files, with an error that gives the fix.
+
+**A forgotten enrollment.** A technician's first enrollment publishes nothing, so a restored database took a second one for a first, and both laptops worked.
+
+| Option | Why not, or why |
+|---|---|
+| Publish every enrollment | 40,000 directories during a roll-out, and 1.7 MB on every relay for good |
+| Publish only after `--re-enroll` | Misses a plain `invite` or `sync` of the forgotten name |
+| Publish for one credential lifetime after a known restoration | Misses a disk snapshot, which nothing reveals |
+| **The last two together** | Chosen. After that lifetime, a forgotten credential has expired or been recorded by its renewal |
+
+The same window makes `list` say `unknown` in place of `token-expired`, `expired` or `revoked`. A re-enrollment now publishes its groups, which is how a restored database tells it from a revocation.
+
+**Half of the relays** ended a catch-up. With three old disks of six and the other three paused, the controller confirmed the old directory to the old relays. It now takes more than half, and a relay without a directory is not counted.
+
+**Admin credentials** never expired and outlived `retire-keys`. An expiry in the database row alone would lock out an active admin after a restoration, so the certificate has a signed issue time and any command renews it. Unlike a node's, it has no grace period and no renewal after retirement. Certificates of 0.1.0 count from the schema's upgrade.
+
+**The audit log** could be edited with the database password. Each entry now has a 64-bit HMAC over its fields and sequence number. A hash chain would add nothing to that: gaps already show, and neither detects a cut tail.
+
+## PostgreSQL's TLS and failover
+
+sqlx 0.9.1 ignores `sslrootcert` under `sslmode=require`, adds it to the public roots otherwise, logs unknown parameters with their values, and takes no custom socket or verifier. Every feature that selects a cipher provider also selects a root store.
+
+| Option | Why not, or why |
+|---|---|
+| Rewrite the URL | Fixes `require`, and leaves the public roots trusted |
+| Verify on a connection of our own first | Says nothing about the driver's next connection |
+| Patch `webpki-roots` to be empty, or set `SSL_CERT_FILE` | Process-wide, and lost in another build |
+| A ping with a timeout before each acquire | Does not free a query in flight, which holds the replica's mutex |
+| **A private Unix socket, forwarded by our own TLS** | Chosen. It also gives one place to drop every connection |
+
+One more connection asks `pg_is_in_recovery()` twice a second, and 2 s of silence drops all. With a proxy that goes silent under a full pool, a revocation succeeded after 2.20, 2.24 and 2.21 s. **Wrong first version:** the monitor slept before it connected, so it reached the new server and saw nothing wrong. That run took 23.1 s, which is also the figure without a monitor.
+
+## The fleet view and staff sync
+
+| How the controller learns of nodes and sessions | Why not, or why |
+|---|---|
+| From gossiped statuses | Controllers hold no links, and sessions would flood every relay |
+| Ask connectors on demand | They only dial out. Waking a poll and a new TLS connection take over 1 s from a distant site |
+| Reports kept in each replica's memory | Behind a load balancer, a replica misses three in a row one time in eight, and shows a healthy node as offline |
+| **Reports in the database, outside the write lock** | Chosen. The session table is unlogged on PostgreSQL, since it is rewritten all the time |
+
+A connector summarizes 512 clients per round, and sends a long list less often. `sessions` takes 0.3 s at 40,000 sessions.
+
+`set-groups` signs a directory for each name. `sync` plans outside the lock and writes 2,048 names for each directory, revocations first: 83,980 changes take 6.1 to 8.2 s. One transaction would have held up a revocation for that long. A listed name stays revoked, because an export can lag a dismissal, and an unattended run has a limit on revocations, because an export can be cut short.

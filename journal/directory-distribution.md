@@ -1,5 +1,7 @@
 # Distributing the directory
 
+**Decision.** Signed deltas with tombstones, polled by relays and connectors, spread by gossip, and asked for by clients. A starting node admits clients only on evidence from a controller, a peer that has caught up, or more than half of the relays. With no controller, 60 relays are back 3.1 s after a full restart, 31 of them too, and 30 stay closed. The last two sections are newer than the rest, and replace it where they differ.
+
 The problem: a revocation must reach 60 relays and every connector within 5 s, 40,000 clients on metered links must learn of new services without polling the controller, and the network must restart with no controller at all. Alternatives were rejected by reasoning unless a number is given. The numbers are from real processes on loopback, in a release build without LTO, on 2 to 4 cores of a busy 32-core machine, so they include no wide-area delay.
 
 ## Deltas with tombstones
@@ -62,3 +64,39 @@ The first test of rotation with real processes found two faults.
 - A retirement closes many links in one tick. In one run a relay then dialed a finger, the new link took the slot of a closed one whose state had not been removed, and the relay panicked. Closed links are now processed before any dial.
 
 Links still close at retirement and at expiry although their nodes have renewed, because a credential is presented only in `Hello`. Streams resume, but a retirement is a reconnection of the whole network. Presenting the renewed credential on the open link would avoid that, and is not built.
+
+## Evidence in place of timers
+
+The gate above let a revoked client reach a service: three of six relays, the connector and the controller came back with old disks while the other three were paused for 6 s. Every row but the first two ended in a timer. Now a timer only delays a decision that evidence has made.
+
+| Question | Option | Why not, or why |
+|---|---|---|
+| How a relay counts a majority, when it links to few others | Dial all while catching up | Half a million links at 1,000 relays |
+| | Put the version in the signed status | A status is gossiped only to nodes that can verify it, and outlives a restart by 150 s |
+| | **Pass on a bitmap of the relays whose directories the sender includes** | Chosen. 125 bytes at 1,000 relays, no new link, and valid only between equal versions. It is unsigned, since a lying relay could as well claim to have caught up |
+| What counts as knowing of a newer version | A peer's number | One relay could keep every starting node closed, which is why there was a 60 s timer |
+| | **The signed head** | Chosen. A relay can withhold only a version that exists |
+| When a majority suffices | At once | Five old disks on a LAN would outvote one current relay 300 ms away |
+| | **After 3 s** | Chosen |
+
+Real processes on loopback, 60 relays in 12 regions, no controller, from each relay's start to `synchronized`:
+
+| Relays started | Synchronized | Time |
+|---|---|---|
+| 60, three runs | 60 | 2.7 to 3.1 s |
+| 31 | 31 | 3.0 to 3.1 s |
+| 30 | 0 | None in 20 s |
+
+In each run one relay counted the majority, and the rest took its word. The cost is the last row: with no controller and half of the relays gone, a restarted network stays closed. Relays that kept running still confirm those that restart.
+
+Losing the state on isolation was rejected. An isolated relay carries no circuit anyway, and a short partition would then need a majority. Only the `synchronized` gauge follows it, along with the node's own revocation.
+
+## Saving, and renewing on an open link
+
+A node saved its directory from a timer, up to 1 s after enforcing it, so stopping every node right after a revocation lost it. Saving before every adoption would put a disk sync into the event loop or into each hop of gossip. But every change enters through a poll, which is off the loop. So the poll saves first, for at most 2 s, and a node that hears by gossip saves at once afterwards. Stopping every node at the moment of the reset now lost the revocation in 0 of 4 runs with SIGTERM and 0 of 4 with SIGKILL.
+
+That exposed a race which the slow save had hidden in a test: a worker answered clients from a copy up to 100 ms old, so a new service was unknown at the first attempt.
+
+Relays and connectors now send a renewed credential in gossip. The receiver verifies it only when the old one is refused, because the new key may reach it later. Clients' links still close at expiry and retirement.
+
+The test that opens the files of 05f4764 found that a client enrolled before any relay had nobody to ask for a directory until its renewal, two weeks later. A client that has reached no relay 15 s after its start now renews once.
