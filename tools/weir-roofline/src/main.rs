@@ -1,9 +1,13 @@
-//! Measures the CPU cost of each step of forwarding and adds the costs up to a per-core roofline.
+//! Measures the CPU cost of each step of forwarding and adds the costs up to a per-core roofline, for bulk traffic and
+//! for the target mix.
 //!
 //! Linux only. Run with `--release` on at least three CPUs: the TCP term runs its load on two other threads.
 //! The alternatives for each term are compared in `journal/{event-loop,tls-records,layer-cipher}.md`.
 
 mod cipher;
+mod loops;
+mod mix;
+mod packet;
 mod tcp;
 mod tls;
 
@@ -44,9 +48,22 @@ fn compute_cost_per_kibibyte(duration: Duration, byte_count: usize) -> f64 {
     duration.as_nanos() as f64 * 1024.0 / byte_count as f64
 }
 
+/// Returns the lowest, the median and the highest.
+fn summarize_samples(mut samples: Vec<f64>) -> [f64; 3] {
+    samples.sort_by(f64::total_cmp);
+    [0, samples.len() / 2, samples.len() - 1].map(|index| samples[index])
+}
+
+fn print_row(name: &str, [best, median, worst]: [f64; 3], precision: usize) {
+    println!("| {name} | {best:.precision$} | {median:.precision$} | {worst:.precision$} |");
+}
+
 fn main() -> Result<()> {
     if cfg!(debug_assertions) {
         eprintln!("warning: this is a debug build; use --release for representative timings");
+    }
+    if std::env::args().nth(1).is_some_and(|argument| argument == "loops") {
+        return loops::compare_loops();
     }
     let tcp_name = format!("Kernel TCP receive and send, 64 KiB calls, {}", tcp::select_congestion_control());
     let tls_name = format!("TLS open and seal, {:?} in place, 16 KiB records", RecordCipher::list_preferred()[0]);
@@ -65,18 +82,14 @@ fn main() -> Result<()> {
         }
     }
 
-    let print_row = |name: &str, [best, median, worst]: [f64; 3], precision: usize| {
-        println!("| {name} | {best:.precision$} | {median:.precision$} | {worst:.precision$} |");
-    };
     println!("| ns per KiB forwarded, {RUN_COUNT} runs | Best | Median | Worst |\n|---|---|---|---|");
     let mut sums = [0.0; 3];
-    for ((name, _), mut samples) in terms.into_iter().zip(samples) {
-        samples.sort_by(f64::total_cmp);
-        let row = [0, RUN_COUNT / 2, RUN_COUNT - 1].map(|index| samples[index]);
+    for ((name, _), samples) in terms.into_iter().zip(samples) {
+        let row = summarize_samples(samples);
         sums.iter_mut().zip(row).for_each(|(sum, cost)| *sum += cost);
         print_row(name, row, 0);
     }
     print_row("Sum", sums, 0);
     print_row("Gbit/s per core", sums.map(|sum| 8192.0 / sum), 1);
-    Ok(())
+    mix::print_roofline(sums)
 }

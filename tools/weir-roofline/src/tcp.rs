@@ -30,7 +30,7 @@ fn create_socket(congestion_control: &str) -> Result<Socket> {
 }
 
 /// Returns the forwarder's nonblocking end and the load's blocking end of a new connection.
-fn create_connection() -> Result<(TcpStream, TcpStream)> {
+pub fn create_connection() -> Result<(TcpStream, TcpStream)> {
     let listener = create_socket(select_congestion_control())?;
     listener.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into())?;
     listener.listen(1)?;
@@ -41,7 +41,7 @@ fn create_connection() -> Result<(TcpStream, TcpStream)> {
     Ok((forwarder.into(), load.into()))
 }
 
-fn get_thread_cpu_time() -> Duration {
+pub fn get_thread_cpu_time() -> Duration {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: `time` is valid for the call.
     unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
