@@ -2,6 +2,7 @@
 //!
 //! One task runs one protocol state machine and polls all of its sockets, so no cell crosses a channel or a lock.
 
+mod backlog;
 mod clock;
 mod connection;
 mod control_plane;

@@ -2,7 +2,7 @@
 //!
 //! Each round serves every interactive connection that is ready, and then a bounded amount of bulk traffic.
 
-use std::{collections::VecDeque, io, sync::Arc, task::Context, time::Duration};
+use std::{io, sync::Arc, task::Context, time::Duration};
 
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -20,17 +20,20 @@ use weir_transport::{DetachedSocket, DialError, Dialer, LinkTls, MAX_RECORD_SIZE
 
 use crate::{
     Clock, ReadyQueue, SCRATCH_SIZE, TokenWaker,
+    backlog::{Backlog, TrafficClass},
     connection::{ConnectionIo, MIN_BATCH_SIZE, RECORD_OVERHEAD, Token},
     with_scratch,
 };
 
-/// A connection that has more than this waiting is served with the bulk ones.
-const INTERACTIVE_READ_SIZE: usize = 32 << 10;
-const BULK_READ_SIZE: usize = SCRATCH_SIZE - MAX_RECORD_SIZE;
-/// About a quarter of a millisecond of work in each direction.
-const BULK_BYTES_PER_ROUND: usize = 192 << 10;
+/// A client's interactive connection that has half of this waiting is served with the bulk ones.
+const CLIENT_READ_SIZE: usize = 32 << 10;
+const MAX_READ_SIZE: usize = SCRATCH_SIZE - MAX_RECORD_SIZE;
+/// What bulk reads may cost in a round: as much as the interactive connections have cost, within these bounds. The
+/// lower one is about 0.1 ms, and as much again to send.
+const MIN_BULK_COST: u64 = 192 << 10;
+const MAX_BULK_COST: u64 = 1 << 20;
 /// What a system call costs, in bytes, so that many small transfers end a round too.
-const SYSTEM_CALL_COST: usize = 8 << 10;
+const SYSTEM_CALL_COST: u64 = 16 << 10;
 const BUDGET_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 pub struct LinkDriverOptions {
@@ -79,8 +82,13 @@ pub struct LinkDriver {
     buffers: Budget,
     ready: ReadyQueue<Token>,
     tokens: Vec<Token>,
-    bulk_reads: VecDeque<Token>,
-    bulk_writes: VecDeque<Token>,
+    reads: Backlog,
+    writes: Backlog,
+    /// The running total of the bytes and system calls of all I/O, in bytes.
+    cost: u64,
+    /// Its value when the last round's bulk writes ended.
+    cost_at_round_start: u64,
+    bulk_budget: u64,
     /// Connections that were left unread because the budget could not cover a partial record.
     deferred_reads: Vec<Token>,
     deferred_until: Instant,
@@ -96,8 +104,11 @@ impl LinkDriver {
             buffers: Budget::new(usize::MAX),
             ready: ReadyQueue::default(),
             tokens: Vec::new(),
-            bulk_reads: VecDeque::new(),
-            bulk_writes: VecDeque::new(),
+            reads: Backlog::default(),
+            writes: Backlog::default(),
+            cost: 0,
+            cost_at_round_start: 0,
+            bulk_budget: MIN_BULK_COST,
             deferred_reads: Vec::new(),
             deferred_until: Instant::NEVER,
             statistics: LinkStatistics::default(),
@@ -172,14 +183,17 @@ impl LinkDriver {
         Some(result)
     }
 
-    /// Handles the sockets that have become ready, except for bulk reads, which it queues.
+    /// Reads the interactive connections that have data, and queues the other sockets that have become ready.
     pub fn receive_interactive(&mut self, node: &mut impl Node, clock: &Clock) {
-        let mut tokens = std::mem::take(&mut self.tokens);
-        self.ready.take_tokens(&mut tokens);
         if self.deferred_until != Instant::NEVER && clock.now() >= self.deferred_until {
             self.deferred_until = Instant::NEVER;
-            self.bulk_reads.extend(self.deferred_reads.drain(..));
+            self.deferred_reads.drain(..).for_each(|token| self.reads.push(token, classify_connection(node, token)));
         }
+        for _ in 0..self.reads.count_urgent() {
+            self.reads.pop_urgent().into_iter().for_each(|token| self.take_read_turn(node, clock, token));
+        }
+        let mut tokens = std::mem::take(&mut self.tokens);
+        self.ready.take_tokens(&mut tokens);
         for token in tokens.drain(..) {
             let Some(io) = self.get_io(token) else {
                 self.poll_dial(node, clock, token);
@@ -187,13 +201,15 @@ impl LinkDriver {
             };
             io.waker.rearm();
             let (is_write_blocked, is_read_queued) = (io.is_write_blocked(), io.is_read_queued);
-            if !is_read_queued
-                && (token.1 == Connection::Bulk || self.read(node, clock, token, INTERACTIVE_READ_SIZE).1)
-            {
-                self.queue_read(token);
+            if !is_read_queued {
+                let is_urgent = classify_connection(node, token) == TrafficClass::Urgent;
+                let max_size = if is_urgent { MAX_READ_SIZE } else { CLIENT_READ_SIZE };
+                if token.1 != Connection::Interactive || self.read(node, clock, token, max_size) {
+                    self.queue_read(node, token);
+                }
             }
             if is_write_blocked {
-                self.queue_write(token);
+                self.queue_write(node, token);
             }
         }
         self.tokens = tokens;
@@ -201,45 +217,48 @@ impl LinkDriver {
 
     /// Reads a bounded amount from the bulk connections, in turn.
     pub fn receive_bulk(&mut self, node: &mut impl Node, clock: &Clock) {
-        let mut cost = 0;
-        while cost < BULK_BYTES_PER_ROUND
-            && let Some(token) = self.bulk_reads.pop_front()
+        self.bulk_budget = (self.cost - self.cost_at_round_start).clamp(MIN_BULK_COST, MAX_BULK_COST);
+        let max_cost = self.cost + self.bulk_budget;
+        while self.cost < max_cost
+            && let Some(token) = self.reads.pop_bulk()
         {
-            let Some(io) = self.get_io(token) else { continue };
-            io.is_read_queued = false;
-            let (byte_count, has_more) = self.read(node, clock, token, BULK_READ_SIZE);
-            cost += byte_count + if byte_count > 0 { SYSTEM_CALL_COST } else { 0 };
-            if has_more {
-                self.queue_read(token);
-            }
+            self.take_read_turn(node, clock, token);
         }
     }
 
-    fn queue_read(&mut self, token: Token) {
+    fn take_read_turn(&mut self, node: &mut impl Node, clock: &Clock, token: Token) {
+        let Some(io) = self.get_io(token) else { return };
+        io.is_read_queued = false;
+        if self.read(node, clock, token, MAX_READ_SIZE) {
+            self.queue_read(node, token);
+        }
+    }
+
+    fn queue_read(&mut self, node: &mut impl Node, token: Token) {
         if self.get_io(token).is_some_and(|io| !std::mem::replace(&mut io.is_read_queued, true)) {
-            self.bulk_reads.push_back(token);
+            self.reads.push(token, classify_connection(node, token));
         }
     }
 
-    fn queue_write(&mut self, token: Token) {
+    fn queue_write(&mut self, node: &mut impl Node, token: Token) {
         if self.get_io(token).is_some_and(|io| !std::mem::replace(&mut io.is_write_queued, true)) {
-            self.bulk_writes.push_back(token);
+            self.writes.push(token, classify_connection(node, token));
         }
     }
 
-    /// Reads until the socket is empty or `max_size` bytes have come. Returns the count, and whether more may wait.
-    fn read(&mut self, node: &mut impl Node, clock: &Clock, token: Token, max_size: usize) -> (usize, bool) {
+    /// Reads until the socket is empty or half of `max_size` has come. Returns whether more may wait.
+    fn read(&mut self, node: &mut impl Node, clock: &Clock, token: Token, max_size: usize) -> bool {
         let (link, connection) = token;
         let mut total = 0;
         while total < max_size / 2 {
             if !node.links().get(link).is_some_and(|link| link.can_receive(connection)) {
-                return (total, false);
+                return false;
             }
             if self.get_io(token).is_some_and(|io| !io.has_partial_record()) && !self.reserve_buffers(MAX_RECORD_SIZE) {
                 self.get_io(token).into_iter().for_each(|io| io.is_read_queued = true);
                 self.deferred_reads.push(token);
                 self.deferred_until = self.deferred_until.min(clock.now() + BUDGET_RETRY_DELAY);
-                return (total, false);
+                return false;
             }
             let mut now = None;
             let handle_record = |record: &mut [u8]| {
@@ -248,6 +267,7 @@ impl LinkDriver {
             match self.use_io(token, |io| with_scratch(|scratch| io.read_records(scratch, max_size, handle_record))) {
                 Some(Ok(result)) if result.has_more => {
                     total += result.byte_count;
+                    self.cost += result.byte_count as u64 + SYSTEM_CALL_COST;
                     self.statistics.received_bytes += result.byte_count as u64;
                     if now.is_none() {
                         // On a slow link, part of a record is the only sign of life for a long time.
@@ -256,12 +276,12 @@ impl LinkDriver {
                 }
                 Some(Err(error)) => {
                     self.fail_connection(node, clock, token, &error);
-                    return (total, false);
+                    return false;
                 }
-                _ => return (total, false),
+                _ => return false,
             }
         }
-        (total, true)
+        true
     }
 
     fn fail_connection(&mut self, node: &mut impl Node, clock: &Clock, token: Token, error: &io::Error) {
@@ -271,7 +291,7 @@ impl LinkDriver {
         let handle_record = |record: &mut [u8]| node.handle_record(clock.now(), link, interactive, record);
         if error.kind() != io::ErrorKind::Other && self.reserve_buffers(MAX_RECORD_SIZE) {
             self.use_io((link, interactive), |io| {
-                with_scratch(|scratch| io.read_records(scratch, BULK_READ_SIZE, handle_record))
+                with_scratch(|scratch| io.read_records(scratch, MAX_READ_SIZE, handle_record))
             });
         }
         // A link survives the failure of a bulk connection that it had not started to use.
@@ -282,15 +302,18 @@ impl LinkDriver {
 
     /// Performs the node's actions and sends what interactive connections have. Bulk writes are queued.
     pub fn transmit_interactive(&mut self, node: &mut impl Node, clock: &Clock) {
+        for _ in 0..self.writes.count_urgent() {
+            self.writes.pop_urgent().into_iter().for_each(|token| self.take_write_turn(node, clock, token));
+        }
         while let Some(action) = node.links().poll_action() {
             match action {
                 Action::Transmit(link) => {
                     self.write(node, clock, clock.now(), (link, Connection::Interactive));
                     if node.links().get(link).is_some_and(|link| link.has_bulk_output()) {
-                        self.queue_write((link, Connection::Bulk));
+                        self.queue_write(node, (link, Connection::Bulk));
                     }
                 }
-                Action::Receive(link) => self.queue_read((link, Connection::Bulk)),
+                Action::Receive(link) => self.queue_read(node, (link, Connection::Bulk)),
                 Action::Dial(link, connection, dial) => self.start_dial((link, connection), *dial),
                 Action::Close(link, farewell) => self.close_link(link, farewell),
             }
@@ -299,29 +322,33 @@ impl LinkDriver {
 
     /// Sends a bounded amount on the connections that have more, in turn. Returns whether any I/O is left over.
     pub fn transmit_bulk(&mut self, node: &mut impl Node, clock: &Clock) -> bool {
-        let mut cost = 0;
         // Twice the read budget, so that queues drain.
-        while cost < 2 * BULK_BYTES_PER_ROUND
-            && let Some(token) = self.bulk_writes.pop_front()
+        let max_cost = self.cost + 2 * self.bulk_budget;
+        while self.cost < max_cost
+            && let Some(token) = self.writes.pop_bulk()
         {
-            let Some(io) = self.get_io(token) else { continue };
-            io.is_write_queued = false;
-            let now = clock.now();
-            let size = self.write(node, clock, now, token);
-            cost += size + if size > 0 { SYSTEM_CALL_COST } else { 0 };
-            if token.1 == Connection::Bulk {
-                // The congestion controller's ping must follow its burst directly.
-                self.write(node, clock, now, (token.0, Connection::Interactive));
-            }
+            self.take_write_turn(node, clock, token);
         }
         self.transmit_interactive(node, clock);
-        !self.bulk_reads.is_empty() || !self.bulk_writes.is_empty()
+        self.cost_at_round_start = self.cost;
+        !self.reads.is_empty() || !self.writes.is_empty()
     }
 
-    /// Sends one batch, queues the connection again if there may be more, and returns the batch's size.
-    fn write(&mut self, node: &mut impl Node, clock: &Clock, now: Instant, token: Token) -> usize {
+    fn take_write_turn(&mut self, node: &mut impl Node, clock: &Clock, token: Token) {
+        let Some(io) = self.get_io(token) else { return };
+        io.is_write_queued = false;
+        let now = clock.now();
+        self.write(node, clock, now, token);
+        if token.1 == Connection::Bulk {
+            // The congestion controller's ping must follow its burst directly.
+            self.write(node, clock, now, (token.0, Connection::Interactive));
+        }
+    }
+
+    /// Sends one batch, and queues the connection again if there may be more.
+    fn write(&mut self, node: &mut impl Node, clock: &Clock, now: Instant, token: Token) {
         let (link, connection) = token;
-        let Some(plaintext_size) = node.links().get(link).map(|link| link.get_batch_size(connection)) else { return 0 };
+        let Some(plaintext_size) = node.links().get(link).map(|link| link.get_batch_size(connection)) else { return };
         let record_count = plaintext_size.min(SCRATCH_SIZE).div_ceil(weir_transport::MAX_RECORD_PLAINTEXT);
         let mut batch_size =
             plaintext_size.saturating_add(record_count * RECORD_OVERHEAD).clamp(MIN_BATCH_SIZE + 64, SCRATCH_SIZE);
@@ -357,17 +384,14 @@ impl LinkDriver {
         };
         match self.use_io(token, send_batch) {
             Some(Ok((size, has_more))) => {
+                self.cost += size as u64 + if size > 0 { SYSTEM_CALL_COST } else { 0 };
                 self.statistics.sent_bytes += size as u64;
                 if has_more {
-                    self.queue_write(token);
+                    self.queue_write(node, token);
                 }
-                size
             }
-            Some(Err(error)) => {
-                self.fail_connection(node, clock, token, &error);
-                0
-            }
-            None => 0,
+            Some(Err(error)) => self.fail_connection(node, clock, token, &error),
+            None => {}
         }
     }
 
@@ -433,6 +457,14 @@ impl LinkDriver {
             node.links().handle_failure(now, link, connection);
         }
         node.process_link_events(now);
+    }
+}
+
+fn classify_connection(node: &mut impl Node, (link, connection): Token) -> TrafficClass {
+    match (node.links().get(link).map(|link| link.peer().role), connection) {
+        (Some(Role::Client) | None, _) => TrafficClass::Client,
+        (_, Connection::Interactive) => TrafficClass::Urgent,
+        _ => TrafficClass::Shared,
     }
 }
 
