@@ -7,14 +7,21 @@ use weir_proto::endpoint::EndpointNode;
 use weir_sim::get_service_name;
 
 use crate::{
-    cell_forward::create_stream_bodies,
+    cell_forward::create_stream_signals,
     input::{Cell, decode_steps, encode_steps},
-    support::{arbitrary::draw_body, millis, scripted_path::ScriptedPath, seconds},
+    support::{
+        arbitrary::{draw_body, draw_signals},
+        millis,
+        scripted_path::ScriptedPath,
+        seconds,
+    },
 };
 
 #[derive(Serialize, Deserialize)]
 enum Step {
     Receive(Cell),
+    /// Receives the body as the next segment of its lane.
+    ReceiveSignals(Cell),
     Wait {
         tenths_of_second: u8,
     },
@@ -36,6 +43,7 @@ pub fn run_input(input: &[u8]) {
         let (now, key, engine) = (path.now, streams[0], path.client.engine());
         match step {
             Step::Receive(cell) => path.send_body(cell.get_hop_index(), cell.lane, cell.get_body()),
+            Step::ReceiveSignals(cell) => path.send_signals(cell.get_hop_index(), cell.lane, cell.get_signals()),
             Step::Wait { tenths_of_second } => path.run_client(millis(100) * tenths_of_second.into()),
             Step::Open => drop(streams.splice(..0, path.client.open_stream(now, get_service_name(0), 0))),
             Step::SwitchStream => streams.rotate_left(1),
@@ -65,11 +73,12 @@ pub fn run_input(input: &[u8]) {
 }
 
 pub fn create_seeds() -> Vec<Vec<u8>> {
-    let (mut rng, receive_body) = (StdRng::seed_from_u64(0), |body| Step::Receive(Cell::for_last_hop(body)));
-    let exchange = create_stream_bodies().map(receive_body).into_iter().chain([Step::Read, Step::Finish]);
+    let mut rng = StdRng::seed_from_u64(0);
+    let exchange = create_stream_signals().map(Step::ReceiveSignals).into_iter().chain([Step::Read, Step::Finish]);
     let mut seeds = vec![encode_steps(exchange)];
     seeds.extend((0..30).map(|_| {
-        let [first, second] = [(); 2].map(|()| receive_body(draw_body(&mut rng)));
+        let [signals, body] = [draw_signals(&mut rng), draw_body(&mut rng)].map(Cell::for_last_hop);
+        let (first, second) = (Step::ReceiveSignals(signals), Step::Receive(body));
         encode_steps([Step::Write { length: 3 }, first, Step::Read, Step::Open, second, Step::SwitchStream])
     }));
     seeds

@@ -3,18 +3,24 @@
 
 use rand::{SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
-use weir_directory::{Role, encode};
-use weir_proto::wire::Message;
+use weir_directory::Role;
+use weir_proto::wire::{Signal, encode_item};
 use weir_sim::{Expectation, Simulation};
 
 use crate::{
     input::{Cell, decode_steps, encode_steps},
-    support::{arbitrary::draw_body, create_topology, millis, raw_client::RawClient},
+    support::{
+        arbitrary::{draw_body, draw_signals},
+        create_topology, encode_with_bytes, millis,
+        raw_client::RawClient,
+    },
 };
 
 #[derive(Serialize, Deserialize)]
 enum Step {
     Send(Cell),
+    /// Sends the body as the next segment of its lane.
+    SendSignals(Cell),
     /// Sends the later cells on the other of two circuits.
     SwitchCircuit,
     Wait {
@@ -32,14 +38,18 @@ pub fn run_input(input: &[u8]) {
     simulation.expectation = Expectation::Safety;
     simulation.run_for(millis(400)).unwrap();
     let mut client = RawClient::connect_as_host(simulation, host);
-    let mut circuits = [(); 2].map(|()| client.build_full_circuit(simulation).unwrap());
-    client.open_stream(simulation, circuits[0], 0);
+    let mut circuits = [(); 2].map(|()| {
+        client.session_byte = 0;
+        client.build_full_circuit(simulation).unwrap()
+    });
+    client.open_stream(simulation, circuits[0]);
     let mut tenths_left = MAX_WAIT_TENTHS;
     for step in decode_steps(input) {
         match step {
             Step::Send(cell) => {
                 client.send_body(simulation, circuits[0], cell.get_hop_index(), cell.lane, cell.get_body());
             }
+            Step::SendSignals(cell) => client.send_signals(simulation, circuits[0], cell.lane, cell.get_signals()),
             Step::SwitchCircuit => circuits.reverse(),
             Step::Wait { tenths_of_second } => {
                 let tenths = tenths_left.min(tenths_of_second.into());
@@ -54,18 +64,23 @@ pub fn run_input(input: &[u8]) {
     assert!(client.ping_hop(simulation, circuit, 3));
 }
 
-/// The bodies of one side of stream 0 that sends three bytes and closes.
-pub(crate) fn create_stream_bodies() -> [Vec<u8>; 3] {
-    let data = [encode(&Message::Data { stream: 0, offset: 0, length: 3 }), b"abc".to_vec()].concat();
-    [data, encode(&Message::Probe { stream: 0 }), encode(&Message::Fin { stream: 0, offset: 3 })]
+/// The signals of one side of stream 0 that sends three bytes and closes.
+pub(crate) fn create_stream_signals() -> [Cell; 2] {
+    let data = encode_with_bytes(&Signal::Data { stream: 0, offset: 0 }, b"abc");
+    [data, encode_item(&Signal::Fin { stream: 0, offset: 3 })].map(Cell::for_last_hop)
 }
 
 pub fn create_seeds() -> Vec<Vec<u8>> {
-    let (mut rng, send_body) = (StdRng::seed_from_u64(0), |body| Step::Send(Cell::for_last_hop(body)));
-    let mut seeds = vec![encode_steps(create_stream_bodies().map(send_body))];
+    let mut rng = StdRng::seed_from_u64(0);
+    let mut seeds = vec![encode_steps(create_stream_signals().map(Step::SendSignals))];
     seeds.extend((0..30).map(|_| {
-        let [first, second] = [(); 2].map(|()| send_body(draw_body(&mut rng)));
-        encode_steps([first, Step::SwitchCircuit, second, Step::Wait { tenths_of_second: 10 }])
+        let [signals, body] = [draw_signals(&mut rng), draw_body(&mut rng)].map(Cell::for_last_hop);
+        encode_steps([
+            Step::SendSignals(signals),
+            Step::SwitchCircuit,
+            Step::Send(body),
+            Step::Wait { tenths_of_second: 10 },
+        ])
     }));
     seeds
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use weir_directory::{
     Contents, Directory, Identity, IdentityOverride, RelayStatus, Role, Scope, SignedCredential, SignedStatus, Status,
     StatusBody, StatusTable, Update, decode, encode,
-    path::{PathRequest, select_path},
+    path::{PathModel, Risk},
 };
 use weir_sim::{Enrollment, Topology, get_service_name};
 
@@ -85,9 +85,8 @@ impl Network {
             table.insert(directory, signed, Duration::ZERO, Duration::ZERO);
         }
         let (entry, connector) = (self.get_first_identity().name(), &"connector-0".parse().unwrap());
-        let get_penalty = &|_: &_| Some(Duration::ZERO);
-        let request = PathRequest { directory, statuses: &table, connector, entry, active: None, get_penalty };
-        if let Some(path) = select_path(&request, &mut StdRng::seed_from_u64(0)) {
+        let model = PathModel::new(directory, &table, Vec::new(), false, |_| Risk::default());
+        if let Some(path) = model.select_path(entry, connector, &[], &mut StdRng::seed_from_u64(0)) {
             let [first, middle, last] = &path.relays;
             assert!(first == entry && first != middle && middle != last && last != first, "{path:?}");
         }

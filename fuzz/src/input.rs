@@ -38,6 +38,11 @@ impl Cell {
         usize::from(self.hop_index) % HOP_COUNT
     }
 
+    /// The start of the body, which leaves room for the header of a segment.
+    pub fn get_signals(&self) -> &[u8] {
+        &self.get_body()[..self.get_body().len().min(200)]
+    }
+
     pub fn get_body(&self) -> &[u8] {
         &self.body[..self.body.len().min(MAX_BODY_SIZE)]
     }

@@ -12,7 +12,7 @@ pub fn run_input(input: &[u8]) {
         assert_eq!(Hello::decode(&hello.encode()), Ok(hello));
     }
     let mut body = input;
-    while let Ok(Some((message, _))) = read_message(&mut body) {
+    while let Ok(Some((message, _))) = read_message::<weir_proto::wire::Message>(&mut body) {
         assert_eq!(decode(&encode(&message)), Some(message));
     }
     let mut record = input.to_vec();

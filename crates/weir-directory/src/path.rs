@@ -1,22 +1,16 @@
-//! Path selection: three distinct relays with the lowest estimated RTT, randomized by spare capacity.
+//! Path selection: three distinct relays with the lowest risk, and then the lowest expected RTT, randomized by spare
+//! capacity.
 
-use std::time::Duration;
+use std::{ops::Add, time::Duration};
 
 use rand::{Rng, RngExt};
 
-use crate::{Directory, Name, Placement, RelayStatus, StatusBody, StatusTable};
+use crate::{Directory, Name, RelayStatus, StatusBody, StatusTable, health::HealthView};
 
 /// Assumed between two regions until a relay has measured it.
 const UNKNOWN_RTT: Duration = Duration::from_millis(150);
 /// The mean random cost of an idle relay. Paths that differ by less than a few of these share the load.
 const LOAD_COST_SCALE: Duration = Duration::from_millis(1);
-/// Above any real RTT, so a standby path shares a relay with the active one only when there is no other way.
-const SHARED_RELAY_COST: Duration = Duration::from_secs(20);
-/// Counted once for each region, since a second relay there adds no outage that would take both paths.
-const SHARED_REGION_COST: Duration = Duration::from_secs(1);
-/// For a hop between relays that the mesh does not join. It is above any shortcut's gain and `SHARED_REGION_COST`,
-/// because even rare exceptions link every pair of relays once there are enough clients.
-const NEW_LINK_COST: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Path {
@@ -26,40 +20,63 @@ pub struct Path {
     pub estimated_rtt: Duration,
 }
 
-pub struct PathRequest<'a> {
-    pub directory: &'a Directory,
-    pub statuses: &'a StatusTable,
-    pub connector: &'a Name,
-    pub entry: &'a Name,
-    /// The path that this one is a standby for.
-    pub active: Option<&'a Path>,
-    /// The extra cost of a relay that failed recently or is kept for another path, or `None` if it must not be used.
-    pub get_penalty: &'a dyn Fn(&Name) -> Option<Duration>,
+/// What speaks against a path, apart from its length. Each field outweighs all later ones.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Risk {
+    /// Relays that the client itself cannot hear.
+    pub unresponsive_count: u8,
+    /// Relays that another node has reported as failed.
+    pub failed_count: u8,
+    /// How long those are still avoided. The one that failed first is the most likely to be back.
+    pub remaining_penalty: Duration,
+    /// Relays that all of the session's other paths cross.
+    pub common_relay_count: u8,
+    /// Relays in the region of one that has just failed, when there is time for only one build.
+    pub failed_region_count: u8,
+    /// Relays of a path that the client has left for being slow.
+    pub suspect_count: u8,
+    /// Hops between relays that the mesh does not join. Even rare exceptions would link every pair of relays.
+    pub new_link_count: u8,
+    /// Regions that all of the session's other paths cross, if the path is meant to survive the loss of one.
+    pub common_region_count: u8,
+    /// Relays that any of the session's other paths crosses.
+    pub shared_relay_count: u8,
 }
 
-struct Candidate<'a> {
-    name: &'a Name,
-    region: &'a Name,
-    status: &'a RelayStatus,
-    placement: Placement,
-    cost: Duration,
-    /// The bit of the first hop of the active path that is in this relay's region, if any.
-    shared_region_bit: u8,
-}
+impl Add for Risk {
+    type Output = Self;
 
-impl Candidate<'_> {
-    fn get_link_cost(&self, other: &Self) -> Duration {
-        if self.placement.is_adjacent(&other.placement) { Duration::ZERO } else { NEW_LINK_COST }
-    }
-
-    fn estimate_rtt(&self, other: &Self) -> Duration {
-        let measured = self.status.region_rtts.get(other.region).or_else(|| other.status.region_rtts.get(self.region));
-        match measured {
-            Some(&microseconds) => Duration::from_micros(microseconds.into()),
-            None if self.region == other.region => Duration::ZERO,
-            None => UNKNOWN_RTT,
+    fn add(self, other: Self) -> Self {
+        Self {
+            unresponsive_count: self.unresponsive_count + other.unresponsive_count,
+            failed_count: self.failed_count + other.failed_count,
+            remaining_penalty: self.remaining_penalty + other.remaining_penalty,
+            common_relay_count: self.common_relay_count + other.common_relay_count,
+            failed_region_count: self.failed_region_count + other.failed_region_count,
+            suspect_count: self.suspect_count + other.suspect_count,
+            new_link_count: self.new_link_count + other.new_link_count,
+            common_region_count: self.common_region_count + other.common_region_count,
+            shared_relay_count: self.shared_relay_count + other.shared_relay_count,
         }
     }
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PathCost {
+    pub risk: Risk,
+    /// The RTT, and the extra delay that statuses announce.
+    pub delay: Duration,
+}
+
+impl PathCost {
+    pub fn is_clearly_lower(&self, other: &Self) -> bool {
+        self.risk < other.risk || (self.risk == other.risk && is_clearly_lower(self.delay, other.delay))
+    }
+}
+
+/// Whether `candidate` is lower by more than measurements vary.
+pub fn is_clearly_lower(candidate: Duration, current: Duration) -> bool {
+    candidate * 6 / 5 + Duration::from_millis(5) < current
 }
 
 /// Draws a cost such that, among equally distant nodes, each is lowest in proportion to its spare capacity.
@@ -68,53 +85,145 @@ pub fn draw_load_cost(load_percent: u8, rng: &mut impl Rng) -> Duration {
     LOAD_COST_SCALE.mul_f64(-(1.0 - rng.random::<f64>()).ln() / spare_capacity)
 }
 
-/// Completes a path that starts at `request.entry`.
-pub fn select_path(request: &PathRequest<'_>, rng: &mut impl Rng) -> Option<Path> {
-    let mut candidates = collect_candidates(request, rng);
-    let entry = candidates.swap_remove(candidates.iter().position(|candidate| candidate.name == request.entry)?);
-    let mut best: Option<(Duration, [&Candidate; 3], Duration)> = None;
-    for last in &candidates {
-        let Some(&connector_rtt) = last.status.connector_rtts.get(request.connector) else { continue };
-        for middle in candidates.iter().filter(|middle| middle.name != last.name) {
-            let rtt =
-                entry.estimate_rtt(middle) + middle.estimate_rtt(last) + Duration::from_micros(connector_rtt.into());
-            let shared_regions = entry.shared_region_bit | middle.shared_region_bit | last.shared_region_bit;
-            let link_cost = entry.get_link_cost(middle) + middle.get_link_cost(last);
-            let cost = middle.cost + last.cost + rtt + link_cost + SHARED_REGION_COST * shared_regions.count_ones();
-            if best.is_none_or(|(best_cost, ..)| cost < best_cost) {
-                best = Some((cost, [&entry, middle, last], rtt));
-            }
-        }
-    }
-    best.map(|(_, relays, estimated_rtt)| Path {
-        relays: relays.map(|relay| relay.name.clone()),
-        connector: request.connector.clone(),
-        estimated_rtt,
-    })
+/// Returns the relays that all of `paths` cross, and the regions that they all cross.
+pub fn find_common_points<'a>(directory: &'a Directory, paths: &[&'a Path]) -> (Vec<&'a Name>, Vec<&'a Name>) {
+    let get_regions = |path: &'a Path| path.relays.iter().filter_map(|relay| directory.get_relay_region(relay));
+    let Some((first, others)) = paths.split_first() else { return Default::default() };
+    let relays = first.relays.iter().filter(|relay| others.iter().all(|path| path.relays.contains(relay)));
+    let mut regions: Vec<_> = get_regions(first)
+        .filter(|region| others.iter().all(|path| get_regions(path).any(|it| it == *region)))
+        .collect();
+    regions.sort_unstable();
+    regions.dedup();
+    (relays.collect(), regions)
 }
 
-fn collect_candidates<'a>(request: &PathRequest<'a>, rng: &mut impl Rng) -> Vec<Candidate<'a>> {
-    let relays = &request.directory.contents().relays;
-    let active_relays = request.active.map_or(&[][..], |path| &path.relays);
-    let active_regions: Vec<_> = active_relays.iter().filter_map(|name| relays.get(name.as_str())).collect();
-    let create_candidate = |status: &'a crate::Status| {
-        let StatusBody::Relay(relay_status) = &status.body else { return None };
-        let relay = relays.get(status.name.as_str()).filter(|_| !status.is_draining)?;
-        let placement = request.directory.mesh().get_placement(&status.name)?;
-        let mut cost = (request.get_penalty)(&status.name)? + draw_load_cost(status.load_percent, rng);
-        if active_relays.contains(&status.name) {
-            cost += SHARED_RELAY_COST;
+/// Rates and chooses paths for one role in a session.
+pub struct PathModel<'a> {
+    directory: &'a Directory,
+    statuses: &'a StatusTable,
+    health: HealthView<'a>,
+    others: Vec<&'a Path>,
+    common_relays: Vec<&'a Name>,
+    common_regions: Vec<&'a Name>,
+    get_risk: Box<dyn Fn(&Name) -> Risk + 'a>,
+}
+
+/// A relay and its own share of a path's cost.
+struct Hop<'a> {
+    name: &'a Name,
+    region: Option<&'a Name>,
+    status: Option<&'a RelayStatus>,
+    cost: PathCost,
+}
+
+impl<'a> PathModel<'a> {
+    /// The path should work when all of `others` fail with a relay or, if `avoids_regions`, with a region. `get_risk`
+    /// gives the client's own experience of a relay.
+    pub fn new(
+        directory: &'a Directory,
+        statuses: &'a StatusTable,
+        others: Vec<&'a Path>,
+        avoids_regions: bool,
+        get_risk: impl Fn(&Name) -> Risk + 'a,
+    ) -> Self {
+        let (common_relays, mut common_regions) = find_common_points(directory, &others);
+        common_regions.retain(|_| avoids_regions);
+        let (health, get_risk) = (HealthView::new(directory, statuses), Box::new(get_risk));
+        Self { directory, statuses, health, others, common_relays, common_regions, get_risk }
+    }
+
+    fn create_hop<'b>(&'b self, name: &'b Name) -> Hop<'b> {
+        let overlap = Risk {
+            common_relay_count: self.common_relays.contains(&name).into(),
+            shared_relay_count: self.others.iter().any(|path| path.relays.contains(name)).into(),
+            ..Risk::default()
+        };
+        let status = self.statuses.get(name.as_str()).and_then(|status| match &status.body {
+            StatusBody::Relay(body) => Some(body),
+            StatusBody::Connector(_) => None,
+        });
+        let cost = PathCost { risk: (self.get_risk)(name) + overlap, delay: self.health.estimate_relay_delay(name) };
+        Hop { name, region: self.directory.get_relay_region(name), status, cost }
+    }
+
+    /// Rates `relay` as the start of a path, without the way to it.
+    pub fn rate_entry(&self, relay: &Name) -> PathCost {
+        let Hop { region, mut cost, .. } = self.create_hop(relay);
+        cost.risk.common_region_count = region.is_some_and(|region| self.common_regions.contains(&region)).into();
+        cost
+    }
+
+    pub fn rate_path(&self, path: &Path) -> PathCost {
+        let hops = path.relays.each_ref().map(|relay| self.create_hop(relay));
+        self.rate_hops(hops.each_ref(), &path.connector, path.estimated_rtt)
+    }
+
+    fn rate_hops(&self, hops: [&Hop; 3], connector: &Name, rtt: Duration) -> PathCost {
+        let mut cost = PathCost { risk: Risk::default(), delay: rtt };
+        let next_names = [hops[1].name, hops[2].name, connector];
+        for (hop, next) in hops.into_iter().zip(next_names) {
+            cost.risk = cost.risk + hop.cost.risk;
+            cost.delay += hop.cost.delay + self.health.estimate_link_delay(hop.name, next);
+            let placements =
+                self.directory.mesh().get_placement(hop.name).zip(self.directory.mesh().get_placement(next));
+            cost.risk.new_link_count += u8::from(placements.is_some_and(|(first, second)| !first.is_adjacent(&second)));
         }
-        let shared_hop = active_regions.iter().position(|active| active.region == relay.region);
-        let shared_region_bit = shared_hop.map_or(0, |index| 1 << index);
-        Some(Candidate {
-            name: &status.name,
-            region: &relay.region,
-            status: relay_status,
-            placement,
-            cost,
-            shared_region_bit,
+        let is_crossed = |&&region: &&&Name| hops.iter().any(|hop| hop.region == Some(region));
+        cost.risk.common_region_count = self.common_regions.iter().filter(is_crossed).count() as u8;
+        cost
+    }
+
+    /// Completes a path that starts at `entry`. Among about equal paths it spares the relays that another path needs:
+    /// `other_entries`, and the last two that reach the connector.
+    pub fn select_path(
+        &self,
+        entry: &Name,
+        connector: &Name,
+        other_entries: &[&Name],
+        rng: &mut impl Rng,
+    ) -> Option<Path> {
+        let usable = self.statuses.iter().filter(|status| !status.is_draining && status.name != *entry);
+        let hops = usable.map(|status| (self.create_hop(&status.name), draw_load_cost(status.load_percent, rng)));
+        let hops: Vec<_> = hops.filter(|(hop, _)| hop.status.is_some() && hop.region.is_some()).collect();
+        let get_connector_rtt = |hop: &Hop| hop.status?.connector_rtts.get(connector).copied();
+        let lasts: Vec<_> = hops.iter().filter_map(|it| Some((it, get_connector_rtt(&it.0)?))).collect();
+        let free_last_count = lasts.iter().filter(|((hop, _), _)| !other_entries.contains(&hop.name)).count();
+        let (entry, mut options) = (self.create_hop(entry), Vec::new());
+        for ((last, last_load), connector_rtt) in lasts {
+            for (middle, middle_load) in hops.iter().filter(|(middle, _)| middle.name != last.name) {
+                let rtt = estimate_rtt(&entry, middle)
+                    + estimate_rtt(middle, last)
+                    + Duration::from_micros(connector_rtt.into());
+                let cost = self.rate_hops([&entry, middle, last], connector, rtt);
+                let needed_count = (
+                    [middle, last].iter().filter(|hop| other_entries.contains(&hop.name)).count(),
+                    free_last_count == 2 && get_connector_rtt(middle).is_some(),
+                );
+                options.push((
+                    cost,
+                    (needed_count, cost.delay + *middle_load + *last_load),
+                    [middle.name, last.name],
+                    rtt,
+                ));
+            }
+        }
+        let lowest = options.iter().map(|(cost, ..)| *cost).min()?;
+        let best =
+            options.into_iter().filter(|(cost, ..)| !lowest.is_clearly_lower(cost)).min_by_key(|option| option.1);
+        best.map(|(.., [middle, last], estimated_rtt)| Path {
+            relays: [entry.name, middle, last].map(Name::clone),
+            connector: connector.clone(),
+            estimated_rtt,
         })
-    };
-    request.statuses.iter().filter_map(create_candidate).collect()
+    }
+}
+
+fn estimate_rtt(first: &Hop, second: &Hop) -> Duration {
+    let get_measured = |from: &Hop, to: &Hop| from.status?.region_rtts.get(to.region?).copied();
+    match get_measured(first, second).or_else(|| get_measured(second, first)) {
+        Some(microseconds) => Duration::from_micros(microseconds.into()),
+        None if first.region == second.region => Duration::ZERO,
+        None => UNKNOWN_RTT,
+    }
 }

@@ -88,6 +88,17 @@ impl<K: Ord + Copy> TimerQueue<K> {
         }
     }
 
+    /// Like [`Self::schedule`], but also moves a deadline later. It suits a timer that is usually cancelled, whose stale
+    /// entry would cost a wakeup.
+    pub fn reschedule(&mut self, key: K, queued_deadline: &mut Instant, deadline: Instant) {
+        if deadline > *queued_deadline {
+            self.entries.remove(&(std::mem::replace(queued_deadline, Instant::NEVER), key));
+        } else if deadline < *queued_deadline && *queued_deadline != Instant::NEVER {
+            self.entries.remove(&(*queued_deadline, key));
+        }
+        self.schedule(key, queued_deadline, deadline);
+    }
+
     pub fn next_deadline(&self) -> Instant {
         self.entries.first().map_or(Instant::NEVER, |&(deadline, _)| deadline)
     }
@@ -140,6 +151,10 @@ impl Backoff {
     /// Waits for between one and two times `delay`.
     pub fn postpone(&mut self, now: Instant, delay: Duration, rng: &mut impl Rng) {
         self.retry_at = self.retry_at.max(now + delay.mul_f64(rng.random_range(1.0..2.0)));
+    }
+
+    pub fn retry_time(&self) -> Instant {
+        self.retry_at
     }
 
     pub fn is_due(&self, now: Instant) -> bool {

@@ -257,6 +257,8 @@ pub struct Stream {
     pub(crate) refused_count: usize,
     /// The disturbances that hit a relay of the stream's path, by index.
     pub(crate) exposures: Vec<usize>,
+    /// The last draining relay on the preferred path, and when it was last seen there.
+    pub(crate) draining_relay: Option<(HostId, Instant)>,
     /// A relay failed when no other path could be ready in time.
     pub(crate) lacked_alternative: bool,
     /// By the side that sends it.
@@ -276,6 +278,7 @@ impl Stream {
             has_started: false,
             refused_count: 0,
             exposures: Vec::new(),
+            draining_relay: None,
             lacked_alternative: false,
             payloads: [Payload::generate(rng), Payload::generate(rng)],
             echoed_count: 0,

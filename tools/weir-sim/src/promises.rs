@@ -55,6 +55,14 @@ impl Simulation {
         let (now, state) = (self.clock.now, &self.workers[worker]);
         let Machine::Client(client) = &state.machine else { return };
         for (index, disturbance) in self.disturbances.iter().enumerate() {
+            if disturbance.kind == DisturbanceKind::Drain && now <= disturbance.ended_at {
+                for (&key, &handle) in &state.streams {
+                    let paths = client.get_stream_paths(key);
+                    if paths.first().is_some_and(|it| it.relays.contains(self.topology.get_name(disturbance.host))) {
+                        self.streams[handle.0].draining_relay = Some((disturbance.host, now));
+                    }
+                }
+            }
             if self.topology.get_role(disturbance.host) != Role::Relay
                 || disturbance.kind == DisturbanceKind::Drain
                 || now > disturbance.ended_at + AFTEREFFECT
@@ -63,14 +71,26 @@ impl Simulation {
             }
             let has_relay = |path: &Path| path.relays.contains(self.topology.get_name(disturbance.host));
             for (&key, &handle) in &state.streams {
-                let (stream, (active, standby)) = (&mut self.streams[handle.0], client.get_stream_paths(key));
-                let Some(active) = active.filter(|&path| has_relay(path) && !stream.exposures.contains(&index)) else {
+                let (stream, paths) = (&mut self.streams[handle.0], client.get_stream_paths(key));
+                // A session that has just left a draining relay may still have had data on it.
+                let has_just_left = stream.draining_relay.is_some_and(|(host, time)| {
+                    host == disturbance.host && disturbance.started_at - time < FAILOVER_TIMEOUT / 2
+                });
+                if has_just_left
+                    && paths.iter().copied().any(has_relay)
+                    && !stream.exposures.contains(&index)
+                    && !has_relay(paths[0])
+                {
+                    stream.exposures.push(index);
+                }
+                let Some(active) = paths.first().filter(|&path| has_relay(path) && !stream.exposures.contains(&index))
+                else {
                     continue;
                 };
                 stream.exposures.push(index);
                 let path_rtt = self.topology.hosts[state.host.0].access.rtt + active.estimated_rtt;
                 let can_rebuild = path_rtt <= MAX_REBUILD_RTT && self.topology.select_hosts(Role::Relay).len() > 3;
-                stream.lacked_alternative |= !can_rebuild && standby.is_none_or(has_relay);
+                stream.lacked_alternative |= !can_rebuild && paths.iter().copied().all(has_relay);
                 if now == disturbance.started_at && stream.service.is_some() {
                     self.clock.schedule(now + FAILOVER_TIMEOUT, Event::VerifyFailover(handle, index));
                 }

@@ -238,7 +238,7 @@ impl Simulation {
     pub fn get_path(&self, handle: StreamHandle) -> Option<[HostId; 4]> {
         let end = self.streams[handle.0].client.as_ref()?;
         let Machine::Client(client) = &self.workers[end.worker].machine else { return None };
-        let path = client.get_stream_paths(end.key).0?;
+        let path = *client.get_stream_paths(end.key).first()?;
         let [entry, middle, last] = &path.relays;
         let hosts = [entry, middle, last, &path.connector].map(|name| self.topology.find_host(name));
         Some([hosts[0]?, hosts[1]?, hosts[2]?, hosts[3]?])

@@ -22,7 +22,7 @@ impl Client {
             && self
                 .last_failed_link
                 .as_ref()
-                .is_some_and(|(witness, blamed)| blamed == reporter && witness != neighbor);
+                .is_some_and(|(last_reporter, blamed)| blamed == reporter && last_reporter != neighbor);
         if !is_suspect {
             self.last_failed_link = Some((reporter.clone(), neighbor.clone()));
         }
@@ -31,8 +31,8 @@ impl Client {
 
     /// Whether the teardown's reporter has just lost a different neighbor too, which points at the reporter itself.
     fn has_reported_another(&self, now: Instant, teardown: &Teardown) -> bool {
-        self.last_failed_link.as_ref().is_some_and(|(witness, blamed)| {
-            teardown.reporter.as_ref() == Some(witness)
+        self.last_failed_link.as_ref().is_some_and(|(last_reporter, blamed)| {
+            teardown.reporter.as_ref() == Some(last_reporter)
                 && teardown.neighbor.as_ref() != Some(blamed)
                 && self.is_penalized(now + FAILURE_PENALTY - SHORT_PENALTY, blamed)
         })
@@ -45,9 +45,6 @@ impl Client {
             && !self.entries.contains_relay(reporter)
         {
             self.statuses.remove(reporter);
-        }
-        if let (Reason::RelayLinkLost | Reason::RelayUnreachable, Some(relay)) = (teardown.reason, &teardown.neighbor) {
-            self.entries.record_failure_report(now, relay);
         }
         let (suspects, duration): (Vec<&Name>, _) = match teardown.reason {
             Reason::RelayLinkLost | Reason::ConnectorLinkLost if self.has_reported_another(now, teardown) => {
@@ -64,13 +61,17 @@ impl Client {
             Reason::ConnectorLinkLost | Reason::ConnectorNotAttached => {
                 (teardown.reporter.iter().chain(&teardown.neighbor).collect(), SHORT_PENALTY)
             }
-            Reason::Busy | Reason::BufferLimit | Reason::Draining | Reason::IdentityLimit => {
+            Reason::Busy | Reason::BufferLimit | Reason::Refused(_) | Reason::Draining | Reason::IdentityLimit => {
                 (teardown.reporter.iter().collect(), SHORT_PENALTY)
             }
             Reason::Timeout if teardown.neighbor.is_some() => (teardown.neighbor.iter().collect(), SHORT_PENALTY),
             // Any relay on the path may be at fault.
-            Reason::IntegrityFailure | Reason::Protocol(_) | Reason::Timeout => {
+            Reason::IntegrityFailure | Reason::Protocol(_) => {
                 (path.into_iter().flat_map(|path| &path.relays).collect(), FAILURE_PENALTY)
+            }
+            Reason::Timeout => {
+                let relays = path.into_iter().flat_map(|path| &path.relays);
+                return self.suspects.extend(relays.map(|relay| (relay.clone(), now + FAILURE_PENALTY)));
             }
             _ => return,
         };

@@ -5,18 +5,19 @@
 
 use std::time::Duration;
 
+use rand::Rng;
 use weir_directory::{
     Name, Status, StatusBody,
-    path::{Path, PathRequest, draw_load_cost, select_path},
+    path::{Path, PathModel, draw_load_cost},
 };
 
-use super::Client;
+use super::{Client, blame::FAILURE_PENALTY};
 use crate::{
     Instant,
-    endpoint::{Circuit, CircuitKey, SessionKey, timeouts::RECONNECT_TIMEOUT},
+    endpoint::{Circuit, CircuitKey, SessionKey, expiry::RECONNECT_TIMEOUT},
     handshake::{CONNECTOR_HOP_INDEX, Initiator},
     link::LinkId,
-    wire::{HOP_COUNT, Introduction, Message, Reason, Teardown, Violation},
+    wire::{HOP_COUNT, Introduction, Message, Reason, Teardown, Violation, decode_prefix},
 };
 
 /// Bounds the handshakes that one client has in flight. Standby circuits may use half.
@@ -24,47 +25,43 @@ const MAX_CONCURRENT_BUILDS: usize = 128;
 pub(super) const STATUS_MAX_AGE: Duration = Duration::from_secs(30);
 /// For one hop, beyond a few round trips of the first link. It covers a relay's own dial timeout.
 const HOP_TIMEOUT: Duration = Duration::from_secs(3);
-/// Above the cost of sharing a relay with the active circuit.
-const FAILED_RELAY_COST: Duration = Duration::from_secs(60);
-/// Lets the time of a relay's failure outweigh its presence on the active path, so that a relay that has returned is
-/// tried before one that is still down.
-const PENALTY_TIME_WEIGHT: u32 = 100;
-/// Above any penalty, because this client's own evidence outranks another node's blame.
-const UNRESPONSIVE_RELAY_COST: Duration = Duration::from_secs(3600);
-/// Keeps the other entry relay out of a path, so that a disjoint standby can start there.
-const OTHER_ENTRY_COST: Duration = Duration::from_secs(5);
-/// A failed relay's whole region may be down, and interrupted streams have time for one build only. So this
-/// outweighs the other entry relay and a new link between relays.
-const SUSPECT_REGION_COST: Duration = Duration::from_secs(10);
-/// Keeps one of the connector's last two free relays from the middle, so that a disjoint standby can end there.
-const SCARCE_RELAY_COST: Duration = Duration::from_millis(10);
+/// Each build that times out doubles that, up to this many times. An overloaded relay would otherwise finish only
+/// handshakes that their clients have given up.
+const MAX_TIMEOUT_EXPONENT: u32 = 3;
+/// How much longer than expected a hop may take before a second build races it.
+const STALL_MARGIN: Duration = Duration::from_millis(400);
 
 pub(super) struct CircuitState {
     pub session: SessionKey,
     pub link: LinkId,
+    subflow_id: u32,
     pub path: Option<Path>,
-    pub stage: Stage,
+    stage: Stage,
     /// When the current stage began.
-    pub stage_started_at: Instant,
-    /// A relay on the path is shutting down.
+    stage_started_at: Instant,
+    /// The expected RTT of the whole path, as last estimated.
+    pub delay: Duration,
+    /// The subflow that this circuit makes unnecessary.
+    pub replaces: Option<CircuitKey>,
+    /// A relay on the path is shutting down, or a better circuit has replaced this one.
     pub is_draining: bool,
-    /// The epoch of the last activation on this circuit.
-    pub epoch: Option<u32>,
+    /// The relay on the path that is overloaded, and has asked the circuit to leave.
+    pub shedding_relay: Option<Name>,
+    /// An idle session stays until then, so that a relay's sessions do not all move at once.
+    pub move_at: Instant,
+    /// The session does not return to this subflow for a shorter path before then.
+    pub avoided_until: Instant,
 }
 
-pub(super) enum Stage {
+enum Stage {
     Handshaking(Initiator),
     AwaitingPath,
-    /// `rtt` is the duration of the last handshake, which crossed the whole path.
-    Ready {
-        incarnation: u64,
-        rtt: Duration,
-    },
+    Ready,
 }
 
 impl CircuitState {
     pub fn is_ready(&self) -> bool {
-        matches!(self.stage, Stage::Ready { .. })
+        matches!(self.stage, Stage::Ready)
     }
 }
 
@@ -73,23 +70,38 @@ impl Client {
         self.build_count < MAX_CONCURRENT_BUILDS / if is_urgent { 1 } else { 2 }
     }
 
+    /// Without `path`, the circuit is one that streams wait for, and its path is chosen after the first hop.
     pub(super) fn start_build(
         &mut self,
         now: Instant,
         session: SessionKey,
         link: LinkId,
+        path: Option<Path>,
     ) -> Result<CircuitKey, Reason> {
         let entry = self.links.get(link).ok_or(Reason::NetworkUnavailable)?.peer().name.clone();
-        let (initiator, request) = self.start_handshake(session, 0, &entry)?;
-        let is_urgent = self.is_build_urgent(session);
+        let (initiator, request) = self.start_handshake(0, &entry, &[])?;
+        let is_urgent = path.is_none();
         let key = self.engine.circuits.try_insert_with_key(|key| {
             self.links.create_circuit(link, key, self.account, 0, is_urgent, &request).map(Circuit::new)
         })?;
-        let stage = Stage::Handshaking(initiator);
-        self.circuits.insert(
-            key,
-            CircuitState { session, link, path: None, stage, stage_started_at: now, is_draining: false, epoch: None },
-        );
+        let state = &mut self.sessions[session];
+        let circuit = CircuitState {
+            session,
+            link,
+            subflow_id: state.next_subflow_id,
+            path,
+            stage: Stage::Handshaking(initiator),
+            stage_started_at: now,
+            delay: Duration::ZERO,
+            replaces: None,
+            is_draining: false,
+            shedding_relay: None,
+            move_at: now,
+            avoided_until: now,
+        };
+        self.circuits.insert(key, circuit);
+        state.next_subflow_id = state.next_subflow_id.wrapping_add(1);
+        state.builds.push(key);
         self.build_count += 1;
         // A refusal rests on a new query or on the one in flight, never on a cached answer.
         let site = &self.sessions[session].route.site;
@@ -99,21 +111,9 @@ impl Client {
         Ok(key)
     }
 
-    fn start_handshake(
-        &mut self,
-        session: SessionKey,
-        hop_index: u8,
-        name: &Name,
-    ) -> Result<(Initiator, Vec<u8>), Reason> {
+    fn start_handshake(&mut self, hop_index: u8, name: &Name, payload: &[u8]) -> Result<(Initiator, Vec<u8>), Reason> {
         let (_, keys) = self.directory.get_node(name.as_str()).ok_or(Reason::InvalidNextHop)?;
-        let payload = if hop_index == CONNECTOR_HOP_INDEX {
-            let (signed_credential, session) =
-                (self.identity.signed_credential.clone(), self.engine.sessions[session].id);
-            weir_directory::encode(&Introduction { signed_credential, session })
-        } else {
-            Vec::new()
-        };
-        Ok(Initiator::start(hop_index, &self.static_key, &keys.agreement, &payload, &mut self.rng)?)
+        Ok(Initiator::start(hop_index, &self.static_key, &keys.agreement, payload, &mut self.rng)?)
     }
 
     /// Handles the handshake reply of the hop at `hop_index`. An error ends the circuit.
@@ -139,48 +139,88 @@ impl Client {
             self.continue_build(now, key);
             return Ok(());
         }
-        let incarnation = weir_directory::decode(&payload).ok_or(Violation::HandshakeFailed)?;
-        state.stage = Stage::Ready { incarnation, rtt: now - state.stage_started_at };
-        state.stage_started_at = now;
-        self.build_count -= 1;
-        self.handle_circuit_ready(now, key, incarnation);
+        self.finish_build(now, key, decode_prefix(&payload).ok_or(Violation::HandshakeFailed)?);
         Ok(())
     }
 
+    /// Makes the circuit a subflow, if the connector still has the session that `token` names.
+    fn finish_build(&mut self, now: Instant, circuit: CircuitKey, token: u64) {
+        let state = &self.circuits[circuit];
+        let (key, rtt, Some(path)) = (state.session, now - state.stage_started_at, &state.path) else { return };
+        let delay = self.create_model(now, Vec::new(), false, false).rate_path(path).delay
+            + self.get_relay_rtt(&path.relays[0]);
+        if *self.engine.sessions[key].peer.get_or_insert_with(|| path.connector.clone()) != path.connector {
+            self.remove_circuit(now, circuit, Reason::Finished);
+            return;
+        }
+        let session = &mut self.sessions[key];
+        if *session.token.get_or_insert(token) != token {
+            // Bytes that the connector may have delivered before it forgot the session are never sent again.
+            return self.abandon_session(now, key, Reason::StreamUnknown);
+        }
+        session.builds.retain(|&build| build != circuit);
+        (session.backoff, self.timeout_exponent) = (Default::default(), self.timeout_exponent.saturating_sub(1));
+        self.build_count -= 1;
+        let state = &mut self.circuits[circuit];
+        (state.stage, state.delay) = (Stage::Ready, delay);
+        self.engine.add_subflow(key, circuit, state.subflow_id, rtt);
+        let preferred = self.engine.sessions[key].subflows[0].circuit;
+        if let Some(replaced) = state.replaces.filter(|&it| it != preferred).and_then(|it| self.circuits.get_mut(it)) {
+            replaced.is_draining = true;
+        }
+        self.engine.probe_subflow(now, circuit);
+        // The token shows that the session lives. It will still do so when the first cell arrives, unless that is late.
+        if self.engine.sessions[key]
+            .outage
+            .as_ref()
+            .is_some_and(|outage| now + rtt / 2 < outage.failed_at + outage.hold)
+        {
+            self.engine.end_outage(now, key);
+        }
+        self.maintain_session(now, key);
+    }
+
     pub(super) fn continue_waiting_builds(&mut self, now: Instant, link: LinkId) {
-        let spares = self.sessions.values().filter_map(|session| session.spare);
+        let builds = self.sessions.values().flat_map(|session| session.builds.iter().copied());
         let is_waiting = |&key: &CircuitKey| {
             self.circuits[key].link == link && matches!(self.circuits[key].stage, Stage::AwaitingPath)
         };
-        for key in spares.filter(is_waiting).collect::<Vec<_>>() {
+        for key in builds.filter(is_waiting).collect::<Vec<_>>() {
             self.continue_build(now, key);
         }
     }
 
     fn continue_build(&mut self, now: Instant, key: CircuitKey) {
         if let Err(reason) = self.extend_circuit(now, key) {
-            self.handle_circuit_lost(now, key, &Teardown::new(reason), now);
+            self.handle_circuit_lost(now, key, &Teardown::new(reason));
         }
     }
 
     fn extend_circuit(&mut self, now: Instant, key: CircuitKey) -> Result<(), Reason> {
-        let Some(&CircuitState { session, link, .. }) = self.circuits.get(key) else { return Ok(()) };
+        let Some(&CircuitState { session, link, subflow_id, .. }) = self.circuits.get(key) else { return Ok(()) };
         let path = match self.circuits[key].path.clone() {
             Some(path) => path,
             None if self.entries.is_awaiting_statuses(link, &self.sessions[session].route.site) => return Ok(()),
-            None => self.select_path(now, session, link)?,
+            None => self.select_urgent_path(now, session, link)?,
         };
         let hop_index = self.engine.circuits[key].layers.len();
         let next_hop = path.relays.get(hop_index).unwrap_or(&path.connector).clone();
-        let (initiator, handshake) = self.start_handshake(session, hop_index as u8, &next_hop)?;
-        let message = Message::Extend { next_hop, is_urgent: self.is_build_urgent(session), handshake: &handshake };
-        self.engine.send_to_hop(key, hop_index - 1, &message);
+        let payload = if hop_index == usize::from(CONNECTOR_HOP_INDEX) {
+            let (signed_credential, session) =
+                (self.identity.signed_credential.clone(), self.engine.sessions[session].id);
+            weir_directory::encode(&Introduction { signed_credential, session, subflow: subflow_id })
+        } else {
+            Vec::new()
+        };
+        let (initiator, handshake) = self.start_handshake(hop_index as u8, &next_hop, &payload)?;
+        let is_urgent = now >= self.get_urgent_time(now, session);
+        self.engine.send_to_hop(key, hop_index - 1, &Message::Extend { next_hop, is_urgent, handshake: &handshake });
         let state = &mut self.circuits[key];
         (state.path, state.stage, state.stage_started_at) = (Some(path), Stage::Handshaking(initiator), now);
         Ok(())
     }
 
-    fn select_path(&mut self, now: Instant, session: SessionKey, link: LinkId) -> Result<Path, Reason> {
+    fn select_urgent_path(&mut self, now: Instant, session: SessionKey, link: LinkId) -> Result<Path, Reason> {
         let entry = self.links.get(link).ok_or(Reason::NetworkUnavailable)?.peer().name.clone();
         let connector = match &self.engine.sessions[session].peer {
             Some(pinned) => pinned.clone(),
@@ -188,9 +228,8 @@ impl Client {
                 self.select_connector(now, session, &entry).ok_or_else(|| self.record_offline_site(now, session))?
             }
         };
-        let active = self.get_active_path(session).cloned();
-        let is_interrupted = self.engine.sessions[session].interruption.is_some();
-        let path = self.find_path(now, link, &connector, active.as_ref(), is_interrupted);
+        let mut rng = self.fork_rng();
+        let path = self.find_path(&self.create_urgent_model(now, session), link, &connector, &mut rng);
         if path.is_none() && self.statuses.get(entry.as_str()).is_some_and(|it| has_connector(it, &connector)) {
             // The entry relay is the only one that reaches the connector, so the path must start at another.
             self.penalize(&entry, now + HOP_TIMEOUT);
@@ -200,36 +239,16 @@ impl Client {
         path.ok_or(Reason::SiteOffline)
     }
 
-    /// Finds the best path from the entry relay of `link`, apart from `active` if that is given.
+    /// Finds the best path from the entry relay of `link`.
     pub(super) fn find_path(
-        &mut self,
-        now: Instant,
+        &self,
+        model: &PathModel<'_>,
         link: LinkId,
         connector: &Name,
-        active: Option<&Path>,
-        is_interrupted: bool,
+        rng: &mut impl Rng,
     ) -> Option<Path> {
-        let unresponsive = self.select_unresponsive_entries(now);
-        let attached = self.statuses.iter().filter(|status| has_connector(status, connector));
-        let last_relays: Vec<_> = attached.map(|it| &it.name).filter(|it| !self.entries.contains_relay(it)).collect();
-        let get_region = |name: &Name| self.directory.get_relay_region(name);
-        let failed_relays = self.penalties.iter().filter(|(_, until)| now < **until).map(|(name, _)| name);
-        let suspect_regions: Vec<_> =
-            failed_relays.chain(&unresponsive).filter(|_| is_interrupted).map(get_region).collect();
-        let get_penalty = |name: &Name| {
-            let relay_cost = match self.penalties.get(name).filter(|&&until| now < until) {
-                _ if unresponsive.contains(name) => UNRESPONSIVE_RELAY_COST,
-                // Among relays that have all failed, the one that failed first is the most likely to be back.
-                Some(&until) => FAILED_RELAY_COST + (until - now) * PENALTY_TIME_WEIGHT,
-                None if self.entries.contains_relay(name) => OTHER_ENTRY_COST,
-                None if last_relays.len() == 2 && last_relays.contains(&name) => SCARCE_RELAY_COST,
-                None => Duration::ZERO,
-            };
-            Some(relay_cost + SUSPECT_REGION_COST * suspect_regions.contains(&get_region(name)).into())
-        };
-        let (directory, statuses, entry) = (&self.directory, &self.statuses, &self.links.get(link)?.peer().name);
-        let request = PathRequest { directory, statuses, connector, entry, active, get_penalty: &get_penalty };
-        select_path(&request, &mut self.rng)
+        let entries: Vec<_> = self.entries.select_relays().collect();
+        model.select_path(&self.links.get(link)?.peer().name, connector, &entries, rng)
     }
 
     /// Spreads sessions over a site's replicas by spare capacity.
@@ -268,30 +287,48 @@ impl Client {
     }
 
     /// Returns the relay that a build is waiting for, or that should be reaching the connector for it.
-    pub(super) fn get_awaited_relay(&self, key: CircuitKey) -> Option<&Name> {
+    fn get_awaited_relay(&self, key: CircuitKey) -> Option<&Name> {
         let hop_index = self.engine.circuits[key].layers.len();
         Some(&self.circuits[key].path.as_ref()?.relays[hop_index.min(2)])
     }
 
-    /// Returns why a build should be abandoned, naming the hop that has not answered.
-    pub(super) fn check_build_timeout(&self, now: Instant, key: CircuitKey) -> Option<Teardown> {
-        let state = self.circuits.get(key).filter(|state| !state.is_ready())?;
-        let timeout = HOP_TIMEOUT + self.links.get(state.link).map_or(Duration::ZERO, |link| link.rtt() * 3);
-        let is_expired = now - state.stage_started_at > timeout;
-        is_expired
-            .then(|| Teardown { neighbor: self.get_awaited_relay(key).cloned(), ..Teardown::new(Reason::Timeout) })
+    /// Whether a build that streams wait for is late. It may lead through a failed relay, and its own timeout would come
+    /// after theirs.
+    pub(super) fn is_build_stalled(&self, now: Instant, key: CircuitKey) -> bool {
+        let state = &self.circuits[key];
+        let (Some(path), Some(link)) = (&state.path, self.links.get(state.link)) else { return false };
+        // A relay that has no link to the next hop needs two more round trips to dial.
+        let expected_time = link.rtt() + 3 * path.estimated_rtt + STALL_MARGIN.max(link.rtt());
+        now - state.stage_started_at > expected_time * (1 << self.timeout_exponent)
     }
 
-    /// Destroys a circuit, and returns its state and whether it was carrying its session.
-    pub(super) fn remove_circuit(&mut self, key: CircuitKey, reason: Reason) -> Option<(CircuitState, bool)> {
+    pub(super) fn blame_stalled_build(&mut self, now: Instant, key: CircuitKey) {
+        if let Some(relay) = self.get_awaited_relay(key).cloned() {
+            self.penalize(&relay, now + FAILURE_PENALTY);
+        }
+    }
+
+    /// Returns why a build should be abandoned, naming the hop that has not answered.
+    pub(super) fn check_build_timeout(&mut self, now: Instant, key: CircuitKey) -> Option<Teardown> {
+        let state = self.circuits.get(key)?;
+        let link = self.links.get(state.link)?;
+        if now - state.stage_started_at <= HOP_TIMEOUT * (1 << self.timeout_exponent) + link.rtt() * 3 {
+            return None;
+        }
+        // A link that answers nothing is no sign of a slow relay.
+        self.timeout_exponent = (self.timeout_exponent + u32::from(!link.is_overdue(now))).min(MAX_TIMEOUT_EXPONENT);
+        Some(Teardown { neighbor: self.get_awaited_relay(key).cloned(), ..Teardown::new(Reason::Timeout) })
+    }
+
+    /// Destroys a circuit without a report, and returns its state.
+    pub(super) fn remove_circuit(&mut self, now: Instant, key: CircuitKey, reason: Reason) -> Option<CircuitState> {
         let state = self.circuits.remove(key)?;
         self.build_count -= usize::from(!state.is_ready());
         if let Some(session) = self.sessions.get_mut(state.session) {
-            session.spare.take_if(|spare| *spare == key);
-            session.previous_circuits.retain(|&previous| previous != key);
+            session.builds.retain(|&build| build != key);
         }
-        let was_active = self.engine.remove_circuit(&mut self.links, key, &Teardown::new(reason)).is_some();
-        Some((state, was_active))
+        self.engine.remove_circuit(now, &mut self.links, key, &Teardown::new(reason));
+        Some(state)
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use weir_directory::{AdmissionError, Name, path::Path};
 
-use super::{Client, routing::Route};
+use super::{Client, requests::Route};
 use crate::{
     Instant,
     endpoint::{CircuitKey, SessionKey, StreamKey},
@@ -66,10 +66,10 @@ impl Client {
         });
         let sessions = self.sessions.iter().map(|(key, state)| SessionSnapshot {
             site: state.route.site.clone(),
-            active_path: self.get_active_path(key).cloned(),
-            standby_path: self.get_standby_path(key).cloned(),
+            active_path: self.get_subflow_path(key, 0).cloned(),
+            standby_path: self.get_subflow_path(key, 1).cloned(),
             stream_count: self.engine.sessions[key].streams.len(),
-            is_interrupted: self.engine.sessions[key].interruption.is_some(),
+            is_interrupted: self.engine.sessions[key].outage.is_some(),
         });
         let services = self.directory.contents().services.iter();
         let services = services.filter(|(name, _)| self.directory.authorize(&self.groups, name.as_str()).is_ok());
@@ -77,21 +77,17 @@ impl Client {
             links: links.collect(),
             sessions: sessions.collect(),
             services: services.map(|(name, service)| (name.clone(), service.port)).collect(),
-            refusal: self.refusal,
+            refusal: self.refusal().or(self.get_any_refusal().filter(|_| !self.is_online())),
             relay_time: self
                 .relay_clock
                 .map(|(unix_time, read_at)| unix_time.saturating_add((now - read_at).as_secs())),
         }
     }
 
-    fn get_standby_path(&self, key: SessionKey) -> Option<&Path> {
-        self.circuits.get(self.sessions.get(key)?.spare?).filter(|circuit| circuit.is_ready())?.path.as_ref()
-    }
-
-    /// Returns the path that carries the stream, and the path of its ready standby.
-    pub fn get_stream_paths(&self, key: StreamKey) -> (Option<&Path>, Option<&Path>) {
-        let session = self.engine.streams.get(key).and_then(|stream| stream.session);
-        (session.and_then(|it| self.get_active_path(it)), session.and_then(|it| self.get_standby_path(it)))
+    /// Returns the paths of the subflows that the stream can use, the preferred one first.
+    pub fn get_stream_paths(&self, key: StreamKey) -> Vec<&Path> {
+        let session = self.engine.streams.get(key).and_then(|stream| self.engine.sessions.get(stream.session?));
+        session.iter().flat_map(|session| &session.subflows).filter_map(|it| self.get_path(it.circuit)).collect()
     }
 
     /// Returns the path that a new stream to `service` would take, if its circuit is ready.
@@ -99,8 +95,8 @@ impl Client {
         let site = self.directory.contents().services.get(service.as_str())?.site.clone();
         let mut keys = self.routes.get(&Route { site, isolation_key })?.iter().copied();
         keys.find_map(|key| {
-            let is_ready = self.sessions[key].is_accepting && self.engine.sessions[key].interruption.is_none();
-            self.get_active_path(key).filter(|_| is_ready)
+            let is_ready = self.sessions[key].is_accepting && self.engine.sessions[key].outage.is_none();
+            self.get_subflow_path(key, 0).filter(|_| is_ready)
         })
     }
 
@@ -108,7 +104,7 @@ impl Client {
     pub fn refresh(&mut self, now: Instant) {
         self.check_all_links(now);
         self.shorten_backoffs(now);
-        if let Some((link, _)) = self.select_entry(now, &[]) {
+        if let Some(link) = self.select_any_entry(now) {
             self.entries.request_directory(link);
         }
         self.request_tick();
@@ -116,7 +112,7 @@ impl Client {
 
     /// Starts to measure the path to `service`, building it if need be. `id` comes back from [`Self::poll_ping`].
     pub fn start_ping(&mut self, now: Instant, id: u64, service: &Name) -> Result<(), Reason> {
-        let session = self.find_session(now, service, 0, Vec::new()).ok_or(Reason::UnknownService)?;
+        let session = self.find_session(now, service, 0, Vec::new())?;
         self.pings.push(Ping {
             id,
             session,
@@ -137,11 +133,12 @@ impl Client {
     /// Returns whether none is in progress.
     pub(super) fn maintain_pings(&mut self, now: Instant) -> bool {
         let timeout_reason = if self.is_online() { Reason::Timeout } else { Reason::NetworkUnavailable };
+        let timeout_reason = self.refusal().map_or(timeout_reason, Reason::Refused);
         // A relay holds one reply per circuit, so pings take turns.
         if let Some(ping) = self.pings.iter_mut().find(|ping| ping.result.is_none()) {
-            let circuit = self.engine.sessions[ping.session].circuit;
+            let circuit = self.engine.sessions[ping.session].preferred().map(|subflow| subflow.circuit);
             if now >= ping.deadline {
-                ping.result = Some(Err(self.refusal.map_or(timeout_reason, Reason::Refused)));
+                ping.result = Some(Err(timeout_reason));
             } else if let Some(circuit) = circuit.filter(|&circuit| ping.sent.is_none_or(|(used, _)| used != circuit)) {
                 (ping.sent, ping.rtts) = (Some((circuit, now)), [None; HOP_COUNT]);
                 for hop_index in 0..HOP_COUNT {

@@ -1,36 +1,38 @@
-//! The client: chooses entry relays, builds circuits, and keeps each session on one that works.
+//! The client: chooses entry relays, builds circuits, and keeps each session on those that work.
 
 mod blame;
 mod builder;
+mod copies;
 mod entries;
-mod failover;
-mod improvement;
+mod failures;
 mod inspect;
-mod routing;
+mod moves;
+mod planning;
+mod requests;
 mod sessions;
-mod spare;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use slotmap::SecondaryMap;
-use weir_directory::{AdmissionError, Directory, GroupId, Identity, Name, StatusTable};
+use weir_directory::{Directory, GroupId, Identity, Name, StatusTable};
 
 pub use self::inspect::{ClientSnapshot, LinkSnapshot, PingResult, SessionSnapshot};
 use self::{
     builder::CircuitState,
     entries::Entries,
-    failover::date_teardown,
+    failures::add_transit_time,
     inspect::Ping,
-    routing::{Request, Route},
+    requests::{Request, Route},
     sessions::SessionState,
 };
 use crate::{
     Instant, Node,
-    endpoint::{CircuitKey, EndpointNode, Engine, SessionKey, StreamEvent, StreamKey},
+    endpoint::{CircuitKey, EndpointNode, Engine, MemoryAccount, SessionKey, SignalHandler, StreamEvent, StreamKey},
     handshake::StaticKey,
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
-    wire::{AccountId, CloseReason, Lane, Message, Payload, Reason, Teardown, Violation, read_message},
+    time::TimerQueue,
+    wire::{AccountId, CloseReason, Lane, Message, Payload, Reason, Signal, Teardown, Violation, read_message},
 };
 
 /// While anything is being dialed, built or resumed.
@@ -44,7 +46,7 @@ pub struct ClientConfig {
     pub roaming_timeout: Duration,
     /// How long the circuits to a site stay ready after its last stream.
     pub idle_circuit_timeout: Duration,
-    /// Keep a second circuit ready for each session, so that a relay failure costs one round trip.
+    /// Keep further circuits ready for each session, for hedges, copies and moves.
     pub standby_circuits: bool,
     pub tuning: Tuning,
 }
@@ -70,8 +72,6 @@ pub struct Client {
     directory: Arc<Directory>,
     statuses: StatusTable,
     groups: Vec<GroupId>,
-    /// Why the network last refused this client's credential. A link that is admitted clears it.
-    refusal: Option<AdmissionError>,
     /// A relay's wall clock, and when it was read.
     relay_clock: Option<(u64, Instant)>,
 
@@ -87,13 +87,18 @@ pub struct Client {
     unresolved_streams: Vec<StreamKey>,
     /// Relays and connectors to avoid, and until when.
     penalties: BTreeMap<Name, Instant>,
+    /// Relays that may be slow, and until when other paths are preferred.
+    suspects: BTreeMap<Name, Instant>,
     /// Sites that had no attached connector, and until when they are polled instead of built to.
     offline_sites: BTreeMap<Name, Instant>,
     /// The reporter and the neighbor in the last teardown for a link between relays.
     last_failed_link: Option<(Name, Name)>,
-    /// Sessions to look at in the next `advance`.
-    changed_sessions: Vec<SessionKey>,
+    session_timers: TimerQueue<SessionKey>,
+    /// For streams that have no session yet.
+    memory_account: MemoryAccount,
     build_count: usize,
+    /// How often the timeout of a build has been doubled.
+    timeout_exponent: u32,
     pings: Vec<Ping>,
     tick_at: Instant,
 }
@@ -101,6 +106,7 @@ pub struct Client {
 impl Client {
     pub fn new(identity: Arc<Identity>, directory: Arc<Directory>, config: ClientConfig, seed: [u8; 32]) -> Self {
         let mut rng = StdRng::from_seed(seed);
+        let engine = Engine::new(config.buffer_limit, true);
         Self {
             account: AccountId(rng.random()),
             static_key: StaticKey::new(identity.keys.agreement),
@@ -109,10 +115,10 @@ impl Client {
             rng,
             directory,
             statuses: StatusTable::default(),
-            refusal: None,
             relay_clock: None,
             links: LinkTable::for_client(),
-            engine: Engine::new(config.buffer_limit),
+            memory_account: engine.create_account(),
+            engine,
             entries: Entries::default(),
             circuits: SecondaryMap::new(),
             sessions: SecondaryMap::new(),
@@ -120,10 +126,12 @@ impl Client {
             requests: SecondaryMap::new(),
             unresolved_streams: Vec::new(),
             penalties: BTreeMap::new(),
+            suspects: BTreeMap::new(),
             offline_sites: BTreeMap::new(),
             last_failed_link: None,
-            changed_sessions: Vec::new(),
+            session_timers: TimerQueue::default(),
             build_count: 0,
+            timeout_exponent: 0,
             pings: Vec::new(),
             tick_at: Instant::ZERO,
             config,
@@ -145,13 +153,14 @@ impl Client {
     /// Adopts a renewed credential for new links and circuits.
     pub fn set_identity(&mut self, identity: Arc<Identity>) {
         self.static_key = StaticKey::new(identity.keys.agreement);
-        (self.identity, self.refusal) = (identity, None);
-        self.entries.clear_backoffs();
+        self.identity = identity;
+        self.entries.clear_refusals();
         self.request_tick();
     }
 
-    pub fn refusal(&self) -> Option<AdmissionError> {
-        self.refusal
+    /// A generator for code that borrows the rest of the client. Its draws follow from the seed all the same.
+    fn fork_rng(&mut self) -> StdRng {
+        StdRng::seed_from_u64(self.rng.random())
     }
 
     fn request_tick(&mut self) {
@@ -171,27 +180,34 @@ impl Client {
         self.penalties.retain(|_, until| now < *until);
         self.offline_sites.retain(|_, until| now < *until);
         self.statuses.remove_expired(crate::relay::get_uptime(now));
-        self.changed_sessions.clear();
-        let mut is_settled = self.maintain_entries(now);
-        for key in self.sessions.keys().collect::<Vec<_>>() {
-            is_settled &= self.maintain_session(now, key);
-        }
-        self.update_heartbeats();
-        is_settled &= self.maintain_requests(now) & self.maintain_pings(now);
+        self.suspects.retain(|_, until| now < *until);
+        self.update_heartbeats(now);
+        let is_settled = self.maintain_entries(now) & self.maintain_requests(now) & self.maintain_pings(now);
         self.tick_at = now + if is_settled { SETTLED_TICK_INTERVAL } else { BUSY_TICK_INTERVAL };
-        self.tick_at = self.tick_at.min(self.get_next_standby_time(now));
+    }
+
+    /// Something that any session may be waiting for has changed.
+    fn wake_all_sessions(&mut self, now: Instant) {
+        self.sessions.keys().collect::<Vec<_>>().into_iter().for_each(|key| self.wake_session(key, now));
     }
 
     /// An error ends the circuit.
     fn handle_cells(&mut self, now: Instant, key: CircuitKey, lane: Lane, cells: &mut [Payload]) -> Result<(), Reason> {
         let mut run = self.engine.start_run(&mut self.links, key, lane, cells)?;
         while let Some(body) = self.engine.read_body(key, &mut run)? {
-            self.handle_body(now, key, body.layer_index, &body.bytes)?;
+            self.handle_body(now, key, lane, body.layer_index, &body.bytes)?;
         }
         Ok(())
     }
 
-    fn handle_body(&mut self, now: Instant, key: CircuitKey, hop_index: usize, mut body: &[u8]) -> Result<(), Reason> {
+    fn handle_body(
+        &mut self,
+        now: Instant,
+        key: CircuitKey,
+        lane: Lane,
+        hop_index: usize,
+        mut body: &[u8],
+    ) -> Result<(), Reason> {
         let is_from_connector = hop_index == usize::from(crate::handshake::CONNECTOR_HOP_INDEX);
         while let Some((message, data)) = read_message(&mut body)? {
             match message {
@@ -199,17 +215,31 @@ impl Client {
                 Message::Extended { handshake } if !is_from_connector => {
                     self.handle_reply(now, key, hop_index + 1, handshake)?
                 }
-                // Only the connector's layer may speak about streams.
+                Message::Unknown => {}
+                // Only the connector's layer may speak about the session.
                 _ if !is_from_connector => return Err(Violation::UnexpectedMessage.into()),
-                Message::Activated { epoch, is_known, dropped_below } => {
-                    self.handle_activated(now, key, epoch, is_known.then_some(dropped_below))
-                }
-                Message::Interrupted { epoch, cause } => self.handle_interrupted(now, key, epoch, &cause),
-                Message::End { stream, outcome, .. } if self.retry_refused_stream(now, key, stream, outcome) => {}
-                message => self.engine.handle_message(now, key, message, data, true)?,
+                message => self.handle_message(now, key, lane, message, data)?,
             }
         }
         Ok(())
+    }
+}
+
+impl SignalHandler for Client {
+    fn get_engine(&mut self) -> &mut Engine {
+        &mut self.engine
+    }
+
+    fn intercept_signal(&mut self, now: Instant, session: SessionKey, signal: Signal) -> Option<Signal> {
+        match signal {
+            Signal::End { stream, outcome, .. } if self.retry_refused_stream(now, session, stream, outcome) => None,
+            signal => Some(signal),
+        }
+    }
+
+    fn fail_session(&mut self, now: Instant, session: SessionKey, violation: Violation) {
+        tracing::warn!(event = "circuit_failed", reason = Reason::from(violation).code(), detail = %violation);
+        self.abandon_session(now, session, violation.into());
     }
 }
 
@@ -229,9 +259,13 @@ impl Node for Client {
         if now >= self.tick_at {
             self.run_tick(now);
         }
-        while let Some(key) = self.changed_sessions.pop() {
-            if !self.maintain_session(now, key) {
-                self.tick_at = self.tick_at.min(now + BUSY_TICK_INTERVAL);
+        while let Some((key, event)) = self.engine.session_events.pop_front() {
+            self.handle_session_event(now, key, event);
+        }
+        while let Some((deadline, key)) = self.session_timers.pop_expired(now) {
+            if let Some(state) = self.sessions.get_mut(key).filter(|state| state.queued_deadline == deadline) {
+                state.queued_deadline = Instant::NEVER;
+                self.maintain_session(now, key);
             }
         }
         self.send_queries(now);
@@ -240,7 +274,8 @@ impl Node for Client {
     }
 
     fn next_deadline(&self) -> Instant {
-        let own_deadline = if self.changed_sessions.is_empty() { self.tick_at } else { Instant::ZERO };
+        let own_deadline = if self.engine.session_events.is_empty() { self.tick_at } else { Instant::ZERO };
+        let own_deadline = own_deadline.min(self.session_timers.next_deadline());
         own_deadline.min(self.get_overdue_time()).min(self.links.next_deadline()).min(self.engine.next_deadline())
     }
 
@@ -266,8 +301,9 @@ impl Node for Client {
             Incoming::Violated { circuit, violation } => failure = Some((circuit, violation.into())),
             Incoming::Notice { circuit, notice } => self.handle_notice(now, circuit, notice),
             Incoming::Destroyed { circuits, teardown } => {
-                let failed_at = self.links.get(link).map_or(now, |link| date_teardown(now, link, &teardown));
-                circuits.into_iter().for_each(|circuit| self.handle_circuit_lost(now, circuit, &teardown, failed_at));
+                let teardown =
+                    add_transit_time(self.links.get(link).expect("the link has just delivered this"), teardown);
+                circuits.into_iter().for_each(|circuit| self.handle_circuit_lost(now, circuit, &teardown));
             }
             Incoming::Welcome { .. } => self.handle_welcome(link),
             Incoming::Gossip(gossip) => self.handle_gossip(now, link, *gossip),
@@ -276,15 +312,17 @@ impl Node for Client {
         }
         if let Some((circuit, reason)) = failure {
             tracing::warn!(event = "circuit_failed", reason = reason.code(), detail = %reason);
-            self.handle_circuit_lost(now, circuit, &Teardown::new(reason), now);
+            self.handle_circuit_lost(now, circuit, &Teardown::new(reason));
         }
         Ok(())
     }
 
     fn handle_link_event(&mut self, now: Instant, id: LinkId, event: LinkEvent<CircuitKey>) {
         self.request_tick();
+        self.wake_all_sessions(now);
         match event {
-            LinkEvent::Connected | LinkEvent::Revived => {}
+            LinkEvent::Connected => self.handle_entry_connected(now, id),
+            LinkEvent::Revived => self.handle_entry_revived(now, id),
             LinkEvent::Silent => self.handle_link_silent(now, id),
             LinkEvent::Closed { link, reason, is_remote } => {
                 self.handle_entry_closed(now, id, &link, reason, is_remote);
@@ -293,9 +331,8 @@ impl Node for Client {
                     CloseReason::Silent => Reason::ClientLinkSilent,
                     _ => Reason::ClientLinkLost,
                 };
-                let teardown = link.create_teardown(now, circuit_reason, reason);
-                let failed_at = date_teardown(now, &link, &teardown);
-                link.circuits().for_each(|circuit| self.handle_circuit_lost(now, circuit, &teardown, failed_at));
+                let teardown = add_transit_time(&link, link.create_teardown(now, circuit_reason, reason));
+                link.circuits().for_each(|circuit| self.handle_circuit_lost(now, circuit, &teardown));
             }
         }
     }

@@ -1,28 +1,26 @@
 //! The connector: the last hop of every circuit, and the endpoint that faces the services.
 
 mod attachments;
-mod interruption;
+mod outages;
 mod renewal;
 mod report;
-mod retired;
 mod services;
 mod sessions;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rand::{SeedableRng, rngs::StdRng};
 use slotmap::SecondaryMap;
 use weir_directory::{Directory, DirectoryError, Identity, Name, Scope, UnixSeconds, Update};
 
 pub use self::services::ServiceLimits;
 use self::{
     attachments::Attachments,
-    interruption::LostCircuits,
-    retired::RetiredSessions,
+    outages::LostCircuits,
     services::Services,
     sessions::{CircuitState, ClientState, SessionState},
 };
@@ -57,7 +55,7 @@ impl Default for ConnectorConfig {
     fn default() -> Self {
         Self {
             buffer_limit: 1 << 30,
-            relay_count: 4,
+            relay_count: 6,
             roaming_timeout: Duration::from_secs(60),
             max_streams_per_identity: 4096,
             max_circuits_per_identity: 1024,
@@ -71,8 +69,6 @@ pub struct Connector {
     config: ConnectorConfig,
     identity: Arc<Identity>,
     static_key: StaticKey,
-    /// Names this process. A stream can resume only at the incarnation that opened it.
-    incarnation: u64,
     rng: StdRng,
     directory: Option<Arc<Directory>>,
     synchronization: Synchronization,
@@ -87,13 +83,15 @@ pub struct Connector {
     services: Services,
     circuits: SecondaryMap<CircuitKey, CircuitState>,
     sessions: SecondaryMap<SessionKey, SessionState>,
-    retired_sessions: RetiredSessions,
+    /// Established circuits in order of creation, from the oldest that has not joined its session.
+    unjoined_circuits: VecDeque<(Instant, CircuitKey)>,
     clients: BTreeMap<Name, ClientState>,
     /// Circuits that wait for their handshake: first those that streams are waiting on, then standbys.
     handshake_queues: [VecDeque<CircuitKey>; 2],
     handshake_quota: RoundQuota,
     lost_circuits: VecDeque<LostCircuits>,
-    interrupted_sessions: Vec<SessionKey>,
+    /// Sessions that have an outage.
+    held_sessions: BTreeSet<SessionKey>,
     tick_at: Instant,
     sweep_at: Instant,
 }
@@ -106,12 +104,10 @@ impl Connector {
         config: ConnectorConfig,
         seed: [u8; 32],
     ) -> Self {
-        let mut rng = StdRng::from_seed(seed);
         Self {
             static_key: StaticKey::new(identity.keys.agreement),
             identity,
-            incarnation: rng.random(),
-            rng,
+            rng: StdRng::from_seed(seed),
             directory,
             synchronization: Synchronization::new(now, None),
             pending_renewal: None,
@@ -119,17 +115,17 @@ impl Connector {
             unix_time: now.as_micros() / 1_000_000,
             cpu_percent: 0,
             links: LinkTable::for_connector(),
-            engine: Engine::new(config.buffer_limit),
+            engine: Engine::new(config.buffer_limit, false),
             attachments: Attachments::default(),
             services: Services::default(),
             circuits: SecondaryMap::new(),
             sessions: SecondaryMap::new(),
-            retired_sessions: RetiredSessions::default(),
+            unjoined_circuits: VecDeque::new(),
             clients: BTreeMap::new(),
             handshake_queues: Default::default(),
             handshake_quota: RoundQuota::default(),
             lost_circuits: VecDeque::new(),
-            interrupted_sessions: Vec::new(),
+            held_sessions: BTreeSet::new(),
             tick_at: now,
             sweep_at: now,
             config,
@@ -199,7 +195,7 @@ impl Node for Connector {
         if now >= self.tick_at {
             self.tick_at = now + TICK_INTERVAL;
             self.synchronization.update(now, self.directory.as_deref());
-            self.expire_interruptions(now);
+            self.expire_sessions(now);
             self.maintain_attachments(now);
             self.publish_status(now);
             self.send_renewal();

@@ -26,10 +26,10 @@ impl Connector {
         let start = cursor.map_or(Bound::Unbounded, Bound::Excluded);
         for (name, client) in self.clients.range((start, Bound::Unbounded)).take(client_count) {
             let sessions = client.sessions.values().map(|&key| &self.engine.sessions[key]);
-            summaries.extend(sessions.filter(|session| session.circuit.is_some()).map(|session| SessionSummary {
+            summaries.extend(sessions.filter(|session| !session.subflows.is_empty()).map(|session| SessionSummary {
                 identity: name.clone(),
-                relays: Vec::new(),
-                rtt: session.rtt,
+                relays: session.routing.relays.clone(),
+                rtt: session.rtt(),
                 stream_count: session.streams.len(),
             }));
             last_name = Some(name);

@@ -8,7 +8,7 @@ use super::Connector;
 use crate::{
     Instant,
     endpoint::{Phase, SessionKey, StreamEvent, StreamKey, StreamReport},
-    wire::{Message, Outcome, Reason},
+    wire::{Outcome, Reason},
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -41,36 +41,32 @@ struct ServiceState {
 }
 
 impl Connector {
-    pub(super) fn handle_open(&mut self, now: Instant, session: SessionKey, index: u64, service: Name, limit: u64) {
-        if let Some(&key) = self.engine.sessions[session].streams.get(&index) {
-            return self.engine.handle_repeated_open(key, limit);
-        }
-        // The stream has already ended. Opening it again would connect to the service a second time.
-        if index < self.engine.sessions[session].next_stream_index || index == u64::MAX {
-            return self.engine.reply_unknown_stream(session, index);
-        }
+    /// Returns the reason if the stream is refused.
+    pub(super) fn handle_open(
+        &mut self,
+        now: Instant,
+        session: SessionKey,
+        index: u64,
+        service: Name,
+        granted: u64,
+    ) -> Result<(), Reason> {
         self.engine.sessions[session].next_stream_index = index + 1;
         let signed = self.sessions[session].signed_credential.clone();
+        let peer = &signed.credential.name;
         let verdict =
             self.authorize(&signed.credential, &service).and_then(|()| self.check_limits(&signed.credential, &service));
-        let create_stream =
-            |()| self.engine.create_stream(now, service.clone(), Phase::Opening).ok_or(Reason::BufferLimit);
-        match verdict.and_then(create_stream) {
-            Ok(key) => {
-                self.engine.streams[key].send.raise_limit(limit);
-                self.engine.attach_stream(now, key, session, index);
-                self.clients.entry(signed.credential.name.clone()).or_default().stream_count += 1;
-                self.queue_connect(key, &service);
-            }
-            Err(reason) => {
-                let peer = &signed.credential.name;
-                tracing::info!(event = "stream_refused", %peer, %service, reason = reason.code());
-                self.engine.send_reply(
-                    session,
-                    Message::End { stream: index, outcome: Outcome::Refused(reason), confirmed: 0 },
-                );
-            }
-        }
+        let client = self.clients.get_mut(peer).expect("a client outlives its sessions");
+        let create_stream = |()| {
+            self.engine.create_stream(now, service.clone(), Phase::Opening, &client.account).ok_or(Reason::BufferLimit)
+        };
+        let key = verdict
+            .and_then(create_stream)
+            .inspect_err(|reason| tracing::info!(event = "stream_refused", %peer, %service, reason = reason.code()))?;
+        client.stream_count += 1;
+        self.engine.streams[key].send.apply_grant(granted);
+        self.engine.attach_stream(now, key, session, index);
+        self.queue_connect(key, &service);
+        Ok(())
     }
 
     pub(super) fn authorize(&self, credential: &Credential, service: &Name) -> Result<(), Reason> {
@@ -90,10 +86,7 @@ impl Connector {
             Err(Reason::AuditLogBlocked)
         } else if self.services.states.get(service).map_or(0, |state| state.stream_count) >= limits.max_streams {
             Err(Reason::ServiceLimit)
-        } else if identity_stream_count >= self.config.max_streams_per_identity
-            // An ended stream holds memory until the client acknowledges its `End`.
-            || self.count_held_streams(&credential.name) / 2 >= self.config.max_streams_per_identity
-        {
+        } else if identity_stream_count >= self.config.max_streams_per_identity {
             Err(Reason::IdentityLimit)
         } else {
             Ok(())
@@ -134,7 +127,7 @@ impl Connector {
     pub fn accept_stream(&mut self, now: Instant, key: StreamKey) {
         if let Some(stream) = self.engine.streams.get(key).filter(|stream| stream.phase == Phase::Opening) {
             let service = stream.service.clone();
-            self.engine.mark_stream_open(now, key, false);
+            self.engine.mark_stream_open(now, key);
             self.finish_connect(key, &service);
         }
     }
@@ -233,7 +226,8 @@ mod tests {
         let services = [(first.clone(), ServiceLimits { max_pending_connects: 1, ..ServiceLimits::default() })].into();
         let mut connector = create_connector(ConnectorConfig { services, ..ConnectorConfig::default() });
         let open_stream = |connector: &mut Connector, service: &Name| {
-            let key = connector.engine.create_stream(Instant::ZERO, service.clone(), Phase::Opening).unwrap();
+            let account = connector.engine.create_account();
+            let key = connector.engine.create_stream(Instant::ZERO, service.clone(), Phase::Opening, &account).unwrap();
             connector.queue_connect(key, service);
             key
         };

@@ -1,18 +1,25 @@
-//! The connector's circuits and sessions: handshakes, activation and revocation.
+//! The connector's circuits and sessions: handshakes, joins and revocation.
+//!
+//! The last relay can replay a first handshake message, but cannot use the keys that result. So a circuit counts for
+//! its identity and its session only from its first cell, when it joins.
 
 use std::{collections::BTreeMap, collections::VecDeque, sync::Arc, time::Duration};
 
-use weir_directory::{AdmissionError, Name, Role, SignedCredential};
+use rand::RngExt;
+use weir_directory::{AdmissionError, Role, SignedCredential};
 
-use super::{Connector, retired::RetiredSession};
+use super::Connector;
 use crate::{
     Instant,
-    endpoint::{Circuit, CircuitKey, SessionKey, timeouts::RESUME_TIMEOUT},
+    endpoint::{
+        Circuit, CircuitKey, Engine, MAX_SUBFLOW_COUNT, MemoryAccount, SessionKey, SignalHandler,
+        expiry::{RECONNECT_TIMEOUT, get_roaming_hold},
+    },
     handshake::{CONNECTOR_HOP_INDEX, Responder},
     link::LinkId,
     wire::{
-        AccountId, CircuitId, CloseReason, Introduction, Lane, Message, Outcome, Payload, Reason, Teardown, Violation,
-        read_message,
+        AccountId, CircuitId, CloseReason, Introduction, Lane, Outcome, Payload, Reason, Signal, Teardown, Violation,
+        decode_prefix, read_message,
     },
 };
 
@@ -20,42 +27,41 @@ const HANDSHAKE_COST: Duration = Duration::from_micros(250);
 /// About one second of work. Standby circuits may fill only a quarter of it.
 const MAX_PENDING_HANDSHAKES: usize = 4096;
 const BUSY_RETRY_MS: u32 = 500;
-/// A session without streams or a circuit is remembered for this long beyond the roaming timeout, so that a retried
-/// `Open` is recognized. No client retries for that long.
-const SESSION_RETENTION: Duration = Duration::from_secs(120);
-/// The active circuit, a standby and a build that replaces either.
-const RECENT_CIRCUIT_COUNT: usize = 3;
+/// Beyond this many handshakes, the oldest circuit that has not joined is destroyed. A client needs one round trip.
+const MAX_UNJOINED_COUNT: usize = 16_384;
 
 pub(super) enum CircuitState {
-    Queued(Box<[u8]>),
-    Established(Arc<SignedCredential>),
+    /// The first handshake message, and whether streams wait for the circuit.
+    Queued(Box<[u8]>, bool),
+    Established(EstablishedCircuit),
+}
+
+pub(super) struct EstablishedCircuit {
+    pub signed_credential: Arc<SignedCredential>,
+    pub session: SessionKey,
+    subflow: u32,
+    created_at: Instant,
+    pub has_joined: bool,
 }
 
 pub(super) struct SessionState {
+    /// The credential of the circuit that joined last.
     pub signed_credential: Arc<SignedCredential>,
+    /// Names this state. A client whose session has been forgotten, or whose connector has restarted, gets another
+    /// token and sends nothing again, so no request reaches a service twice.
+    token: u64,
+    /// Includes those that have not joined.
+    pub circuits: Vec<CircuitKey>,
     pub last_used_at: Instant,
-    /// The latest circuits that were built for the session, oldest first. Some may have ended.
-    pub recent_circuits: [CircuitKey; RECENT_CIRCUIT_COUNT],
-    /// `Interrupted` has been sent on all of `recent_circuits`.
-    pub is_interruption_reported: bool,
 }
 
-impl SessionState {
-    fn record_circuit(&mut self, key: CircuitKey, is_open: impl Fn(CircuitKey) -> bool) {
-        if !self.recent_circuits.contains(&key) {
-            let index = self.recent_circuits.iter().position(|&other| !is_open(other)).unwrap_or(0);
-            self.recent_circuits[index..].rotate_left(1);
-            self.recent_circuits[RECENT_CIRCUIT_COUNT - 1] = key;
-            self.is_interruption_reported = false;
-        }
-    }
-}
-
-#[derive(Default)]
 pub(super) struct ClientState {
+    /// Sessions are keyed by the client's identity, so one client cannot take over another's streams.
     pub sessions: BTreeMap<[u8; 16], SessionKey>,
     /// The last credential whose signature was checked, and the version of the directory that it was checked with.
     verified_credential: Option<(Arc<SignedCredential>, u64)>,
+    pub account: MemoryAccount,
+    /// The circuits that have joined.
     pub circuit_count: usize,
     pub stream_count: usize,
 }
@@ -82,7 +88,7 @@ impl Connector {
             attachment.map(Circuit::new).ok_or(())
         };
         if let Ok(key) = self.engine.circuits.try_insert_with_key(create_circuit) {
-            self.circuits.insert(key, CircuitState::Queued(handshake.into()));
+            self.circuits.insert(key, CircuitState::Queued(handshake.into(), is_urgent));
             self.handshake_queues[usize::from(!is_urgent)].push_back(key);
         } else {
             let teardown = Teardown { retry_after_ms: BUSY_RETRY_MS, ..self.create_teardown(Reason::Busy) };
@@ -96,8 +102,8 @@ impl Connector {
         let pending_count = self.handshake_queues.iter().map(VecDeque::len).sum();
         for _ in 0..self.handshake_quota.take_count(now, pending_count, HANDSHAKE_COST) {
             let Some(key) = self.handshake_queues.iter_mut().find_map(VecDeque::pop_front) else { return false };
-            if let Some(CircuitState::Queued(request)) = self.circuits.remove(key)
-                && let Err(reason) = self.run_handshake(now, key, &request)
+            if let Some(CircuitState::Queued(request, is_urgent)) = self.circuits.remove(key)
+                && let Err(reason) = self.run_handshake(now, key, &request, is_urgent)
             {
                 self.fail_circuit(now, key, reason);
             }
@@ -105,10 +111,10 @@ impl Connector {
         self.handshake_queues.iter().any(|queue| !queue.is_empty())
     }
 
-    fn run_handshake(&mut self, now: Instant, key: CircuitKey, request: &[u8]) -> Result<(), Reason> {
+    fn run_handshake(&mut self, now: Instant, key: CircuitKey, request: &[u8], is_urgent: bool) -> Result<(), Reason> {
         let (responder, payload) = Responder::start(CONNECTOR_HOP_INDEX, &self.static_key, request, &mut self.rng)?;
-        let Introduction { signed_credential: signed, session } =
-            weir_directory::decode(&payload).ok_or(Violation::HandshakeFailed)?;
+        let Introduction { signed_credential: signed, session: id, subflow } =
+            decode_prefix(&payload).ok_or(Violation::HandshakeFailed)?;
         let directory = self.directory.as_ref().ok_or(Reason::Busy)?;
         let verified = self.clients.get(&signed.credential.name).and_then(|it| it.verified_credential.clone());
         let verified = verified.filter(|(known, version)| **known == signed && *version == directory.version());
@@ -127,23 +133,60 @@ impl Connector {
             tracing::warn!(event = "client_refused", peer = %credential.name, reason = %error);
             return Err(Reason::Refused(error));
         }
-        let client = self.clients.entry(credential.name.clone()).or_default();
+        let client = self.clients.entry(credential.name.clone()).or_insert_with(|| ClientState {
+            sessions: BTreeMap::new(),
+            verified_credential: None,
+            account: self.engine.create_account(),
+            circuit_count: 0,
+            stream_count: 0,
+        });
         client.verified_credential = Some((signed.clone(), directory.version()));
-        if client.circuit_count >= self.config.max_circuits_per_identity {
+        // Standbys leave half of the limit to the circuits that streams wait for.
+        if client.circuit_count >= self.config.max_circuits_per_identity.div_ceil(if is_urgent { 1 } else { 2 }) {
             return Err(Reason::IdentityLimit);
         }
-        let (layer, reply) = responder.finish(&weir_directory::encode(&self.incarnation))?;
-        client.circuit_count += 1;
-        let session = client.sessions.get(&session).copied();
+        let session = match client.sessions.get(&id) {
+            Some(&session) => session,
+            None => {
+                let session = self.engine.create_session(id, Some(credential.name.clone()), client.account.clone());
+                let (session, signed_credential) = (session.ok_or(Reason::BufferLimit)?, signed.clone());
+                let state = SessionState {
+                    signed_credential,
+                    token: self.rng.random(),
+                    circuits: Vec::new(),
+                    last_used_at: now,
+                };
+                self.sessions.insert(session, state);
+                *client.sessions.entry(id).or_insert(session)
+            }
+        };
+        let (layer, reply) = responder.finish(&weir_directory::encode(&self.sessions[session].token))?;
         let circuit = &mut self.engine.circuits[key];
         circuit.layers.push(layer);
         self.links.send_created(circuit.attachment, &reply);
-        self.circuits.insert(key, CircuitState::Established(signed));
-        if let Some(session) = session {
-            self.sessions[session].record_circuit(key, |other| self.engine.circuits.contains_key(other));
-            self.report_interruption(now, session);
-        }
+        let circuit =
+            EstablishedCircuit { signed_credential: signed, session, subflow, created_at: now, has_joined: false };
+        self.circuits.insert(key, CircuitState::Established(circuit));
+        self.sessions[session].circuits.push(key);
+        self.unjoined_circuits.push_back((now, key));
+        self.expire_unjoined_circuits(now);
         Ok(())
+    }
+
+    /// A client that loses its network just after the handshake may come back within the roaming timeout.
+    fn expire_unjoined_circuits(&mut self, now: Instant) {
+        while let Some(&(created_at, key)) = self.unjoined_circuits.front() {
+            let is_unjoined = matches!(self.circuits.get(key), Some(CircuitState::Established(it)) if !it.has_joined);
+            let is_held = now - created_at < get_roaming_hold(self.config.roaming_timeout);
+            if is_unjoined && is_held && self.unjoined_circuits.len() <= MAX_UNJOINED_COUNT {
+                return;
+            }
+            self.unjoined_circuits.pop_front();
+            if is_unjoined {
+                self.fail_circuit(now, key, Reason::Timeout);
+            }
+        }
+        self.unjoined_circuits.shrink_to(64);
     }
 
     /// An error ends the circuit.
@@ -156,119 +199,36 @@ impl Connector {
     ) -> Result<(), Reason> {
         let mut run = self.engine.start_run(&mut self.links, key, lane, cells)?;
         while let Some(body) = self.engine.read_body(key, &mut run)? {
-            self.handle_body(now, key, &body.bytes)?;
-        }
-        Ok(())
-    }
-
-    fn handle_body(&mut self, now: Instant, key: CircuitKey, mut body: &[u8]) -> Result<(), Reason> {
-        while let Some((message, data)) = read_message(&mut body)? {
-            match message {
-                Message::Activate { session, epoch, is_new, rtt_us, cause } => {
-                    match self.find_session(now, key, session, is_new)? {
-                        Some(session) => self.activate_session(now, key, session, epoch, rtt_us, cause)?,
-                        None => self.engine.send_to_hop(
-                            key,
-                            0,
-                            &Message::Activated { epoch, is_known: false, dropped_below: 0 },
-                        ),
-                    }
-                }
-                Message::Open { stream, service, limit } => {
-                    if let Some(session) = self.engine.circuits[key].session {
-                        self.handle_open(now, session, stream, service, limit);
-                    }
-                }
-                message => self.engine.handle_message(now, key, message, data, false)?,
+            if self.engine.circuits[key].session.is_none() {
+                self.join_session(now, key)?;
+            }
+            let mut rest = &*body.bytes;
+            while let Some((message, bytes)) = read_message(&mut rest)? {
+                self.handle_message(now, key, lane, message, bytes)?;
             }
         }
         Ok(())
     }
 
-    /// Sessions are keyed by the client's identity, so one client cannot take over another's streams.
-    fn find_session(
-        &mut self,
-        now: Instant,
-        circuit: CircuitKey,
-        id: [u8; 16],
-        is_new: bool,
-    ) -> Result<Option<SessionKey>, Reason> {
-        let Some(CircuitState::Established(signed)) = self.circuits.get(circuit) else { return Ok(None) };
-        let name = &signed.credential.name;
-        let client = self.clients.entry(name.clone()).or_default();
-        let key = match client.sessions.get(&id) {
-            Some(&key) => key,
-            None => {
-                let retired = self.retired_sessions.take(name, id);
-                if retired.is_none() && !is_new {
-                    return Ok(None);
-                }
-                let session_count = client.sessions.len() + self.retired_sessions.count_sessions(name);
-                if session_count >= 4 * self.config.max_circuits_per_identity {
-                    return Err(Reason::IdentityLimit);
-                }
-                let key = self.engine.create_session(id, Some(name.clone()));
-                retired.into_iter().for_each(|retired| retired.restore(&mut self.engine.sessions[key]));
-                client.sessions.insert(id, key);
-                key
-            }
-        };
-        let recent_circuits = self.sessions.get(key).map(|state| state.recent_circuits).unwrap_or_default();
-        let mut state = SessionState {
-            signed_credential: signed.clone(),
-            last_used_at: now,
-            recent_circuits,
-            is_interruption_reported: false,
-        };
-        state.record_circuit(circuit, |other| self.engine.circuits.contains_key(other));
-        self.sessions.insert(key, state);
-        Ok(Some(key))
-    }
-
-    fn activate_session(
-        &mut self,
-        now: Instant,
-        circuit: CircuitKey,
-        key: SessionKey,
-        epoch: u32,
-        rtt_us: u32,
-        cause: Option<Box<Teardown>>,
-    ) -> Result<(), Violation> {
-        if self.engine.circuits[circuit].session.is_some_and(|carried| carried != key) {
-            return Err(Violation::UnexpectedMessage);
+    fn join_session(&mut self, now: Instant, key: CircuitKey) -> Result<(), Reason> {
+        let Some(CircuitState::Established(circuit)) = self.circuits.get_mut(key) else { return Err(Reason::Finished) };
+        let client = self.clients.get_mut(&circuit.signed_credential.credential.name).ok_or(Reason::StreamUnknown)?;
+        let subflows = &self.engine.sessions[circuit.session].subflows;
+        if client.circuit_count >= self.config.max_circuits_per_identity || subflows.len() >= MAX_SUBFLOW_COUNT {
+            return Err(Reason::IdentityLimit);
         }
-        // An `Activate` that a paused relay delivers late must not take the session back.
-        if epoch <= self.engine.sessions[key].epoch {
-            return Ok(());
-        }
-        // Either end may be the only one to notice a break. Both report it all the same.
-        if let Some(cause) = &cause {
-            self.engine.interrupt_session(now, key, cause, now, RESUME_TIMEOUT);
-        }
-        let session = &mut self.engine.sessions[key];
-        (session.epoch, session.rtt, session.interruption) = (epoch, Duration::from_micros(rtt_us.into()), None);
-        let answer = Message::Activated { epoch, is_known: true, dropped_below: session.dropped_below };
-        self.engine.activate_session(now, key, circuit, answer);
-        for stream in self.engine.get_stream_keys(key) {
-            let state = &self.engine.streams[stream];
-            if let Some(unnamed_cause) = state.interruption.clone().filter(|_| cause.is_none()) {
-                self.engine.send_reply(key, Message::Resumed { stream: state.id.index, cause: unnamed_cause });
-            }
-            self.engine.resume_stream(now, stream);
-        }
+        (client.circuit_count, circuit.has_joined) = (client.circuit_count + 1, true);
+        self.sessions[circuit.session].signed_credential = circuit.signed_credential.clone();
+        self.engine.add_subflow(circuit.session, key, circuit.subflow, now - circuit.created_at);
+        // The handshake and this cell have crossed the path in both directions.
+        self.engine.end_outage(now, circuit.session);
         Ok(())
-    }
-
-    /// Includes the streams that have ended and await their `EndAck`.
-    pub(super) fn count_held_streams(&self, client: &Name) -> usize {
-        let sessions = self.clients.get(client).into_iter().flat_map(|client| client.sessions.values());
-        sessions.map(|&key| self.engine.sessions[key].streams.len()).sum()
     }
 
     fn destroy_circuits_where(&mut self, now: Instant, check: impl Fn(&SignedCredential) -> Option<AdmissionError>) {
         let get_refusal = |(key, state): (CircuitKey, &CircuitState)| match state {
-            CircuitState::Established(signed) => Some((key, check(signed)?)),
-            CircuitState::Queued(_) => None,
+            CircuitState::Established(circuit) => Some((key, check(&circuit.signed_credential)?)),
+            CircuitState::Queued(..) => None,
         };
         for (key, error) in self.circuits.iter().filter_map(get_refusal).collect::<Vec<_>>() {
             self.fail_circuit(now, key, Reason::Refused(error));
@@ -281,7 +241,8 @@ impl Connector {
         for key in self.sessions.keys().collect::<Vec<_>>() {
             let signed = self.sessions[key].signed_credential.clone();
             if directory.check_revocation(&signed) == Err(AdmissionError::Revoked) {
-                self.engine.reset_session(now, key, Reason::Refused(AdmissionError::Revoked));
+                self.remove_session(now, key, Reason::Refused(AdmissionError::Revoked));
+                continue;
             }
             for stream in self.engine.get_stream_keys(key) {
                 if let Err(reason) = self.authorize(&signed.credential, &self.engine.streams[stream].service) {
@@ -300,22 +261,39 @@ impl Connector {
             true => Some(AdmissionError::Expired),
             false => is_directory_expired.then_some(AdmissionError::DirectoryExpired),
         });
-        let retention = self.config.roaming_timeout + SESSION_RETENTION;
-        let mut retired = Vec::new();
-        self.clients.retain(|name, client| {
-            client.sessions.retain(|_, &mut key| {
-                let session = &self.engine.sessions[key];
-                let is_unused =
-                    session.circuit.is_none() && session.streams.is_empty() && session.interruption.is_none();
-                if is_unused {
-                    retired.push(RetiredSession::new(name, session, self.sessions[key].last_used_at + retention));
-                    self.engine.sessions.remove(key);
-                    self.sessions.remove(key);
-                }
-                !is_unused
-            });
-            !client.sessions.is_empty() || client.circuit_count > 0 || client.stream_count > 0
-        });
-        self.retired_sessions.update(now, retired);
+        self.expire_unjoined_circuits(now);
+        // A session that no circuit has joined has no outage to expire.
+        let is_unused = |(key, state): &(SessionKey, &SessionState)| {
+            state.circuits.is_empty()
+                && self.engine.sessions[*key].outage.is_none()
+                && now - state.last_used_at > RECONNECT_TIMEOUT
+        };
+        for key in self.sessions.iter().filter(is_unused).map(|(key, _)| key).collect::<Vec<_>>() {
+            self.remove_session(now, key, Reason::Timeout);
+        }
+        self.clients.retain(|_, client| !client.sessions.is_empty() || client.stream_count > 0);
+    }
+}
+
+impl SignalHandler for Connector {
+    fn get_engine(&mut self) -> &mut Engine {
+        &mut self.engine
+    }
+
+    fn intercept_signal(&mut self, now: Instant, session: SessionKey, signal: Signal) -> Option<Signal> {
+        let Signal::Open { stream, service, granted } = signal else { return Some(signal) };
+        if stream < self.engine.sessions[session].next_stream_index || stream == u64::MAX {
+            self.fail_session(now, session, Violation::UnexpectedMessage);
+        } else if let Err(reason) = self.handle_open(now, session, stream, service, granted)
+            && !self.engine.send_refusal(now, session, stream, reason)
+        {
+            self.fail_session(now, session, Violation::ReplyBacklog);
+        }
+        None
+    }
+
+    fn fail_session(&mut self, now: Instant, session: SessionKey, violation: Violation) {
+        tracing::warn!(event = "circuit_failed", reason = Reason::from(violation).code(), detail = %violation);
+        self.remove_session(now, session, violation.into());
     }
 }

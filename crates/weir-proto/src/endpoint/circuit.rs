@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 
 use super::{CircuitKey, Engine, SessionKey};
 use crate::{
-    link::{Attachment, LinkTable},
+    Instant,
+    link::{Attachment, Fill, LinkTable},
+    node::CellSource,
     onion::{Body, LayerStack, ReceivedRun},
-    wire::{Lane, Message, Payload, Reason, Teardown},
+    wire::{BodyWriter, Lane, Message, Payload, Reason, Teardown, encode_item, get_body_mut},
 };
 
 /// Enough for a ping to every hop and the replies. Pings beyond it go unanswered.
@@ -15,10 +17,10 @@ const MAX_OUTBOX_LENGTH: usize = 8;
 pub(crate) struct Circuit {
     pub attachment: Attachment,
     pub layers: LayerStack,
-    /// The session that this circuit carries now. Stream messages on any other circuit are fenced off.
+    /// The session of which this circuit is a subflow.
     pub session: Option<SessionKey>,
     /// Encoded messages, each with the index of its innermost layer.
-    pub(super) outbox: VecDeque<(usize, Vec<u8>)>,
+    outbox: VecDeque<(usize, Vec<u8>)>,
 }
 
 impl std::fmt::Debug for Circuit {
@@ -33,7 +35,7 @@ impl Circuit {
     }
 
     /// Returns whether the outbox had anything for `cell`.
-    pub(super) fn write_outbox_cell(&mut self, cell: &mut Payload) -> bool {
+    fn write_outbox_cell(&mut self, cell: &mut Payload) -> bool {
         let Some((layer_index, message)) = self.outbox.front_mut() else { return false };
         let size = self.layers.seal_message(*layer_index, message, cell);
         message.drain(..size);
@@ -69,21 +71,37 @@ impl Engine {
     /// Sends a message in cells of its own.
     pub(crate) fn send_to_hop(&mut self, key: CircuitKey, layer_index: usize, message: &Message<'_>) {
         if let Some(circuit) = self.circuits.get_mut(key).filter(|circuit| circuit.outbox.len() < MAX_OUTBOX_LENGTH) {
-            circuit.outbox.push_back((layer_index, weir_directory::encode(message)));
+            circuit.outbox.push_back((layer_index, encode_item(message)));
             self.wakes.push((circuit.attachment, Lane::Interactive));
         }
     }
 
-    /// Destroys the circuit and returns the session that it was carrying.
+    /// Destroys the circuit. The caller has reported the failure, if it is one.
     pub(crate) fn remove_circuit(
         &mut self,
+        now: Instant,
         links: &mut LinkTable<CircuitKey>,
         key: CircuitKey,
         teardown: &Teardown,
-    ) -> Option<SessionKey> {
-        let circuit = self.circuits.remove(key)?;
+    ) {
+        let Some(circuit) = self.circuits.remove(key) else { return };
         links.destroy_circuit(circuit.attachment, teardown);
-        self.sessions.get_mut(circuit.session?)?.circuit = None;
-        circuit.session
+        circuit.session.into_iter().for_each(|session| self.remove_subflow(now, session, key));
+    }
+}
+
+impl CellSource<CircuitKey> for Engine {
+    fn write_cells(&mut self, now: Instant, key: CircuitKey, lane: Lane, cells: &mut [Payload]) -> Fill {
+        let Some(circuit) = self.circuits.get_mut(key) else { return Fill::NOTHING };
+        if lane == Lane::Interactive && circuit.write_outbox_cell(&mut cells[0]) {
+            return Fill { cell_count: 1, has_more: !circuit.outbox.is_empty() || circuit.session.is_some() };
+        }
+        let Some(session) = circuit.session else { return Fill::NOTHING };
+        let mut writer = BodyWriter::new(get_body_mut(cells));
+        let has_more = self.write_session_messages(now, session, key, lane, &mut writer);
+        match writer.finish() {
+            0 => Fill::NOTHING,
+            body_size => Fill { cell_count: self.circuits[key].layers.seal_chunk(lane, cells, body_size), has_more },
+        }
     }
 }

@@ -1,13 +1,10 @@
 //! The stream engine that the client and the connector share.
 //!
-//! A stream belongs to a session, and a session to its two endpoints. One circuit at a time carries a session. Because
-//! data has offsets and the sender keeps it until the far end has it, a session can move to another circuit without
-//! its applications noticing.
+//! A stream belongs to a session, and a session to its two endpoints. The session keeps what it sends until the far end
+//! has it, and uses whichever of its circuits work, so a stream outlives any of them.
 
-mod bulk_window;
 mod circuit;
-mod incoming;
-mod outgoing;
+mod memory;
 mod receive_half;
 mod report;
 mod ring_buffer;
@@ -26,7 +23,8 @@ use weir_directory::Name;
 pub use self::report::{ReportKind, StreamId, StreamReport};
 pub(crate) use self::{
     circuit::Circuit,
-    session::{Interruption, Session},
+    memory::MemoryAccount,
+    session::{MAX_SUBFLOW_COUNT, Session, SessionEvent, SignalHandler, Subflow, SubflowState, expiry},
     stream::{Phase, Stream},
 };
 use crate::{
@@ -76,20 +74,27 @@ pub struct Engine {
     pub(crate) streams: SlotMap<StreamKey, Box<Stream>>,
     budget: Budget,
     events: VecDeque<StreamEvent>,
-    timers: TimerQueue<StreamKey>,
+    stream_timers: TimerQueue<StreamKey>,
+    session_timers: TimerQueue<SessionKey>,
+    is_client: bool,
+    /// Client only.
+    pub(crate) session_events: VecDeque<(SessionKey, SessionEvent)>,
     /// Lanes that have gained something to send, for the link table.
     wakes: Vec<(Attachment, Lane)>,
 }
 
 impl Engine {
-    pub(crate) fn new(buffer_limit: usize) -> Self {
+    pub(crate) fn new(buffer_limit: usize, is_client: bool) -> Self {
         Self {
             circuits: SlotMap::with_key(),
             sessions: SlotMap::with_key(),
             streams: SlotMap::with_key(),
             budget: Budget::new(buffer_limit),
             events: VecDeque::new(),
-            timers: TimerQueue::default(),
+            stream_timers: TimerQueue::default(),
+            session_timers: TimerQueue::default(),
+            is_client,
+            session_events: VecDeque::new(),
             wakes: Vec::new(),
         }
     }
@@ -102,7 +107,7 @@ impl Engine {
         self.circuits.len()
     }
 
-    /// Includes streams that have closed locally and await the far end's acknowledgement.
+    /// Includes streams that have closed locally and have not told the far end.
     pub fn stream_count(&self) -> usize {
         self.streams.len()
     }
@@ -117,7 +122,10 @@ impl Engine {
             statistics.credit_blocked_count += usize::from(stream.send.is_at_limit());
             statistics.unconfirmed_count += usize::from(stream.send.confirmed_offset() == 0);
         }
-        statistics.window_blocked_count = self.sessions.values().filter(|it| it.bulk_window.is_full()).count();
+        for session in self.sessions.values() {
+            statistics.buffered_bytes += session.count_retained_bytes();
+            statistics.window_blocked_count += usize::from(session.is_window_full());
+        }
         statistics
     }
 
@@ -142,13 +150,18 @@ impl Engine {
     }
 
     pub(crate) fn next_deadline(&self) -> Instant {
-        self.timers.next_deadline()
+        self.stream_timers.next_deadline().min(self.session_timers.next_deadline())
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Instant) {
-        while let Some((deadline, key)) = self.timers.pop_expired(now) {
+        while let Some((deadline, key)) = self.stream_timers.pop_expired(now) {
             if self.streams.get(key).is_some_and(|stream| stream.queued_deadline == deadline) {
                 self.handle_stream_timeout(now, key);
+            }
+        }
+        while let Some((_, key)) = self.session_timers.pop_expired(now) {
+            if self.sessions.contains_key(key) {
+                self.handle_session_timeout(now, key);
             }
         }
     }

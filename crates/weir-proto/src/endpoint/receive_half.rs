@@ -1,4 +1,4 @@
-//! The receiving half of a stream. It puts data from the two lanes, and from successive circuits, back in order.
+//! The receiving half of a stream. It puts data from the lanes back in order.
 
 use std::{collections::VecDeque, ops::Range};
 
@@ -21,7 +21,9 @@ pub(crate) struct ReceiveHalf {
     is_fin_delivered: bool,
     /// Counts the FIN.
     confirmed: u64,
-    limit: u64,
+    /// The totals of the stream credit that this end has granted and that the far end has given back.
+    granted: u64,
+    returned: u64,
 }
 
 impl ReceiveHalf {
@@ -34,20 +36,43 @@ impl ReceiveHalf {
     }
 
     pub fn limit(&self) -> u64 {
-        self.limit
+        self.granted - self.returned
     }
 
-    pub fn raise_limit(&mut self, limit: u64) {
-        self.limit = self.limit.max(limit);
+    /// Returns the total of all grants.
+    pub fn raise_limit(&mut self, limit: u64) -> u64 {
+        self.granted += limit.saturating_sub(self.limit());
+        self.granted
+    }
+
+    pub fn count_unused_credit(&self) -> usize {
+        if self.has_final_offset() { 0 } else { (self.limit() - self.end()) as usize }
+    }
+
+    pub fn apply_return(&mut self, total: u64) -> Result<(), Violation> {
+        if total > self.granted - self.end().max(self.final_offset.unwrap_or(0)) {
+            return Err(Violation::InvalidOffset);
+        }
+        self.returned = self.returned.max(total);
+        Ok(())
+    }
+
+    /// The credit that is outstanding or whose data is still buffered.
+    pub fn count_committed(&self) -> usize {
+        (self.final_offset.unwrap_or(self.limit()) - self.delivered) as usize
     }
 
     pub fn has_final_offset(&self) -> bool {
         self.final_offset.is_some()
     }
 
-    /// Returns `received` and `confirmed` for an `Ack`.
-    pub fn get_ack(&self) -> (u64, u64) {
-        (self.received + u64::from(self.final_offset == Some(self.received)), self.confirmed)
+    /// Whether the FIN directly follows the bytes of [`Self::peek`].
+    pub fn has_all_data(&self) -> bool {
+        self.final_offset == Some(self.received)
+    }
+
+    pub fn confirmed(&self) -> u64 {
+        self.confirmed
     }
 
     fn end(&self) -> u64 {
@@ -55,7 +80,7 @@ impl ReceiveHalf {
     }
 
     pub fn insert(&mut self, offset: u64, data: &[u8]) -> Result<(), Violation> {
-        let end = offset.checked_add(data.len() as u64).filter(|&end| end <= self.limit);
+        let end = offset.checked_add(data.len() as u64).filter(|&end| end <= self.limit());
         let end = end.ok_or(Violation::StreamCreditExceeded)?;
         if self.final_offset.is_some_and(|final_offset| end > final_offset) {
             return Err(Violation::InvalidOffset);
@@ -71,8 +96,11 @@ impl ReceiveHalf {
             self.buffer.extend(data);
         } else {
             self.buffer.resize(self.buffer.len() + growth, 0);
-            let slots = self.buffer.range_mut((start - self.delivered) as usize..);
-            slots.zip(data).for_each(|(slot, byte)| *slot = *byte);
+            let (index, (front, back)) = ((start - self.delivered) as usize, self.buffer.as_mut_slices());
+            let (front_index, back_index) = (index.min(front.len()), index.saturating_sub(front.len()));
+            let (first, second) = data.split_at(data.len().min(front.len() - front_index));
+            front[front_index..][..first.len()].copy_from_slice(first);
+            back[back_index..][..second.len()].copy_from_slice(second);
         }
         if start == self.received && self.early_ranges.is_empty() {
             self.received = end;
@@ -98,7 +126,7 @@ impl ReceiveHalf {
     }
 
     pub fn set_final_offset(&mut self, offset: u64) -> Result<(), Violation> {
-        if offset < self.end() || offset > self.limit || self.final_offset.is_some_and(|known| known != offset) {
+        if offset < self.end() || offset > self.limit() || self.final_offset.is_some_and(|known| known != offset) {
             return Err(Violation::InvalidOffset);
         }
         self.final_offset = Some(offset);

@@ -32,21 +32,29 @@ impl RingBuffer {
         self.bytes[..second.len()].copy_from_slice(second);
     }
 
+    pub fn extend(&mut self, data: &[u8]) {
+        self.stage(data);
+        self.length += data.len();
+    }
+
     pub fn commit(&mut self, byte_count: usize) {
         assert!(byte_count <= self.bytes.len() - self.length, "byte_count {byte_count} exceeds the free space");
         self.length += byte_count;
     }
 
+    /// Returns `size` bytes from `offset` on, in two parts.
+    pub fn get_range(&self, offset: usize, size: usize) -> [&[u8]; 2] {
+        assert!(offset + size <= self.length, "offset {offset} is too close to the end for size {size}");
+        let after_offset = &self.bytes[self.wrap_index(offset)..];
+        let first_size = size.min(after_offset.len());
+        [&after_offset[..first_size], &self.bytes[..size - first_size]]
+    }
+
     /// Fills `output` with the bytes from `offset` on.
     pub fn copy_range(&self, offset: usize, output: &mut [u8]) {
-        assert!(offset + output.len() <= self.length, "offset {offset} is too close to the end for the output");
-        let after_offset = &self.bytes[self.wrap_index(offset)..];
-        if let Some(bytes) = after_offset.get(..output.len()) {
-            return output.copy_from_slice(bytes);
-        }
-        let (first, second) = output.split_at_mut(after_offset.len());
-        first.copy_from_slice(after_offset);
-        second.copy_from_slice(&self.bytes[..second.len()]);
+        let [first, second] = self.get_range(offset, output.len());
+        output[..first.len()].copy_from_slice(first);
+        output[first.len()..].copy_from_slice(second);
     }
 
     pub fn remove_front(&mut self, byte_count: usize) {

@@ -1,24 +1,27 @@
-//! The sending half of a stream. It keeps every byte until the far endpoint has received it.
+//! The sending half of a stream. It keeps each byte until a channel has taken it.
 
 use super::ring_buffer::RingBuffer;
-use crate::wire::{Lane, MIN_BODY_SIZE, Violation};
+use crate::wire::{Lane, Violation};
 
-/// With this much unacknowledged, holding back less than a cell costs no throughput.
-const MIN_HOLDING_BYTES: u64 = 64 << 10;
-/// The most that the header of a `Data` message takes of a cell.
-const MAX_DATA_HEADER_SIZE: usize = 32;
+/// This much of a transfer passes the session's longer ones. It covers a 100 KB reply.
+const SHORT_SIZE: u64 = 104 << 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct SendHalf {
-    /// The bytes from `acknowledged` on.
+    /// The bytes from `start` on.
     buffer: RingBuffer,
-    acknowledged: u64,
-    /// The next offset to transmit. A new circuit moves it back to `acknowledged`.
+    start: u64,
+    /// The next offset to transmit.
     next: u64,
-    highest_sent: u64,
-    /// Bytes below this offset go on the interactive lane, and the rest on the bulk lane.
+    /// Until the service accepts, sent bytes are kept, because a refused stream may go to another connector.
+    is_open: bool,
+    /// Bytes below the first offset go on the interactive lane, those below the second on the short lane, and the rest
+    /// on the bulk lane.
     interactive_end: u64,
-    limit: u64,
+    short_end: u64,
+    /// The totals of the stream credit that the far end has granted and that this end has given back.
+    granted: u64,
+    returned: u64,
     /// Counts the FIN.
     confirmed: u64,
     fin: Fin,
@@ -30,12 +33,11 @@ enum Fin {
     None,
     Pending,
     Sent,
-    Acknowledged,
 }
 
 impl SendHalf {
     pub fn end(&self) -> u64 {
-        self.acknowledged + self.buffer.len() as u64
+        self.start + self.buffer.len() as u64
     }
 
     pub fn retained(&self) -> usize {
@@ -46,13 +48,8 @@ impl SendHalf {
         (self.end() - self.next) as usize
     }
 
-    /// A held tail does not count, because it waits for the far end and not for the link.
-    pub fn has_sendable_data(&self) -> bool {
-        self.unsent() > 0 && self.get_pending_lane().is_some()
-    }
-
     pub fn credit(&self) -> usize {
-        (self.limit - self.end()).try_into().unwrap_or(usize::MAX)
+        (self.granted - self.returned - self.end()).try_into().unwrap_or(usize::MAX)
     }
 
     pub fn is_at_limit(&self) -> bool {
@@ -63,14 +60,6 @@ impl SendHalf {
         self.fin != Fin::None
     }
 
-    pub fn has_sent_data(&self) -> bool {
-        self.highest_sent > 0
-    }
-
-    pub fn has_unacknowledged_data(&self) -> bool {
-        self.next > self.acknowledged || self.fin == Fin::Sent
-    }
-
     pub fn confirmed_offset(&self) -> u64 {
         self.confirmed.min(self.end())
     }
@@ -78,11 +67,6 @@ impl SendHalf {
     /// Whether the far application has everything that was written, and the FIN if there is one.
     pub fn is_confirmed(&self) -> bool {
         self.confirmed == self.end() + u64::from(self.is_finished())
-    }
-
-    /// Changes whenever the far end acknowledges or grants anything.
-    pub fn get_progress(&self) -> u64 {
-        self.acknowledged.wrapping_add(self.confirmed).wrapping_add(self.limit)
     }
 
     pub fn has_bulk_backlog(&self) -> bool {
@@ -98,9 +82,13 @@ impl SendHalf {
     }
 
     /// Appends bytes that were staged or written to the free space.
-    pub fn commit(&mut self, byte_count: usize, lane: Lane) {
+    pub fn commit(&mut self, byte_count: usize, is_interactive: bool) {
+        // A stream whose far application has everything is starting a new reply or request.
+        if self.is_confirmed() {
+            self.short_end = self.end() + SHORT_SIZE;
+        }
         self.buffer.commit(byte_count);
-        if lane == Lane::Interactive {
+        if is_interactive {
             self.interactive_end = self.end();
         }
     }
@@ -111,8 +99,14 @@ impl SendHalf {
         }
     }
 
-    pub fn raise_limit(&mut self, limit: u64) {
-        self.limit = self.limit.max(limit);
+    pub fn apply_grant(&mut self, granted: u64) {
+        self.granted = self.granted.max(granted);
+    }
+
+    /// Gives up the credit above `keep`, and returns the total that has been given up.
+    pub fn return_credit(&mut self, keep: u64) -> u64 {
+        self.returned += (self.credit() as u64).saturating_sub(keep);
+        self.returned
     }
 
     /// The lane that the next byte or the FIN goes on.
@@ -122,81 +116,56 @@ impl SendHalf {
         } else if self.next < self.interactive_end {
             Some(Lane::Interactive)
         } else {
-            (!self.is_tail_held()).then_some(Lane::Bulk)
+            Some(if self.next < self.short_end { Lane::Short } else { Lane::Bulk })
         }
     }
 
-    /// The bytes just below the limit would fill only part of a cell. They wait while an acknowledgement is certain to
-    /// come, which usually raises the limit.
-    fn is_tail_held(&self) -> bool {
-        self.is_at_limit()
-            && self.unsent() < MIN_BODY_SIZE - MAX_DATA_HEADER_SIZE
-            && self.next - self.acknowledged >= MIN_HOLDING_BYTES
-    }
-
-    /// Returns the offset and length of what may be sent on `lane` now.
-    pub fn get_pending_range(&self, lane: Lane) -> (u64, usize) {
+    /// Returns the offset and the bytes that may be sent on `lane` now.
+    pub fn get_pending_data(&self, lane: Lane) -> (u64, [&[u8]; 2]) {
         let end = match lane {
-            Lane::Interactive => self.interactive_end,
-            Lane::Short => 0,
-            Lane::Bulk if self.next < self.interactive_end => 0,
+            _ if self.get_pending_lane() != Some(lane) => self.next,
+            Lane::Interactive => self.interactive_end.max(self.next),
+            Lane::Short => self.short_end.min(self.end()),
             Lane::Bulk => self.end(),
         };
-        (self.next, end.saturating_sub(self.next) as usize)
+        (self.next, self.buffer.get_range((self.next - self.start) as usize, (end - self.next) as usize))
     }
 
-    pub fn transmit(&mut self, output: &mut [u8]) {
-        self.buffer.copy_range((self.next - self.acknowledged) as usize, output);
-        self.next += output.len() as u64;
-        self.highest_sent = self.highest_sent.max(self.next);
+    pub fn mark_sent(&mut self, byte_count: usize) {
+        self.next += byte_count as u64;
+        if self.is_open {
+            self.release_sent();
+        }
     }
 
-    /// Returns the final offset if the FIN is the next thing to send.
-    pub fn get_pending_fin(&self) -> Option<u64> {
-        (self.fin == Fin::Pending && self.next == self.end()).then_some(self.next)
+    /// The service has accepted, so no byte is ever sent again.
+    pub fn release_sent(&mut self) {
+        self.buffer.remove_front((self.next - self.start) as usize);
+        (self.start, self.is_open) = (self.next, true);
     }
 
-    pub fn mark_fin_sent(&mut self) {
-        self.fin = Fin::Sent;
+    /// Returns the final offset once, when the FIN is the next thing to send.
+    pub fn take_fin(&mut self) -> Option<u64> {
+        (self.fin == Fin::Pending && self.next == self.end()).then(|| {
+            self.fin = Fin::Sent;
+            self.next
+        })
     }
 
-    pub fn apply_ack(&mut self, received: u64, confirmed: u64) -> Result<(), Violation> {
-        let includes_fin = self.is_finished() && self.highest_sent == self.end() && received == self.end() + 1;
-        let received_bytes = received - u64::from(includes_fin);
-        if received_bytes > self.highest_sent || confirmed > received {
+    pub fn apply_confirmation(&mut self, confirmed: u64) -> Result<(), Violation> {
+        if confirmed > self.next + u64::from(self.fin == Fin::Sent) {
             return Err(Violation::InvalidOffset);
-        }
-        if received_bytes > self.acknowledged {
-            self.buffer.remove_front((received_bytes - self.acknowledged) as usize);
-            self.acknowledged = received_bytes;
-            self.next = self.next.max(received_bytes);
-        }
-        if includes_fin {
-            self.fin = Fin::Acknowledged;
         }
         self.confirmed = self.confirmed.max(confirmed);
         Ok(())
     }
 
-    /// Takes the last confirmation, from an `End`.
-    pub fn apply_final_confirmation(&mut self, confirmed: u64) {
-        let is_fin_possible = self.is_finished() && self.highest_sent == self.end();
-        self.confirmed = self.confirmed.max(confirmed.min(self.highest_sent + u64::from(is_fin_possible)));
-    }
-
-    /// Prepares to send everything unacknowledged again. The receiver drops what it already has.
-    pub fn rewind(&mut self, max_interactive_size: usize) {
-        self.next = self.acknowledged;
-        self.interactive_end = if self.retained() <= max_interactive_size { self.end() } else { self.next };
+    /// Forgets an earlier attempt that the service never saw.
+    pub fn restart(&mut self) {
+        self.next = self.start;
         if self.fin == Fin::Sent {
             self.fin = Fin::Pending;
         }
-    }
-
-    /// Forgets an earlier attempt that the service never saw.
-    pub fn restart(&mut self) {
-        self.rewind(usize::MAX);
-        self.highest_sent = 0;
     }
 
     pub fn trim_buffer(&mut self) {
@@ -204,7 +173,7 @@ impl SendHalf {
     }
 
     pub fn discard_buffer(&mut self) {
-        (self.acknowledged, self.next) = (self.end(), self.end());
+        (self.start, self.next) = (self.end(), self.end());
         self.buffer = RingBuffer::default();
     }
 }

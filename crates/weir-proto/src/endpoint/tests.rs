@@ -21,12 +21,12 @@ enum Step {
     Arrive(Lane),
     Read(usize),
     Acknowledge,
-    /// Moves to a new circuit, which loses what is in flight or leaves it to arrive twice.
-    Rewind(bool),
+    /// Gives back the credit above this much.
+    Reclaim(u64),
 }
 
 fn generate_step() -> impl Strategy<Value = Step> {
-    let lane = || prop_oneof![Just(Lane::Interactive), Just(Lane::Bulk)];
+    let lane = || proptest::sample::select(&Lane::ALL[..]);
     prop_oneof![
         40 => (1..900usize, lane()).prop_map(|(length, lane)| Step::Write(length, lane)),
         1 => Just(Step::Finish),
@@ -34,7 +34,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
         60 => lane().prop_map(Step::Arrive),
         30 => (1..2000usize).prop_map(Step::Read),
         20 => Just(Step::Acknowledge),
-        6 => any::<bool>().prop_map(Step::Rewind),
+        6 => (0..500u64).prop_map(Step::Reclaim),
     ]
 }
 
@@ -53,18 +53,17 @@ impl Channel {
             Step::Write(length, lane) if !send.is_finished() => {
                 let data: Vec<_> = (send.end()..).take(length.min(send.credit())).map(get_byte).collect();
                 send.stage(&data);
-                send.commit(data.len(), lane);
+                send.commit(data.len(), lane == Lane::Interactive);
             }
             Step::Write(..) | Step::Finish => send.finish(),
             Step::Transmit(max_length, lane) => {
-                let (offset, length) = send.get_pending_range(lane);
-                assert_eq!(length > 0, send.unsent() > 0 && send.get_pending_lane() == Some(lane));
-                let mut data = vec![0; length.min(max_length)];
+                let (offset, parts) = send.get_pending_data(lane);
+                let data: Vec<_> = parts.concat().into_iter().take(max_length).collect();
+                assert_eq!(!data.is_empty(), send.unsent() > 0 && send.get_pending_lane() == Some(lane));
                 if !data.is_empty() {
-                    send.transmit(&mut data);
+                    send.mark_sent(data.len());
                     lanes[lane as usize].push_back((offset, Some(data)));
-                } else if let Some(offset) = send.get_pending_fin() {
-                    send.mark_fin_sent();
+                } else if let Some(offset) = send.take_fin() {
                     lanes[lane as usize].push_back((offset, None));
                 }
             }
@@ -81,15 +80,11 @@ impl Channel {
                 receive.confirm(0);
             }
             Step::Acknowledge => {
-                let (received, confirmed) = receive.get_ack();
-                receive.raise_limit(receive.delivered() + WINDOW);
-                send.apply_ack(received, confirmed).unwrap();
-                send.raise_limit(receive.limit());
+                send.release_sent();
+                send.apply_confirmation(receive.confirmed()).unwrap();
+                send.apply_grant(receive.raise_limit(receive.delivered() + WINDOW));
             }
-            Step::Rewind(is_lossy) => {
-                lanes.iter_mut().filter(|_| is_lossy).for_each(VecDeque::clear);
-                send.rewind(500);
-            }
+            Step::Reclaim(keep) => receive.apply_return(send.return_credit(keep)).unwrap(),
         }
         assert!(send.confirmed_offset() <= receive.delivered());
         assert!(send.retained().max(receive.buffered()) as u64 <= WINDOW);
@@ -98,29 +93,6 @@ impl Channel {
 
 fn generate_offset() -> impl Strategy<Value = u64> {
     prop_oneof![4 => 0..200u64, 1 => u64::MAX - 50..=u64::MAX, 1 => any::<u64>()]
-}
-
-/// A stream probes only while it has no sendable data, so a held tail that counted would outlast a dropped `Ack`.
-#[test]
-fn a_partial_cell_at_the_limit_waits_for_the_far_end() {
-    const SENT_SIZE: usize = 100 << 10;
-    const END: usize = SENT_SIZE + 100;
-    let releases: [fn(&mut SendHalf); 3] = [
-        |send| send.raise_limit(END as u64 + 1),
-        |send| send.apply_ack(SENT_SIZE as u64, 0).unwrap(),
-        SendHalf::finish,
-    ];
-    for release in releases {
-        let mut send = SendHalf::default();
-        send.raise_limit(END as u64);
-        send.stage(&vec![0; END]);
-        send.commit(END, Lane::Bulk);
-        assert!(send.has_sendable_data());
-        send.transmit(&mut vec![0; SENT_SIZE]);
-        assert_eq!((send.get_pending_lane(), send.has_sendable_data()), (None, false));
-        release(&mut send);
-        assert_eq!((send.get_pending_lane(), send.has_sendable_data()), (Some(Lane::Bulk), true));
-    }
 }
 
 proptest! {
@@ -157,15 +129,14 @@ proptest! {
     }
 
     #[test]
-    fn a_sender_refuses_an_ack_for_unsent_bytes(received in generate_offset(), confirmed in generate_offset()) {
+    fn a_sender_refuses_a_confirmation_of_unsent_bytes(confirmed in generate_offset()) {
         let mut send = SendHalf::default();
-        send.raise_limit(200);
+        send.apply_grant(200);
         send.stage(&[0; 150]);
-send.commit(150, Lane::Bulk);
-        send.transmit(&mut [0; 100]);
+        send.commit(150, false);
+        send.mark_sent(100);
         send.finish();
-        prop_assert_eq!(send.apply_ack(received, confirmed).is_ok(), confirmed <= received && received <= 100);
-        send.apply_final_confirmation(confirmed);
+        prop_assert_eq!(send.apply_confirmation(confirmed).is_ok(), confirmed <= 100);
         prop_assert!(send.confirmed_offset() <= 100 && send.retained() >= 50);
     }
 }

@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use super::Link;
 use crate::{Instant, time::WindowedMinimum};
 
 /// Long enough for a lost packet to be retransmitted twice, and short enough to resume a stream within 4 s.
@@ -22,6 +23,32 @@ const MAX_ACTIVE_INTERVAL: Duration = Duration::from_millis(1500);
 const MAX_HEARTBEAT_DELAY: Duration = Duration::from_secs(1);
 /// Assumed until the first pong.
 const INITIAL_RTT: Duration = Duration::from_millis(200);
+
+/// What a link's heartbeats say, from best to worst.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LinkHealth {
+    Dialing,
+    Responsive,
+    /// A ping is overdue.
+    Late,
+    Silent,
+}
+
+impl<T: Copy> Link<T> {
+    pub fn get_health(&self, now: Instant) -> LinkHealth {
+        match self.liveness.is_silent {
+            _ if !self.is_connected => LinkHealth::Dialing,
+            true => LinkHealth::Silent,
+            false if now >= self.liveness.overdue_at() => LinkHealth::Late,
+            false => LinkHealth::Responsive,
+        }
+    }
+
+    /// How long a ping has been unanswered.
+    pub fn get_ping_age(&self, now: Instant) -> Duration {
+        self.liveness.unanswered_ping.map_or(Duration::ZERO, |ping| now - ping.queued_at)
+    }
+}
 
 #[derive(Debug)]
 pub(super) struct Liveness {
@@ -110,7 +137,9 @@ impl Liveness {
 
     /// When the reply to the outstanding ping is late enough to start checking the alternatives.
     pub fn overdue_at(&self) -> Instant {
-        self.get_quiet_start().map_or(Instant::NEVER, |since| since + self.rtt() + REPLY_MARGIN)
+        let Some(ping) = self.unanswered_ping else { return Instant::NEVER };
+        // Bytes that keep arriving without a pong may come from a peer that no longer hears.
+        (ping.queued_at.max(self.last_received_at) + REPLY_MARGIN).min(ping.queued_at + MAX_TIMEOUT) + self.rtt()
     }
 
     /// The earliest time at which a silent link can have failed while something depended on it.

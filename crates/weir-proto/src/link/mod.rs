@@ -34,6 +34,7 @@ use self::{
 };
 pub use self::{
     congestion::{Competition, LinkEstimate, SocketState},
+    liveness::LinkHealth,
     receive::Incoming,
     table::{Action, Dial, LinkEvent, LinkTable},
     transmit::Fill,

@@ -168,6 +168,7 @@ impl Relay {
     /// Handles a message that the client addressed to this relay.
     pub(super) fn handle_own_message(&mut self, now: Instant, key: CircuitKey, mut body: &[u8]) -> Result<(), Reason> {
         match read_message(&mut body)? {
+            Some((Message::Unknown, _)) => {}
             Some((Message::Ping { sent_at }, _)) => self.send_reply(key, &Message::Pong { sent_at }),
             Some((Message::Extend { next_hop, is_urgent, handshake }, _))
                 if self.circuits[key].next.is_none() && handshake.len() <= MAX_REQUEST_SIZE =>
@@ -225,7 +226,7 @@ impl Relay {
 
     fn send_reply(&mut self, key: CircuitKey, message: &Message<'_>) {
         let circuit = &mut self.circuits[key];
-        circuit.reply = Some(weir_directory::encode(message).into());
+        circuit.reply = Some(crate::wire::encode_item(message).into());
         self.links.wake_lane(circuit.previous, Lane::Interactive);
     }
 

@@ -1,62 +1,25 @@
-//! What a chunk's body carries, under all its layers: a sequence of messages, then zero padding.
+//! What travels under all of a circuit's layers, and what a session's channels carry.
+//!
+//! Both are sequences of items. An item is a 16-bit length, an encoded enumeration and raw bytes. A receiver skips an
+//! item of an unknown kind and the unknown fields at the end of a known one.
 
 use serde::{Deserialize, Serialize};
 use weir_directory::{Name, SignedCredential};
 
-use super::{Outcome, Teardown, Violation};
+use super::{Lane, Outcome, Teardown, Violation};
 
-/// In `received` and `confirmed`, a FIN counts as one byte after the data.
+pub const LENGTH_SIZE: usize = 2;
+
+/// Concerns one circuit, and is lost with it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message<'a> {
-    /// Ends the sequence.
-    Padding,
-    /// Followed by `length` raw bytes.
-    Data {
-        stream: u64,
+    /// The raw bytes are those of the lane's channel from `offset` on.
+    Segment {
         offset: u64,
-        length: u16,
+        /// The sender's window needs a `Progress` at once.
+        needs_ack: bool,
     },
-    Ack {
-        stream: u64,
-        received: u64,
-        confirmed: u64,
-        limit: u64,
-    },
-    Fin {
-        stream: u64,
-        offset: u64,
-    },
-    Open {
-        stream: u64,
-        service: Name,
-        limit: u64,
-    },
-    /// Asks for an `Ack`.
-    Probe {
-        stream: u64,
-    },
-    End {
-        stream: u64,
-        outcome: Outcome,
-        confirmed: u64,
-    },
-    EndAck {
-        stream: u64,
-    },
-    /// Moves a session to the circuit that carries this message. `cause` is `None` unless the move follows a break.
-    Activate {
-        session: [u8; 16],
-        epoch: u32,
-        is_new: bool,
-        rtt_us: u32,
-        cause: Option<Box<Teardown>>,
-    },
-    /// The connector gave up the streams with an index below `dropped_below`. All others have resumed.
-    Activated {
-        epoch: u32,
-        is_known: bool,
-        dropped_below: u64,
-    },
+    Progress(Progress),
     Ping {
         sent_at: u64,
     },
@@ -73,53 +36,130 @@ pub enum Message<'a> {
         #[serde(serialize_with = "super::serialize_bytes")]
         handshake: &'a [u8],
     },
-    /// The connector has lost the circuit of `epoch`, and says so on the session's other circuits.
-    Interrupted {
-        epoch: u32,
-        cause: Box<Teardown>,
-    },
-    /// Asks for a `BulkAck`, and for the `Ack` of `stream` to share its cell. `cell_count` is the sender's own total.
-    AckRequest {
+    #[serde(other)]
+    Unknown,
+}
+
+/// Acknowledges the session's channels and measures the subflow that carries it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The bytes received of each lane's channel.
+    pub received: [u64; Lane::ALL.len()],
+    /// The number of `Progress` messages received on this subflow.
+    pub progress_count: u64,
+    /// How long ago the first of them arrived that no earlier `progress_count` covered.
+    pub delay_us: u32,
+    /// The sender waits for a `Progress` on this subflow, and hedges if none comes.
+    pub needs_reply: bool,
+    /// The sender has no timely reply on the preferred subflow.
+    pub is_hedging: bool,
+}
+
+/// Travels in a channel, so it arrives exactly once and in order with the other signals of its lane.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Signal {
+    /// The raw bytes are those of the stream from `offset` on.
+    Data {
         stream: u64,
-        cell_count: u64,
+        offset: u64,
     },
-    /// Echoes `cell_count`, with the RTT of the interactive lane.
-    BulkAck {
-        cell_count: u64,
-        rtt_us: u32,
-    },
-    /// The connector has reported a break of `stream` that the client's `Activate` did not name.
-    Resumed {
+    /// `granted` is the total of all stream credit. In `confirmed`, a FIN counts as one byte after the data.
+    Ack {
         stream: u64,
-        cause: Box<Teardown>,
+        confirmed: u64,
+        granted: u64,
     },
+    Fin {
+        stream: u64,
+        offset: u64,
+    },
+    Open {
+        stream: u64,
+        service: Name,
+        granted: u64,
+    },
+    End {
+        stream: u64,
+        outcome: Outcome,
+        confirmed: u64,
+    },
+    /// The sender's application has reset its connection, and `End` follows once its data is confirmed.
+    Flush {
+        stream: u64,
+    },
+    /// Asks for the unused stream credit above `keep`.
+    Reclaim {
+        stream: u64,
+        keep: u64,
+    },
+    Returned {
+        stream: u64,
+        total: u64,
+    },
+    Routing(Box<Routing>),
+    Break(Box<Break>),
+    /// The paced channel of `lane` has made no progress beyond `offset` on `subflow`.
+    Stalled {
+        subflow: u32,
+        lane: Lane,
+        offset: u64,
+    },
+    #[serde(other)]
+    Unknown,
+}
+
+/// The client's choice among a session's subflows, which both ends follow.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Routing {
+    /// Subflow ids, the preferred one first.
+    pub order: Vec<u32>,
+    /// For each subflow after the first that carries copies of interactive data, the delay of its copies.
+    pub copy_delays_ms: Vec<u8>,
+    /// The relays of the preferred subflow, for the operator.
+    pub relays: Vec<Name>,
+}
+
+/// The sender has reported the loss of a subflow for the streams with an index below `stream_limit`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Break {
+    /// Counts the session's breaks, so that one which both ends notice is reported once.
+    pub number: u32,
+    pub subflow: u32,
+    pub stream_limit: u64,
+    pub cause: Teardown,
 }
 
 /// The payload of the client's handshake with the connector.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Introduction {
     pub signed_credential: SignedCredential,
-    /// The session that the circuit is built for.
     pub session: [u8; 16],
+    /// The id of the subflow that the circuit becomes.
+    pub subflow: u32,
 }
 
-/// Removes the first message from `body` and returns it with its raw bytes. Returns `None` at the end.
-pub fn read_message<'a>(body: &mut &'a [u8]) -> Result<Option<(Message<'a>, &'a [u8])>, Violation> {
-    if body.is_empty() {
-        return Ok(None);
-    }
-    let (message, rest) = postcard::take_from_bytes(body).map_err(|_| Violation::MalformedMessage)?;
-    let data_length = match message {
-        Message::Padding => return Ok(None),
-        Message::Data { length, .. } => length.into(),
-        _ => 0,
-    };
-    let (data, rest) = rest.split_at_checked(data_length).ok_or(Violation::MalformedMessage)?;
+/// Encodes one item without raw bytes.
+pub fn encode_item(item: &impl Serialize) -> Vec<u8> {
+    let mut bytes = weir_directory::encode(&([0u8; LENGTH_SIZE], item));
+    let length = u16::try_from(bytes.len() - LENGTH_SIZE).expect("names and handshakes are short");
+    bytes[..LENGTH_SIZE].copy_from_slice(&length.to_be_bytes());
+    bytes
+}
+
+/// Returns the size of the item that starts `bytes`, with its length field, or `None` if that field is incomplete.
+pub fn get_item_size(bytes: &[u8]) -> Option<usize> {
+    Some(LENGTH_SIZE + usize::from(u16::from_be_bytes(*bytes.first_chunk()?)))
+}
+
+/// Removes the first item from `body` and returns it with its raw bytes. A zero length ends the sequence.
+pub fn read_message<'a, T: Deserialize<'a>>(body: &mut &'a [u8]) -> Result<Option<(T, &'a [u8])>, Violation> {
+    let Some(size) = get_item_size(body).filter(|&size| size > LENGTH_SIZE) else { return Ok(None) };
+    let (item, rest) = body.split_at_checked(size).ok_or(Violation::MalformedMessage)?;
     *body = rest;
-    Ok(Some((message, data)))
+    postcard::take_from_bytes(&item[LENGTH_SIZE..]).map(Some).map_err(|_| Violation::MalformedMessage)
 }
 
-/// Appends messages to a chunk's body.
+/// Appends items to a buffer.
 pub struct BodyWriter<'a> {
     body: &'a mut [u8],
     length: usize,
@@ -134,22 +174,15 @@ impl<'a> BodyWriter<'a> {
         self.body.len() - self.length
     }
 
-    /// Returns whether the message fitted.
-    pub fn write_message(&mut self, message: &Message<'_>) -> bool {
-        postcard::to_slice(message, &mut self.body[self.length..]).map(|encoded| self.length += encoded.len()).is_ok()
-    }
-
-    /// Writes a `Data` message for up to `available` bytes, and returns the space that the caller must fill.
-    pub fn write_data(&mut self, stream: u64, offset: u64, available: usize) -> Option<&mut [u8]> {
-        let remaining = self.remaining();
-        let create_header = |length: usize| Message::Data { stream, offset, length: length as u16 };
-        let header_size = postcard::serialized_size(&create_header(available.min(remaining))).ok()?;
-        let length = available.min(remaining.checked_sub(header_size)?);
-        if length == 0 || !self.write_message(&create_header(length)) {
-            return None;
-        }
-        self.length += length;
-        Some(&mut self.body[self.length - length..self.length])
+    /// Writes `item` with up to `raw_size` raw bytes, and returns the space for them, which the caller must fill.
+    /// Returns `None` if the item does not fit.
+    pub fn write_item(&mut self, item: &impl Serialize, raw_size: usize) -> Option<&mut [u8]> {
+        let (prefix, rest) = self.body[self.length..].split_first_chunk_mut::<LENGTH_SIZE>()?;
+        let item_size = postcard::to_slice(item, rest).ok()?.len();
+        let end = rest.len().min(item_size + raw_size).min(u16::MAX.into());
+        *prefix = (end as u16).to_be_bytes();
+        self.length += LENGTH_SIZE + end;
+        Some(&mut rest[item_size..end])
     }
 
     /// Returns the number of bytes written.

@@ -20,7 +20,10 @@ pub use frame::{
     AccountId, Frame, Gossip, Hello, Item, MAX_RECORD_SIZE, MIN_RECORD_CAPACITY, Notice, Purpose, RecordWriter,
     read_item,
 };
-pub use message::{BodyWriter, Introduction, Message, read_message};
+pub use message::{
+    BodyWriter, Break, Introduction, LENGTH_SIZE, Message, Progress, Routing, Signal, encode_item, get_item_size,
+    read_message,
+};
 pub use reason::{CloseReason, Outcome, Reason, Teardown, Violation};
 pub use run::{MAX_RUN_LENGTH, RUN_HEADER_SIZE, RunHeader};
 

@@ -38,27 +38,31 @@ proptest! {
     }
 
     #[test]
-    fn a_decoded_message_is_written_and_read_back(bytes in generate_bytes(1000)) {
-        let mut rest = bytes.as_slice();
-        while let Ok(Some((message, data))) = read_message(&mut rest) {
-            let encoded = [encode(&message).as_slice(), data].concat();
-            prop_assert_eq!(read_message(&mut encoded.as_slice()), Ok(Some((message, data))));
+    fn a_decoded_message_or_signal_is_written_and_read_back(bytes in generate_bytes(1000)) {
+        let item = [&(bytes.len() as u16).to_be_bytes(), bytes.as_slice()].concat();
+        if let Ok(Some((message, _))) = read_message::<Message>(&mut item.as_slice()) {
+            let encoded = encode_item(&message);
+            prop_assert_eq!(read_message(&mut encoded.as_slice()), Ok(Some((message, &[][..]))));
+        }
+        if let Ok(Some((signal, _))) = read_message::<Signal>(&mut item.as_slice()) {
+            prop_assert_eq!(read_message(&mut encode_item(&signal).as_slice()).map(|it| it.map(|it| it.0)), Ok(Some(signal)));
         }
     }
 
     #[test]
-    fn data_messages_fill_a_body_exactly(writes in vec((any::<u64>(), any::<u64>(), 0..6000usize), 1..8)) {
+    fn segments_fill_a_body_exactly(writes in vec((any::<u64>(), 0..6000usize), 1..8)) {
         let (mut body, mut expected) = ([0xff; MAX_BODY_SIZE], Vec::new());
         let mut writer = BodyWriter::new(&mut body);
-        for (stream, offset, available) in writes {
-            if let Some(space) = writer.write_data(stream, offset, available) {
-                prop_assert!((1..=available).contains(&space.len()));
-                space.fill(stream as u8);
-                expected.push((Message::Data { stream, offset, length: space.len() as u16 }, space.to_vec()));
+        for (offset, available) in writes {
+            let message = Message::Segment { offset, needs_ack: false };
+            if let Some(space) = writer.write_item(&message, available) {
+                prop_assert!(space.len() <= available);
+                space.fill(offset as u8);
+                expected.push((message, space.to_vec()));
             }
         }
-        let length = writer.finish();
-        let mut rest = &body[..length];
+        let size = writer.finish();
+        let mut rest = &body[..size];
         let messages = std::iter::from_fn(|| read_message(&mut rest).unwrap().map(|(it, data)| (it, data.to_vec())));
         prop_assert_eq!(messages.collect::<Vec<_>>(), expected);
     }

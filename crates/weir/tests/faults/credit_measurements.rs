@@ -13,7 +13,7 @@ use std::{
 use tokio::{io::AsyncReadExt, net::TcpSocket};
 use weir_lab::{DuplexLink, LinkConfig};
 use weir_load::{Access, History, Network, Report, Workload, report::StreamClass, run_workload};
-use weir_proto::wire::{CELL_SIZE, Frame, MAX_BODY_SIZE, MAX_CHUNK_LENGTH, Message};
+use weir_proto::wire::{BodyWriter, CELL_SIZE, Frame, MAX_BODY_SIZE, MAX_CHUNK_LENGTH, Message, Signal, encode_item};
 
 use crate::{
     scenario::*,
@@ -316,16 +316,11 @@ fn measure_peers_that_never_read() {
                 barrier.wait();
                 let service = format!("source-{}", SERVICE_PORTS[peer_index % SERVICE_PORTS.len()]);
                 for (circuit, mut layers) in circuits {
-                    let session = rand::random();
-                    let activate = Message::Activate { session, epoch: 1, is_new: true, rtt_us: 0, cause: None };
-                    let open = Message::Open { stream: 0, service: service.parse().unwrap(), limit: u64::MAX };
-                    let bulk_ack = Message::BulkAck { cell_count: u64::MAX, rtt_us: 0 };
-                    peer.send_record(&encode_cells(
-                        circuit,
-                        &mut layers,
-                        true,
-                        &weir_directory::encode(&(activate, bulk_ack, open)),
-                    ));
+                    let open = Signal::Open { stream: 0, service: service.parse().unwrap(), granted: u64::MAX };
+                    let (open, mut body) = (encode_item(&open), [0; 128]);
+                    let segment = Message::Segment { offset: 0, needs_ack: false };
+                    BodyWriter::new(&mut body).write_item(&segment, open.len()).unwrap().copy_from_slice(&open);
+                    peer.send_record(&encode_cells(circuit, &mut layers, true, &body));
                     thread::sleep(Duration::from_millis(15));
                 }
                 while !is_done.load(Relaxed) {

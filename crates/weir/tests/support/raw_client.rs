@@ -83,7 +83,8 @@ impl RawClient {
     pub fn add_hop(&mut self, hop_index: u8, name: &str, keys: PublicKeys, identity: &Identity) -> Result<(), Refusal> {
         let (static_key, circuit, is_urgent) = (StaticKey::new(identity.keys.agreement), self.circuit, true);
         let signed_credential = identity.signed_credential.clone();
-        let introduction = weir_directory::encode(&Introduction { signed_credential, session: [0; 16] });
+        let introduction =
+            weir_directory::encode(&Introduction { signed_credential, session: rand::random(), subflow: 0 });
         let payload = if hop_index == CONNECTOR_HOP_INDEX { introduction.as_slice() } else { &[] };
         let (initiator, request) =
             Initiator::start(hop_index, &static_key, &keys.agreement, payload, &mut rand::rng()).unwrap();
@@ -93,8 +94,11 @@ impl RawClient {
                 &Frame::Create { circuit, hop_index, is_urgent, handshake, account: AccountId(0) }.encode_record(),
             );
         } else {
-            let body =
-                weir_directory::encode(&Message::Extend { next_hop: name.parse().unwrap(), is_urgent, handshake });
+            let body = weir_proto::wire::encode_item(&Message::Extend {
+                next_hop: name.parse().unwrap(),
+                is_urgent,
+                handshake,
+            });
             let record = encode_cells(circuit, &mut self.layers, false, &body);
             self.send_record(&record);
         }

@@ -88,7 +88,7 @@ fn fleet_survives_a_relay_crash_and_its_history_is_checked() {
     let deployment = Deployment::create();
     deployment.run_on_all_hosts("start");
     deployment.wait_for_total("synchronized=", 11);
-    deployment.wait_for_total("attached_relays=", 12);
+    deployment.wait_for_total("attached_relays=", 18);
     let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 1;
     deployment.run_on_all_hosts(&format!(
         "load {start_time} --ramp 2s --unloaded 1s --loaded 6s --ramp-down 0s --threads 1 --probes 21 --idle 202 \

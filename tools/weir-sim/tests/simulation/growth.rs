@@ -36,7 +36,7 @@ fn the_few_running_relays_of_a_large_directory_find_each_other() -> TestResult {
         simulation.inject_fault(Fault::Crash(relay))?;
     }
     simulation.run_for(seconds(40))?;
-    assert_eq!(sum_over_relays(&simulation, |relay| relay.collect_statistics().known_attachment_count), 5 * 3);
+    assert_eq!(sum_over_relays(&simulation, |relay| relay.collect_statistics().known_attachment_count), 5 * 5);
     let client = simulation.topology().select_hosts(Role::Client)[0];
     let handle = simulation.add_stream(StreamPlan::download(client, 0, 1000));
     simulation.run_until_closed(seconds(30))?;

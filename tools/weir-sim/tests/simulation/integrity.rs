@@ -6,15 +6,17 @@ use weir_directory::Role;
 use weir_proto::{
     Instant,
     endpoint::{EndpointNode, ReportKind, StreamEvent},
-    wire::{CELL_SIZE, Lane, Message, Outcome, RUN_HEADER_SIZE, Reason, Violation},
+    wire::{CELL_SIZE, Lane, Outcome, RUN_HEADER_SIZE, Reason, Signal, Violation},
 };
 use weir_sim::{AccessLink, Expectation, Failure, HostId, Simulation, Source, StreamHandle, StreamPlan};
 
 use crate::support::{scripted_path::ScriptedPath, *};
 
-const STREAM_LANES: [Lane; 2] = [Lane::Interactive, Lane::Bulk];
-/// Too large for the interactive lane.
-const BULK_WRITE_SIZE: u64 = 9000;
+/// Too large for the interactive lane, and for the short lane.
+const SHORT_WRITE_SIZE: u64 = 9000;
+const BULK_WRITE_SIZE: u64 = 115_000;
+/// After this, a write's predecessor is confirmed, so it starts on the short lane.
+const CONFIRMATION_TIME_MS: u64 = 250;
 
 #[derive(Debug, Clone, Copy)]
 enum Tampering {
@@ -80,7 +82,11 @@ impl Fixture {
         topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::DATA_CENTER);
         let (mut simulation, client) = start_simulation(topology, 1)?;
         (simulation.expectation, simulation.has_forged_cells) = (Expectation::Safety, true);
-        let size = if target.lane == Lane::Bulk { BULK_WRITE_SIZE } else { 32 };
+        let (size, write_interval_ms) = match target.lane {
+            Lane::Interactive => (32, write_interval_ms),
+            Lane::Short => (SHORT_WRITE_SIZE, write_interval_ms.max(CONFIRMATION_TIME_MS)),
+            Lane::Bulk => (BULK_WRITE_SIZE, write_interval_ms),
+        };
         let source = Source::Periodic { size, interval: millis(write_interval_ms), count: 1 << 30 };
         let mut sources = [source, Source::Bytes(0)];
         sources.rotate_left(usize::from(!target.is_forward));
@@ -155,7 +161,7 @@ fn a_flipped_bit_in_any_byte_of_a_backward_bulk_cell_ends_the_circuit() -> TestR
 
 #[test]
 fn any_flipped_bit_of_a_run_header_ends_the_circuit() -> TestResult {
-    for target in STREAM_LANES.into_iter().flat_map(list_targets) {
+    for target in Lane::ALL.into_iter().flat_map(list_targets) {
         let mut fixture = Fixture::start(target, 20)?;
         // The bits of the first byte can close the link, so they come last.
         for bit_index in (0..8 * RUN_HEADER_SIZE).rev() {
@@ -167,7 +173,7 @@ fn any_flipped_bit_of_a_run_header_ends_the_circuit() -> TestResult {
 
 #[test]
 fn a_dropped_replayed_or_reordered_cell_ends_the_circuit() -> TestResult {
-    for target in STREAM_LANES.into_iter().flat_map(list_targets) {
+    for target in Lane::ALL.into_iter().flat_map(list_targets) {
         for tampering in [Tampering::Drop(0), Tampering::Replay, Tampering::Reorder] {
             let reason = Fixture::start(target, 20)?.tamper_and_resume(tampering)?;
             assert_eq!(reason, Reason::IntegrityFailure, "{tampering:?} at {target:?}");
@@ -178,7 +184,7 @@ fn a_dropped_replayed_or_reordered_cell_ends_the_circuit() -> TestResult {
 
 #[test]
 fn a_dropped_last_cell_of_a_lane_ends_the_circuit() -> TestResult {
-    for target in STREAM_LANES.into_iter().flat_map(list_targets) {
+    for target in Lane::ALL.into_iter().flat_map(list_targets) {
         let start_fixture = || {
             let mut fixture = Fixture::start(target, 20_000)?;
             fixture.simulation.run_for(seconds(18)).map(|()| fixture)
@@ -194,7 +200,7 @@ fn a_dropped_last_cell_of_a_lane_ends_the_circuit() -> TestResult {
         let armed_at = fixture.simulation.now();
         let reason = fixture.tamper_and_resume(Tampering::Drop(last_index))?;
         let cell_times = &fixture.tamperer.borrow().cell_times;
-        assert!(cell_times[1] - cell_times[0] > seconds(1), "the dropped cell was not the last at {target:?}");
+        assert!(cell_times[1] - cell_times[0] > millis(200), "the dropped cell was not the last at {target:?}");
         assert!(fixture.simulation.now() - armed_at < seconds(7), "{target:?}");
         assert_eq!(reason, Reason::IntegrityFailure, "{target:?}");
     }
@@ -203,16 +209,15 @@ fn a_dropped_last_cell_of_a_lane_ends_the_circuit() -> TestResult {
 
 #[test]
 fn only_the_connectors_layer_may_speak_about_streams() {
-    let messages = [
-        Message::Data { stream: 0, offset: 0, length: 10 },
-        Message::Fin { stream: 0, offset: 0 },
-        Message::Ack { stream: 0, received: 0, confirmed: 0, limit: 1 },
-        Message::End { stream: 0, outcome: Outcome::Reset(Reason::Denied), confirmed: 0 },
-        Message::Activated { epoch: 1, is_known: false, dropped_below: 0 },
+    let signals = [
+        Signal::Data { stream: 0, offset: 0 },
+        Signal::Fin { stream: 0, offset: 0 },
+        Signal::Ack { stream: 0, confirmed: 0, granted: 1 },
+        Signal::End { stream: 0, outcome: Outcome::Reset(Reason::Denied), confirmed: 0 },
     ];
-    for (message, hop_index) in messages.iter().flat_map(|message| (0..4).map(move |index| (message, index))) {
+    for (message, hop_index) in signals.iter().flat_map(|message| (0..4).map(move |index| (message, index))) {
         let mut path = ScriptedPath::establish(1);
-        path.send_body(hop_index, Lane::Interactive, &weir_directory::encode(message));
+        path.send_signals(hop_index, Lane::Interactive, &encode_with_bytes(message, &[0; 10]));
         path.run_client(millis(1));
         let engine = path.client.engine();
         let has_effect = !engine.peek_stream(path.stream)[0].is_empty()
@@ -220,6 +225,6 @@ fn only_the_connectors_layer_may_speak_about_streams() {
             || path.events.iter().any(|event| matches!(event, StreamEvent::Closed(..)));
         let is_refused = path.destroy_reason == Some(Violation::UnexpectedMessage.into());
         assert_eq!(is_refused, hop_index < 3, "{message:?} from hop {hop_index}");
-        assert_eq!(has_effect, hop_index == 3 && !matches!(message, Message::Ack { .. }), "{message:?}, {hop_index}");
+        assert_eq!(has_effect, hop_index == 3 && !matches!(message, Signal::Ack { .. }), "{message:?}, {hop_index}");
     }
 }

@@ -80,7 +80,11 @@ fn relays_and_connectors_limit_the_circuits_of_one_identity() -> TestResult {
         [host, other_host].into_iter().try_for_each(|host| simulation.inject_fault(Fault::Crash(host)))?;
         // The first two links share the identity's limit.
         let mut peers = [host, host, other_host].map(|host| RawClient::connect_as_host(&mut simulation, host));
-        let refusals = [0, 1, 1, 2].map(|index| peers[index].build_full_circuit(&mut simulation).err());
+        let refusals = [0, 1, 1, 2].map(|index: usize| {
+            // A circuit counts at the connector from its first cell.
+            let circuit = peers[index].build_full_circuit(&mut simulation);
+            circuit.map(|circuit| assert!(peers[index].ping_hop(&mut simulation, circuit, 3))).err()
+        });
         assert_eq!(refusals, [None, None, Some(Reason::IdentityLimit), None]);
     }
     Ok(())

@@ -5,9 +5,9 @@ use weir_proto::{
     endpoint::StreamId,
     link::credit::CELL_COST,
     relay::{Relay, RelayConfig},
-    wire::{CloseReason, Frame, Message, Reason},
+    wire::{CloseReason, Frame, Lane, Reason, Signal, Violation, encode_item},
 };
-use weir_sim::{AccessLink, Expectation, Fault, StreamPlan, get_service_name};
+use weir_sim::{AccessLink, Expectation, Fault, StreamPlan};
 
 use crate::{
     credit::count_memory_failures,
@@ -88,7 +88,7 @@ fn a_peer_that_grants_unlimited_credit_and_never_reads_harms_no_other() -> TestR
         let id = StreamId { session: u64::from_be_bytes([session_byte; 8]), index: 0 };
         let plan = StreamPlan { accept_delay: seconds(2), ..StreamPlan::download(raw_host, 0, 1 << 40) };
         simulation.add_raw_stream(id, plan);
-        peer.open_stream(&mut simulation, circuit, session_byte);
+        peer.open_stream(&mut simulation, circuit);
     }
     let plan = StreamPlan { start_delay: seconds(6), ..StreamPlan::download(client, 0, 2_000_000) };
     let handle = simulation.add_stream(plan);
@@ -147,30 +147,27 @@ fn a_peer_that_never_acknowledges_data_takes_an_eighth_of_a_connectors_budget() 
     let mut peer = RawClient::connect_as_host(&mut simulation, host);
     let circuit = peer.build_full_circuit(&mut simulation).unwrap();
     simulation.add_raw_stream(StreamId::default(), StreamPlan::download(host, 0, 1 << 40));
-    peer.open_stream(&mut simulation, circuit, 0);
+    peer.open_stream(&mut simulation, circuit);
     (0..100).for_each(|_| peer.await_replies(&mut simulation));
     let retained_bytes = simulation.streams()[0].service.as_ref().unwrap().sent_bytes;
-    assert!((512 << 10..=1 << 20).contains(&retained_bytes), "{retained_bytes} bytes are retained");
+    assert!((160 << 10..=512 << 10).contains(&retained_bytes), "{retained_bytes} bytes are retained");
     Ok(())
 }
 
 #[test]
-fn ended_streams_that_a_peer_never_acknowledges_count_against_its_limit() -> TestResult {
+fn refusals_that_a_peer_never_acknowledges_end_its_session() -> TestResult {
     let mut topology = create_topology(3);
-    topology.connector_config.max_streams_per_identity = 4;
+    topology.connector_config.buffer_limit = 128 << 10;
     let (mut simulation, host) = start_simulation(topology, 1)?;
     let mut peer = RawClient::connect_as_host(&mut simulation, host);
     let circuit = peer.build_full_circuit(&mut simulation).unwrap();
-    for index in 0..20 {
-        let mut plan = StreamPlan::download(host, 0, 0);
-        plan.service.abort_after = Some(seconds(0));
-        simulation.add_raw_stream(StreamId { session: 0, index }, plan);
+    let encode_open = |stream| encode_item(&Signal::Open { stream, service: "x".parse().unwrap(), granted: 0 });
+    for first_stream in (0..20_000).step_by(20) {
+        let opens: Vec<_> = (first_stream..first_stream + 20).flat_map(encode_open).collect();
+        if peer.get_destroy_reason(circuit).is_none() {
+            peer.send_signals(&mut simulation, circuit, Lane::Interactive, &opens);
+        }
     }
-    peer.open_stream(&mut simulation, circuit, 0);
-    for stream in 1..20 {
-        let open = Message::Open { stream, service: get_service_name(0), limit: 0 };
-        peer.send_message(&mut simulation, circuit, 3, &open);
-    }
-    assert_eq!(simulation.streams().iter().filter(|stream| stream.service.is_some()).count(), 8);
+    assert_eq!(peer.get_destroy_reason(circuit), Some(Violation::ReplyBacklog.into()));
     Ok(())
 }

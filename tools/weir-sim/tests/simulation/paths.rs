@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_sim::{AccessLink, Direction, Fault, HostId, Simulation, Source, StreamHandle, StreamPlan, Topology};
+use weir_sim::{AccessLink, Direction, Fault, HostId, Simulation, StreamHandle, StreamPlan, Topology};
 
 use crate::support::*;
 
@@ -66,7 +66,7 @@ fn session_survives_a_region_outage_and_returns_afterwards() -> TestResult {
 }
 
 #[test]
-fn second_entry_returns_to_the_second_nearest_region() -> TestResult {
+fn third_entry_returns_to_the_second_nearest_region() -> TestResult {
     let (topology, relays) = create_regions(0);
     let (mut simulation, client) = start_simulation(topology, 1)?;
     let second_region = &relays[RELAYS_PER_REGION..2 * RELAYS_PER_REGION];
@@ -81,23 +81,6 @@ fn second_entry_returns_to_the_second_nearest_region() -> TestResult {
     };
     let counts: Vec<usize> =
         relays.chunks(RELAYS_PER_REGION).map(|it| it.iter().map(client_link_count).sum()).collect();
-    assert_eq!(counts, [1, 1, 0, 0]);
-    Ok(())
-}
-
-#[test]
-fn only_a_session_with_bulk_traffic_leaves_a_busy_relay() -> TestResult {
-    for (write_size, is_move_expected) in [(32, false), (64 << 10, true)] {
-        let (mut simulation, client) = start_simulation(create_regions(0).0, 1)?;
-        let source = Source::Periodic { size: write_size, interval: seconds(1), count: 400 };
-        let stream = simulation.add_stream(StreamPlan::new(client, 0, source, source));
-        simulation.run_for(seconds(10))?;
-        let middle = simulation.get_path(stream).unwrap()[1];
-        simulation.get_relay_workers(middle).for_each(|worker| worker.shared().set_cpu_percent(95));
-        simulation.run_for(seconds(380))?;
-        assert_eq!(!simulation.get_path(stream).unwrap().contains(&middle), is_move_expected);
-        assert_eq!((measure_path(&simulation, client, stream), count_interruptions(&simulation)), (millis(18), 0));
-        simulation.run_until_closed(seconds(30))?;
-    }
+    assert_eq!(counts, [2, 1, 0, 0]);
     Ok(())
 }

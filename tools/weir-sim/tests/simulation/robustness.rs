@@ -3,12 +3,15 @@
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use weir_proto::{
     endpoint::EndpointNode,
-    wire::{AccountId, CELL_SIZE, CircuitId, CloseReason, Frame, Lane, Message, Reason, RunHeader, Violation},
+    wire::{
+        AccountId, CELL_SIZE, CircuitId, CloseReason, Frame, Lane, Message, Reason, RunHeader, Signal, Violation,
+        encode_item,
+    },
 };
 use weir_sim::{AccessLink, Expectation, HostId, Simulation, Source, StreamPlan, get_service_name};
 
 use crate::support::{
-    arbitrary::{draw_body, draw_frame},
+    arbitrary::{draw_body, draw_frame, draw_signals},
     raw_client::RawClient,
     scripted_path::ScriptedPath,
     *,
@@ -65,20 +68,38 @@ fn an_over_credit_or_malformed_circuit_is_destroyed_alone() -> TestResult {
             (0..3).for_each(|_| peer.await_replies(simulation));
             assert_eq!(peer.get_destroy_reason(circuit), Some(Violation::CircuitCreditExceeded.into()));
         }
-        let encode = |message: Message<'_>| weir_directory::encode(&message);
-        let cases = [
-            (3, encode(Message::Data { stream: 0, offset: 1 << 40, length: 1 }), Violation::StreamCreditExceeded),
-            (3, encode(Message::Ack { stream: 0, received: 9, confirmed: 0, limit: 0 }), Violation::InvalidOffset),
-            (3, encode(Message::Data { stream: 0, offset: 0, length: 2000 }), Violation::MalformedMessage),
-            (1, encode(Message::Probe { stream: 0 }), Violation::UnexpectedMessage),
-            (2, vec![0x7f], Violation::MalformedMessage),
+        let signal_cases = [
+            (encode_with_bytes(&Signal::Data { stream: 0, offset: 1 << 40 }, &[0]), Violation::StreamCreditExceeded),
+            (encode_item(&Signal::Ack { stream: 0, confirmed: 9, granted: 0 }), Violation::InvalidOffset),
+            (encode_item(&Signal::Returned { stream: 0, total: 1 << 40 }), Violation::InvalidOffset),
+            (
+                encode_item(&Signal::Open { stream: 0, service: get_service_name(0), granted: 0 }),
+                Violation::UnexpectedMessage,
+            ),
+            (vec![0xff, 0xff], Violation::MalformedMessage),
         ];
-        for ((hop_index, body, violation), session_byte) in cases.into_iter().zip(0..) {
+        for (signals, violation) in signal_cases {
             let circuit = peer.build_full_circuit(simulation).unwrap();
-            peer.open_stream(simulation, circuit, session_byte);
+            peer.open_stream(simulation, circuit);
+            peer.send_signals(simulation, circuit, Lane::Interactive, &signals);
+            assert_eq!(peer.get_destroy_reason(circuit), Some(Reason::Protocol(violation)));
+        }
+        let message_cases = [
+            (3, encode_item(&Message::Segment { offset: 1 << 40, needs_ack: false }), Violation::InvalidOffset),
+            (3, vec![0x7f, 0xff], Violation::MalformedMessage),
+            (1, encode_item(&Message::Segment { offset: 0, needs_ack: false }), Violation::UnexpectedMessage),
+            (2, vec![0x7f, 0xff], Violation::MalformedMessage),
+        ];
+        for (hop_index, body, violation) in message_cases {
+            let circuit = peer.build_full_circuit(simulation).unwrap();
+            peer.open_stream(simulation, circuit);
             peer.send_body(simulation, circuit, hop_index, Lane::Interactive, &body);
             assert_eq!(peer.get_destroy_reason(circuit), Some(Reason::Protocol(violation)));
         }
+        // What a later release adds is skipped, by relays too.
+        let addition = encode_with_bytes(&99u8, b"later");
+        (0..4).for_each(|hop_index| peer.send_body(simulation, good_circuit, hop_index, Lane::Interactive, &addition));
+        peer.send_signals(simulation, good_circuit, Lane::Interactive, &addition);
         assert!((0..4).all(|hop_index| peer.ping_hop(simulation, good_circuit, hop_index)));
     })
 }
@@ -88,18 +109,17 @@ fn random_messages_from_a_client_harm_no_relay_or_connector() -> TestResult {
     run_beside_honest_stream(|simulation, host| {
         let (mut peer, mut rng) = (RawClient::connect_as_host(simulation, host), StdRng::seed_from_u64(1));
         let mut accepted_count = 0;
-        for round in 0..600 {
+        for _ in 0..600 {
             let circuit = peer.build_full_circuit(simulation).unwrap();
-            peer.open_stream(simulation, circuit, round as u8);
+            peer.open_stream(simulation, circuit);
             while peer.get_destroy_reason(circuit).is_none() {
                 let hop_index = if rng.random_bool(0.95) { 3 } else { rng.random_range(0..3) };
-                peer.send_body(
-                    simulation,
-                    circuit,
-                    hop_index,
-                    *Lane::ALL.choose(&mut rng).unwrap(),
-                    &draw_body(&mut rng),
-                );
+                let lane = if rng.random() { Lane::Interactive } else { *Lane::ALL.choose(&mut rng).unwrap() };
+                if hop_index == 3 && rng.random_bool(0.7) {
+                    peer.send_signals(simulation, circuit, lane, &draw_signals(&mut rng));
+                } else {
+                    peer.send_body(simulation, circuit, hop_index, lane, &draw_body(&mut rng));
+                }
                 accepted_count += usize::from(peer.get_destroy_reason(circuit).is_none());
             }
         }
@@ -131,7 +151,12 @@ fn random_messages_from_a_path_do_not_panic_the_client() {
                 _ => streams.extend(path.client.open_stream(now, get_service_name(0), 0)),
             }
             let hop_index = if rng.random_bool(0.95) { 3 } else { rng.random_range(0..3) };
-            path.send_body(hop_index, *Lane::ALL.choose(&mut rng).unwrap(), &draw_body(&mut rng));
+            let lane = if rng.random() { Lane::Interactive } else { *Lane::ALL.choose(&mut rng).unwrap() };
+            if rng.random_bool(0.7) {
+                path.send_signals(hop_index, lane, &draw_signals(&mut rng));
+            } else {
+                path.send_body(hop_index, lane, &draw_body(&mut rng));
+            }
             path.run_client(millis(rng.random_range(0..1200)));
             accepted_count += usize::from(path.destroy_reason.is_none());
         }

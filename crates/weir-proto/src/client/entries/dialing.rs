@@ -1,19 +1,22 @@
-//! Chooses which entry relays to dial, and which to retire.
+//! Chooses which entry relays to dial, and which links to close.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use rand::RngExt;
-use weir_directory::{Name, path::draw_load_cost};
+use rand::Rng;
+use weir_directory::{
+    Name,
+    path::{PathCost, PathModel, draw_load_cost, is_clearly_lower},
+};
 
-use super::{ACTIVE_HEARTBEAT, Entry, IDLE_HEARTBEAT, is_clearly_lower};
+use super::{ACTIVE_HEARTBEAT, Entry, IDLE_HEARTBEAT};
 use crate::{
     Instant,
     client::Client,
     endpoint::timeouts::DIAL_TIMEOUT,
-    link::{Dial, LinkId, LinkOptions, credit::CreditPolicy},
+    link::{Dial, LinkHealth, LinkId, LinkOptions, credit::CreditPolicy},
     relay::MAX_GOSSIP_SIZE,
     wire::CloseReason,
 };
@@ -21,133 +24,183 @@ use crate::{
 const MIN_DIAL_STAGGER: Duration = Duration::from_millis(300);
 /// For one relay. Whatever made a new link unnecessary would otherwise do so again, once per handshake.
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
-/// Shorter than the time that a standby waits for an entry of its own.
-const REPLACEMENT_SPREAD: Duration = Duration::from_millis(1500);
 const MAX_CONCURRENT_DIALS: usize = 4;
+/// A dial is replaced after this long and four round trips, once the client knows its RTT.
+const STALE_DIAL_AGE: Duration = Duration::from_secs(4);
+/// Sessions share links, so beyond this many they make do with those that exist.
+const MAX_RESPONSIVE_COUNT: usize = 4;
 const MAX_ENTRY_COUNT: usize = 8;
+/// A link that was dialed for a session gets this long to receive its circuit.
+const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Client {
-    /// Returns whether nothing is in progress.
+    /// Keeps one link, or two while there are sessions. Returns whether nothing is in progress.
     pub(in crate::client) fn maintain_entries(&mut self, now: Instant) -> bool {
         let needed_count = if self.sessions.is_empty() { 1 } else { 2 };
-        self.retire_surplus_entries(now, needed_count);
-        let preferred: Vec<_> = self.entries.list.iter().filter(|entry| self.is_preferred(now, entry)).collect();
-        let nearest = preferred.iter().min_by_key(|entry| self.get_region_rtt(&entry.name));
-        let nearest_region = nearest.and_then(|entry| self.get_region(&entry.name)).cloned();
-        // The second entry counts too: a failover moves the sessions to it.
-        let farthest_rtt = preferred.iter().map(|entry| self.get_region_rtt(&entry.name)).max().unwrap_or_default();
-        let shares_region =
-            matches!(preferred[..], [first, second] if self.get_region(&first.name) == self.get_region(&second.name));
-        let is_short = preferred.len() < needed_count;
-        let is_better = |region: &Name, rtt: Duration| {
-            Some(region) != nearest_region.as_ref() && (shares_region || is_clearly_lower(rtt, farthest_rtt))
-        };
-        let dials: Vec<_> = self.entries.list.iter().map(|it| it.link).filter(|&id| self.is_dialing(id)).collect();
-        let has_nearer_region = self.entries.region_rtts.iter().any(|(region, &rtt)| is_better(region, rtt));
-        let has_other_region = shares_region && self.directory.contents().regions.iter().nth(1).is_some();
-        if !is_short && !has_nearer_region && !has_other_region {
-            dials.iter().for_each(|&id| self.links.close(id, CloseReason::Idle));
-            return self.entries.list.len() == needed_count;
-        }
-        let max_dial_count = if is_short { MAX_CONCURRENT_DIALS } else { 1 };
-        let is_improvement = |client: &Self, name: &Name| {
-            let is_better = client.get_region(name).is_some_and(|it| is_better(it, client.get_region_rtt(name)));
-            is_short || (is_better && !client.is_penalized(now, name))
-        };
-        if dials.len() < max_dial_count
-            && (is_short || self.entries.improvement_backoff.is_due(now))
-            && (preferred.is_empty() || !self.is_replacement_deferred(now))
-            && (dials.is_empty() || now >= self.entries.next_dial_at)
-            && let Some(name) = self.select_relay_to_dial(now, is_improvement)
-        {
-            if !is_short {
-                let (first, longest) = (Duration::from_secs(1), Duration::from_secs(120));
-                self.entries.improvement_backoff.record_failure(now, first, longest, &mut self.rng);
+        let has_surplus = self.close_unused_links(now, needed_count);
+        let good_rtts: Vec<_> = self
+            .entries
+            .list
+            .iter()
+            .filter(|it| self.is_good(now, it))
+            .map(|it| self.get_relay_rtt(&it.name))
+            .collect();
+        let dials: Vec<_> =
+            self.entries.list.iter().filter(|it| self.get_health(now, it.link) == LinkHealth::Dialing).collect();
+        let is_settled = dials.is_empty()
+            && !has_surplus
+            && self.links.iter().all(|(_, link)| link.get_health(now) == LinkHealth::Responsive);
+        if good_rtts.len() >= needed_count {
+            let unrequested: Vec<_> = dials.iter().filter(|it| !it.is_requested).map(|it| it.link).collect();
+            unrequested.into_iter().for_each(|id| self.links.close(id, CloseReason::Idle));
+            // Sessions find better entries by themselves. Without any, the first circuit should not start far away.
+            let has_nearer_region = self.entries.region_rtts.values().any(|&rtt| is_clearly_lower(rtt, good_rtts[0]));
+            if self.sessions.is_empty()
+                && is_settled
+                && has_nearer_region
+                && self.entries.improvement_backoff.is_due(now)
+            {
+                let (mut rng, model) = (self.fork_rng(), self.create_model(now, Vec::new(), false, false));
+                let name =
+                    self.select_entry(now, &model).and_then(|it| self.find_better_entry(now, &model, it, &mut rng));
+                drop(model);
+                self.entries.improvement_backoff.record_failure(
+                    now,
+                    Duration::from_secs(1),
+                    Duration::from_secs(120),
+                    &mut self.rng,
+                );
+                name.into_iter().for_each(|name| self.request_entry(now, &name));
             }
-            self.dial_entry(now, name);
+            return is_settled;
+        }
+        // A dial that began during an outage waits out doubled timeouts, and a new one does not.
+        if dials.len() >= MAX_CONCURRENT_DIALS {
+            let max_age = STALE_DIAL_AGE + 4 * self.entries.last_rtt;
+            let is_stale = |it: &&&Entry| self.links.get(it.link).is_some_and(|link| now - link.created_at() > max_age);
+            if let Some(entry) = dials.iter().find(is_stale).filter(|_| !self.entries.last_rtt.is_zero()) {
+                self.links.close(entry.link, CloseReason::Idle);
+            }
             return false;
         }
-        !is_short && dials.is_empty()
-    }
-
-    /// A lost entry is replaced at leisure while another answers and no session waits for a build.
-    fn is_replacement_deferred(&self, now: Instant) -> bool {
-        let has_circuit = |key| {
-            !self.is_build_urgent(key) || self.sessions[key].spare.is_some_and(|spare| self.is_circuit_usable(spare))
-        };
-        now < self.entries.replace_at
-            && self.entries.list.iter().any(|entry| self.is_preferred(now, entry) && !entry.is_overdue)
-            && self.sessions.keys().all(has_circuit)
-    }
-
-    pub(in crate::client) fn defer_replacement(&mut self, now: Instant) {
-        self.entries.replace_at = now + REPLACEMENT_SPREAD.mul_f64(self.rng.random());
-    }
-
-    fn is_dialing(&self, id: LinkId) -> bool {
-        self.links.get(id).is_some_and(|link| !link.is_connected())
-    }
-
-    fn retire_surplus_entries(&mut self, now: Instant, needed_count: usize) {
-        let mut preferred: Vec<_> = self.entries.list.iter().filter(|entry| self.is_preferred(now, entry)).collect();
-        // A link that carries circuits gets a margin, so that noise moves nothing.
-        preferred.sort_by_key(|entry| {
-            // A single sample can be inflated by any amount, and relays of one region are equally near.
-            let region = self.get_region(&entry.name);
-            let neighbors = self.entries.list.iter().filter(|other| self.get_region(&other.name) == region);
-            let rtt = neighbors.fold(Duration::MAX, |rtt, other| rtt.min(self.get_entry_rtt(other.link)));
-            let is_used = self.links.get(entry.link).is_some_and(|link| link.circuit_count() > 0);
-            if is_used { rtt } else { rtt * 6 / 5 + Duration::from_millis(4) }
-        });
-        if let Some((nearest, others)) = preferred.split_first_mut() {
-            others.sort_by_key(|entry| self.get_region(&entry.name) == self.get_region(&nearest.name));
+        let is_deferred = !good_rtts.is_empty()
+            && now < self.entries.replace_at
+            && self.sessions.keys().all(|key| now < self.get_urgent_time(now, key));
+        if !is_deferred && (dials.is_empty() || now >= self.entries.next_dial_at) {
+            // Whether the same relay answers on a new connection tells its failure from one of this client's network.
+            let is_lost = |entry: &&Entry| self.is_link_lost(now, entry.link) && self.may_dial(now, &entry.name);
+            let lost_relay =
+                self.entries.list.iter().filter(is_lost).min_by_key(|it| it.redialed_at).map(|it| it.name.clone());
+            let mut rng = self.fork_rng();
+            let paths = self.sessions.keys().take(1).filter_map(|key| self.get_subflow_path(key, 0)).collect();
+            let model = self.create_model(now, paths, false, good_rtts.is_empty());
+            let other_relay = self.select_relay_to_dial(now, &model, &mut rng).map(|(name, _)| name);
+            drop(model);
+            lost_relay.into_iter().chain(other_relay).for_each(|name| self.dial_entry(now, name));
         }
-        let has_enough = preferred.len() >= needed_count;
-        let kept: Vec<_> = preferred.iter().take(needed_count).map(|entry| entry.link).collect();
-        let surplus: Vec<_> = preferred.iter().skip(needed_count).map(|entry| entry.link).collect();
-        let is_crowded = self.entries.list.len() >= MAX_ENTRY_COUNT;
+        false
+    }
+
+    /// How long a dial may take before it is late. TCP and TLS take two round trips.
+    pub(super) fn get_dial_time(&self) -> Duration {
+        MIN_DIAL_STAGGER.max(self.entries.last_rtt * 5 / 2).min(2 * ACTIVE_HEARTBEAT)
+    }
+
+    /// Closes links that carry no circuit and are not among the nearest `needed_count`. Returns whether one is left for later.
+    fn close_unused_links(&mut self, now: Instant, needed_count: usize) -> bool {
+        let is_used = |entry: &Entry| self.links.get(entry.link).is_some_and(|link| link.circuit_count() > 0);
+        let mut good: Vec<_> = self.entries.list.iter().filter(|entry| self.is_good(now, entry)).collect();
+        good.sort_by_key(|entry| (!is_used(entry), self.get_relay_rtt(&entry.name)));
+        let is_replaced = good.len() >= needed_count || self.entries.list.len() >= MAX_ENTRY_COUNT;
+        let kept: Vec<_> = good.iter().take(needed_count).map(|entry| entry.link).collect();
+        let mut has_surplus = false;
         for entry in &mut self.entries.list {
             let Some(link) = self.links.get(entry.link).filter(|link| link.is_connected()) else { continue };
-            let is_listed = self.directory.get_node(entry.name.as_str()).is_some();
             // An idle client pays for one connection only, so a link that has gained a second one is replaced.
-            entry.is_retiring |=
-                surplus.contains(&entry.link) || (self.sessions.is_empty() && link.has_bulk_connection());
-            let is_unneeded = entry.is_retiring || ((has_enough || is_crowded) && !kept.contains(&entry.link));
-            if !is_listed || (is_unneeded && link.circuit_count() == 0) {
+            entry.is_retiring |= self.sessions.is_empty() && link.has_bulk_connection();
+            entry.used_at = if link.circuit_count() > 0 { Instant::ZERO } else { entry.used_at };
+            let is_unneeded =
+                link.circuit_count() == 0 && (entry.is_retiring || (is_replaced && !kept.contains(&entry.link)));
+            let is_awaited = entry.is_requested && now - entry.used_at < UNUSED_LINK_TIMEOUT + 2 * link.rtt();
+            has_surplus |= is_unneeded;
+            if self.directory.get_node(entry.name.as_str()).is_none() || (is_unneeded && !is_awaited) {
                 self.links.close(entry.link, CloseReason::Idle);
             }
         }
+        has_surplus
     }
 
-    fn select_relay_to_dial(&mut self, now: Instant, is_acceptable: impl Fn(&Self, &Name) -> bool) -> Option<Name> {
-        let directory = self.directory.clone();
-        let working =
-            self.entries.list.iter().filter(|entry| self.links.get(entry.link).is_some_and(|link| !link.is_silent()));
-        let working: Vec<_> = working.map(|entry| entry.name.clone()).collect();
-        let active_paths = self.sessions.keys().take(16).filter_map(|key| self.get_active_path(key));
-        let relays_in_use: BTreeSet<_> = active_paths.flat_map(|path| path.relays.clone()).collect();
-        self.entries.recent_dials.retain(|&(_, dialed_at)| now - dialed_at < MIN_REDIAL_INTERVAL);
-        let mut best = None;
-        for (name, relay) in directory.enrolled_relays() {
-            if working.contains(name)
-                || self.entries.recent_dials.iter().any(|(dialed, _)| dialed == name)
-                || self.entries.backoffs.get(name).is_some_and(|backoff| !backoff.is_due(now))
-                || !is_acceptable(self, name)
-            {
-                continue;
-            }
+    pub(in crate::client) fn is_dialing_relay(&self, name: &Name) -> bool {
+        self.entries
+            .list
+            .iter()
+            .any(|it| it.name == *name && self.links.get(it.link).is_some_and(|link| !link.is_connected()))
+    }
+
+    fn may_dial(&self, now: Instant, name: &Name) -> bool {
+        self.entries.list.iter().all(|entry| entry.name != *name || self.is_link_lost(now, entry.link))
+            && self
+                .entries
+                .recent_dials
+                .iter()
+                .all(|(dialed, time)| dialed != name || now - *time >= MIN_REDIAL_INTERVAL)
+            && self.entries.backoffs.get(name).is_none_or(|backoff| backoff.is_due(now))
+    }
+
+    /// Returns the best relay to which there is no link, and its cost.
+    fn select_relay_to_dial(
+        &self,
+        now: Instant,
+        model: &PathModel<'_>,
+        rng: &mut impl Rng,
+    ) -> Option<(Name, PathCost)> {
+        let candidates = self.directory.enrolled_relays().map(|(name, _)| name);
+        let candidates = candidates.filter(|name| !self.entries.contains_relay(name) && self.may_dial(now, name));
+        let rank = |(name, cost): &(&Name, PathCost)| {
             let load_percent = self.statuses.get(name.as_str()).map_or(0, |status| status.load_percent);
-            let rank = (
-                self.is_penalized(now, name) || self.entries.contains_relay(name),
-                relays_in_use.contains(name),
-                working.iter().any(|other| self.get_region(other) == Some(&relay.region)),
-                self.get_region_rtt(name) + draw_load_cost(load_percent, &mut self.rng),
-            );
-            if best.as_ref().is_none_or(|(best_rank, _)| rank < *best_rank) {
-                best = Some((rank, name));
-            }
+            (cost.risk, cost.delay + draw_load_cost(load_percent, rng))
+        };
+        candidates
+            .map(|name| (name, self.rate_entry(model, name)))
+            .min_by_key(rank)
+            .map(|(name, cost)| (name.clone(), cost))
+    }
+
+    /// Returns a relay that would be a clearly better entry than that of `link`, and is being dialed or could be.
+    pub(in crate::client) fn find_better_entry(
+        &self,
+        now: Instant,
+        model: &PathModel<'_>,
+        link: LinkId,
+        rng: &mut impl Rng,
+    ) -> Option<Name> {
+        let current = self.rate_entry(model, &self.links.get(link)?.peer().name);
+        let is_better = |name: &&Name| self.rate_entry(model, name).is_clearly_lower(&current);
+        if let Some(name) =
+            self.entries.list.iter().map(|it| &it.name).filter(|it| self.is_dialing_relay(it)).find(is_better)
+        {
+            return Some(name.clone());
         }
-        best.map(|(_, name)| name.clone())
+        let is_nearest = self.entries.region_rtts.values().all(|&rtt| !is_clearly_lower(rtt, current.delay));
+        let is_crowded = self.entries.list.iter().filter(|it| self.is_good(now, it)).count() >= MAX_RESPONSIVE_COUNT;
+        if (is_nearest && current.risk == Default::default())
+            || is_crowded
+            || self.entries.list.len() >= MAX_ENTRY_COUNT
+        {
+            return None;
+        }
+        self.select_relay_to_dial(now, model, rng)
+            .filter(|(_, cost)| cost.is_clearly_lower(&current))
+            .map(|(name, _)| name)
+    }
+
+    /// Dials `name` although there may be enough links.
+    pub(in crate::client) fn request_entry(&mut self, now: Instant, name: &Name) {
+        if !self.is_dialing_relay(name) {
+            self.dial_entry(now, name.clone());
+        }
+        self.entries.list.iter_mut().filter(|it| it.name == *name).for_each(|it| it.is_requested = true);
+        self.request_tick();
     }
 
     fn dial_entry(&mut self, now: Instant, name: Name) {
@@ -159,16 +212,20 @@ impl Client {
             max_gossip_size: MAX_GOSSIP_SIZE,
             tuning: self.config.tuning,
         };
-        // TCP and TLS take two round trips. A relay that needs much longer is raced by another.
-        self.entries.next_dial_at = now + MIN_DIAL_STAGGER.max(self.entries.last_rtt * 5 / 2).min(2 * ACTIVE_HEARTBEAT);
+        // A relay that needs much longer is raced by another.
+        self.entries.next_dial_at = now + self.get_dial_time();
+        self.entries.recent_dials.retain(|&(_, dialed_at)| now - dialed_at < MIN_REDIAL_INTERVAL);
         self.entries.recent_dials.push((name.clone(), now));
+        self.entries.list.iter_mut().filter(|it| it.name == name).for_each(|it| it.redialed_at = now);
         self.entries.list.push(Entry {
             link: self.links.dial(now, dial, options),
             name,
             is_retiring: false,
-            is_overdue: false,
+            is_requested: false,
+            is_late: false,
+            used_at: now,
+            redialed_at: Instant::ZERO,
             build_failed_at: Instant::ZERO,
-            failure_reported_at: Instant::ZERO,
             answered_sites: BTreeMap::new(),
             sent_query: None,
             next_query: Some(BTreeSet::new()),

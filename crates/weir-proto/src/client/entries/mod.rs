@@ -1,7 +1,7 @@
 //! The client's links to entry relays.
 //!
-//! A client with sessions keeps two, in different regions if it can. The second carries the standby circuits, and
-//! tells a failed relay from a failed access network: in the second case both links go silent.
+//! A client with sessions keeps at least two. They give its subflows separate TCP connections and relays, and tell a
+//! failed relay from a failed access network: in the second case all links go silent.
 
 mod dialing;
 mod queries;
@@ -11,13 +11,16 @@ use std::{
     time::Duration,
 };
 
-use weir_directory::Name;
+use weir_directory::{
+    AdmissionError, Name,
+    path::{PathCost, PathModel},
+};
 
 use super::Client;
 use crate::{
     Instant,
-    endpoint::{CircuitKey, timeouts::UNKNOWN_RTT},
-    link::{Link, LinkId},
+    endpoint::{CircuitKey, expiry::RESUME_TIMEOUT, timeouts::UNKNOWN_RTT},
+    link::{Link, LinkHealth, LinkId},
     time::Backoff,
     wire::CloseReason,
 };
@@ -26,6 +29,10 @@ use crate::{
 const ACTIVE_HEARTBEAT: Duration = Duration::from_secs(1);
 /// Below the idle timeout of nearly every NAT and proxy.
 const IDLE_HEARTBEAT: Duration = Duration::from_secs(25);
+/// A late link is replaced only after this much silence, because cellular links often stall for less.
+const MIN_REPLACEMENT_SILENCE: Duration = Duration::from_secs(1);
+/// One node with a wrong clock or directory must not end anything. Every network has this many relays.
+const REFUSAL_QUORUM: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Entries {
@@ -34,26 +41,36 @@ pub(super) struct Entries {
     region_rtts: BTreeMap<Name, Duration>,
     next_dial_at: Instant,
     recent_dials: Vec<(Name, Instant)>,
-    /// Spreads the TLS handshakes of a failed relay's clients. See [`Client::is_replacement_deferred`].
-    replace_at: Instant,
-    /// Spaces the dials for a better entry relay, since the new link may turn out to be no better.
+    /// See [`Client::defer_replacement`].
+    pub replace_at: Instant,
+    /// Spaces the dials for a nearer entry relay, since the new link may turn out to be no better.
     improvement_backoff: Backoff,
     /// The RTT of the last link that worked.
     last_rtt: Duration,
-    /// The last two relays whose links went silent, and when.
-    silent_relays: [Option<(Name, Instant)>; 2],
+    /// The last evidence that this client's own network was at fault.
+    offline_at: Instant,
+    /// The relays whose connections have recently failed, and when.
+    closed_links: Vec<(Name, Instant)>,
+    /// Since a relay last admitted this client: the nodes that have refused its credential, and why.
+    refusals: BTreeMap<Name, AdmissionError>,
+    /// Since a relay last admitted this client: how many dials have failed.
+    failed_dial_count: usize,
 }
 
 struct Entry {
     link: LinkId,
     name: Name,
-    /// The relay is draining, or better ones are in use. Sessions move off, and then the link closes.
+    /// The relay is draining. Sessions move off, and then the link closes.
     is_retiring: bool,
-    /// The alternatives have been pinged because this link's reply is late.
-    is_overdue: bool,
+    /// A session has asked for this link, although there were enough.
+    is_requested: bool,
+    /// The other links have been pinged because this one's reply is late.
+    is_late: bool,
+    /// When the link connected, until it has had a circuit.
+    used_at: Instant,
+    /// When another connection to the same relay was last dialed.
+    redialed_at: Instant,
     build_failed_at: Instant,
-    /// When another relay last said that it cannot reach this one.
-    failure_reported_at: Instant,
     answered_sites: BTreeMap<Name, Instant>,
     /// The sites of the query that awaits its answer, and when it was sent.
     sent_query: Option<(Vec<Name>, Instant)>,
@@ -61,8 +78,10 @@ struct Entry {
 }
 
 impl Entries {
-    pub fn clear_backoffs(&mut self) {
+    /// The credential has changed.
+    pub fn clear_refusals(&mut self) {
         self.backoffs.clear();
+        self.refusals.clear();
     }
 
     fn find(&self, link: LinkId) -> Option<&Entry> {
@@ -73,8 +92,12 @@ impl Entries {
         self.list.iter_mut().find(|entry| entry.link == link)
     }
 
+    pub fn select_relays(&self) -> impl Iterator<Item = &Name> {
+        self.list.iter().map(|entry| &entry.name)
+    }
+
     pub fn contains_relay(&self, name: &Name) -> bool {
-        self.list.iter().any(|entry| entry.name == *name)
+        self.select_relays().any(|relay| relay == name)
     }
 
     pub fn is_retiring(&self, link: LinkId) -> bool {
@@ -86,26 +109,6 @@ impl Entries {
             entry.build_failed_at = now;
         }
     }
-
-    pub fn record_failure_report(&mut self, now: Instant, relay: &Name) {
-        self.list.iter_mut().filter(|entry| entry.name == *relay).for_each(|entry| entry.failure_reported_at = now);
-    }
-
-    pub fn get_failure_report_time(&self, link: LinkId) -> Instant {
-        self.find(link).map_or(Instant::ZERO, |entry| entry.failure_reported_at)
-    }
-
-    pub fn record_silence(&mut self, now: Instant, relay: &Name) {
-        if self.silent_relays[0].as_ref().is_some_and(|(last, _)| last != relay) {
-            self.silent_relays.swap(0, 1);
-        }
-        self.silent_relays[0] = Some((relay.clone(), now));
-    }
-}
-
-/// Whether `candidate` is lower by more than measurements vary.
-pub(super) fn is_clearly_lower(candidate: Duration, current: Duration) -> bool {
-    candidate * 6 / 5 + Duration::from_millis(5) < current
 }
 
 impl Client {
@@ -115,80 +118,139 @@ impl Client {
         self.request_tick();
     }
 
-    pub(super) fn is_link_usable(&self, id: LinkId) -> bool {
-        self.links.get(id).is_some_and(|link| link.is_connected() && !link.is_silent())
+    pub(super) fn get_health(&self, now: Instant, id: LinkId) -> LinkHealth {
+        self.links.get(id).map_or(LinkHealth::Silent, |link| link.get_health(now))
+    }
+
+    pub(super) fn is_link_silent(&self, id: LinkId) -> bool {
+        self.links.get(id).is_none_or(Link::is_silent)
+    }
+
+    /// Whether the link has been quiet for long enough to dial another.
+    fn is_link_lost(&self, now: Instant, id: LinkId) -> bool {
+        self.get_health(now, id) >= LinkHealth::Late
+            && self
+                .links
+                .get(id)
+                .is_none_or(|link| link.is_silent() || link.get_ping_age(now) >= MIN_REPLACEMENT_SILENCE)
+    }
+
+    /// Whether the link is silent, or is late although another has been heard since.
+    pub(super) fn is_link_failing(&self, now: Instant, id: LinkId) -> bool {
+        let Some(link) = self.links.get(id).filter(|link| !link.is_silent()) else { return true };
+        let is_heard = |other: &Link<_>| {
+            other.get_health(now) == LinkHealth::Responsive && other.last_received_at() >= link.overdue_at()
+        };
+        link.is_overdue(now) && self.links.iter().any(|(_, other)| is_heard(other))
     }
 
     /// Whether any relay can be heard.
     pub fn is_online(&self) -> bool {
-        self.entries.list.iter().any(|entry| self.is_link_usable(entry.link))
+        self.links.iter().any(|(_, link)| link.is_connected() && !link.is_silent())
     }
 
-    fn is_preferred(&self, now: Instant, entry: &Entry) -> bool {
-        self.is_link_usable(entry.link) && !entry.is_retiring && !self.is_penalized(now, &entry.name)
+    /// Whether the client has tried enough relays in vain to say that it can reach none.
+    pub(super) fn have_dials_failed(&self) -> bool {
+        self.entries.failed_dial_count >= REFUSAL_QUORUM
+    }
+
+    /// Returns the last time at which this client's own network was at fault, as far as it can tell.
+    pub(super) fn get_offline_time(&self, now: Instant) -> Instant {
+        let is_heard = self.links.iter().any(|(_, link)| link.get_health(now) == LinkHealth::Responsive);
+        if is_heard || !self.entries.refusals.is_empty() { self.entries.offline_at } else { now }
+    }
+
+    /// Why the network refuses this client's credential, once enough nodes agree. An admitted link clears it.
+    pub fn refusal(&self) -> Option<AdmissionError> {
+        let refusals = &self.entries.refusals;
+        let is_connector = |name: &Name| self.directory.contents().connectors.get(name.as_str()).is_some();
+        // A renewal is harmless, so one connector's word is enough for that.
+        refusals.iter().find_map(|(name, &error)| {
+            let is_outdated =
+                matches!(error, AdmissionError::Expired | AdmissionError::RetiredKey) && is_connector(name);
+            (is_outdated || refusals.values().filter(|&&other| other == error).count() >= REFUSAL_QUORUM)
+                .then_some(error)
+        })
+    }
+
+    /// Why any node has last refused the credential.
+    pub(super) fn get_any_refusal(&self) -> Option<AdmissionError> {
+        self.refusal().or(self.entries.refusals.values().next().copied())
+    }
+
+    pub(super) fn record_refusal(&mut self, node: &Name, error: AdmissionError) {
+        if self.directory.get_node(node.as_str()).is_some() {
+            self.entries.refusals.insert(node.clone(), error);
+        }
+    }
+
+    /// Whether the link counts toward those that the client needs.
+    fn is_good(&self, now: Instant, entry: &Entry) -> bool {
+        self.get_health(now, entry.link) != LinkHealth::Dialing
+            && !self.is_link_lost(now, entry.link)
+            && !entry.is_retiring
+            && !self.is_penalized(now, &entry.name)
     }
 
     /// The entry relays whose reply is late on all their links.
-    pub(super) fn select_unresponsive_entries(&self, now: Instant) -> Vec<Name> {
-        let links = self.links.iter().map(|(_, link)| link).filter(|link| link.is_connected());
-        let (late, timely): (Vec<_>, Vec<_>) = links.partition(|link| link.is_overdue(now));
-        let names = late.into_iter().map(|link| link.peer().name.clone());
-        names.filter(|name| timely.iter().all(|link| link.peer().name != *name)).collect()
-    }
-
-    /// Whether this client's own network failed at `time`: links to two relays have gone silent since, or two or more
-    /// links existed then and none of them answers.
-    pub(super) fn have_links_failed(&self, now: Instant, time: Instant) -> bool {
-        let links = self.links.iter().map(|(_, link)| link).filter(|it| it.is_welcomed() && it.created_at() < time);
-        let links: Vec<_> = links.collect();
-        // All links share the access link's queue, which only the busy ones have measured.
-        let longest_rtt = links.iter().map(|link| link.rtt()).max().unwrap_or_default();
-        let is_late = |link: &&Link<_>| link.is_silent() || link.is_overdue(now - (longest_rtt - link.rtt()));
-        self.entries.silent_relays.iter().all(|it| it.as_ref().is_some_and(|&(_, silent_at)| silent_at > time))
-            || (links.len() >= 2 && links.iter().all(is_late))
-    }
-
-    /// Whether the link's reply is late, and another link has been heard since.
-    pub(super) fn is_link_failing(&self, now: Instant, id: LinkId) -> bool {
-        let overdue_at = self.links.get(id).map_or(Instant::NEVER, Link::overdue_at);
-        let is_heard = |link: &Link<_>| link.last_received_at() >= overdue_at && !link.is_overdue(now);
-        let mut others = self.entries.list.iter().filter(|it| self.is_link_usable(it.link) && !it.is_retiring);
-        others.any(|entry| self.links.get(entry.link).is_some_and(is_heard))
+    pub(super) fn select_unresponsive_entries(&self, now: Instant) -> Vec<&Name> {
+        let has_health = |name: &Name, health| {
+            self.entries.list.iter().any(|it| it.name == *name && self.get_health(now, it.link) == health)
+        };
+        let late = self.entries.list.iter().filter(|entry| self.get_health(now, entry.link) >= LinkHealth::Late);
+        late.map(|entry| &entry.name).filter(|name| !has_health(name, LinkHealth::Responsive)).collect()
     }
 
     pub(super) fn get_region(&self, relay: &Name) -> Option<&Name> {
         self.directory.get_relay_region(relay)
     }
 
-    fn get_region_rtt(&self, relay: &Name) -> Duration {
-        self.get_region(relay).and_then(|region| self.entries.region_rtts.get(region)).copied().unwrap_or(UNKNOWN_RTT)
+    /// A single sample can be inflated by any amount, and relays of one region are equally near.
+    pub(super) fn get_relay_rtt(&self, relay: &Name) -> Duration {
+        let region = self.get_region(relay);
+        let links = self.links.iter().map(|(_, link)| link).filter(|link| self.get_region(&link.peer().name) == region);
+        let measured = region.and_then(|region| self.entries.region_rtts.get(region)).copied();
+        links.filter_map(Link::min_rtt).chain(measured).min().unwrap_or(UNKNOWN_RTT)
     }
 
-    pub(super) fn get_entry_rtt(&self, id: LinkId) -> Duration {
-        self.links.get(id).map_or(UNKNOWN_RTT, |link| link.min_rtt().unwrap_or(self.get_region_rtt(&link.peer().name)))
+    fn rate_entry(&self, model: &PathModel<'_>, relay: &Name) -> PathCost {
+        let cost = model.rate_entry(relay);
+        PathCost { delay: cost.delay + self.get_relay_rtt(relay), ..cost }
     }
 
-    /// Returns the best link for a new circuit, and whether it avoids all of `avoided_relays`.
-    pub(super) fn select_entry(&self, now: Instant, avoided_relays: &[Name]) -> Option<(LinkId, bool)> {
-        let usable = self.entries.list.iter().filter(|entry| self.is_link_usable(entry.link));
-        let best = usable.min_by_key(|entry| {
-            let is_doubtful = !self.is_preferred(now, entry) || entry.is_overdue;
+    /// Returns the best link for a new circuit.
+    pub(super) fn select_entry(&self, now: Instant, model: &PathModel<'_>) -> Option<LinkId> {
+        let is_usable =
+            |entry: &&Entry| matches!(self.get_health(now, entry.link), LinkHealth::Responsive | LinkHealth::Late);
+        let best = self.entries.list.iter().filter(is_usable).min_by_key(|entry| {
             // Doubtful entries take turns, because the nearest may be one from which no path exists.
-            let doubt = is_doubtful.then_some((entry.is_retiring, entry.is_overdue, entry.build_failed_at));
-            (doubt, avoided_relays.contains(&entry.name), self.get_entry_rtt(entry.link))
-        })?;
-        Some((best.link, !avoided_relays.contains(&best.name)))
+            let is_doubtful = !self.is_good(now, entry) || entry.is_late;
+            (
+                is_doubtful.then_some((entry.is_retiring, entry.is_late, entry.build_failed_at)),
+                self.rate_entry(model, &entry.name),
+            )
+        });
+        best.map(|entry| entry.link)
     }
 
-    pub(super) fn update_heartbeats(&mut self) {
+    /// Returns a link that can answer a query.
+    pub(super) fn select_any_entry(&self, now: Instant) -> Option<LinkId> {
+        self.select_entry(now, &self.create_model(now, Vec::new(), false, false))
+    }
+
+    /// A link is watched closely while it carries the preferred subflow of a session with streams, or during an outage.
+    pub(super) fn update_heartbeats(&mut self, now: Instant) {
         let mut active_links = Vec::new();
         for session in self.engine.sessions.values().filter(|session| !session.streams.is_empty()) {
-            let link = session.circuit.map(|circuit| self.engine.circuits[circuit].attachment.link);
+            let link = session.preferred().map(|subflow| self.circuits[subflow.circuit].link);
             active_links.extend(link.filter(|link| !active_links.contains(link)));
         }
-        for entry in &self.entries.list {
-            let interval = if active_links.contains(&entry.link) { ACTIVE_HEARTBEAT } else { IDLE_HEARTBEAT };
-            self.links.set_heartbeat_interval(entry.link, interval, true);
+        for id in self.entries.list.iter().map(|entry| entry.link).collect::<Vec<_>>() {
+            if active_links.contains(&id) {
+                self.watch_link(now, id);
+            } else {
+                self.links.set_heartbeat_interval(id, IDLE_HEARTBEAT, true);
+            }
         }
     }
 
@@ -201,13 +263,14 @@ impl Client {
 
     /// When one link's reply is late, pings the others, so that their state is known by the time it is declared silent.
     pub(super) fn check_alternatives(&mut self, now: Instant) {
-        let mut has_become_overdue = false;
+        let mut has_become_late = false;
         for entry in &mut self.entries.list {
-            let is_overdue = self.links.get(entry.link).is_some_and(|link| link.is_overdue(now));
-            has_become_overdue |= !std::mem::replace(&mut entry.is_overdue, is_overdue) && is_overdue;
+            let is_late = self.links.get(entry.link).is_some_and(|link| link.is_overdue(now));
+            has_become_late |= !std::mem::replace(&mut entry.is_late, is_late) && is_late;
         }
-        if has_become_overdue {
+        if has_become_late {
             self.check_all_links(now);
+            self.request_tick();
         }
     }
 
@@ -217,8 +280,37 @@ impl Client {
     }
 
     pub(super) fn get_overdue_time(&self) -> Instant {
-        let links = self.entries.list.iter().filter(|entry| !entry.is_overdue).filter_map(|it| self.links.get(it.link));
+        let links = self.entries.list.iter().filter(|entry| !entry.is_late).filter_map(|it| self.links.get(it.link));
         links.map(Link::overdue_at).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// Two things show a fault of this client's own network: a relay whose connection failed answers a new one, or no
+    /// relay could be heard until a dial that took too long.
+    pub(super) fn handle_entry_connected(&mut self, now: Instant, id: LinkId) {
+        let Some(link) = self.links.get(id) else { return };
+        let (name, others) = (&link.peer().name, self.entries.list.iter().filter(|entry| entry.link != id));
+        self.entries.closed_links.retain(|(_, closed_at)| now - *closed_at < RESUME_TIMEOUT);
+        let is_reconnection = self.entries.closed_links.iter().any(|(closed, _)| closed == name)
+            || others.clone().any(|entry| entry.name == *name && self.get_health(now, entry.link) >= LinkHealth::Late);
+        let was_offline = others.clone().all(|entry| self.get_health(now, entry.link) != LinkHealth::Responsive)
+            && (now - link.created_at() > self.get_dial_time() + Duration::from_millis(500)
+                || self.have_dials_failed());
+        if is_reconnection || was_offline {
+            self.entries.offline_at = now;
+        }
+        self.entries.find_mut(id).into_iter().for_each(|entry| entry.used_at = now);
+    }
+
+    /// The link may have been silent because this client's own network was down.
+    pub(super) fn handle_entry_revived(&mut self, now: Instant, id: LinkId) {
+        self.entries.offline_at = now;
+        let circuits: Vec<_> = self.links.get(id).into_iter().flat_map(Link::circuits).collect();
+        for circuit in circuits {
+            let session = self.circuits.get(circuit).and_then(|state| self.engine.sessions.get(state.session));
+            if session.and_then(|session| session.find_subflow(circuit)).is_some_and(|subflow| subflow.is_suspect()) {
+                self.engine.probe_subflow(now, circuit);
+            }
+        }
     }
 
     pub(super) fn handle_welcome(&mut self, id: LinkId) {
@@ -226,7 +318,8 @@ impl Client {
             tracing::info!(event = "relay_connected", relay = %entry.name);
             self.entries.backoffs.remove(&entry.name.clone());
         }
-        self.refusal = None;
+        self.entries.refusals.clear();
+        self.entries.failed_dial_count = 0;
     }
 
     pub(super) fn handle_entry_closed(
@@ -246,6 +339,12 @@ impl Client {
             tracing::warn!(event = "link_closed", peer = %name, %reason, is_remote, circuits = link.circuit_count());
             self.check_all_links(now);
             self.defer_replacement(now);
+        } else if !self.is_online() {
+            self.entries.failed_dial_count += 1;
+        }
+        if link.is_welcomed() && matches!(reason, CloseReason::ConnectionLost | CloseReason::Silent) {
+            self.entries.closed_links.retain(|(closed, _)| closed != name);
+            self.entries.closed_links.push((name.clone(), now));
         }
         // Without streams to hold, an offline client has no reason to retry quickly.
         let longest = Duration::from_secs(if self.sessions.is_empty() { 30 } else { 2 });
@@ -257,7 +356,7 @@ impl Client {
             }
             CloseReason::Refused(error) => {
                 backoff.postpone(now, Duration::from_secs(5), &mut self.rng);
-                self.refusal = Some(error);
+                self.record_refusal(name, error);
             }
             _ => {}
         }
@@ -265,7 +364,7 @@ impl Client {
 
     /// A user is waiting, so relays that failed long ago are tried again at once.
     pub(super) fn shorten_backoffs(&mut self, now: Instant) {
-        if !self.is_online() && self.refusal.is_none() {
+        if !self.is_online() && self.refusal().is_none() {
             self.entries.backoffs.retain(|_, backoff| backoff.is_due(now + Duration::from_secs(2)));
         }
     }

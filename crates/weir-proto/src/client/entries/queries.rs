@@ -73,7 +73,6 @@ impl Client {
         }
         insert_statuses(&mut self.statuses, &self.directory, &mut gossip, now);
         for name in &gossip.unreachable_relays {
-            self.entries.record_failure_report(now, name);
             // This client has its own evidence about its entry relays.
             if self.directory.get_node(name.as_str()).is_some() && !self.entries.contains_relay(name) {
                 self.penalize(name, now + UNREACHABLE_PENALTY);

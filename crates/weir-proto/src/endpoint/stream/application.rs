@@ -5,19 +5,17 @@ use std::time::Duration;
 use super::{INTERACTIVE_BURST, MIN_SEND_BUFFER, Phase, Stream};
 use crate::{
     Instant,
-    endpoint::{Engine, StreamKey},
-    wire::{Lane, Reason},
+    endpoint::{Engine, StreamKey, timeouts::get_ack_delay},
+    wire::Reason,
 };
 
-/// An `Ack` costs a whole cell, so it waits for data to travel with.
-const ACK_DELAY: Duration = Duration::from_millis(500);
-/// The delay in mid-transfer, where the sender asks for the `Ack`s that it needs. It is below `CHECK_INTERVAL`, after
-/// which the sender would probe.
-const TRANSFER_ACK_DELAY: Duration = Duration::from_millis(1800);
+/// The interval between checks of a socket that has not confirmed everything doubles from the first to the second.
+const MIN_CONFIRM_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_CONFIRM_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the far application may leave unread the data that an application wrote before it reset its connection.
 pub(super) const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
-/// This much of a large first write shares a cell with the stream's `Ack`. On the bulk lane a reply's headers would wait
-/// for the windows of the session's other streams, which is half a minute at 128 kbit/s.
+/// This much of a large first write goes on the interactive lane. Otherwise a reply's headers would wait for the session's
+/// other replies, which is many seconds at 128 kbit/s.
 const HEAD_SIZE: usize = 896;
 /// Even one byte takes a cell, so a write costs at least this much of the stream's interactive allowance.
 const MIN_WRITE_COST: usize = 128;
@@ -35,11 +33,8 @@ impl Engine {
         let Some(stream) = self.get_attached_stream(key).filter(|stream| !stream.send.is_finished()) else { return 0 };
         let max_unsent = stream.get_max_unsent();
         let room = if stream.send.unsent() > max_unsent / 2 { 0 } else { max_unsent - stream.send.unsent() };
-        // A peer that grants credit and acknowledges nothing must not take the whole budget.
-        let max_retained =
-            ((stream.reservation.budget().available() + stream.send.retained()) / 8).max(MIN_SEND_BUFFER);
-        let mut capacity = stream.send.credit().min(room).min(max_retained.saturating_sub(stream.send.retained()));
-        if !stream.try_reserve(stream.get_receive_commitment(), capacity) {
+        let mut capacity = stream.send.credit().min(room);
+        if !stream.memory.try_resize(stream.get_needed_bytes(0, capacity)) {
             capacity = capacity.min(MIN_SEND_BUFFER.saturating_sub(stream.send.retained()));
         }
         (stream.read_capacity, stream.is_read_blocked) = (capacity, capacity == 0);
@@ -64,12 +59,12 @@ impl Engine {
         assert!(size <= stream.send.credit(), "wrote {size} bytes, which exceeds the reserved capacity");
         let cost = size.max(MIN_WRITE_COST);
         let session = stream.session.and_then(|session| self.sessions.get_mut(session));
+        let has_room = cost <= KEYSTROKE_SIZE || session.as_ref().is_none_or(|it| it.has_interactive_room(size));
         let mut session_allowance = session.map(|it| &mut it.interactive_allowance).filter(|_| cost > KEYSTROKE_SIZE);
-        let is_sparse = !stream.send.has_bulk_backlog()
+        let is_sparse = has_room
+            && !stream.send.has_bulk_backlog()
             && stream.interactive_allowance.refill(now) >= cost
             && session_allowance.as_mut().is_none_or(|allowance| allowance.refill(now) >= cost);
-        // Optimistic data must not overtake its `Open`.
-        let lane = if is_sparse || stream.phase != Phase::Open { Lane::Interactive } else { Lane::Bulk };
         let mut head_size = 0;
         if is_sparse {
             stream.interactive_allowance.spend(cost);
@@ -80,19 +75,22 @@ impl Engine {
             {
                 allowance.spend(HEAD_SIZE);
                 head_size = size.min(HEAD_SIZE);
-                stream.send.commit(head_size, Lane::Interactive);
+                stream.send.commit(head_size, true);
             }
             stream.interactive_allowance.refill(now);
             stream.interactive_allowance.clear();
         }
-        stream.send.commit(size - head_size, lane);
+        // Optimistic data must not overtake its `Open`.
+        stream.send.commit(size - head_size, is_sparse || stream.phase != Phase::Open);
         stream.release_surplus();
         self.schedule_stream(now, key);
     }
 
     /// Whether the stream has bulk data in flight, so that the driver can serve it after the interactive ones.
     pub fn is_sending_bulk(&self, key: StreamKey) -> bool {
-        self.streams.get(key).is_some_and(|stream| stream.send.retained() > 4 * INTERACTIVE_BURST)
+        self.streams
+            .get(key)
+            .is_some_and(|it| it.send.end() - it.send.confirmed_offset() > 4 * INTERACTIVE_BURST as u64)
     }
 
     /// The application has closed its sending direction.
@@ -116,19 +114,21 @@ impl Engine {
 
     /// Whether the far end's FIN directly follows the bytes of [`Self::peek_stream`].
     pub fn has_stream_fin(&self, key: StreamKey) -> bool {
-        self.streams.get(key).map(|stream| &stream.receive).is_some_and(|receive| {
-            let ready_size: usize = receive.peek().iter().map(|part| part.len()).sum();
-            receive.get_ack().0 > receive.delivered() + ready_size as u64
-        })
+        self.streams.get(key).is_some_and(|stream| stream.receive.has_all_data())
     }
 
     /// The application's socket has taken bytes from [`Self::peek_stream`].
     pub fn consume_stream(&mut self, now: Instant, key: StreamKey, byte_count: usize) {
-        if let Some(stream) = self.get_attached_stream(key) {
-            stream.receive.consume(byte_count);
-            stream.pending.ack |= stream.is_ack_urgent();
-            self.schedule_stream(now, key);
+        let Some(stream) = self.streams.get_mut(key).filter(|stream| stream.is_live() && !stream.is_aborting) else {
+            return;
+        };
+        stream.receive.consume(byte_count);
+        (stream.delivered_at, stream.confirm_interval) = (now, Duration::ZERO);
+        if stream.needs_credit() {
+            let is_watched = stream.session.is_some_and(|session| self.sessions[session].owes_ack);
+            *(if is_watched { &mut stream.pending.ack } else { &mut stream.pending.urgent_ack }) = true;
         }
+        self.schedule_stream(now, key);
     }
 
     /// Returns `true` once, when the driver must shut down its sending direction of the application's socket.
@@ -144,18 +144,20 @@ impl Engine {
     /// Reports how many of the bytes written to the application's socket, counting a FIN as one, its kernel has not
     /// acknowledged. The driver calls this after writing and on each `Check` event.
     pub fn confirm_delivery(&mut self, now: Instant, key: StreamKey, unconfirmed: u64) {
+        let session = self.streams.get(key).and_then(|stream| self.sessions.get(stream.session?));
+        let ack_delay = get_ack_delay(session.map_or(Duration::ZERO, |session| session.rtt()));
         let Some(stream) = self.get_attached_stream(key) else { return };
         stream.receive.confirm(unconfirmed);
-        let is_closing = stream.receive.is_fin_delivered();
-        if !stream.receive.is_confirmed() {
-            let shortest = if is_closing { Duration::from_millis(5) } else { ACK_DELAY / 2 };
-            stream.confirm_interval = (stream.confirm_interval * 2).clamp(shortest, ACK_DELAY);
-            stream.confirm_at = stream.confirm_at.min(now + stream.confirm_interval);
-        }
-        if stream.receive.get_ack() != stream.acknowledged {
-            stream.pending.ack |= is_closing && stream.receive.is_confirmed();
-            let delay = if stream.is_in_transfer && !is_closing { TRANSFER_ACK_DELAY } else { ACK_DELAY };
-            stream.ack_at = stream.ack_at.min(now + delay);
+        let (is_closing, is_confirmed) = (stream.is_closing(), stream.receive.is_confirmed());
+        let (has_news, was_due) =
+            (stream.receive.confirmed() != stream.acknowledged, std::mem::take(&mut stream.is_ack_due));
+        stream.pending.ack |= has_news && (was_due || (is_closing && is_confirmed));
+        if !is_confirmed && (is_closing || (was_due && !has_news)) {
+            stream.confirm_interval = (stream.confirm_interval * 2).clamp(MIN_CONFIRM_INTERVAL, MAX_CONFIRM_INTERVAL);
+            let interval = if is_closing { stream.confirm_interval } else { stream.confirm_interval.max(ack_delay) };
+            stream.ack_at = stream.ack_at.min(now + interval);
+        } else if has_news || !is_confirmed {
+            stream.ack_at = stream.ack_at.min(now + ack_delay);
         }
         self.advance_stream(now, key);
     }
@@ -176,8 +178,8 @@ impl Engine {
         self.start_flush(now, key);
         if let Some(stream) = self.get_attached_stream(key) {
             stream.is_aborting = true;
-            // The reset waits for the far end's confirmation, which would otherwise be delayed.
-            stream.pending.probe |= stream.phase == Phase::Open && !stream.send.is_confirmed();
+            stream.receive.discard_buffer();
+            stream.pending.flush = !stream.send.is_confirmed();
             self.advance_stream(now, key);
         }
     }

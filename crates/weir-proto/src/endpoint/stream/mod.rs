@@ -1,31 +1,28 @@
 //! A stream's state, its memory and its life cycle.
 
 mod application;
+mod signals;
 mod timers;
 
 use std::time::Duration;
 
 use weir_directory::Name;
 
-use super::{Engine, SessionKey, StreamEvent, StreamId, StreamKey, receive_half::ReceiveHalf, send_half::SendHalf};
+use super::{
+    Engine, MemoryAccount, SessionKey, StreamEvent, StreamId, StreamKey,
+    memory::{Holding, MIN_WINDOW},
+    receive_half::ReceiveHalf,
+    send_half::SendHalf,
+};
 use crate::{
     Instant, TokenBucket,
-    budget::Reservation,
     window::WindowEstimator,
     wire::{Lane, Outcome, Reason, Teardown},
 };
 
-/// What a client may send before the connector has answered, and the receive window that every stream keeps.
-pub(crate) const MIN_WINDOW: usize = 8 << 10;
-/// Covers a 100 KB reply while a quarter of the window is unreported.
-const INITIAL_WINDOW: usize = 160 << 10;
-/// For transfers once half of the budget is spent. At `MIN_WINDOW` every third cell needs an `Ack`.
-const REDUCED_WINDOW: usize = 32 << 10;
-const MAX_WINDOW: usize = 32 << 20;
 const MIN_SEND_BUFFER: usize = 4 << 10;
 /// Read ahead of the link by this much, so that reads are large.
 const MAX_UNSENT: usize = 256 << 10;
-const SLOW_STREAM_UNSENT: usize = 16 << 10;
 const STREAM_OVERHEAD: usize = 1 << 10;
 /// Windows are sized for at least this RTT, which covers the batching in five processes on a fast path.
 const MIN_RTT: Duration = Duration::from_millis(10);
@@ -40,7 +37,7 @@ pub(crate) enum Phase {
     /// The service has not accepted yet.
     Opening,
     Open,
-    /// Closed locally. The state stays until the far end acknowledges the `End`.
+    /// Closed locally. The state stays until the channel has taken the `End`.
     Ended(Outcome),
 }
 
@@ -49,9 +46,13 @@ pub(crate) enum Phase {
 pub(crate) struct Pending {
     pub open: bool,
     pub ack: bool,
-    pub probe: bool,
-    /// A cell dropped from the end of the bulk lane is noticed only when another follows it.
-    pub bulk_probe: bool,
+    /// An `Ack` that the far application waits for, and whose loss nothing else would reveal.
+    pub urgent_ack: bool,
+    /// The `keep` of a `Reclaim`.
+    pub reclaim: Option<usize>,
+    /// The `total` of a `Returned`.
+    pub returned: Option<u64>,
+    pub flush: bool,
     pub end: bool,
 }
 
@@ -71,18 +72,20 @@ pub(crate) struct Stream {
     pub(super) is_aborting: bool,
     /// The far end's progress when the flush's deadline was set.
     flushed_progress: u64,
+    /// The lane of the last data, and its end in that lane's channel.
+    last_sent: (Lane, u64),
+    /// The far end resets the stream once its data is confirmed, so no `Ack` waits.
+    is_peer_flushing: bool,
     pub(super) created_at: Instant,
 
-    reservation: Reservation,
+    pub(super) memory: Holding,
     /// What the driver may be reading from the socket, possibly on another thread. It stays reserved until written.
     read_capacity: usize,
     window: usize,
     estimator: WindowEstimator,
     interactive_allowance: TokenBucket,
-    /// The values in the last `Ack`.
-    pub(super) acknowledged: (u64, u64),
-    /// The last `Data` filled its cell, so more is likely to follow.
-    pub(super) is_in_transfer: bool,
+    /// The `confirmed` of the last `Ack`.
+    acknowledged: u64,
 
     pub(super) is_queued: [bool; Lane::ALL.len()],
     pub(super) is_ready_queued: bool,
@@ -90,12 +93,16 @@ pub(crate) struct Stream {
     is_read_blocked: bool,
 
     pub(super) queued_deadline: Instant,
-    pub(super) ack_at: Instant,
-    confirm_at: Instant,
+    ack_at: Instant,
+    /// `ack_at` has passed, and the `Ack` waits for the driver's next confirmation.
+    is_ack_due: bool,
+    /// When the application's socket last took data.
+    delivered_at: Instant,
+    /// Between checks of a socket that has not confirmed everything.
     confirm_interval: Duration,
     check_at: Instant,
-    checked_progress: u64,
-    stalled_check_count: u8,
+    /// The offsets that were sent and delivered at the last check.
+    checked_offsets: (u64, u64),
 }
 
 impl Stream {
@@ -103,66 +110,53 @@ impl Stream {
         !matches!(self.phase, Phase::Ended(_))
     }
 
+    /// Forgets an attempt that no service has seen.
+    pub(super) fn restart(&mut self) {
+        (self.phase, self.pending, self.last_sent) = (Phase::Unsent, Pending::default(), (Lane::Interactive, 0));
+        self.send.restart();
+    }
+
+    /// Whether the far end waits for the confirmation of its last byte.
+    fn is_closing(&self) -> bool {
+        self.receive.is_fin_delivered() || self.is_peer_flushing
+    }
+
     pub(super) fn is_flushing(&self) -> bool {
         matches!(self.deadline, Some((_, Reason::ApplicationReset)))
     }
 
-    /// The credit that is outstanding or whose data is still buffered.
-    fn get_receive_commitment(&self) -> usize {
-        ((self.receive.limit() - self.receive.delivered()) as usize).max(MIN_WINDOW)
-    }
-
-    fn get_needed_bytes(&self, receive_bytes: usize, extra_send_bytes: usize) -> usize {
-        let send_bytes = self.send.retained() + extra_send_bytes.max(self.read_capacity);
-        STREAM_OVERHEAD + receive_bytes + send_bytes.max(MIN_SEND_BUFFER)
+    /// Returns the bytes above the floors for a receive commitment of `window` and `send_size` more bytes to send.
+    fn get_needed_bytes(&self, window: usize, send_size: usize) -> usize {
+        let send_bytes = self.send.retained() + send_size.max(self.read_capacity);
+        window.max(self.receive.count_committed()).saturating_sub(MIN_WINDOW)
+            + send_bytes.saturating_sub(MIN_SEND_BUFFER)
     }
 
     pub(super) fn release_surplus(&mut self) {
-        self.reservation.shrink_to(self.get_needed_bytes(self.get_receive_commitment(), 0));
+        self.memory.shrink_to(self.get_needed_bytes(0, 0));
     }
 
-    /// Growth leaves a sixteenth of the budget for the floors of new streams.
-    fn try_reserve(&mut self, receive_bytes: usize, extra_send_bytes: usize) -> bool {
-        let headroom = self.reservation.budget().limit() / 16;
-        self.reservation.try_resize(self.get_needed_bytes(receive_bytes, extra_send_bytes), headroom)
-    }
-
-    /// Raises the receive limit as far as the drain rate justifies and the budget allows, and returns it.
-    pub(super) fn grant_credit(&mut self, now: Instant, rtt: Duration) -> u64 {
-        let budget = self.reservation.budget();
-        let idle_window = match budget.available() {
-            available if available > budget.limit() / 2 => INITIAL_WINDOW,
-            available if available > budget.limit() / 4 && self.is_in_transfer => REDUCED_WINDOW,
-            _ => MIN_WINDOW,
-        };
-        let affordable = (budget.available() + self.get_receive_commitment()) / 8;
-        let estimate = self.estimator.update(now, self.receive.delivered(), rtt.max(MIN_RTT)) as usize;
-        self.window = estimate.max(idle_window).min(affordable).clamp(MIN_WINDOW, MAX_WINDOW);
-        if !self.try_reserve(self.window.max(self.get_receive_commitment()), 0) {
+    /// Raises the receive limit as far as the drain rate justifies and the budget allows. Returns the total granted.
+    fn grant_credit(&mut self, now: Instant, rtt: Duration) -> u64 {
+        let delivered = self.receive.delivered();
+        let estimate = self.estimator.update(now, delivered, rtt.max(MIN_RTT)) as usize;
+        self.window = estimate.max(self.memory.get_initial_window()).min(self.memory.get_max_window(delivered));
+        if self.receive.has_final_offset() || !self.memory.try_resize(self.get_needed_bytes(self.window, 0)) {
             self.window = MIN_WINDOW;
         }
-        self.receive.raise_limit(self.receive.delivered() + self.window as u64);
-        self.receive.limit()
+        self.memory.set_window(self.window.max(self.receive.count_committed()));
+        self.receive.raise_limit(delivered + self.window as u64)
     }
 
-    /// Whether the sender needs an `Ack` soon, for credit or to release its buffer.
-    pub(super) fn is_ack_urgent(&self) -> bool {
+    /// Whether enough of the window has drained to be worth an `Ack`.
+    fn needs_credit(&self) -> bool {
         // A window is this small only for lack of memory, where the cost of each `Ack` matters more than a full pipe.
-        let threshold =
-            if self.window <= REDUCED_WINDOW { self.window / 2 } else { (self.window / 4).min(1 << 20) } as u64;
-        let new_credit = (self.receive.delivered() + self.window as u64).saturating_sub(self.receive.limit());
-        (new_credit >= threshold && !self.receive.has_final_offset())
-            || self.receive.get_ack().0.saturating_sub(self.acknowledged.0) >= 2 * threshold
+        let threshold = if self.window <= 4 * MIN_WINDOW { self.window / 2 } else { (self.window / 4).min(1 << 20) };
+        self.window.saturating_sub(self.receive.count_committed()) >= threshold && !self.receive.has_final_offset()
     }
 
     fn get_max_unsent(&self) -> usize {
-        let budget = self.reservation.budget();
-        let affordable = (budget.available() / 64).clamp(MIN_SEND_BUFFER, MAX_UNSENT);
-        if budget.available() > budget.limit() / 2 {
-            return affordable;
-        }
-        // A stream that waits for its circuit has little in flight, and must leave the rest for new streams' floors.
-        affordable.min((self.send.retained() - self.send.unsent()).max(SLOW_STREAM_UNSENT))
+        (self.memory.get_max_size() / 32).clamp(MIN_SEND_BUFFER, MAX_UNSENT)
     }
 
     /// Returns `true` once, when a driver that found no room to send should try again.
@@ -182,11 +176,14 @@ impl Stream {
 
 impl Engine {
     /// Reserves the stream's floors, or returns `None` if the budget is spent.
-    pub(crate) fn create_stream(&mut self, now: Instant, service: Name, phase: Phase) -> Option<StreamKey> {
-        let mut reservation = self.budget.create_reservation();
-        if !reservation.try_resize(STREAM_OVERHEAD + MIN_WINDOW + MIN_SEND_BUFFER, 0) {
-            return None;
-        }
+    pub(crate) fn create_stream(
+        &mut self,
+        now: Instant,
+        service: Name,
+        phase: Phase,
+        account: &MemoryAccount,
+    ) -> Option<StreamKey> {
+        let memory = account.create_holding(STREAM_OVERHEAD + MIN_WINDOW + MIN_SEND_BUFFER)?;
         let mut stream = Stream {
             session: None,
             id: StreamId::default(),
@@ -199,26 +196,27 @@ impl Engine {
             deadline: None,
             is_aborting: false,
             flushed_progress: 0,
+            last_sent: (Lane::Interactive, 0),
+            is_peer_flushing: false,
             created_at: now,
-            reservation,
+            memory,
             read_capacity: 0,
             window: MIN_WINDOW,
             estimator: WindowEstimator::default(),
             interactive_allowance: TokenBucket::new(INTERACTIVE_RATE, INTERACTIVE_BURST as f64),
-            acknowledged: (0, 0),
-            is_in_transfer: false,
-            is_queued: [false; _],
+            acknowledged: 0,
+            is_queued: Default::default(),
             is_ready_queued: false,
             is_read_blocked: false,
             queued_deadline: Instant::NEVER,
             ack_at: Instant::NEVER,
-            confirm_at: Instant::NEVER,
+            is_ack_due: false,
+            delivered_at: now,
             confirm_interval: Duration::ZERO,
             check_at: Instant::NEVER,
-            checked_progress: 0,
-            stalled_check_count: 0,
+            checked_offsets: (0, 0),
         };
-        stream.send.raise_limit(MIN_WINDOW as u64);
+        stream.send.apply_grant(MIN_WINDOW as u64);
         stream.receive.raise_limit(MIN_WINDOW as u64);
         Some(self.streams.insert(Box::new(stream)))
     }
@@ -245,14 +243,15 @@ impl Engine {
         let stream = &mut self.streams[key];
         stream.phase = Phase::Ended(outcome);
         stream.pending = Pending { end: true, ..Pending::default() };
-        (stream.deadline, stream.ack_at, stream.confirm_at) = (None, Instant::NEVER, Instant::NEVER);
+        (stream.deadline, stream.ack_at) = (None, Instant::NEVER);
         stream.send.discard_buffer();
         stream.receive.discard_buffer();
-        stream.reservation.shrink_to(STREAM_OVERHEAD);
+        stream.memory.shrink_to(0);
+        stream.memory.set_window(0);
         self.schedule_stream(now, key);
     }
 
-    /// Forgets the stream without telling the far end. This is the only place where a stream's state is dropped.
+    /// Forgets the stream without telling the far end.
     pub(crate) fn remove_stream(&mut self, now: Instant, key: StreamKey, outcome: Outcome) {
         if self.streams.get(key).is_some_and(|stream| stream.is_live()) {
             self.report_closed(now, key, outcome);

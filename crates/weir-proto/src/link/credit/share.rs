@@ -33,7 +33,11 @@ impl ShareCredit {
         let window = get_share_window(account_window, self.peer_part_count, lane);
         let unused_count = window.saturating_sub(self.unfreed_counts[lane as usize].into());
         let equal_room = (window / u64::from(self.circuit_count)).saturating_sub(lane_count);
-        equal_room.min(unused_count).max(unused_count.saturating_sub(window / 4))
+        // Otherwise one bulk lane would take more than all the short lanes that wait for their own window.
+        let is_short_lane_limited = u64::from(self.unfreed_counts[Lane::Short as usize]) * 4
+            >= get_share_window(account_window, self.peer_part_count, Lane::Short) * 3;
+        let is_limited = lane == Lane::Bulk && self.circuit_count > 4 && is_short_lane_limited;
+        equal_room.min(unused_count).max(if is_limited { 0 } else { unused_count.saturating_sub(window / 4) })
     }
 
     /// Many lanes that are each below their own threshold can leave most of the window unreported together.

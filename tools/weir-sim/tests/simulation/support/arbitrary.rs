@@ -3,8 +3,11 @@
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use weir_directory::{AdmissionError, Name};
 use weir_proto::wire::{
-    AccountId, BodyWriter, CircuitId, CloseReason, Frame, Gossip, Lane, Message, Notice, Outcome, Reason, Teardown,
+    AccountId, Break, CircuitId, CloseReason, Frame, Gossip, Lane, Message, Notice, Outcome, Progress, Reason, Routing,
+    Signal, Teardown,
 };
+
+use super::encode_with_bytes;
 
 /// Mostly small, so that it often names a circuit, stream or offset that exists.
 fn draw_integer(rng: &mut StdRng) -> u64 {
@@ -91,44 +94,59 @@ pub fn draw_frame(rng: &mut StdRng) -> Vec<u8> {
     frame.encode_record()
 }
 
-/// Returns a chunk's body with a few messages.
+/// Returns a body with a few messages.
 pub fn draw_body(rng: &mut StdRng) -> Vec<u8> {
-    let mut body = vec![0; 960];
-    let mut writer = BodyWriter::new(&mut body);
-    for _ in 0..rng.random_range(1..4) {
-        let [stream, first, second, third] = [(); 4].map(|()| draw_integer(rng));
-        let (bytes, flag, reason) = (draw_bytes(rng), rng.random(), draw_reason(rng));
-        let outcome = *[Outcome::Complete, Outcome::Refused(reason), Outcome::Reset(reason)].choose(rng).unwrap();
-        let message = match rng.random_range(0..36) {
-            0..5 => {
-                writer.write_data(stream, first, bytes.len());
-                continue;
-            }
-            5..10 => Message::Ack { stream, received: first, confirmed: second.min(first), limit: third },
-            10..13 => Message::Fin { stream, offset: first },
-            13..17 => Message::Open { stream, service: draw_name(rng), limit: first },
-            17..19 => Message::Probe { stream },
-            19..21 => Message::End { stream, outcome, confirmed: first },
-            21..23 => Message::EndAck { stream },
-            23..25 => {
-                let (session, cause) =
-                    ([stream as u8 / 4; 16], rng.random_bool(0.5).then(|| Box::new(Teardown::new(reason))));
-                Message::Activate { session, epoch: first as u32, is_new: flag, rtt_us: second as u32, cause }
-            }
-            25 => Message::Activated { epoch: first as u32, is_known: flag, dropped_below: second },
-            26 | 27 => Message::Ping { sent_at: first },
-            28 => Message::Pong { sent_at: first },
-            29 => Message::Extend { next_hop: draw_name(rng), is_urgent: flag, handshake: &bytes },
-            30 => Message::Extended { handshake: &bytes },
-            31 => Message::Interrupted { epoch: first as u32, cause: Box::new(Teardown::new(reason)) },
-            32 => Message::AckRequest { stream, cell_count: first },
-            33 => Message::BulkAck { cell_count: first, rtt_us: second as u32 },
-            34 => Message::Resumed { stream, cause: Box::new(Teardown::new(reason)) },
-            _ => Message::Data { stream, offset: first, length: second as u16 },
+    let draw_message = |rng: &mut StdRng| {
+        let ([first, second, third], flag) = ([(); 3].map(|()| draw_integer(rng)), rng.random());
+        let bytes: Vec<_> = draw_bytes(rng).into_iter().take(48).collect();
+        let message = match rng.random_range(0..16) {
+            0 | 1 => return encode_with_bytes(&Message::Segment { offset: first, needs_ack: flag }, &bytes),
+            2 | 3 => Message::Ping { sent_at: first },
+            4 => Message::Pong { sent_at: first },
+            5 => Message::Extend { next_hop: draw_name(rng), is_urgent: flag, handshake: &bytes },
+            6 => Message::Extended { handshake: &bytes },
+            7 => return encode_with_bytes(&(first | 64), &bytes),
+            _ => Message::Progress(Progress {
+                received: Lane::ALL.map(|_| if rng.random_bool(0.9) { 0 } else { first }),
+                progress_count: second,
+                delay_us: third as u32,
+                needs_reply: flag,
+                is_hedging: rng.random(),
+            }),
         };
-        writer.write_message(&message);
-    }
-    let length = writer.finish();
-    body.truncate(length);
-    body
+        encode_with_bytes(&message, &[])
+    };
+    (0..rng.random_range(1..3)).flat_map(|_| draw_message(rng)).collect()
+}
+
+/// Returns a few signals, for a segment.
+pub fn draw_signals(rng: &mut StdRng) -> Vec<u8> {
+    let draw_signal = |rng: &mut StdRng| {
+        let [stream, first, second] = [(); 3].map(|()| draw_integer(rng));
+        let (bytes, reason) = (draw_bytes(rng).into_iter().take(48).collect::<Vec<_>>(), draw_reason(rng));
+        let outcome = *[Outcome::Complete, Outcome::Refused(reason), Outcome::Reset(reason)].choose(rng).unwrap();
+        let signal = match rng.random_range(0..32) {
+            0..5 => return encode_with_bytes(&Signal::Data { stream, offset: first }, &bytes),
+            5..10 => Signal::Ack { stream, confirmed: if rng.random() { 0 } else { first }, granted: second },
+            10..13 => Signal::Fin { stream, offset: first },
+            13..16 => Signal::Open { stream, service: draw_name(rng), granted: first },
+            16..18 => Signal::Flush { stream },
+            18..20 => Signal::End { stream, outcome, confirmed: first },
+            20..23 => Signal::Reclaim { stream, keep: first },
+            23..25 => Signal::Returned { stream, total: first },
+            25 | 26 => Signal::Routing(Box::new(Routing {
+                order: vec![first as u32, second as u32],
+                copy_delays_ms: vec![first as u8; second as usize % 3],
+                relays: vec![draw_name(rng)],
+            })),
+            27..30 => {
+                let (number, subflow, cause) = (first as u32, second as u32, Teardown::new(reason));
+                Signal::Break(Box::new(Break { number, subflow, stream_limit: stream, cause }))
+            }
+            30 => Signal::Stalled { subflow: first as u32, lane: *Lane::ALL.choose(rng).unwrap(), offset: second },
+            _ => return encode_with_bytes(&(first | 64), &bytes),
+        };
+        encode_with_bytes(&signal, &[])
+    };
+    (0..rng.random_range(1..3)).flat_map(|_| draw_signal(rng)).collect()
 }

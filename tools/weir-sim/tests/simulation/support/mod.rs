@@ -8,7 +8,7 @@ use weir_directory::Role;
 use weir_proto::{
     endpoint::ReportKind,
     relay::Relay,
-    wire::{Item, RunHeader, read_item},
+    wire::{BodyWriter, Item, Lane, Message, RunHeader, read_item},
 };
 use weir_sim::{AccessLink, Failure, HostId, Interceptor, Route, Simulation, StreamEnd, Topology};
 
@@ -20,6 +20,27 @@ pub const fn seconds(count: u64) -> Duration {
 
 pub const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
+}
+
+pub fn encode_with_bytes(item: &impl serde::Serialize, bytes: &[u8]) -> Vec<u8> {
+    let mut buffer = vec![0; 256 + bytes.len()];
+    let mut writer = BodyWriter::new(&mut buffer);
+    writer.write_item(item, bytes.len()).unwrap().copy_from_slice(bytes);
+    let size = writer.finish();
+    buffer[..size].to_vec()
+}
+
+/// The offsets that a scripted peer has reached in its channels.
+#[derive(Default)]
+pub struct ChannelOffsets([u64; Lane::ALL.len()]);
+
+impl ChannelOffsets {
+    /// Returns a body with the next segment of the lane's channel.
+    pub fn encode_segment(&mut self, lane: Lane, signals: &[u8]) -> Vec<u8> {
+        let offset = self.0[lane as usize];
+        self.0[lane as usize] += signals.len() as u64;
+        encode_with_bytes(&Message::Segment { offset, needs_ack: false }, signals)
+    }
 }
 
 /// One region, with one connector and one broadband client.

@@ -9,18 +9,19 @@ use weir_proto::{
     onion::LayerStack,
     wire::{
         AccountId, CELL_SIZE, CircuitId, CloseReason, Frame, Hello, Introduction, Item, Lane, Message, Purpose,
-        RUN_HEADER_SIZE, Reason, RunHeader, read_item, read_message,
+        RUN_HEADER_SIZE, Reason, RunHeader, Signal, encode_item, read_item, read_message,
     },
 };
 use weir_sim::{HostId, Simulation, SocketId};
 
-use super::millis;
+use super::{ChannelOffsets, millis};
 
 #[derive(Default)]
 struct Circuit {
     layers: LayerStack,
     handshake_reply: Option<Vec<u8>>,
     destroy_reason: Option<Reason>,
+    offsets: ChannelOffsets,
 }
 
 pub struct RawClient {
@@ -30,6 +31,8 @@ pub struct RawClient {
     pub close_reason: Option<CloseReason>,
     /// The cells that have arrived and passed authentication.
     pub cell_count: usize,
+    /// The next circuit joins the session whose id is 16 times this byte. It rises with each circuit.
+    pub session_byte: u8,
     circuits: BTreeMap<CircuitId, Circuit>,
     rng: StdRng,
 }
@@ -42,7 +45,7 @@ impl RawClient {
         let (signed_credential, purpose) = (identity.signed_credential.clone(), Purpose::Link { worker_index: None });
         simulation.write_raw_record(socket, Hello { signed_credential, purpose }.encode());
         let (circuits, rng) = (BTreeMap::new(), StdRng::seed_from_u64(0));
-        let mut client = Self { socket, identity, close_reason: None, cell_count: 0, circuits, rng };
+        let mut client = Self { socket, identity, close_reason: None, cell_count: 0, session_byte: 0, circuits, rng };
         client.send_frame(
             simulation,
             &Frame::LinkCredit { limit: u64::MAX, initial_window: u32::MAX, account_window: u32::MAX },
@@ -121,7 +124,12 @@ impl RawClient {
     }
 
     pub fn send_message(&mut self, simulation: &mut Simulation, id: CircuitId, hop: usize, message: &Message<'_>) {
-        self.send_body(simulation, id, hop, Lane::Interactive, &weir_directory::encode(message));
+        self.send_body(simulation, id, hop, Lane::Interactive, &encode_item(message));
+    }
+
+    pub fn send_signals(&mut self, simulation: &mut Simulation, id: CircuitId, lane: Lane, signals: &[u8]) {
+        let body = self.circuits.get_mut(&id).unwrap().offsets.encode_segment(lane, signals);
+        self.send_body(simulation, id, 3, lane, &body);
     }
 
     /// Builds a circuit through the named nodes, of which the first must be the connected relay.
@@ -130,7 +138,9 @@ impl RawClient {
         self.circuits.insert(id, Circuit::default());
         let static_key = StaticKey::new(self.identity.keys.agreement);
         let signed_credential = self.identity.signed_credential.clone();
-        let introduction = weir_directory::encode(&Introduction { signed_credential, session: [0; 16] });
+        let session = [self.session_byte; 16];
+        self.session_byte = self.session_byte.wrapping_add(1);
+        let introduction = weir_directory::encode(&Introduction { signed_credential, session, subflow: id.0 });
         for (index, name) in names.iter().enumerate() {
             let hop_index = (index as u8).min(CONNECTOR_HOP_INDEX);
             let key = simulation.enrollment().directory.get_node(name).map_or([9; 32], |(_, keys)| keys.agreement);
@@ -157,13 +167,10 @@ impl RawClient {
         self.build_circuit(simulation, &["relay-0", "relay-1", "relay-2", "connector-0"])
     }
 
-    /// Activates the session whose id is 16 times `session_byte`, and opens its stream 0 with unlimited credit.
-    pub fn open_stream(&mut self, simulation: &mut Simulation, id: CircuitId, session_byte: u8) {
-        let activate =
-            Message::Activate { session: [session_byte; 16], epoch: 1, is_new: true, rtt_us: 0, cause: None };
-        let open = Message::Open { stream: 0, service: weir_sim::get_service_name(0), limit: u64::MAX };
-        let bulk_ack = Message::BulkAck { cell_count: u64::MAX, rtt_us: 0 };
-        self.send_body(simulation, id, 3, Lane::Interactive, &weir_directory::encode(&(activate, bulk_ack, open)));
+    /// Opens stream 0 with unlimited credit.
+    pub fn open_stream(&mut self, simulation: &mut Simulation, id: CircuitId) {
+        let open = Signal::Open { stream: 0, service: weir_sim::get_service_name(0), granted: u64::MAX };
+        self.send_signals(simulation, id, Lane::Interactive, &encode_item(&open));
     }
 
     /// Returns whether the hop at `hop_index` answers a ping.

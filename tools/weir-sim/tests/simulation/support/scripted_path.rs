@@ -12,7 +12,8 @@ use weir_proto::{
     link::{Action, Connection, LinkId},
     onion::LayerStack,
     wire::{
-        CircuitId, Frame, Gossip, Item, Lane, MAX_RECORD_SIZE, Message, Reason, RunHeader, read_item, read_message,
+        CircuitId, Frame, Gossip, Item, Lane, MAX_RECORD_SIZE, Message, Reason, RunHeader, Signal, encode_item,
+        read_item, read_message,
     },
 };
 use weir_sim::{Enrollment, Topology, get_service_name};
@@ -27,7 +28,9 @@ pub struct ScriptedPath {
     topology: Topology,
     enrollment: Enrollment,
     link: Option<(LinkId, Name)>,
+    is_open: bool,
     layers: LayerStack,
+    offsets: super::ChannelOffsets,
     replies: VecDeque<Vec<u8>>,
     rng: StdRng,
 }
@@ -44,10 +47,23 @@ impl ScriptedPath {
         let mut client =
             Client::new(identity, enrollment.directory.clone(), topology.client_config.clone(), rng.random());
         let stream = client.open_stream(now, get_service_name(0), 0).unwrap();
-        let (events, layers, replies) = Default::default();
+        let (events, is_open, layers, offsets, replies) = Default::default();
         let (destroy_reason, link) = (None, None);
-        let mut path =
-            Self { client, now, stream, events, destroy_reason, topology, enrollment, link, layers, replies, rng };
+        let mut path = Self {
+            client,
+            now,
+            stream,
+            events,
+            destroy_reason,
+            topology,
+            enrollment,
+            link,
+            is_open,
+            layers,
+            offsets,
+            replies,
+            rng,
+        };
         path.run_client(Duration::ZERO);
         assert!(path.events.iter().any(|event| matches!(event, StreamEvent::Opened(_))), "{:?}", path.events);
         path.events.clear();
@@ -60,7 +76,12 @@ impl ScriptedPath {
     }
 
     fn send_message(&mut self, hop_index: usize, message: &Message<'_>) {
-        self.send_body(hop_index, Lane::Interactive, &weir_directory::encode(message));
+        self.send_body(hop_index, Lane::Interactive, &encode_item(message));
+    }
+
+    pub fn send_signals(&mut self, hop_index: usize, lane: Lane, signals: &[u8]) {
+        let body = self.offsets.encode_segment(lane, signals);
+        self.send_body(hop_index, lane, &body);
     }
 
     /// Moves the clock by `elapsed`, and exchanges records until neither side has any.
@@ -140,11 +161,10 @@ impl ScriptedPath {
                 let handshake = &self.add_hop(&next_hop, handshake);
                 self.send_message(hop_index, &Message::Extended { handshake });
             }
-            Message::Activate { epoch, .. } => {
-                self.send_message(3, &Message::Activated { epoch, is_known: true, dropped_below: 0 })
-            }
-            Message::Open { stream: 0, .. } => {
-                self.send_message(3, &Message::Ack { stream: 0, received: 0, confirmed: 0, limit: 1 << 20 });
+            // The first segment has the `Open` of stream 0.
+            Message::Segment { offset: 0, .. } if !std::mem::replace(&mut self.is_open, true) => {
+                let ack = Signal::Ack { stream: 0, confirmed: 0, granted: 1 << 20 };
+                self.send_signals(3, Lane::Interactive, &encode_item(&ack));
             }
             _ => {}
         }

@@ -7,14 +7,15 @@ use weir_directory::{AdmissionError, Name};
 use super::Client;
 use crate::{
     Instant,
-    endpoint::{CircuitKey, Phase, SessionKey, StreamKey},
-    wire::{Message, Outcome, Reason},
+    endpoint::{Phase, SessionKey, StreamKey},
+    wire::{Outcome, Reason},
 };
 
 /// Covers a cold start over a satellite link and the connector's connect timeout.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a stream waits while no relay at all can be reached.
+/// How long a stream waits while no relay at all can be reached, and the same once several dials have failed.
 const OFFLINE_TIMEOUT: Duration = Duration::from_secs(12);
+const KNOWN_OFFLINE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long it waits for a renewal when relays refuse the credential.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -37,7 +38,8 @@ impl Client {
     /// Opens a stream. An `Opened` or a `Closed` event follows, and data may be written before that. Streams with
     /// different isolation keys use different circuits.
     pub fn open_stream(&mut self, now: Instant, service: Name, isolation_key: u64) -> Result<StreamKey, Reason> {
-        let key = self.engine.create_stream(now, service, Phase::Unsent).ok_or(Reason::BufferLimit)?;
+        let key =
+            self.engine.create_stream(now, service, Phase::Unsent, &self.memory_account).ok_or(Reason::BufferLimit)?;
         self.engine.streams[key].deadline = Some((now + OPEN_TIMEOUT, Reason::Timeout));
         self.engine.schedule_stream(now, key);
         self.requests.insert(key, Request { isolation_key, created_at: now, refusals: Vec::new(), last_refusal: None });
@@ -54,33 +56,41 @@ impl Client {
 
     /// Starts to build the circuit that a stream to `service` would take. Does nothing for an unknown service.
     pub fn prepare_circuit(&mut self, now: Instant, service: &Name, isolation_key: u64) {
-        self.find_session(now, service, isolation_key, Vec::new());
+        let _ = self.find_session(now, service, isolation_key, Vec::new());
     }
 
     /// Returns `false` if the service is not in the directory.
     fn route_stream(&mut self, now: Instant, key: StreamKey) -> bool {
         let (Some(request), Some(stream)) = (self.requests.get(key), self.engine.streams.get(key)) else { return true };
         let (service, excluded_connectors) = (stream.service.clone(), request.refusals.clone());
-        let Some(session) = self.find_session(now, &service, request.isolation_key, excluded_connectors) else {
-            return false;
+        let session = match self.find_session(now, &service, request.isolation_key, excluded_connectors) {
+            Ok(session) => session,
+            Err(Reason::UnknownService) => return false,
+            Err(reason) => {
+                self.engine.end_stream(now, key, Outcome::Refused(reason));
+                return true;
+            }
         };
         self.engine.attach_stream(now, key, session, self.engine.sessions[session].next_stream_index);
-        if let Some(circuit) = self.engine.sessions[session].circuit {
-            self.watch_link(now, self.circuits[circuit].link);
+        if let Some(subflow) = self.engine.sessions[session].preferred() {
+            self.watch_link(now, self.circuits[subflow.circuit].link);
+        }
+        if self.engine.sessions[session].streams.len() == 1 {
+            self.wake_session(session, now + super::SETTLED_TICK_INTERVAL);
         }
         true
     }
 
-    /// Finds or creates a session for `service`. Returns `None` if the service is not in the directory.
+    /// Finds or creates a session for `service`.
     pub(super) fn find_session(
         &mut self,
         now: Instant,
         service: &Name,
         isolation_key: u64,
         excluded_connectors: Vec<Name>,
-    ) -> Option<SessionKey> {
-        let route =
-            Route { site: self.directory.contents().services.get(service.as_str())?.site.clone(), isolation_key };
+    ) -> Result<SessionKey, Reason> {
+        let entry = self.directory.contents().services.get(service.as_str()).ok_or(Reason::UnknownService)?;
+        let route = Route { site: entry.site.clone(), isolation_key };
         let candidates = self.routes.get(&route).into_iter().flatten().copied().filter(|&key| {
             let state = &self.sessions[key];
             state.is_accepting
@@ -93,11 +103,11 @@ impl Client {
             let session = &self.engine.sessions[key];
             let is_unsuitable =
                 session.peer.as_ref().is_some_and(|connector| !self.is_connector_suitable(connector, service));
-            (is_unsuitable, session.interruption.is_some() || session.circuit.is_none())
+            (is_unsuitable, session.outage.is_some() || session.subflows.is_empty())
         });
-        let key = best.unwrap_or_else(|| self.create_session(now, route, excluded_connectors));
+        let key = best.or_else(|| self.create_session(now, route, excluded_connectors)).ok_or(Reason::BufferLimit)?;
         self.sessions[key].last_used_at = now;
-        Some(key)
+        Ok(key)
     }
 
     /// A relay has answered a query sent at `queried_at`, so the directory is at least that recent.
@@ -118,13 +128,15 @@ impl Client {
     /// Fails the streams that have waited too long for the network. Returns whether none is waiting.
     pub(super) fn maintain_requests(&mut self, now: Instant) -> bool {
         self.unresolved_streams.retain(|&key| self.engine.streams.contains_key(key));
-        if let Some((link, _)) = self.select_entry(now, &[]) {
+        if self.is_online() {
             if !self.unresolved_streams.is_empty() {
-                self.entries.request_directory(link);
+                self.select_any_entry(now).into_iter().for_each(|link| self.entries.request_directory(link));
             }
             return self.unresolved_streams.is_empty();
         }
-        let (timeout, reason) = match self.refusal {
+        let (timeout, reason) = match self.refusal() {
+            None if let Some(error) = self.get_any_refusal() => (REFUSAL_TIMEOUT, Reason::Refused(error)),
+            None if self.have_dials_failed() => (KNOWN_OFFLINE_TIMEOUT, Reason::NetworkUnavailable),
             None => (OFFLINE_TIMEOUT, Reason::NetworkUnavailable),
             Some(error @ (AdmissionError::Expired | AdmissionError::RetiredKey)) => {
                 (REFUSAL_TIMEOUT, Reason::Refused(error))
@@ -149,15 +161,11 @@ impl Client {
         }
     }
 
-    /// Closes the session to new streams and moves away those whose `Open` never left. If the connector does not
-    /// know the session, it has ignored the `Open`s sent since the last break, so those streams move too.
-    pub(super) fn reroute_streams(&mut self, now: Instant, session: SessionKey, is_unknown: bool) {
+    /// Closes the session to new streams and moves away those whose `Open` never left.
+    pub(super) fn reroute_streams(&mut self, now: Instant, session: SessionKey) {
         self.sessions[session].is_accepting = false;
         for key in self.engine.get_stream_keys(session) {
-            let stream = &self.engine.streams[key];
-            let is_unseen =
-                stream.phase == Phase::Opening && !stream.send.has_sent_data() && stream.interruption.is_none();
-            if self.requests.contains_key(key) && (stream.phase == Phase::Unsent || (is_unknown && is_unseen)) {
+            if self.requests.contains_key(key) && self.engine.streams[key].phase == Phase::Unsent {
                 self.restart_stream(now, key);
             }
         }
@@ -174,7 +182,7 @@ impl Client {
     pub(super) fn retry_refused_stream(
         &mut self,
         now: Instant,
-        circuit: CircuitKey,
+        session_key: SessionKey,
         index: u64,
         outcome: Outcome,
     ) -> bool {
@@ -182,9 +190,6 @@ impl Client {
         if !reason.is_specific_to_connector() {
             return false;
         }
-        let Some(session_key) = self.engine.circuits.get(circuit).and_then(|circuit| circuit.session) else {
-            return false;
-        };
         let session = &self.engine.sessions[session_key];
         let Some(&key) = session.streams.get(&index) else { return false };
         let stream = &self.engine.streams[key];
@@ -198,7 +203,6 @@ impl Client {
             return false;
         }
         drop(replicas);
-        self.engine.send_reply(session_key, Message::EndAck { stream: index });
         self.restart_stream(now, key);
         true
     }

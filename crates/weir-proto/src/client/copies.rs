@@ -1,0 +1,76 @@
+//! Decides whether a session sends copies of its interactive data before any reply is overdue.
+//!
+//! A copy helps against a lost packet, and only adds load behind a queue that all subflows share. So a late reply starts
+//! a trial, and the copies continue for as long as they mask late replies. See `journal/copies.md`.
+
+/// Counts are replies on the preferred subflow. Copies stay on while one in a few hundred is masked, which is rare
+/// enough not to matter for the 99th percentile.
+const MASKED_CREDIT: u32 = 600;
+const TRIAL_CREDIT: u32 = 200;
+const UNMASKED_COST: u32 = 50;
+/// After each trial that masks nothing, twice as many late replies are ignored, up to this many.
+const MAX_IGNORED_COUNT: u32 = 64;
+
+#[derive(Debug, Default)]
+pub(super) struct CopyPolicy {
+    credit: u32,
+    /// The late replies to ignore after the present trial fails, and those still to ignore now.
+    backoff_count: u32,
+    ignored_count: u32,
+}
+
+impl CopyPolicy {
+    pub fn is_copying(&self) -> bool {
+        self.credit > 0
+    }
+
+    pub fn record_reply(&mut self) {
+        self.credit = self.credit.saturating_sub(1);
+    }
+
+    /// `is_masked` if a copy had delivered the data when its reply became overdue.
+    pub fn record_timeout(&mut self, is_masked: bool) {
+        if !self.is_copying() {
+            if self.ignored_count == 0 {
+                (self.credit, self.ignored_count) = (TRIAL_CREDIT, self.backoff_count);
+                self.backoff_count = (2 * self.backoff_count).clamp(1, MAX_IGNORED_COUNT);
+            } else {
+                self.ignored_count -= 1;
+            }
+        } else if is_masked {
+            *self = Self { credit: MASKED_CREDIT, ..Self::default() };
+        } else {
+            self.credit = self.credit.saturating_sub(UNMASKED_COST);
+        }
+    }
+
+    /// The session has left the subflow whose replies were late.
+    pub fn record_move(&mut self) {
+        self.credit = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the share of 20,000 replies that are copied if one in `interval` is late.
+    fn measure_copied_share(interval: u32, can_mask: bool) -> f64 {
+        let mut policy = CopyPolicy::default();
+        let is_copied = |index: &u32| {
+            if index.is_multiple_of(interval) {
+                policy.record_timeout(can_mask && policy.is_copying());
+            }
+            policy.record_reply();
+            policy.is_copying()
+        };
+        (1..=20_000).filter(is_copied).count() as f64 / 20_000.0
+    }
+
+    #[test]
+    fn copies_stay_on_only_where_they_mask_frequent_losses() {
+        assert!(measure_copied_share(100, true) > 0.99);
+        assert!(measure_copied_share(5000, true) < 0.05);
+        assert!(measure_copied_share(20, false) < 0.15);
+    }
+}

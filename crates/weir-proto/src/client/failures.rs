@@ -1,0 +1,225 @@
+//! What the client does when a circuit ends, goes silent or is asked to leave a relay.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use weir_directory::AdmissionError;
+
+use super::{
+    Client,
+    blame::{FAILURE_PENALTY, SHORT_PENALTY},
+};
+use crate::{
+    Instant,
+    endpoint::{
+        CircuitKey, SessionKey, Subflow, SubflowState,
+        expiry::{RECONNECT_TIMEOUT, RESUME_TIMEOUT},
+    },
+    handshake::CONNECTOR_HOP_INDEX,
+    link::{Link, LinkHealth, LinkId},
+    time::{Backoff, to_u32},
+    wire::{CloseReason, Notice, Reason, Teardown},
+};
+
+/// How long a new session tries a site that has no attached connector, which covers a connector's restart.
+pub(super) const SITE_OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many last relays a new session tries before it reports the site as unreachable.
+const LAST_RELAY_ATTEMPT_COUNT: u32 = 4;
+/// A subflow that is suspect for this long while its entry relay answers is lost. Heartbeats find a failed link sooner.
+/// This is for a relay that withholds cells, and must not expire in a queue.
+const SUBFLOW_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a relay that has asked a circuit to leave is avoided.
+const SHED_TIME: Duration = Duration::from_secs(30);
+
+/// Adds the time that a teardown has spent crossing `link`, through any queue on it, to the silence that it reports.
+pub(super) fn add_transit_time(link: &Link<CircuitKey>, teardown: Teardown) -> Teardown {
+    let transit_time = link.rtt().saturating_sub(link.min_rtt().unwrap_or_default() / 2);
+    Teardown { silence_ms: teardown.silence_ms.saturating_add(to_u32(transit_time.as_millis())), ..teardown }
+}
+
+impl Client {
+    pub(super) fn handle_circuit_lost(&mut self, now: Instant, circuit: CircuitKey, teardown: &Teardown) {
+        // A credential that is merely outdated is being renewed.
+        let is_outdated = matches!(teardown.reason, Reason::Refused(error) if error != AdmissionError::Revoked);
+        self.engine.report_failure(
+            now,
+            circuit,
+            teardown,
+            if is_outdated { RECONNECT_TIMEOUT } else { RESUME_TIMEOUT },
+        );
+        let Some(state) = self.remove_circuit(now, circuit, teardown.reason) else { return };
+        let (key, is_urgent) = (state.session, now >= self.get_urgent_time(now, state.session));
+        // A busy relay refuses standbys first. Leaving it as an entry for that would cause more handshakes still.
+        if !matches!(teardown.reason, Reason::Busy | Reason::IdentityLimit) || is_urgent {
+            self.assign_blame(now, state.path.as_ref(), teardown);
+        }
+        if let (Reason::Refused(error), Some(reporter)) = (teardown.reason, &teardown.reporter) {
+            self.record_refusal(reporter, error);
+        }
+        if teardown.reason == Reason::IdentityLimit {
+            self.remove_idle_sessions(now, key);
+        }
+        self.entries.invalidate_statuses(&self.sessions[key].route.site);
+        self.wake_session(key, now);
+        if state.is_ready() {
+            self.prepare_recovery(now, key);
+        } else {
+            self.entries.record_build_failure(now, state.link);
+            self.record_build_failure(now, key, teardown);
+        }
+    }
+
+    /// Finds out which entry links still work, and drops the builds that would wait for the failed relay.
+    fn prepare_recovery(&mut self, now: Instant, key: SessionKey) {
+        self.defer_review(now, key);
+        if self.engine.sessions[key].outage.is_none() {
+            return;
+        }
+        self.sessions[key].backoff = Backoff::default();
+        self.check_all_links(now);
+        let crosses_failed_relay = |&build: &CircuitKey| {
+            self.get_path(build).is_some_and(|path| path.relays[1..].iter().any(|relay| self.is_penalized(now, relay)))
+        };
+        for build in self.sessions[key].builds.iter().copied().filter(crosses_failed_relay).collect::<Vec<_>>() {
+            self.remove_circuit(now, build, Reason::Finished);
+        }
+    }
+
+    /// The circuits stay, because the link may revive before any other path works.
+    pub(super) fn handle_link_silent(&mut self, now: Instant, id: LinkId) {
+        let Some(link) = self.links.get(id) else { return };
+        tracing::warn!(event = "link_silent", peer = %link.peer().name);
+        let teardown = link.create_teardown(now, Reason::ClientLinkSilent, CloseReason::Silent);
+        link.circuits().collect::<Vec<_>>().into_iter().for_each(|it| self.handle_circuit_silent(now, it, &teardown));
+        self.defer_replacement(now);
+    }
+
+    fn handle_circuit_silent(&mut self, now: Instant, circuit: CircuitKey, teardown: &Teardown) {
+        let Some(key) = self.circuits.get(circuit).map(|state| state.session) else { return };
+        self.engine.report_failure(now, circuit, teardown, RESUME_TIMEOUT);
+        // The answer to the next query says whether other relays have lost this one too.
+        self.entries.invalidate_statuses(&self.sessions[key].route.site);
+        self.prepare_recovery(now, key);
+        self.wake_session(key, now);
+    }
+
+    pub(super) fn handle_notice(&mut self, now: Instant, circuit: CircuitKey, notice: Notice) {
+        let Some(key) = self.circuits.get(circuit).map(|state| state.session) else { return };
+        self.wake_session(key, now);
+        let get_relay = |hop_index: u8| self.get_path(circuit)?.relays.get(usize::from(hop_index)).cloned();
+        let move_at = now + self.engine.get_idle_delay(now, key, now);
+        match notice {
+            Notice::ClientSilent => {
+                self.handle_circuit_silent(now, circuit, &Teardown::new(Reason::ClientLinkSilent));
+                self.engine.probe_subflow(now, circuit);
+            }
+            Notice::Draining { hop_index: CONNECTOR_HOP_INDEX.. } => self.stop_accepting(now, key),
+            Notice::Draining { hop_index } => {
+                get_relay(hop_index).iter().for_each(|relay| self.penalize(relay, now + SHORT_PENALTY));
+                let state = &mut self.circuits[circuit];
+                (state.is_draining, state.move_at) = (true, move_at);
+                if hop_index == 0 {
+                    self.retire_entry(self.circuits[circuit].link);
+                    self.defer_replacement(now);
+                }
+                self.sessions[key].backoff = Backoff::default();
+                self.entries.invalidate_statuses(&self.sessions[key].route.site);
+            }
+            Notice::Overloaded { hop_index } => {
+                let relay = get_relay(hop_index);
+                self.suspects.extend(relay.clone().map(|relay| (relay, now + SHED_TIME)));
+                let state = &mut self.circuits[circuit];
+                (state.shedding_relay, state.avoided_until, state.move_at) = (relay, now + SHED_TIME, move_at);
+                self.entries.invalidate_statuses(&self.sessions[key].route.site);
+                self.defer_review(now, key);
+            }
+        }
+    }
+
+    pub(super) fn stop_accepting(&mut self, now: Instant, key: SessionKey) {
+        if let Some(connector) = self.engine.sessions[key].peer.clone() {
+            self.penalize(&connector, now + FAILURE_PENALTY);
+        }
+        self.reroute_streams(now, key);
+    }
+
+    /// Ends one build or subflow that has waited too long. Returns when to check again.
+    pub(super) fn check_circuits(&mut self, now: Instant, key: SessionKey) -> Instant {
+        for build in self.sessions[key].builds.clone() {
+            let link = self.circuits[build].link;
+            if let Some(teardown) = self.check_build_timeout(now, build) {
+                self.handle_circuit_lost(now, build, &teardown);
+                return now;
+            }
+            // On a link that is merely late, only an urgent build cannot afford to wait.
+            let is_failing =
+                self.is_link_failing(now, link) && (self.is_link_silent(link) || now >= self.get_urgent_time(now, key));
+            if (is_failing && self.is_online()) || self.is_draining(build) {
+                self.remove_circuit(now, build, Reason::Finished);
+                self.defer_review(now, key);
+            }
+        }
+        let subflows = &self.engine.sessions[key].subflows;
+        let get_deadline = |subflow: &Subflow| {
+            let SubflowState::Suspect(since) = subflow.state else { return Instant::NEVER };
+            if self.get_health(now, self.circuits[subflow.circuit].link) == LinkHealth::Responsive {
+                since.max(self.get_offline_time(now)) + SUBFLOW_TIMEOUT + 2 * subflow.rtt()
+            } else {
+                now + SUBFLOW_TIMEOUT
+            }
+        };
+        match subflows.iter().map(|subflow| (get_deadline(subflow), subflow.circuit)).min() {
+            Some((deadline, circuit)) if now >= deadline => {
+                self.handle_circuit_lost(now, circuit, &Teardown::new(Reason::Timeout));
+                now
+            }
+            next => next.map_or(Instant::NEVER, |(deadline, _)| deadline),
+        }
+    }
+
+    pub(super) fn record_build_failure(&mut self, now: Instant, key: SessionKey, teardown: &Teardown) {
+        tracing::debug!(event = "circuit_lost", detail = %teardown);
+        let is_urgent = now >= self.get_urgent_time(now, key);
+        let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
+        // Streams that are held have seconds left. Others can let a storm pass.
+        let is_overloaded = matches!(teardown.reason, Reason::Busy | Reason::BufferLimit | Reason::Timeout);
+        let (first, longest) = match is_urgent {
+            true if is_overloaded && (session.outage.is_none() || session.streams.is_empty()) => (50, 4000),
+            true => (20, 500),
+            false => (1000, 30_000),
+        };
+        let longest = Duration::from_millis(longest);
+        state.backoff.record_failure(now, Duration::from_millis(first), longest, &mut self.rng);
+        // An urgent build goes on elsewhere, since the node that refused is now penalized.
+        if !is_urgent || state.backoff.failure_count() > 1 {
+            state.backoff.postpone(
+                now,
+                Duration::from_millis(teardown.retry_after_ms.into()).min(longest),
+                &mut self.rng,
+            );
+        }
+        let is_connector_missing =
+            matches!(teardown.reason, Reason::SiteOffline | Reason::ConnectorNotAttached | Reason::ConnectorLinkLost);
+        if state.token.is_none() {
+            // One last relay knows only its own links, and over a slow link two attempts take longer than the timeout.
+            let is_final = matches!(teardown.reason, Reason::SiteOffline | Reason::IdentityLimit | Reason::Refused(_))
+                || (is_connector_missing && state.backoff.failure_count() > LAST_RELAY_ATTEMPT_COUNT);
+            let has_no_replica = teardown.reason == Reason::SiteOffline && !state.excluded_connectors.is_empty();
+            if is_final && (now > *state.offline_at.get_or_insert(now + SITE_OFFLINE_TIMEOUT) || has_no_replica) {
+                let reason = if is_connector_missing { Reason::SiteOffline } else { teardown.reason };
+                self.fail_requests(now, key, reason);
+                self.remove_session(now, key, reason);
+            }
+        } else if is_connector_missing && session.subflows.is_empty() {
+            // The connector is probably gone. Its streams wait out their timeout, and new ones go to a replica.
+            self.stop_accepting(now, key);
+        } else if !is_urgent {
+            self.defer_review(now, key);
+        }
+    }
+
+    /// A lost entry is replaced at a random time while another answers, which spreads a failed relay's TLS handshakes.
+    pub(super) fn defer_replacement(&mut self, now: Instant) {
+        self.entries.replace_at = now + Duration::from_millis(1500).mul_f64(self.rng.random());
+    }
+}

@@ -1,0 +1,280 @@
+//! Orders a session's subflows, and moves it off a preferred one that fails or is slower than another.
+//!
+//! Keystrokes do not wait for a move, because hedges and copies carry them. A move can therefore wait for clear
+//! evidence, and each recent one doubles the evidence that the next needs. See `journal/subflows.md`.
+
+use std::time::Duration;
+
+use weir_directory::path::{find_common_points, is_clearly_lower};
+
+use super::Client;
+use crate::{
+    Instant,
+    endpoint::{CircuitKey, SessionEvent, SessionKey, Subflow, SubflowState},
+    wire::{Reason, Routing},
+};
+
+/// A suspect subflow gets at least this long to answer, which covers a TCP retransmission.
+const MIN_SUSPECT_TIME: Duration = Duration::from_millis(250);
+/// The session moves when its replies have together been this much later than the alternative's.
+const MAX_EXCESS_DELAY: Duration = Duration::from_millis(500);
+/// One reply counts at most this much, so a single loss moves nothing.
+const MAX_SAMPLE_EXCESS: Duration = Duration::from_millis(250);
+/// How long a move counts as recent, and how long the subflow that was left and its relays are avoided.
+const MOVE_MEMORY: Duration = Duration::from_secs(60);
+const MAX_DAMPING_EXPONENT: u32 = 4;
+/// A copy that leaves this much later survives a burst of loss that takes the first ones.
+const COPY_SPACING_MS: u8 = 25;
+
+#[derive(Debug, Clone, Copy)]
+enum MoveReason {
+    Unanswered,
+    Slower,
+    Stalled,
+    /// A relay is draining or overloaded, or another path is shorter.
+    Planned,
+}
+
+#[derive(Default)]
+pub(super) struct MoveHistory {
+    recent_count: u32,
+    moved_at: Instant,
+    /// A cumulative sum of how much later the preferred subflow's replies are than the alternative's.
+    excess_delay: Duration,
+    /// The highest RTT of the preferred subflow since the alternative's last sample, and that sample.
+    highest_rtt: Option<Duration>,
+    alternative_rtt: Duration,
+    /// A paced channel has stalled on the preferred subflow.
+    is_stalled: bool,
+}
+
+impl MoveHistory {
+    fn get_damping(&self, now: Instant) -> u32 {
+        if now - self.moved_at > MOVE_MEMORY { 1 } else { 1 << self.recent_count.min(MAX_DAMPING_EXPONENT) }
+    }
+}
+
+impl Client {
+    pub(super) fn handle_session_event(&mut self, now: Instant, key: SessionKey, event: SessionEvent) {
+        let (Some(session), Some(state)) = (self.engine.sessions.get(key), self.sessions.get_mut(key)) else { return };
+        let (preferred, was_copying) = (session.preferred().map(|it| it.circuit), state.copies.is_copying());
+        match event {
+            SessionEvent::Sample(circuit, rtt) => {
+                if Some(circuit) == preferred {
+                    state.copies.record_reply();
+                }
+                if !self.record_sample(now, key, circuit, rtt) && self.sessions[key].copies.is_copying() == was_copying
+                {
+                    return;
+                }
+            }
+            SessionEvent::Timeout { circuit, is_masked } => {
+                if Some(circuit) == preferred {
+                    state.copies.record_timeout(is_masked);
+                    if is_masked && state.copies.is_copying() {
+                        state.review.request_third(now);
+                    }
+                }
+                if !is_masked {
+                    self.check_all_links(now);
+                }
+            }
+            SessionEvent::Stalled(circuit) => state.moves.is_stalled |= Some(circuit) == preferred,
+            SessionEvent::Recovered => {}
+        }
+        self.wake_session(key, now);
+    }
+
+    /// Compares the preferred subflow with the first alternative in pairs of samples, because the access link's queue and
+    /// losses are part of both. Returns whether the session needs a look.
+    fn record_sample(&mut self, now: Instant, key: SessionKey, circuit: CircuitKey, rtt: Duration) -> bool {
+        let state = &mut self.sessions[key];
+        let ([preferred, alternative, ..], moves) = (self.engine.sessions[key].subflows.as_slice(), &mut state.moves)
+        else {
+            return false;
+        };
+        let get_limit = |rtt: Duration| rtt * 11 / 10 + Duration::from_millis(5) + 2 * preferred.rtt_deviation();
+        if circuit == preferred.circuit {
+            if rtt > get_limit(moves.alternative_rtt.max(alternative.rtt())) {
+                moves.highest_rtt = moves.highest_rtt.max(Some(rtt));
+                self.engine.probe_subflow(now, alternative.circuit);
+            } else if moves.highest_rtt.is_none() {
+                moves.excess_delay = moves
+                    .excess_delay
+                    .saturating_sub(get_limit(moves.alternative_rtt).saturating_sub(rtt).min(MAX_SAMPLE_EXCESS));
+            }
+            return false;
+        }
+        if circuit == alternative.circuit {
+            moves.alternative_rtt = rtt;
+            let excess = moves.highest_rtt.take().unwrap_or_default().saturating_sub(get_limit(rtt));
+            moves.excess_delay += excess.min(MAX_SAMPLE_EXCESS);
+        }
+        // A suspect preferred subflow, a new one or one that is being left may be waiting for this reply.
+        preferred.is_suspect() || !state.copies.is_copying() || moves.excess_delay >= MAX_EXCESS_DELAY
+    }
+
+    /// Whether the subflow can take over the session.
+    pub(super) fn is_usable(&self, now: Instant, subflow: &Subflow) -> bool {
+        let state = &self.circuits[subflow.circuit];
+        !subflow.is_suspect() && !self.is_draining(subflow.circuit) && !self.is_link_failing(now, state.link)
+    }
+
+    pub(super) fn is_draining(&self, circuit: CircuitKey) -> bool {
+        self.circuits.get(circuit).is_none_or(|state| state.is_draining || self.entries.is_retiring(state.link))
+    }
+
+    /// Moves the session if there is a reason to, and passes the order on. Returns when to decide again.
+    pub(super) fn select_preferred(&mut self, now: Instant, key: SessionKey) -> Instant {
+        let Some(current) = self.engine.sessions[key].preferred().map(|it| it.circuit) else { return Instant::NEVER };
+        let (next, wake_at) = self.find_successor(now, key);
+        if let Some((_, MoveReason::Unanswered | MoveReason::Slower | MoveReason::Stalled)) = next {
+            let relays = self.get_path(current).map(|path| path.relays.clone()).into_iter().flatten();
+            relays.for_each(|relay| _ = self.suspects.insert(relay, now + MOVE_MEMORY));
+            self.circuits[current].avoided_until = now + MOVE_MEMORY;
+            // What it still holds would compete with the repetition of the same data.
+            self.circuits[current].is_draining |= matches!(next, Some((_, MoveReason::Stalled)));
+            let moves = &mut self.sessions[key].moves;
+            moves.recent_count = if moves.get_damping(now) == 1 { 1 } else { moves.recent_count + 1 };
+            moves.moved_at = now;
+        }
+        let routing = self.create_routing(now, key, next.map_or(current, |(circuit, _)| circuit));
+        let previous = self.engine.sessions[key].routing.order.first().copied();
+        if previous != routing.order.first().copied() {
+            tracing::debug!(event = "circuit_activated", relays = ?routing.relays, reason = ?next.map(|(_, reason)| reason));
+            let state = &mut self.sessions[key];
+            state.moves = MoveHistory {
+                recent_count: state.moves.recent_count,
+                moved_at: state.moves.moved_at,
+                ..MoveHistory::default()
+            };
+            if previous.is_some() {
+                state.copies.record_move();
+                self.defer_review(now, key);
+            }
+            self.request_tick();
+            return self.select_preferred_again(now, key, routing);
+        }
+        self.engine.set_routing(now, key, routing);
+        self.remove_surplus_subflows(now, key);
+        wake_at
+    }
+
+    fn select_preferred_again(&mut self, now: Instant, key: SessionKey, mut routing: Routing) -> Instant {
+        if !self.sessions[key].copies.is_copying() {
+            routing.copy_delays_ms.clear();
+        }
+        self.engine.set_routing(now, key, routing);
+        now
+    }
+
+    /// Returns the subflow to move to and why, and when to decide again.
+    fn find_successor(&mut self, now: Instant, key: SessionKey) -> (Option<(CircuitKey, MoveReason)>, Instant) {
+        let (session, moves) = (&self.engine.sessions[key], &self.sessions[key].moves);
+        let (preferred, damping) = (&session.subflows[0], moves.get_damping(now));
+        let state = &self.circuits[preferred.circuit];
+        let mut alternatives = session.subflows[1..].iter().filter(|subflow| self.is_usable(now, subflow));
+        if let SubflowState::Suspect(since) = preferred.state {
+            // Even a subflow that is being replaced is better than one that does not answer.
+            let Some(next) = alternatives.next().or(session.subflows[1..].iter().find(|it| !it.is_suspect())) else {
+                return (None, Instant::NEVER);
+            };
+            let move_at = since + preferred.get_timeout().max(MIN_SUSPECT_TIME) * damping;
+            if now < move_at && !preferred.is_reported() {
+                return (None, move_at);
+            }
+            if next.answered_at >= since {
+                return (Some((next.circuit, MoveReason::Unanswered)), now);
+            }
+            // An idle session's outage has its own time for the probe.
+            if session.outage.is_none() {
+                self.engine.probe_subflow(now, next.circuit);
+            }
+            return (None, Instant::NEVER);
+        }
+        if moves.is_stalled || moves.excess_delay >= MAX_EXCESS_DELAY * damping {
+            // A stall may come from the access link, so its moves are spaced like the others.
+            let is_due = damping == 1 || now >= moves.moved_at + MAX_EXCESS_DELAY * damping;
+            let next =
+                alternatives.find(|it| is_due && (moves.is_stalled || it.circuit == session.subflows[1].circuit));
+            let next =
+                next.map(|it| (it.circuit, if moves.is_stalled { MoveReason::Stalled } else { MoveReason::Slower }));
+            let moves = &mut self.sessions[key].moves;
+            (moves.is_stalled, moves.excess_delay) = (false, moves.excess_delay.min(MAX_SAMPLE_EXCESS));
+            return (next, Instant::NEVER);
+        }
+        if now < state.move_at && !session.has_undelivered_data() {
+            return (None, state.move_at);
+        }
+        let is_better = |subflow: &&Subflow| {
+            let other = &self.circuits[subflow.circuit];
+            let is_proven = now >= other.avoided_until && subflow.answered_at != Instant::ZERO;
+            let is_shorter =
+                is_clearly_lower(other.delay, state.delay) && !is_clearly_lower(preferred.rtt(), subflow.rtt());
+            let avoids_relay = |relay| other.path.as_ref().is_some_and(|path| !path.relays.contains(relay));
+            let is_relief = now < state.avoided_until
+                && state.shedding_relay.as_ref().is_some_and(avoids_relay)
+                && !is_clearly_lower(state.delay, other.delay);
+            self.is_draining(preferred.circuit) || (is_proven && (is_shorter || is_relief))
+        };
+        (alternatives.find(is_better).map(|it| (it.circuit, MoveReason::Planned)), Instant::NEVER)
+    }
+
+    /// Puts the alternative first that shares the fewest relays with `preferred`, and among those the shortest.
+    fn create_routing(&self, now: Instant, key: SessionKey, preferred: CircuitKey) -> Routing {
+        let relays = self.get_path(preferred).map(|path| path.relays.to_vec()).unwrap_or_default();
+        let mut subflows: Vec<_> = self.engine.sessions[key].subflows.iter().collect();
+        subflows.sort_by_key(|subflow| {
+            let state = &self.circuits[subflow.circuit];
+            let shared_count = state.path.iter().flat_map(|path| &path.relays).filter(|it| relays.contains(it)).count();
+            let is_leaving = self.is_draining(subflow.circuit) || self.is_link_silent(state.link);
+            (subflow.circuit != preferred, is_leaving, now < state.avoided_until, shared_count, state.delay, subflow.id)
+        });
+        // A copy on a much longer path would arrive after the retransmission.
+        let max_rtt = 2 * subflows[0].rtt() + Duration::from_millis(100);
+        let copy_count = subflows[1..].iter().take_while(|it| it.rtt() <= max_rtt).count();
+        let copy_delays_ms = match copy_count {
+            _ if !self.sessions[key].copies.is_copying() => Vec::new(),
+            0 => Vec::new(),
+            1 => vec![COPY_SPACING_MS],
+            _ => vec![0, COPY_SPACING_MS],
+        };
+        Routing { order: subflows.iter().map(|subflow| subflow.id).collect(), copy_delays_ms, relays }
+    }
+
+    /// Whether `candidate` would carry the session through a failure that takes all of `subflows`, or its copies.
+    pub(super) fn is_useful_third(&self, key: SessionKey, candidate: &weir_directory::path::Path) -> bool {
+        let mut paths: Vec<_> = (0..2).filter_map(|index| self.get_subflow_path(key, index)).collect();
+        let has_own_entry = paths.iter().all(|path| path.relays[0] != candidate.relays[0]);
+        let (relays, regions) = find_common_points(&self.directory, &paths);
+        paths.push(candidate);
+        let (remaining_relays, remaining_regions) = find_common_points(&self.directory, &paths);
+        (remaining_relays.len(), remaining_regions.len()) < (relays.len(), regions.len())
+            || (has_own_entry && self.sessions[key].review.needs_third)
+    }
+
+    /// Destroys one subflow that the session has no use for, once the connector has left it too.
+    fn remove_surplus_subflows(&mut self, now: Instant, key: SessionKey) {
+        let session = &self.engine.sessions[key];
+        if session.outage.is_some() || !session.preferred().is_some_and(|it| self.is_usable(now, it)) {
+            return;
+        }
+        let is_surplus = |&(index, subflow): &(usize, &Subflow)| {
+            let is_needed = match index {
+                1 => true,
+                2 => self.get_path(subflow.circuit).is_some_and(|path| self.is_useful_third(key, path)),
+                _ => false,
+            };
+            let is_leaving =
+                self.is_draining(subflow.circuit) || self.is_link_silent(self.circuits[subflow.circuit].link);
+            (!is_needed || is_leaving || !self.config.standby_circuits) && subflow.is_released()
+        };
+        if let Some((index, subflow)) = session.subflows.iter().enumerate().skip(1).find(is_surplus) {
+            self.remove_circuit(now, subflow.circuit, Reason::Finished);
+            if index == 1 {
+                self.defer_review(now, key);
+            }
+            self.wake_session(key, now);
+        }
+    }
+}

@@ -1,0 +1,320 @@
+//! Decides which circuits a session needs: a short one, a hedge that shares no relay with it, and a third if those two
+//! could fail together or keep losing packets. See `journal/path-selection.md`.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use weir_directory::{
+    Name,
+    path::{Path, PathCost, PathModel, Risk, find_common_points, is_clearly_lower},
+};
+
+use super::{BUSY_TICK_INTERVAL, Client, builder::STATUS_MAX_AGE};
+use crate::{
+    Instant,
+    endpoint::{SessionKey, Subflow, SubflowState},
+    link::LinkId,
+    wire::{Reason, Teardown},
+};
+
+/// The interval between reviews doubles from the first to the longest, and a move or a loss starts it again.
+const FIRST_REVIEW_INTERVAL: Duration = Duration::from_secs(2);
+/// A review costs a status query of a few kilobytes, which a metered link pays for.
+const LONGEST_REVIEW_INTERVAL: Duration = Duration::from_secs(15 * 60);
+/// After a failure, a session in use waits this long and up to four times more before it replaces a circuit. That
+/// leaves the relays to the sessions that have none. An idle session waits four times as long.
+const REBUILD_HOLD: Duration = Duration::from_millis(500);
+/// How long a review waits for a link to a better entry relay, beyond the round trips of its dial.
+const ENTRY_WAIT: Duration = Duration::from_secs(2);
+/// All subflows must have been suspect for this long before a build is started to bypass them.
+const MIN_BYPASS_DELAY: Duration = Duration::from_millis(200);
+const MAX_URGENT_BUILD_COUNT: usize = 2;
+const ROLE_COUNT: usize = 3;
+
+/// A pass over the roles of a session's subflows, each of which may get a better circuit.
+#[derive(Default)]
+pub(super) struct Review {
+    due_at: Instant,
+    /// The index of the subflow that is considered next.
+    role: usize,
+    completed_count: u32,
+    /// The relay that was dialed for this role, and until when it is waited for.
+    awaited_entry: Option<(Name, Instant)>,
+    /// Copies have masked losses, and a third subflow would mask more.
+    pub needs_third: bool,
+}
+
+impl Review {
+    pub fn request_third(&mut self, now: Instant) {
+        if !std::mem::replace(&mut self.needs_third, true) {
+            self.due_at = self.due_at.min(now);
+        }
+    }
+}
+
+impl Client {
+    pub(super) fn defer_review(&mut self, now: Instant, key: SessionKey) {
+        let session = &self.engine.sessions[key];
+        let is_in_use = session.has_undelivered_data()
+            || session.subflows.iter().any(|it| now - it.answered_at < FIRST_REVIEW_INTERVAL);
+        let due_at = now + REBUILD_HOLD.mul_f64(self.rng.random_range(1.0..5.0)) * if is_in_use { 1 } else { 4 };
+        let review = &mut self.sessions[key].review;
+        // A review that is already waiting after a failure is not postponed by the next.
+        let due_at =
+            if review.completed_count == 0 && now < review.due_at { review.due_at.min(due_at) } else { due_at };
+        *review = Review { due_at, needs_third: review.needs_third, ..Review::default() };
+        self.wake_session(key, due_at);
+    }
+
+    /// Returns since when the session has needed a new circuit at once, because none of its subflows can carry it.
+    pub(super) fn get_urgent_time(&self, now: Instant, key: SessionKey) -> Instant {
+        let get_time = |subflow: &Subflow| match subflow.state {
+            _ if self.is_draining(subflow.circuit) => self.circuits[subflow.circuit].move_at,
+            _ if subflow.is_reported() || self.is_link_failing(now, self.circuits[subflow.circuit].link) => {
+                Instant::ZERO
+            }
+            SubflowState::Suspect(since) => since + subflow.rtt().max(MIN_BYPASS_DELAY),
+            SubflowState::Ready => Instant::NEVER,
+        };
+        self.engine.sessions[key].subflows.iter().map(get_time).max().unwrap_or(Instant::ZERO)
+    }
+
+    /// Starts the build that the session needs next, if any. Returns when to decide again.
+    pub(super) fn plan_builds(&mut self, now: Instant, key: SessionKey) -> Instant {
+        let urgent_at = self.get_urgent_time(now, key);
+        if now >= urgent_at {
+            self.start_urgent_build(now, key, urgent_at);
+            return now + BUSY_TICK_INTERVAL;
+        }
+        while let state = &self.sessions[key]
+            && state.builds.is_empty()
+            && state.is_accepting | !self.engine.sessions[key].streams.is_empty()
+        {
+            let due_at = state.review.due_at.max(state.backoff.retry_time());
+            if now < due_at {
+                return due_at.min(urgent_at);
+            }
+            // A new subflow may become the preferred one when it first answers.
+            let session = &self.engine.sessions[key];
+            let is_settled = session.outage.is_none()
+                && session.subflows.iter().skip(1).all(|it| it.answered_at != Instant::ZERO || it.is_suspect());
+            if !is_settled || !self.can_start_build(false) || !self.review_role(now, key) {
+                break;
+            }
+            let state = &mut self.sessions[key];
+            let review = &mut state.review;
+            (review.role, review.awaited_entry) = (review.role + 1, None);
+            if review.role == ROLE_COUNT {
+                let interval =
+                    (FIRST_REVIEW_INTERVAL * (1 << review.completed_count.min(16))).min(LONGEST_REVIEW_INTERVAL);
+                (review.role, review.completed_count) = (0, review.completed_count + 1);
+                review.due_at = now + interval.mul_f64(self.rng.random_range(0.5..1.0));
+                review.needs_third &= state.copies.is_copying();
+            }
+        }
+        now + BUSY_TICK_INTERVAL
+    }
+
+    fn start_urgent_build(&mut self, now: Instant, key: SessionKey, urgent_at: Instant) {
+        let state = &self.sessions[key];
+        if !state.backoff.is_due(now) || !self.can_start_build(true) || state.builds.len() >= MAX_URGENT_BUILD_COUNT {
+            return;
+        }
+        // A stalled build goes on beside the new one, because its relay may only be busy.
+        if let Some(&build) = state.builds.first() {
+            if state.token.is_none() || !self.is_build_stalled(now, build) {
+                return;
+            }
+            self.blame_stalled_build(now, build);
+        }
+        let model = self.create_urgent_model(now, key);
+        let Some(link) = self.select_entry(now, &model) else { return };
+        drop(model);
+        // If this client's own network is down, the subflows that it has will be the first to work again.
+        let is_heard = self
+            .links
+            .get(link)
+            .is_some_and(|link| link.last_received_at() + link.rtt() >= urgent_at && !link.is_overdue(now));
+        if self.entries.is_retiring(link) || (!self.engine.sessions[key].subflows.is_empty() && !is_heard) {
+            return self.links.check_liveness(now, link);
+        }
+        if self.is_site_offline(now, key) {
+            return self.poll_offline_site(now, key, link);
+        }
+        if let Err(reason) = self.start_build(now, key, link, None) {
+            self.record_build_failure(now, key, &Teardown::new(reason));
+        }
+    }
+
+    /// The session's subflows may all have failed with one relay or region.
+    pub(super) fn create_urgent_model(&self, now: Instant, key: SessionKey) -> PathModel<'_> {
+        let session = &self.engine.sessions[key];
+        let failing = session.subflows.iter().filter(|subflow| !self.is_draining(subflow.circuit));
+        let others = failing.filter_map(|subflow| self.get_path(subflow.circuit)).collect();
+        self.create_model(now, others, true, session.outage.is_some())
+    }
+
+    pub(super) fn create_model<'a>(
+        &'a self,
+        now: Instant,
+        others: Vec<&'a Path>,
+        avoids_regions: bool,
+        is_interrupted: bool,
+    ) -> PathModel<'a> {
+        let unresponsive = self.select_unresponsive_entries(now);
+        let failed = self.penalties.iter().filter(|(_, until)| now < **until).map(|(name, _)| name);
+        let failed = failed.chain(unresponsive.iter().copied()).filter(|_| is_interrupted);
+        let failed_regions: Vec<_> = failed.filter_map(|name| self.get_region(name)).collect();
+        let get_risk = move |name: &Name| {
+            let remaining_penalty = self.penalties.get(name).map_or(Duration::ZERO, |&until| until - now);
+            Risk {
+                unresponsive_count: unresponsive.contains(&name).into(),
+                failed_count: (!remaining_penalty.is_zero()).into(),
+                remaining_penalty,
+                failed_region_count: self.get_region(name).is_some_and(|it| failed_regions.contains(&it)).into(),
+                suspect_count: self.suspects.get(name).is_some_and(|&until| now < until).into(),
+                ..Risk::default()
+            }
+        };
+        PathModel::new(&self.directory, &self.statuses, others, avoids_regions, get_risk)
+    }
+
+    fn create_role_model(&self, now: Instant, key: SessionKey, role: usize) -> PathModel<'_> {
+        let others = (0..role).filter_map(|index| self.get_subflow_path(key, index)).collect();
+        // Copies need a short third path more than the session needs a distant one.
+        self.create_model(now, others, role == 2 && !self.sessions[key].review.needs_third, false)
+    }
+
+    /// Whether the session has a use for a subflow at `role`.
+    fn is_role_needed(&self, key: SessionKey, role: usize) -> bool {
+        let (session, review) = (&self.engine.sessions[key], &self.sessions[key].review);
+        if role == 0 || !self.config.standby_circuits || session.subflows.len() < role {
+            return role == 0;
+        }
+        let paths: Vec<_> = (0..role).filter_map(|index| self.get_subflow_path(key, index)).collect();
+        let (relays, regions) = find_common_points(&self.directory, &paths);
+        let has_common_point = (!relays.is_empty() && self.directory.enrolled_relays().nth(3).is_some())
+            || (!regions.is_empty() && self.directory.mesh().regions().nth(1).is_some());
+        role == 1 || (!session.streams.is_empty() && (review.needs_third || has_common_point))
+    }
+
+    /// Builds a circuit if one would be clearly better than the subflow at the review's role. Returns `false` while it
+    /// waits for a link or for statuses.
+    fn review_role(&mut self, now: Instant, key: SessionKey) -> bool {
+        let role = self.sessions[key].review.role;
+        if !self.is_role_needed(key, role) {
+            return true;
+        }
+        let (mut rng, session) = (self.fork_rng(), &self.engine.sessions[key]);
+        let existing = session.subflows.get(role).map(|it| it.circuit).filter(|&it| !self.is_draining(it));
+        let (model, Some(connector)) = (self.create_role_model(now, key, role), session.peer.clone()) else {
+            return true;
+        };
+        let rate_path = |path: &Path| {
+            let cost = model.rate_path(path);
+            PathCost { delay: cost.delay + self.get_relay_rtt(&path.relays[0]), ..cost }
+        };
+        let delays: Vec<_> = session
+            .subflows
+            .iter()
+            .filter_map(|it| Some((it.circuit, rate_path(self.get_path(it.circuit)?).delay)))
+            .collect();
+        let existing_cost = existing.and_then(|circuit| self.get_path(circuit)).map(rate_path);
+        // An alternative that is independent and about as short as the preferred path is not worth a query.
+        let is_good = existing_cost.is_some_and(|cost| {
+            role > 0 && cost.risk == Risk::default() && (role == 2 || !is_clearly_lower(delays[0].1, cost.delay))
+        });
+        let Some(link) = self.select_entry(now, &model) else { return true };
+        let better_entry = self.find_better_entry(now, &model, link, &mut rng);
+        let entry_rtt = self.links.get(link).map_or(Duration::ZERO, |link| self.get_relay_rtt(&link.peer().name));
+        let has_nearer_entry = existing
+            .and_then(|it| self.get_path(it))
+            .is_some_and(|path| is_clearly_lower(entry_rtt, self.get_relay_rtt(&path.relays[0])));
+        if is_good && better_entry.is_none() && !has_nearer_entry {
+            return true;
+        }
+        let path = self.find_path(&model, link, &connector, &mut rng);
+        let cost = path.as_ref().map(rate_path);
+        drop(model);
+        delays.iter().for_each(|&(circuit, delay)| self.circuits[circuit].delay = delay);
+        if self.await_entry(now, key, better_entry) || self.await_statuses(now, key, link) {
+            return false;
+        }
+        let (Some(path), Some(cost)) = (path, cost) else { return true };
+        let is_better = match existing_cost {
+            _ if role == 2 && !self.is_useful_third(key, &path) => false,
+            None => true,
+            Some(_) if cost.risk.failed_count > 0 => false,
+            // Suspicion is too vague to move a session that works, unless the relay itself has asked.
+            Some(old) if role == 0 => {
+                let is_shed = existing.is_some_and(|it| {
+                    self.circuits[it].shedding_relay.is_some() && now < self.circuits[it].avoided_until
+                });
+                let has_equal = delays[1..].iter().any(|&(circuit, delay)| {
+                    now >= self.circuits[circuit].avoided_until && !is_clearly_lower(cost.delay, delay)
+                });
+                let is_relief = is_shed && cost.risk < old.risk && !is_clearly_lower(old.delay, cost.delay);
+                cost.risk <= old.risk && !has_equal && (is_clearly_lower(cost.delay, old.delay) || is_relief)
+            }
+            Some(old) => cost.is_clearly_lower(&old),
+        };
+        if is_better && let Ok(circuit) = self.start_build(now, key, link, Some(path)) {
+            self.circuits[circuit].replaces = existing.filter(|_| role > 0);
+        }
+        true
+    }
+
+    /// Dials `better_entry`, once per role. Returns whether a dial is still worth waiting for.
+    fn await_entry(&mut self, now: Instant, key: SessionKey, better_entry: Option<Name>) -> bool {
+        if let (None, Some(name)) = (&self.sessions[key].review.awaited_entry, better_entry) {
+            let until = now + ENTRY_WAIT + 3 * self.engine.sessions[key].rtt();
+            self.request_entry(now, &name);
+            self.sessions[key].review.awaited_entry = Some((name, until));
+        }
+        self.sessions[key]
+            .review
+            .awaited_entry
+            .as_ref()
+            .is_some_and(|(name, until)| now < *until && self.is_dialing_relay(name))
+    }
+
+    fn await_statuses(&mut self, now: Instant, key: SessionKey, link: LinkId) -> bool {
+        let site = &self.sessions[key].route.site;
+        self.entries.request_statuses(now, link, site, STATUS_MAX_AGE);
+        let is_waiting = self.entries.is_awaiting_statuses(link, site);
+        if is_waiting && self.links.get(link).is_some_and(|it| now - it.last_received_at() > FIRST_REVIEW_INTERVAL) {
+            self.links.check_liveness(now, link);
+        }
+        is_waiting
+    }
+
+    fn is_site_offline(&self, now: Instant, key: SessionKey) -> bool {
+        let site = &self.sessions[key].route.site;
+        // A session that has a connector never polls, because its streams have no round trip to spare.
+        self.engine.sessions[key].peer.is_none()
+            && self.offline_sites.get(site).is_some_and(|&until| now < until)
+            && self.get_attached_connectors(site).next().is_none()
+    }
+
+    /// The record expires, so that a build and its timeout find an entry relay that withholds its answers.
+    pub(super) fn record_offline_site(&mut self, now: Instant, key: SessionKey) -> Reason {
+        self.offline_sites.insert(self.sessions[key].route.site.clone(), now + super::failures::SITE_OFFLINE_TIMEOUT);
+        Reason::SiteOffline
+    }
+
+    /// Replaces a build that would cost the entry relay a handshake. All sessions to the site share the query.
+    fn poll_offline_site(&mut self, now: Instant, key: SessionKey, link: LinkId) {
+        let site = &self.sessions[key].route.site;
+        self.entries.request_statuses(now, link, site, OFFLINE_POLL_INTERVAL);
+        if self.entries.is_awaiting_statuses(link, site) {
+            self.links.check_liveness(now, link);
+        } else {
+            let reason = self.record_offline_site(now, key);
+            self.entries.record_build_failure(now, link);
+            self.record_build_failure(now, key, &Teardown::new(reason));
+        }
+    }
+}
+
+/// How often the statuses of a site without connectors are requested while streams wait for it.
+const OFFLINE_POLL_INTERVAL: Duration = Duration::from_millis(250);

@@ -1,0 +1,164 @@
+//! Shares an endpoint's budget among accounts and streams. See `journal/stream-credit.md`.
+//!
+//! Credit that is filled cannot be taken back, so a stream that stalls keeps its whole window. Windows are therefore
+//! sized such that any number of stalled streams leave room for the next one.
+
+use crate::budget::{Budget, Reservation};
+
+/// What a client may send before the connector has answered, and the receive window that every stream keeps.
+pub(crate) const MIN_WINDOW: usize = 8 << 10;
+/// Covers a 100 KB reply while a quarter of the window is unreported.
+pub(super) const INITIAL_WINDOW: usize = 160 << 10;
+const MAX_WINDOW: usize = 32 << 20;
+/// No window or buffer takes more than one in this many of the bytes that its account may still use.
+const SHARE_DIVISOR: usize = 8;
+
+/// An identity at a connector, or a session at a client.
+#[derive(Debug, Clone)]
+pub(crate) struct MemoryAccount {
+    total: Budget,
+    /// Counts the bytes above the floors.
+    own: Budget,
+    /// Counts the streams whose window is above the floor.
+    window_count: Budget,
+}
+
+impl MemoryAccount {
+    pub(super) fn new(total: &Budget) -> Self {
+        Self { total: total.clone(), own: Budget::new(usize::MAX), window_count: Budget::new(usize::MAX) }
+    }
+
+    /// Reserves `floor` bytes and leaves a little for refusals, or returns `None` if the budget is spent.
+    pub(super) fn create_holding(&self, floor: usize) -> Option<Holding> {
+        let [mut total, own, window] = [&self.total, &self.own, &self.window_count].map(Budget::create_reservation);
+        total.try_resize(floor, self.total.limit() / 64).then_some(Holding { floor, total, own, window })
+    }
+}
+
+/// What one stream or session has reserved.
+#[derive(Debug)]
+pub(super) struct Holding {
+    floor: usize,
+    total: Reservation,
+    own: Reservation,
+    window: Reservation,
+}
+
+impl Holding {
+    pub fn move_to(&mut self, account: &MemoryAccount) {
+        for (reservation, budget) in [(&mut self.own, &account.own), (&mut self.window, &account.window_count)] {
+            let size = std::mem::replace(reservation, budget.create_reservation()).size();
+            reservation.resize(size);
+        }
+    }
+
+    /// Sets the bytes above the floor. Growth leaves a sixteenth of the budget for the floors of new streams.
+    #[must_use]
+    pub fn try_resize(&mut self, size: usize) -> bool {
+        self.try_resize_above(size, self.total.budget().limit() / 16)
+    }
+
+    #[must_use]
+    pub fn try_resize_urgently(&mut self, size: usize) -> bool {
+        self.try_resize_above(size, 0)
+    }
+
+    fn try_resize_above(&mut self, size: usize, headroom: usize) -> bool {
+        let has_room = self.total.try_resize(self.floor + size, headroom);
+        if has_room {
+            self.own.resize(size);
+        }
+        has_room
+    }
+
+    pub fn shrink_to(&mut self, size: usize) {
+        self.total.shrink_to(self.floor + size);
+        self.own.shrink_to(size);
+    }
+
+    pub fn size(&self) -> usize {
+        self.own.size()
+    }
+
+    pub fn set_window(&mut self, window: usize) {
+        self.window.resize(usize::from(window > MIN_WINDOW));
+    }
+
+    /// The most that one window or buffer may hold. It reaches zero when the account has four times what is available,
+    /// so every other account finds room.
+    pub fn get_max_size(&self) -> usize {
+        (self.total.budget().available() + self.size()).saturating_sub(self.own.budget().reserved() / 4) / SHARE_DIVISOR
+    }
+
+    /// Whether at least half of the budget is available to the account.
+    pub fn has_spare_memory(&self) -> bool {
+        self.get_max_size() * SHARE_DIVISOR > self.total.budget().limit() / 2
+    }
+
+    /// The largest window for a stream whose application has read `delivered` bytes.
+    ///
+    /// The k-th window of an account may start at 1/k of the first one's limit, and together they stop at a
+    /// third of the budget. Beyond that a stream earns its window by reading, more slowly as the budget fills, so a long transfer
+    /// reaches full speed beside any number of streams that stalled early.
+    pub fn get_max_window(&self, delivered: u64) -> usize {
+        let budget = self.total.budget();
+        let room = (budget.available() + 3 * self.size()).saturating_sub(2 * self.own.budget().reserved());
+        let unearned = room / (SHARE_DIVISOR * self.window.budget().reserved().max(1));
+        let available_share = budget.available() as f64 / budget.limit() as f64;
+        let earned = (delivered as f64 * available_share * available_share) as usize / SHARE_DIVISOR;
+        unearned.max(earned).min(self.get_max_size()).clamp(MIN_WINDOW, MAX_WINDOW)
+    }
+
+    /// The window of a stream that is not in a transfer.
+    pub fn get_initial_window(&self) -> usize {
+        if self.has_spare_memory() { INITIAL_WINDOW } else { MIN_WINDOW }
+    }
+
+    /// The window that an idle stream keeps. Reclaiming costs a message each way, so it waits for pressure.
+    pub fn get_idle_window(&self) -> usize {
+        let budget = self.total.budget();
+        let is_cheap = budget.available() > budget.limit() / 4 * 3
+            && self.window.budget().reserved() * INITIAL_WINDOW < budget.limit() / 16;
+        if is_cheap { INITIAL_WINDOW } else { MIN_WINDOW }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: usize = 256 << 20;
+
+    /// Adds streams that each read `delivered` bytes, take the largest window and stall.
+    fn add_stalled_streams(account: &MemoryAccount, count: usize, delivered: u64) -> Vec<Holding> {
+        let add_stream = |_| {
+            let mut holding = account.create_holding(13 << 10).expect("floors are left");
+            let window = holding.get_max_window(delivered).min(8 << 20);
+            if holding.try_resize(window - MIN_WINDOW) {
+                holding.set_window(window);
+            }
+            holding
+        };
+        (0..count).map(add_stream).collect()
+    }
+
+    #[test]
+    fn another_account_gets_a_large_window_beside_any_stalled_streams() {
+        for delivered in [0, 200 << 10, 20 << 20, 1 << 40] {
+            let budget = Budget::new(4 * LIMIT);
+            let _stalled = add_stalled_streams(&MemoryAccount::new(&budget), 4096, delivered);
+            let window = MemoryAccount::new(&budget).create_holding(0).unwrap().get_max_window(0);
+            assert!(window >= 16 << 20, "{window} beside streams that read {delivered}");
+        }
+    }
+
+    #[test]
+    fn a_long_transfer_gets_its_fair_share_beside_its_own_accounts_stalled_streams() {
+        for (count, delivered) in [(44, 18 << 20), (150, 18 << 20), (1000, 200 << 10)] {
+            let account = MemoryAccount::new(&Budget::new(LIMIT));
+            let _stalled = add_stalled_streams(&account, count, delivered);
+            let window = account.create_holding(0).unwrap().get_max_window(1 << 30);
+            assert!(window >= (LIMIT / (count + 1)).min(2 << 20), "{window} beside {count} streams");
+        }
+    }
+}

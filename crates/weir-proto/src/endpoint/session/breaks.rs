@@ -1,0 +1,141 @@
+//! Reports the loss of a subflow at both ends, and tracks the outage until another one answers.
+
+use std::time::Duration;
+
+use super::{
+    INTERACTIVE, SessionEvent, Subflow, SubflowState,
+    expiry::{Outage, RESUME_TIMEOUT, estimate_failure_time},
+};
+use crate::{
+    Instant,
+    endpoint::{CircuitKey, Engine, SessionKey},
+    wire::{Break, Signal, Teardown},
+};
+
+/// Idle sessions exchange their `Break`s within this time. All at once, those of a failed relay would queue ahead of
+/// other sessions' keystrokes. See `journal/failover-storm.md`.
+pub(crate) const IDLE_SPREAD: Duration = Duration::from_millis(900);
+
+impl Engine {
+    /// Handles evidence that the subflow of `circuit` does not work. It is a break if the subflow carried the session.
+    /// If it still does, the session is held for `hold` from the failure.
+    pub(crate) fn report_failure(&mut self, now: Instant, circuit: CircuitKey, cause: &Teardown, hold: Duration) {
+        let Some(key) = self.circuits.get(circuit).and_then(|circuit| circuit.session) else { return };
+        let session = &mut self.sessions[key];
+        let Some(index) = session.find_index(circuit) else { return };
+        let is_carrier = session.subflows[..index].iter().all(Subflow::is_reported);
+        let subflow = &mut session.subflows[index];
+        let (id, left) = (subflow.id, subflow.unreleased.take());
+        if !subflow.is_suspect() {
+            subflow.mark_suspect(now);
+        }
+        let SubflowState::Suspect(noticed_at) = subflow.state else { unreachable!("it has just been marked") };
+        let is_reported = std::mem::replace(&mut subflow.is_reported, true);
+        let failed_at = estimate_failure_time(now, cause.silence(), subflow.answered_at);
+        if let Some(outage) = &mut session.outage {
+            outage.hold = outage.hold.max(hold);
+            return;
+        }
+        let stream_limit = match left {
+            _ if is_carrier => session.next_stream_index,
+            Some((_, stream_limit)) => stream_limit,
+            None => return,
+        };
+        if session.streams.is_empty() && !session.has_undelivered_data() && session.subflows.len() > 1 {
+            return;
+        }
+        let has_path =
+            !is_carrier || session.subflows.iter().any(|it| !it.is_suspect() && it.answered_at >= noticed_at);
+        if !has_path {
+            let (cause, path_expected_at) = (cause.clone(), Instant::ZERO);
+            session.outage = Some(Outage { cause, failed_at, noticed_at, hold, path_expected_at });
+        }
+        let needs_report = !is_reported && !session.streams.is_empty();
+        if needs_report {
+            session.last_break = (session.last_break.0.saturating_add(1), stream_limit);
+            let report = Break { number: session.last_break.0, subflow: id, stream_limit, cause: cause.clone() };
+            session.channels[INTERACTIVE].sender.push_signal(&Signal::Break(Box::new(report)));
+        }
+        let delay =
+            if session.has_undelivered_data() { Duration::ZERO } else { self.get_idle_delay(now, key, failed_at) };
+        let session = &mut self.sessions[key];
+        session.flush_at = session.flush_at.min(now + delay);
+        if needs_report {
+            self.report_streams(now, key, 0..stream_limit, cause, has_path);
+        }
+        self.schedule_session(now, key);
+    }
+
+    /// Uses at most a third of the time that would be left after the exchange. The connector waits longer than the
+    /// client, so that usually one exchange serves both.
+    pub(crate) fn get_idle_delay(&self, now: Instant, key: SessionKey, failed_at: Instant) -> Duration {
+        let session = &self.sessions[key];
+        let slack = (failed_at + RESUME_TIMEOUT) - (now + 10 * session.rtt());
+        // Session ids are random. The rate rises from zero, as the TCP windows of lightly used links have to.
+        let share = if self.is_client { (f64::from(session.id[15]) / 255.0).sqrt() } else { 1.5 };
+        IDLE_SPREAD.min(slack / 3).mul_f64(share)
+    }
+
+    /// The far end has reported a break, and this signal has just crossed a subflow.
+    pub(super) fn handle_break(&mut self, now: Instant, key: SessionKey, report: &Break) {
+        let session = &mut self.sessions[key];
+        let (number, reported_limit) = session.last_break;
+        if let Some(subflow) = session.subflows.iter_mut().find(|subflow| subflow.id == report.subflow) {
+            subflow.is_reported = true;
+            if !subflow.is_awaiting_reply() {
+                subflow.due_progress = Some(true);
+            }
+        }
+        if report.number >= number {
+            let first_index = if report.number == number { reported_limit } else { 0 };
+            session.last_break = (report.number, report.stream_limit.max(first_index));
+            // A client whose uplink is down still hears this, so only a reply ends its outage.
+            let has_path = session.outage.is_none() || !self.is_client;
+            session.flush_at = session.flush_at.min(if has_path { Instant::NEVER } else { now });
+            self.report_streams(now, key, first_index..report.stream_limit.max(first_index), &report.cause, has_path);
+            if has_path {
+                self.end_outage(now, key);
+            }
+        }
+    }
+
+    fn report_streams(
+        &mut self,
+        now: Instant,
+        key: SessionKey,
+        indexes: std::ops::Range<u64>,
+        cause: &Teardown,
+        has_path: bool,
+    ) {
+        for stream in self.sessions[key].streams.range(indexes).map(|(_, &stream)| stream).collect::<Vec<_>>() {
+            self.interrupt_stream(now, stream, cause);
+            if has_path {
+                self.resume_stream(now, stream);
+            }
+        }
+    }
+
+    pub(crate) fn end_outage(&mut self, now: Instant, key: SessionKey) {
+        if self.sessions[key].outage.take().is_some() {
+            // Those that failed with the first are part of the same break.
+            self.sessions[key].subflows.iter_mut().for_each(|subflow| subflow.is_reported |= subflow.is_suspect());
+            self.get_stream_keys(key).into_iter().for_each(|stream| self.resume_stream(now, stream));
+            if self.is_client {
+                self.session_events.push_back((key, SessionEvent::Recovered));
+            }
+        }
+    }
+
+    /// Takes the subflow of `circuit` out of its session, without a report.
+    pub(in crate::endpoint) fn remove_subflow(&mut self, now: Instant, key: SessionKey, circuit: CircuitKey) {
+        let Some(session) = self.sessions.get_mut(key) else { return };
+        if session.find_index(circuit) == Some(0) {
+            (session.is_peer_hedging, session.has_hedge_won) = (false, false);
+        }
+        session.subflows.retain(|subflow| subflow.circuit != circuit);
+        if session.outage.is_some() && session.flush_at == Instant::NEVER {
+            session.request_progress(true);
+        }
+        self.schedule_session(now, key);
+    }
+}

@@ -1,0 +1,85 @@
+//! When a session that has no working subflow is given up. Both ends decide by this one rule.
+
+use std::time::Duration;
+
+use crate::{Instant, wire::Teardown};
+
+/// Counted from the failure, not from its detection. The rest of the promised 5 s covers timers and the teardown's trip.
+pub(crate) const RESUME_TIMEOUT: Duration = Duration::from_millis(4500);
+/// The time that a client needs to dial and build again, which takes 7 round trips, over a satellite link.
+pub(crate) const RECONNECT_TIMEOUT: Duration = Duration::from_secs(8);
+/// A killed process closes its sockets only after its memory is freed, which takes this long on a busy host.
+const MIN_DETECTION_DELAY: Duration = Duration::from_millis(400);
+/// Heartbeats find a silent link within this time. A teardown that claims more cannot shorten the hold further.
+const MAX_DETECTION_DELAY: Duration = Duration::from_millis(3200);
+
+/// A subflow that is lost this soon after the deadline has probably failed with the others.
+const LATE_TEARDOWN_DELAY: Duration = Duration::from_millis(1500);
+
+/// A period in which no subflow is known to work.
+#[derive(Debug, Clone)]
+pub(crate) struct Outage {
+    pub cause: Teardown,
+    pub failed_at: Instant,
+    /// A reply to a message that was sent from this time on ends the outage.
+    pub noticed_at: Instant,
+    /// How long the session is held if nothing suggests that a path exists.
+    pub hold: Duration,
+    /// The last time at which something did: a subflow that may yet answer, or a fault in the client's own network.
+    pub path_expected_at: Instant,
+}
+
+/// Dates the failure that a teardown reports. `silence` comes from a relay, so it counts only within bounds, and only
+/// as far as this end has no reply to a later message.
+pub(super) fn estimate_failure_time(now: Instant, silence: Duration, answered_at: Instant) -> Instant {
+    (now - silence.clamp(MIN_DETECTION_DELAY, MAX_DETECTION_DELAY)).max(answered_at)
+}
+
+impl Outage {
+    /// A session that has been held well beyond `hold` gets as long again, up to `RECONNECT_TIMEOUT`, once no path is
+    /// expected any more. That lets a client whose network has returned replace all its circuits.
+    pub fn get_expiry_time(&self, roaming_timeout: Duration) -> Instant {
+        let deadline = self.failed_at + self.hold;
+        let extended =
+            self.path_expected_at + (self.path_expected_at - (deadline + LATE_TEARDOWN_DELAY)).min(RECONNECT_TIMEOUT);
+        deadline.max(extended).min(self.failed_at + get_roaming_hold(roaming_timeout))
+    }
+}
+
+pub(crate) fn get_roaming_hold(roaming_timeout: Duration) -> Duration {
+    roaming_timeout.max(RESUME_TIMEOUT) + RECONNECT_TIMEOUT
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Reason;
+
+    fn get_time(milliseconds: u64) -> Instant {
+        Instant::from_micros(milliseconds * 1000)
+    }
+
+    #[test]
+    fn an_expected_path_extends_the_hold_up_to_the_roaming_timeout() {
+        let get_expiry = |expected_at_ms| {
+            let (cause, path_expected_at) = (Teardown::new(Reason::RelayLinkLost), get_time(expected_at_ms));
+            let outage = Outage {
+                cause,
+                failed_at: Instant::ZERO,
+                noticed_at: Instant::ZERO,
+                hold: RESUME_TIMEOUT,
+                path_expected_at,
+            };
+            outage.get_expiry_time(Duration::from_secs(60))
+        };
+        let expected = [4500, 4500, 4600, 38_000, 68_000].map(get_time);
+        assert_eq!([0, 4400, 4600, 30_000, 67_000].map(get_expiry), expected);
+    }
+
+    #[test]
+    fn no_reported_silence_leaves_less_than_a_second() {
+        let now = get_time(100_000);
+        assert!(estimate_failure_time(now, Duration::MAX, Instant::ZERO) + RESUME_TIMEOUT > get_time(101_000));
+        assert_eq!(estimate_failure_time(now, Duration::MAX, get_time(99_000)), get_time(99_000));
+    }
+}

@@ -1,0 +1,187 @@
+//! Handles the messages that arrive on a subflow.
+
+use std::time::Duration;
+
+use super::{INTERACTIVE, MAX_SUBFLOW_COUNT, MIN_LOG_SIZE, SessionEvent};
+use crate::{
+    Instant,
+    endpoint::{CircuitKey, Engine, SessionKey, timeouts::get_ack_delay},
+    wire::{Lane, Message, Progress, Signal, Violation, read_message},
+};
+
+pub(super) const ACK_MARGIN: Duration = Duration::from_millis(20);
+/// An outage's gap says nothing about the link's pace.
+const MAX_PROGRESS_GAP: Duration = Duration::from_secs(2);
+
+/// What a node does with the signals that the engine cannot handle alone.
+pub(crate) trait SignalHandler {
+    fn get_engine(&mut self) -> &mut Engine;
+
+    /// Returns the signal if it is left to the engine. It may remove the session.
+    fn intercept_signal(&mut self, now: Instant, session: SessionKey, signal: Signal) -> Option<Signal>;
+
+    /// A channel that has carried an invalid signal cannot continue on any subflow.
+    fn fail_session(&mut self, now: Instant, session: SessionKey, violation: Violation);
+
+    /// Handles a message from the far endpoint's layer. An error ends the circuit.
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        circuit: CircuitKey,
+        lane: Lane,
+        message: Message<'_>,
+        bytes: &[u8],
+    ) -> Result<(), Violation> {
+        let engine = self.get_engine();
+        let Some(session) = engine.circuits.get(circuit).and_then(|circuit| circuit.session) else { return Ok(()) };
+        match message {
+            Message::Segment { offset, needs_ack } => {
+                let result = engine.insert_segment(now, session, circuit, lane, (offset, bytes), needs_ack).and_then(
+                    |(completed, rest)| {
+                        self.handle_signals(now, session, lane, &completed)?;
+                        self.handle_signals(now, session, lane, rest)
+                    },
+                );
+                result.unwrap_or_else(|violation| self.fail_session(now, session, violation));
+                Ok(())
+            }
+            Message::Progress(progress) if lane == Lane::Interactive => {
+                engine.handle_progress(now, session, circuit, &progress)
+            }
+            Message::Ping { sent_at } => {
+                engine.send_to_hop(circuit, engine.circuits[circuit].layers.len() - 1, &Message::Pong { sent_at });
+                Ok(())
+            }
+            Message::Pong { .. } | Message::Unknown => Ok(()),
+            _ => Err(Violation::UnexpectedMessage),
+        }
+    }
+
+    fn handle_signals(&mut self, now: Instant, key: SessionKey, lane: Lane, mut bytes: &[u8]) -> Result<(), Violation> {
+        while self.get_engine().sessions.contains_key(key)
+            && let Some((signal, data)) = read_message(&mut bytes)?
+        {
+            if lane != Lane::Interactive
+                && !matches!(signal, Signal::Data { .. } | Signal::Fin { .. } | Signal::Unknown)
+            {
+                return Err(Violation::UnexpectedMessage);
+            }
+            if let Some(signal) = self.intercept_signal(now, key, signal) {
+                self.get_engine().handle_signal(now, key, signal, data)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Engine {
+    fn insert_segment<'a>(
+        &mut self,
+        now: Instant,
+        key: SessionKey,
+        circuit: CircuitKey,
+        lane: Lane,
+        (offset, bytes): (u64, &'a [u8]),
+        needs_ack: bool,
+    ) -> Result<super::channel::Signals<'a>, Violation> {
+        let session = &mut self.sessions[key];
+        let receiver = &mut session.channels[lane as usize].receiver;
+        let (previous_end, signals) = (receiver.received(), receiver.insert(offset, bytes)?);
+        if lane == Lane::Bulk && self.is_client {
+            session.bulk_received_at = Some(now);
+        }
+        if lane == Lane::Interactive {
+            if receiver.received() > previous_end {
+                session.has_hedge_won = session.find_index(circuit) != Some(0);
+            }
+        } else if needs_ack || !session.owes_ack {
+            session.owes_ack = true;
+            // A stream's `Ack` is due a little sooner, and then serves for both.
+            session.ack_at = session.ack_at.min(now + get_ack_delay(session.rtt()) + ACK_MARGIN);
+            if needs_ack {
+                session.is_ack_requested = true;
+                session.request_progress(false);
+            }
+            self.schedule_session(now, key);
+        }
+        Ok(signals)
+    }
+
+    fn handle_progress(
+        &mut self,
+        now: Instant,
+        key: SessionKey,
+        circuit: CircuitKey,
+        progress: &Progress,
+    ) -> Result<(), Violation> {
+        let session = &mut self.sessions[key];
+        let Some(index) = session.find_index(circuit) else { return Ok(()) };
+        let subflow = &mut session.subflows[index];
+        let (was_suspect, sample) = (subflow.is_suspect(), subflow.handle_progress(now, progress));
+        let (answered_at, has_recovered) = (subflow.answered_at, was_suspect && !subflow.is_suspect());
+        // A far end that is hedging has waited long enough.
+        if progress.needs_reply && progress.is_hedging {
+            subflow.due_progress.get_or_insert(false);
+        }
+        if progress.is_hedging && self.is_client && !session.subflows[0].is_awaiting_reply() {
+            session.subflows[0].due_progress = Some(true);
+        }
+        if progress.needs_reply {
+            session.answer_end = session.channels[INTERACTIVE].sender.end();
+        }
+        session.is_peer_hedging = progress.is_hedging;
+        session.has_hedge_won &= progress.is_hedging;
+        let (rtt, mut events) = (session.rtt(), [sample.map(|it| SessionEvent::Sample(circuit, it)), None, None]);
+        events[1] = has_recovered.then_some(SessionEvent::Recovered);
+        for (index, channel) in session.channels.iter_mut().enumerate() {
+            if channel.sender.apply_ack(progress.received[index])? {
+                channel.is_blocked = false;
+                if index != INTERACTIVE {
+                    channel.window.apply_ack(now, progress.received[index], rtt);
+                    channel.progress_gap =
+                        (channel.progress_gap * 7 / 8).max((now - channel.progress_at).min(MAX_PROGRESS_GAP));
+                    (channel.progress_at, channel.stall) = (now, None);
+                }
+            } else if channel.stall.is_some_and(|(count, stalled_at)| count > 0 && stalled_at <= answered_at)
+                && sample.is_some()
+            {
+                events[2] = channel.carrier.map(SessionEvent::Stalled);
+            }
+        }
+        let retained = session.count_retained_bytes().saturating_sub(Lane::ALL.len() * MIN_LOG_SIZE);
+        session.memory.shrink_to(2 * retained);
+        if self.is_client {
+            self.session_events.extend(events.into_iter().flatten().map(|event| (key, event)));
+        }
+        if sample.is_some() && session.outage.as_ref().is_some_and(|outage| answered_at >= outage.noticed_at) {
+            self.end_outage(now, key);
+        }
+        self.schedule_session(now, key);
+        Ok(())
+    }
+
+    fn handle_signal(&mut self, now: Instant, key: SessionKey, signal: Signal, data: &[u8]) -> Result<(), Violation> {
+        let session = &mut self.sessions[key];
+        match signal {
+            Signal::Routing(routing)
+                if !self.is_client && routing.order.len() <= MAX_SUBFLOW_COUNT && routing.relays.len() <= 3 =>
+            {
+                session.routing = *routing;
+                session.routing.copy_delays_ms.truncate(MAX_SUBFLOW_COUNT);
+                session.sort_subflows();
+            }
+            Signal::Stalled { subflow, lane, offset } if self.is_client => {
+                // Behind a full queue, the data arrives before this signal does.
+                if session.channels[lane as usize].receiver.received() <= offset
+                    && let Some(subflow) = session.subflows.iter().find(|it| it.id == subflow)
+                {
+                    self.session_events.push_back((key, SessionEvent::Stalled(subflow.circuit)));
+                }
+            }
+            Signal::Break(report) => self.handle_break(now, key, &report),
+            Signal::Unknown => {}
+            signal => return self.handle_stream_signal(now, key, signal, data),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,220 @@
+//! One circuit of a session: what it has carried, how long its replies take, and whether one is overdue.
+
+use std::{collections::VecDeque, time::Duration};
+
+use crate::{
+    Instant,
+    endpoint::CircuitKey,
+    link::Attachment,
+    time::to_u32,
+    wire::{Lane, Progress},
+};
+
+/// How long a reply waits for data to travel with. An echo usually comes much sooner.
+pub(super) const REPLY_DELAY: Duration = Duration::from_millis(30);
+/// For the timers and scheduling rounds of both ends.
+const MIN_TIMEOUT_MARGIN: Duration = Duration::from_millis(15);
+/// With this, a hedge leaves at most two RTTs and 100 ms after the data that it repeats.
+const MAX_TIMEOUT_MARGIN: Duration = Duration::from_millis(50);
+/// A longer handshake has waited out an outage.
+const MAX_INITIAL_RTT: Duration = Duration::from_secs(2);
+/// This many unanswered messages ask for a reply even if their data does not.
+const MAX_UNREQUESTED_COUNT: usize = 32;
+/// A suspect subflow sends this many more messages at once, which lets TCP notice a loss. After that it sends one per
+/// `SUSPECT_INTERVAL`, so that an outage does not queue a cell for every keystroke.
+const SUSPECT_BURST: u8 = 6;
+const SUSPECT_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SubflowState {
+    Ready,
+    /// A reply is overdue, and none has come since this time.
+    Suspect(Instant),
+}
+
+/// A `Progress` that the far end has not acknowledged.
+#[derive(Debug, Clone, Copy)]
+struct Sent {
+    sent_at: Instant,
+    needs_reply: bool,
+    /// The end of the interactive segment that travelled with it, or 0.
+    segment_end: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Subflow {
+    pub id: u32,
+    pub circuit: CircuitKey,
+    pub(super) attachment: Attachment,
+    pub state: SubflowState,
+    /// For each lane, the end of the channel's bytes that this subflow has carried.
+    pub(super) cursors: [u64; Lane::ALL.len()],
+    /// When the newest message that the far end has acknowledged was sent.
+    pub answered_at: Instant,
+    /// The session left this subflow at this time and stream count, and has had no reply on it since. Its loss is then
+    /// still a break for those streams.
+    pub(super) unreleased: Option<(Instant, u64)>,
+    rtt: RttEstimator,
+    unanswered: VecDeque<Sent>,
+    /// The number of `Progress` messages before those in `unanswered`.
+    answered_count: u64,
+    received_count: u64,
+    /// When the first `Progress` arrived that this end has not acknowledged.
+    unacknowledged_since: Option<Instant>,
+    /// A break of this subflow has been reported, and it has not answered since.
+    pub(super) is_reported: bool,
+    pub(super) is_reply_awaited: bool,
+    /// The link may pull an interactive body.
+    pub(super) is_due: bool,
+    /// When the awaited reply leaves without data.
+    pub(super) reply_at: Instant,
+    /// Copies of interactive data are due at this time.
+    pub(super) copy_at: Instant,
+    /// A `Progress` leaves as soon as the link has room, with this value of `needs_reply`.
+    pub(super) due_progress: Option<bool>,
+    suspect_sent_count: u8,
+}
+
+impl Subflow {
+    pub(super) fn new(id: u32, circuit: CircuitKey, attachment: Attachment, rtt: Duration) -> Self {
+        Self {
+            id,
+            circuit,
+            attachment,
+            state: SubflowState::Ready,
+            cursors: Default::default(),
+            answered_at: Instant::ZERO,
+            unreleased: None,
+            rtt: RttEstimator { smoothed: rtt.min(MAX_INITIAL_RTT), deviation: rtt.min(MAX_INITIAL_RTT) / 4 },
+            unanswered: VecDeque::new(),
+            answered_count: 0,
+            received_count: 0,
+            unacknowledged_since: None,
+            is_reported: false,
+            is_reply_awaited: false,
+            is_due: false,
+            reply_at: Instant::NEVER,
+            copy_at: Instant::NEVER,
+            due_progress: None,
+            suspect_sent_count: 0,
+        }
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.state != SubflowState::Ready
+    }
+
+    pub fn is_reported(&self) -> bool {
+        self.is_reported
+    }
+
+    pub fn is_released(&self) -> bool {
+        self.unreleased.is_none()
+    }
+
+    pub fn rtt(&self) -> Duration {
+        self.rtt.smoothed
+    }
+
+    pub fn rtt_deviation(&self) -> Duration {
+        self.rtt.deviation
+    }
+
+    /// How long after a message its reply is overdue.
+    pub fn get_timeout(&self) -> Duration {
+        self.rtt.get_timeout()
+    }
+
+    pub(super) fn is_awaiting_reply(&self) -> bool {
+        self.due_progress == Some(true) || self.unanswered.iter().any(|sent| sent.needs_reply)
+    }
+
+    pub(super) fn get_suspect_time(&self) -> Instant {
+        let oldest = self.unanswered.iter().find(|sent| sent.needs_reply).filter(|_| !self.is_suspect());
+        oldest.map_or(Instant::NEVER, |sent| sent.sent_at + self.get_timeout())
+    }
+
+    /// Returns the end of the segment whose reply is overdue, or 0 if the message had none.
+    pub(super) fn mark_suspect(&mut self, now: Instant) -> u64 {
+        (self.state, self.suspect_sent_count) = (SubflowState::Suspect(now), 0);
+        self.unanswered.iter().find(|sent| sent.needs_reply).map_or(0, |sent| sent.segment_end)
+    }
+
+    /// A cell that was dropped from the end of the lane is noticed only when another follows it.
+    pub(super) fn get_probe_time(&self) -> Instant {
+        match (self.state, self.unanswered.back()) {
+            (SubflowState::Suspect(since), Some(last)) if last.sent_at <= since && self.due_progress.is_none() => {
+                since + SUSPECT_INTERVAL
+            }
+            _ => Instant::NEVER,
+        }
+    }
+
+    /// The earliest time for the next message.
+    pub(super) fn get_send_time(&self) -> Instant {
+        let last = self.unanswered.back().filter(|_| self.is_suspect() && self.suspect_sent_count >= SUSPECT_BURST);
+        last.map_or(Instant::ZERO, |sent| sent.sent_at + SUSPECT_INTERVAL)
+    }
+
+    /// Fills in this subflow's fields of a `Progress` that is about to be sent.
+    pub(super) fn prepare_progress(&mut self, now: Instant, progress: &mut Progress) {
+        progress.progress_count = self.received_count;
+        progress.delay_us = self.unacknowledged_since.take().map_or(0, |since| to_u32((now - since).as_micros()));
+        progress.needs_reply |= self.due_progress.take() == Some(true);
+        progress.needs_reply |= self.unanswered.len() % MAX_UNREQUESTED_COUNT == MAX_UNREQUESTED_COUNT - 1;
+        (self.reply_at, self.is_reply_awaited) = (Instant::NEVER, false);
+    }
+
+    pub(super) fn record_sent(&mut self, now: Instant, needs_reply: bool, segment_end: u64) {
+        self.unanswered.push_back(Sent { sent_at: now, needs_reply, segment_end });
+        self.suspect_sent_count = self.suspect_sent_count.saturating_add(1);
+    }
+
+    pub(super) fn count_unanswered(&self) -> usize {
+        self.unanswered.len()
+    }
+
+    /// Returns an RTT sample if `progress` acknowledges anything new. It is that of the oldest such message, which a
+    /// TCP retransmission has delayed the most.
+    pub(super) fn handle_progress(&mut self, now: Instant, progress: &Progress) -> Option<Duration> {
+        self.received_count += 1;
+        self.unacknowledged_since.get_or_insert(now);
+        if progress.needs_reply {
+            (self.reply_at, self.is_reply_awaited) = (self.reply_at.min(now + REPLY_DELAY), true);
+        }
+        let count = progress.progress_count.saturating_sub(self.answered_count).min(self.unanswered.len() as u64);
+        let (oldest, newest) = (*self.unanswered.front()?, self.unanswered[(count as usize).checked_sub(1)?]);
+        self.unanswered.drain(..count as usize);
+        (self.answered_count, self.answered_at) = (self.answered_count + count, newest.sent_at);
+        (self.state, self.is_reported) = (SubflowState::Ready, false);
+        self.unreleased.take_if(|(left_at, _)| *left_at <= newest.sent_at);
+        // If this process was suspended meanwhile, its clock has counted less time than the far end's.
+        let sample = (now - oldest.sent_at).checked_sub(Duration::from_micros(progress.delay_us.into()))?;
+        // A handshake may have waited for a busy node.
+        if self.answered_count == count && sample < self.rtt.smoothed {
+            self.rtt = RttEstimator { smoothed: sample, deviation: sample / 4 };
+        }
+        self.rtt.update(sample);
+        Some(sample)
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+struct RttEstimator {
+    smoothed: Duration,
+    deviation: Duration,
+}
+
+impl RttEstimator {
+    fn get_timeout(self) -> Duration {
+        self.smoothed + REPLY_DELAY + (4 * self.deviation).clamp(MIN_TIMEOUT_MARGIN, self.smoothed + MAX_TIMEOUT_MARGIN)
+    }
+
+    /// A retransmission or an outage says nothing about the path, so a sample counts only up to the timeout. A real
+    /// rise still raises the estimate, by a constant factor per sample.
+    fn update(&mut self, sample: Duration) {
+        let sample = sample.min(self.get_timeout());
+        self.deviation = (self.deviation * 7 + sample.abs_diff(self.smoothed)) / 8;
+        self.smoothed = (self.smoothed * 7 + sample) / 8;
+    }
+}

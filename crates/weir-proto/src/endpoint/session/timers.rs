@@ -1,0 +1,202 @@
+//! Decides which subflows have something to send, and runs a session's timers.
+
+use std::time::Duration;
+
+use super::{Channel, INTERACTIVE, Session, SessionEvent, wake_lane};
+use crate::{
+    Instant,
+    endpoint::{Engine, SessionKey, timeouts::get_ack_delay},
+    wire::{Lane, Signal},
+};
+
+/// A paced channel is stalled this long after an acknowledgement is due.
+const STALL_MARGIN: Duration = Duration::from_millis(250);
+/// Between the first timeout and the second, which moves the session. A crowded link starves a new circuit for a second.
+const MIN_STALL_INTERVAL: Duration = Duration::from_millis(1800);
+const MAX_STALL_BACKOFF_EXPONENT: u8 = 4;
+/// A subflow that carries only acknowledgements asks for a reply this often, to measure its RTT.
+pub(super) const RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// Buffers are trimmed when a session has sent nothing for this long.
+pub(super) const TRIM_DELAY: Duration = Duration::from_secs(2);
+
+impl Channel {
+    fn get_stall_time(&self, rtt: Duration) -> Instant {
+        if self.sender.retained() == 0 || self.carrier.is_none() {
+            return Instant::NEVER;
+        }
+        // On a slow or crowded link, long gaps are normal.
+        let timeout = (rtt + get_ack_delay(rtt) + STALL_MARGIN).max(2 * self.progress_gap);
+        match self.stall {
+            Some((count, stalled_at)) => {
+                stalled_at + (2 * timeout).max(MIN_STALL_INTERVAL) * (1 << count.min(MAX_STALL_BACKOFF_EXPONENT))
+            }
+            None => self.progress_at + timeout,
+        }
+    }
+}
+
+impl Session {
+    /// Whether the subflow at `index` has yet to carry interactive data that an application is waiting for.
+    pub(super) fn has_interactive_output(&self, index: usize) -> bool {
+        let (channel, subflow) = (&self.channels[INTERACTIVE], &self.subflows[index]);
+        let cursor = subflow.cursors[INTERACTIVE].max(channel.sender.acknowledged());
+        // An answer needs no reply, but the subflows that carry copies must not leave it out.
+        cursor < self.urgent_end.max(self.answer_end) || (!self.interactive_queue.is_empty() && !channel.is_blocked)
+    }
+
+    /// Returns the subflow for a paced channel. Bulk data stays on the preferred one until the client moves it.
+    fn select_carrier(&self, lane: Lane) -> Option<usize> {
+        let preferred = self.preferred()?;
+        let answered_after = match preferred.state {
+            _ if lane == Lane::Bulk => Instant::NEVER,
+            super::SubflowState::Suspect(since) => since,
+            super::SubflowState::Ready if self.has_hedge_won => Instant::ZERO,
+            super::SubflowState::Ready => Instant::NEVER,
+        };
+        let is_working = |&index: &usize| {
+            let subflow = &self.subflows[index];
+            !subflow.is_suspect() && (self.has_hedge_won || subflow.answered_at >= answered_after)
+        };
+        let channel = &self.channels[lane as usize];
+        // A detour lasts until its data has arrived, so that a brief suspicion repeats that data only once.
+        let detour = channel.carrier.and_then(|it| self.find_index(it)).filter(|&index| {
+            index > 0
+                && lane != Lane::Bulk
+                && channel.sender.retained() > 0
+                && channel.stall.is_none()
+                && !self.subflows[index].is_suspect()
+        });
+        let hedge = (1..self.subflows.len()).find(is_working).filter(|_| answered_after != Instant::NEVER);
+        Some(detour.or(hedge).unwrap_or(0))
+    }
+
+    fn get_next_deadline(&self) -> Instant {
+        let stall_times = self.channels[1..].iter().map(|channel| channel.get_stall_time(self.rtt()));
+        let subflow_times = self
+            .subflows
+            .iter()
+            .map(|it| it.get_suspect_time().min(it.get_probe_time()).min(it.reply_at).min(it.copy_at));
+        stall_times.chain(subflow_times).fold(self.ack_at.min(self.flush_at).min(self.trim_at), Instant::min)
+    }
+
+    /// Has a `Progress` sent on the preferred subflow, or on the first that works, and on all before that one.
+    pub(super) fn request_progress(&mut self, needs_reply: bool) {
+        let count = self.count_hedged_subflows();
+        for subflow in &mut self.subflows[..count] {
+            subflow.due_progress = subflow.due_progress.max(Some(needs_reply));
+        }
+    }
+}
+
+impl Engine {
+    /// Wakes the lanes that have something to send, and arms the session's timer.
+    pub(crate) fn schedule_session(&mut self, now: Instant, key: SessionKey) {
+        let session = &mut self.sessions[key];
+        for index in 0..session.subflows.len() {
+            let copy_delay = session.get_copy_delay(index).filter(|_| session.has_interactive_output(index));
+            let subflow = &mut session.subflows[index];
+            let due_at = match copy_delay {
+                _ if subflow.due_progress.is_some() => now,
+                Some(delay) => subflow.copy_at.min(now + delay),
+                None => Instant::NEVER,
+            };
+            subflow.copy_at = due_at.max(subflow.get_send_time());
+            subflow.is_due = subflow.copy_at <= now;
+            if subflow.is_due {
+                subflow.copy_at = Instant::NEVER;
+                // The data stays due while it waits for the link.
+                subflow.due_progress.get_or_insert(false);
+                wake_lane(&mut self.wakes, subflow, Lane::Interactive);
+            }
+        }
+        for lane in Lane::ALL.into_iter().skip(1) {
+            let carrier = session.select_carrier(lane).map(|index| &session.subflows[index]);
+            let channel = &mut session.channels[lane as usize];
+            if channel.carrier != carrier.map(|it| it.circuit) {
+                (channel.carrier, channel.progress_at, channel.stall) = (carrier.map(|it| it.circuit), now, None);
+                channel.window.restart(now);
+            }
+            if let Some(carrier) = carrier.filter(|carrier| channel.has_paced_output(carrier.cursors[lane as usize])) {
+                wake_lane(&mut self.wakes, carrier, lane);
+            }
+        }
+        let deadline = session.get_next_deadline();
+        self.session_timers.reschedule(key, &mut session.queued_deadline, deadline);
+    }
+
+    pub(in crate::endpoint) fn handle_session_timeout(&mut self, now: Instant, key: SessionKey) {
+        let session = &mut self.sessions[key];
+        session.queued_deadline = Instant::NEVER;
+        for index in 0..session.subflows.len() {
+            let subflow = &mut session.subflows[index];
+            if now >= subflow.reply_at {
+                subflow.reply_at = Instant::NEVER;
+                subflow.due_progress.get_or_insert(false);
+            }
+            if now >= subflow.get_probe_time() {
+                subflow.due_progress = Some(true);
+            }
+            if now >= subflow.get_suspect_time() {
+                let (circuit, segment_end) = (subflow.circuit, subflow.mark_suspect(now));
+                let is_masked = (1..=session.channels[INTERACTIVE].sender.acknowledged()).contains(&segment_end);
+                // The hedge asks for a reply even if it has no data, so that the far end learns of the suspicion.
+                let hedged_count = session.count_hedged_subflows();
+                if !is_masked && index + 2 == hedged_count && !session.subflows[index + 1].is_awaiting_reply() {
+                    session.subflows[index + 1].due_progress = Some(true);
+                }
+                if self.is_client {
+                    self.session_events.push_back((key, SessionEvent::Timeout { circuit, is_masked }));
+                }
+            }
+        }
+        if now >= session.ack_at {
+            // A download that has gone quiet may have lost its path, which only a reply can tell.
+            let is_quiet = now - session.bulk_received_at.unwrap_or(now) > get_ack_delay(session.rtt()) / 2;
+            session.bulk_received_at.take_if(|_| is_quiet);
+            session.ack_at = Instant::NEVER;
+            session.request_progress(is_quiet);
+        }
+        if now >= session.flush_at {
+            session.flush_at = Instant::NEVER;
+            session.urgent_end = session.channels[INTERACTIVE].sender.end();
+            session.request_progress(true);
+        }
+        if now >= session.trim_at {
+            session.trim_at = Instant::NEVER;
+            session.channels.iter_mut().for_each(|channel| channel.sender.trim_buffer());
+            session.interactive_queue.shrink_to_fit();
+            session.memory.shrink_to(session.count_retained_bytes());
+        }
+        for lane in Lane::ALL.into_iter().skip(1) {
+            if now >= session.channels[lane as usize].get_stall_time(session.rtt()) {
+                session.handle_stall(now, lane, self.is_client);
+            }
+        }
+        self.schedule_session(now, key);
+    }
+}
+
+impl Session {
+    /// The first timeout only checks the subflows, since a crowded link causes one too. After a second, the client moves
+    /// the session once it knows that the receiver lacks the data although a subflow works: from a reply if it is the
+    /// sender, and from `Stalled` if it is the receiver.
+    fn handle_stall(&mut self, now: Instant, lane: Lane, is_client: bool) {
+        let carrier = self.channels[lane as usize].carrier.and_then(|it| self.find_subflow(it)).map(|it| it.id);
+        let channel = &mut self.channels[lane as usize];
+        let count = channel.stall.map_or(0, |(count, _)| count.saturating_add(1));
+        (channel.stall, channel.needs_probe) = (Some((count, now)), true);
+        let offset = channel.sender.acknowledged();
+        // While no subflow answers, more signals would only pile up.
+        if let Some(subflow) =
+            carrier.filter(|_| count > 0 && !is_client && self.subflows.iter().any(|it| !it.is_suspect()))
+        {
+            self.channels[INTERACTIVE].sender.push_signal(&Signal::Stalled { subflow, lane, offset });
+            self.urgent_end = self.channels[INTERACTIVE].sender.end();
+        }
+        let count = self.count_hedged_subflows();
+        self.subflows[..count]
+            .iter_mut()
+            .filter(|it| !it.is_awaiting_reply())
+            .for_each(|it| it.due_progress = Some(true));
+    }
+}

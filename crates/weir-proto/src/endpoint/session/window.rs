@@ -1,0 +1,171 @@
+//! Limits the bytes of a paced channel in flight to what its path delivers within a target delay.
+//!
+//! A lane is FIFO at every relay, and credit lets it queue hundreds of kilobytes before a slow link. With this limit the
+//! backlog stays at the sender, whose scheduler shares the lane among streams, and a move repeats little. The receiver
+//! does not enforce it. `journal/bulk-window.md` has the alternatives.
+
+use std::{collections::VecDeque, time::Duration};
+
+use crate::Instant;
+
+/// Covers a 100 KB reply while `REQUEST_INTERVAL` earlier bytes are unacknowledged.
+const INITIAL_SIZE: u64 = 160 << 10;
+const MIN_SIZE: u64 = 24 << 10;
+/// The fewest bytes between two requests, if the window has room for twice as many.
+const REQUEST_INTERVAL: u64 = 40 << 10;
+/// The target delay is two RTTs and this margin, which covers scheduling rounds and a TCP retransmission.
+const DELAY_MARGIN: Duration = Duration::from_millis(300);
+/// A window that has not limited the sender for the target delay and this long is at least `INITIAL_SIZE` again.
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// A request for an acknowledgement that has not been answered.
+#[derive(Debug, Clone, Copy)]
+struct Request {
+    offset: u64,
+    in_flight: u64,
+    sent_at: Instant,
+}
+
+#[derive(Debug)]
+pub(super) struct Window {
+    size: u64,
+    /// The offset in the last request.
+    requested: u64,
+    requests: VecDeque<Request>,
+    /// When the window was last full or too slow to meet the target delay.
+    limited_at: Instant,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { size: INITIAL_SIZE, requested: 0, requests: VecDeque::new(), limited_at: Instant::ZERO }
+    }
+}
+
+fn get_target_delay(rtt: Duration) -> Duration {
+    2 * rtt + DELAY_MARGIN
+}
+
+impl Window {
+    /// A window that has shrunk below the bytes since the last request lets more through, to carry a request.
+    pub fn is_full(&self, in_flight: u64) -> bool {
+        in_flight >= self.size && !self.requests.is_empty()
+    }
+
+    /// Counts a segment that ends at `offset`, and returns whether it must ask for an acknowledgement.
+    pub fn record_segment(&mut self, now: Instant, offset: u64, in_flight: u64, rtt: Duration) -> bool {
+        if self.size < INITIAL_SIZE && now - self.limited_at > get_target_delay(rtt) + RESTART_DELAY {
+            self.size = INITIAL_SIZE;
+        }
+        if in_flight >= self.size {
+            self.limited_at = now;
+        }
+        // The receiver's own acknowledgements serve a sender that stays far below the window.
+        let unrequested = offset.saturating_sub(self.requested).min(in_flight);
+        let is_due = unrequested >= (self.size / 2).min(REQUEST_INTERVAL).max(self.size / 4);
+        if is_due {
+            self.requested = offset;
+            self.requests.push_back(Request { offset, in_flight, sent_at: now });
+        }
+        is_due
+    }
+
+    /// Scales the bytes that were in flight at a request by the target delay over the delay that they caused.
+    pub fn apply_ack(&mut self, now: Instant, offset: u64, rtt: Duration) {
+        while let Some(request) = self.requests.pop_front_if(|request| request.offset <= offset) {
+            let gain = get_target_delay(rtt).div_duration_f64((now - request.sent_at).max(Duration::from_millis(1)));
+            let size = (request.in_flight as f64 * gain) as u64;
+            if gain < 1.0 {
+                // A pacer that is starting takes up to twice the target delay for the initial window on any path.
+                let min_size = if gain < 0.5 || self.size < INITIAL_SIZE { MIN_SIZE } else { INITIAL_SIZE };
+                (self.size, self.limited_at) = (size.max(min_size), now);
+            } else {
+                // A sender with little to send says nothing against a larger window.
+                self.size = self.size.max(size);
+            }
+        }
+    }
+
+    /// Forgets the requests on the previous subflow. The size stays, since the slow link is usually an access link.
+    pub fn restart(&mut self, now: Instant) {
+        (self.requested, self.requests, self.limited_at) = (0, VecDeque::new(), now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    const SEGMENT_SIZE: u64 = 1000;
+
+    /// Sends for `duration` through a FIFO queue that drains `segments_per_second`, and returns the segments that were
+    /// delivered and the delay of the last request.
+    fn run_transfer(
+        window: &mut Window,
+        now: &mut Instant,
+        (segments_per_second, rtt): (u32, Duration),
+        duration: Duration,
+    ) -> (u64, Duration) {
+        let (end, mut sent, mut acknowledged) = (*now + duration, 0, 0);
+        let (mut acks, mut busy_until, mut delay) = (VecDeque::new(), *now, Duration::ZERO);
+        loop {
+            while *now < end && !window.is_full(sent - acknowledged) {
+                busy_until = busy_until.max(*now) + Duration::from_secs(1) / segments_per_second;
+                sent += SEGMENT_SIZE;
+                let needs_ack = window.record_segment(*now, sent, sent - acknowledged, rtt);
+                acks.extend(needs_ack.then_some((sent, *now, busy_until + rtt)));
+            }
+            let Some((offset, sent_at, arrives_at)) = acks.pop_front() else { return (sent / SEGMENT_SIZE, delay) };
+            (*now, delay, acknowledged) = (arrives_at, arrives_at - sent_at, offset);
+            window.apply_ack(*now, offset, rtt);
+        }
+    }
+
+    #[test]
+    fn a_transfer_fills_its_path_within_the_target_delay() {
+        for (rate, rtt_ms) in [(14, 600), (230, 700), (1100, 20), (11_000, 200), (100_000, 2)] {
+            let (mut window, mut now, rtt) = (Window::default(), Instant::ZERO, Duration::from_millis(rtt_ms));
+            let (segment_count, delay) = run_transfer(&mut window, &mut now, (rate, rtt), Duration::from_secs(60));
+            let utilization = segment_count as f64 / f64::from(rate) / (now - Instant::ZERO).as_secs_f64();
+            let min_delay = Duration::from_secs(MIN_SIZE.div_ceil(SEGMENT_SIZE) + 1) / rate + rtt;
+            assert!(utilization > 0.96, "{utilization} at {rate} segments/s");
+            assert!(delay <= get_target_delay(rtt).mul_f64(1.1).max(min_delay), "{delay:?} at {rate}");
+        }
+    }
+
+    #[test]
+    fn a_reply_after_a_slow_transfer_needs_no_acknowledgement() {
+        let (mut window, mut now, rtt) = (Window::default(), Instant::ZERO, Duration::from_millis(50));
+        let sent = run_transfer(&mut window, &mut now, (14, rtt), Duration::from_secs(60)).0 * SEGMENT_SIZE;
+        assert_eq!(window.size, MIN_SIZE);
+        for in_flight in (1..=110).map(|count| count * SEGMENT_SIZE) {
+            assert!(!window.is_full(in_flight - SEGMENT_SIZE));
+            window.record_segment(now + Duration::from_secs(2), sent + in_flight, in_flight, rtt);
+        }
+    }
+
+    proptest! {
+        #![proptest_config(crate::create_property_config(200))]
+
+        #[test]
+        fn answering_every_request_opens_the_window(steps in vec((0..2000u64, 0..5000u64, any::<u32>()), 1..40)) {
+            let (mut window, mut now, mut sent, mut acknowledged) = (Window::default(), Instant::ZERO, 0, 0);
+            for (segment_count, delay_ms, rtt_us) in steps {
+                let (mut requested, rtt) = (acknowledged, Duration::from_micros((rtt_us >> (rtt_us % 32)).into()));
+                for _ in 0..segment_count {
+                    if !window.is_full(sent - acknowledged) {
+                        sent += SEGMENT_SIZE;
+                        if window.record_segment(now, sent, sent - acknowledged, rtt) {
+                            requested = sent;
+                        }
+                    }
+                }
+                (now, acknowledged) = (now + Duration::from_millis(delay_ms), requested);
+                window.apply_ack(now, acknowledged, rtt);
+                prop_assert!(!window.is_full(sent - acknowledged) && window.size >= MIN_SIZE);
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! The signals that a stream writes to its session's channels, and those that it gets from them.
+
+use std::time::Duration;
+
+use super::{Phase, Stream};
+use crate::{
+    Instant,
+    endpoint::{Engine, SessionKey, StreamKey, session::ChannelSender, timeouts::get_ack_delay},
+    wire::{Lane, Outcome, Reason, Signal, Violation},
+};
+
+impl Stream {
+    pub(in crate::endpoint) fn has_output(&self, lane: Lane) -> bool {
+        let pending = &self.pending;
+        let has_ack = (pending.ack || pending.urgent_ack || pending.flush || pending.reclaim.is_some())
+            && self.phase == Phase::Open;
+        let has_control =
+            lane == Lane::Interactive && (pending.open || pending.end || pending.returned.is_some() || has_ack);
+        has_control || (self.is_live() && self.send.get_pending_lane() == Some(lane))
+    }
+
+    /// Returns whether the far application may be waiting for what was written.
+    pub(in crate::endpoint) fn write_control(
+        &mut self,
+        now: Instant,
+        rtt: Duration,
+        sender: &mut ChannelSender,
+    ) -> bool {
+        let (stream, mut is_urgent) = (self.id.index, false);
+        if std::mem::take(&mut self.pending.open) {
+            let granted = self.grant_credit(now, rtt);
+            sender.push_signal(&Signal::Open { stream, service: self.service.clone(), granted });
+            (self.phase, is_urgent) = (Phase::Opening, true);
+        }
+        if let Some(total) = self.pending.returned.take() {
+            sender.push_signal(&Signal::Returned { stream, total });
+        }
+        let confirmed = self.receive.confirmed();
+        if self.phase == Phase::Open {
+            if self.pending.ack || self.pending.urgent_ack || confirmed != self.acknowledged {
+                sender.push_signal(&Signal::Ack { stream, confirmed, granted: self.grant_credit(now, rtt) });
+                is_urgent |= std::mem::take(&mut self.pending.urgent_ack);
+                (self.pending.ack, self.acknowledged) = (false, confirmed);
+                if self.receive.is_confirmed() {
+                    self.ack_at = Instant::NEVER;
+                } else if !self.is_closing() {
+                    self.ack_at = (self.delivered_at + get_ack_delay(rtt)).max(self.ack_at);
+                }
+            }
+            if std::mem::take(&mut self.pending.flush) {
+                sender.push_signal(&Signal::Flush { stream });
+                is_urgent = true;
+            }
+            if let Some(keep) = self.pending.reclaim.take() {
+                sender.push_signal(&Signal::Reclaim { stream, keep: keep as u64 });
+            }
+        }
+        if let (true, Phase::Ended(outcome)) = (std::mem::take(&mut self.pending.end), self.phase) {
+            sender.push_signal(&Signal::End { stream, outcome, confirmed });
+            is_urgent = true;
+        }
+        is_urgent
+    }
+
+    /// Writes data up to the channel offset `max_end`, and the FIN if it is next. Returns whether it wrote anything.
+    pub(in crate::endpoint) fn write_data(&mut self, lane: Lane, sender: &mut ChannelSender, max_end: u64) -> bool {
+        if !self.is_live() {
+            return false;
+        }
+        let (stream, (offset, data)) = (self.id.index, self.send.get_pending_data(lane));
+        let size = sender.push_data(stream, offset, data, max_end.saturating_sub(sender.end()) as usize);
+        self.send.mark_sent(size);
+        let final_offset = self.send.take_fin();
+        final_offset.into_iter().for_each(|offset| sender.push_signal(&Signal::Fin { stream, offset }));
+        let has_written = size > 0 || final_offset.is_some();
+        if has_written {
+            self.last_sent = (lane, sender.end());
+        }
+        has_written
+    }
+}
+
+impl Engine {
+    pub(in crate::endpoint) fn handle_stream_signal(
+        &mut self,
+        now: Instant,
+        session: SessionKey,
+        signal: Signal,
+        data: &[u8],
+    ) -> Result<(), Violation> {
+        let (Signal::Data { stream: index, .. }
+        | Signal::Ack { stream: index, .. }
+        | Signal::Fin { stream: index, .. }
+        | Signal::End { stream: index, .. }
+        | Signal::Flush { stream: index }
+        | Signal::Reclaim { stream: index, .. }
+        | Signal::Returned { stream: index, .. }) = signal
+        else {
+            return Err(Violation::UnexpectedMessage);
+        };
+        // The stream has ended here, and the far end has its `End` or will get it.
+        let Some(&key) = self.sessions[session].streams.get(&index) else { return Ok(()) };
+        match (self.streams[key].phase, &signal) {
+            (Phase::Unsent, _) => return Err(Violation::UnexpectedMessage),
+            (_, &Signal::End { outcome, confirmed, .. }) => return self.handle_end(now, key, outcome, confirmed),
+            (Phase::Ended(_), _) => return Ok(()),
+            // A connector sends nothing but `End` for a stream until the service has accepted it.
+            (Phase::Opening, _) if self.is_client => self.mark_stream_open(now, key),
+            _ => {}
+        }
+        let stream = &mut self.streams[key];
+        match signal {
+            Signal::Data { .. } | Signal::Fin { .. } if stream.is_aborting => {}
+            Signal::Data { offset, .. } => {
+                stream.receive.insert(offset, data)?;
+                stream.pending.ack |= self.sessions[session].take_ack_request();
+                // The driver's response to the event schedules the stream, once for a whole batch of cells.
+                self.signal_ready(key);
+            }
+            Signal::Fin { offset, .. } => {
+                stream.receive.set_final_offset(offset)?;
+                self.signal_ready(key);
+            }
+            Signal::Ack { confirmed, granted, .. } => {
+                stream.send.apply_confirmation(confirmed)?;
+                stream.send.apply_grant(granted);
+                stream.release_surplus();
+                if stream.take_read_wakeup() {
+                    self.signal_ready(key);
+                }
+                self.advance_stream(now, key);
+            }
+            Signal::Flush { .. } => {
+                (stream.is_peer_flushing, stream.ack_at) = (true, now);
+                self.schedule_stream(now, key);
+            }
+            Signal::Reclaim { keep, .. } => {
+                stream.pending.returned = Some(stream.send.return_credit(keep.max(stream.read_capacity as u64)));
+                self.enqueue_stream(now, key);
+            }
+            Signal::Returned { total, .. } => {
+                stream.receive.apply_return(total)?;
+                stream.release_surplus();
+                // Data that crossed the `Reclaim` may have used what was left.
+                stream.pending.urgent_ack |= stream.needs_credit();
+                self.enqueue_stream(now, key);
+            }
+            _ => unreachable!("the first match admits no other signal"),
+        }
+        Ok(())
+    }
+
+    fn handle_end(&mut self, now: Instant, key: StreamKey, outcome: Outcome, confirmed: u64) -> Result<(), Violation> {
+        let stream = &mut self.streams[key];
+        if stream.is_live() {
+            stream.send.apply_confirmation(confirmed)?;
+        }
+        let has_finished = stream.send.is_finished() && stream.receive.is_fin_delivered();
+        let outcome = match outcome {
+            // An application sees a clean close only after it has been given the far end's FIN.
+            Outcome::Complete if !has_finished => Outcome::Reset(Reason::Protocol(Violation::UnexpectedMessage)),
+            Outcome::Refused(reason) if !self.is_client || stream.phase == Phase::Open => Outcome::Reset(reason),
+            outcome => outcome,
+        };
+        self.remove_stream(now, key, outcome);
+        Ok(())
+    }
+}
