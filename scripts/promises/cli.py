@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import itertools
 import json
+import os
 import random
 import resource
 import shutil
@@ -16,13 +17,15 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from .checks import check_record, is_established, measure_delays
+from .degradation import enter_network_namespace
 from .harness import Harness
 from .planted import run_planted_faults
 from .record import Record
-from .scenarios import SCENARIOS
+from .scenarios import PACKET_SCENARIOS, SCENARIOS
 
 PLANTED = "planted_faults"
 EXAMPLE_COUNT = 3
+MAX_JOB_COUNT = 8
 RATE_CHECKS = ("unfair_share", "rate_limit", "unused_limit")
 
 
@@ -52,6 +55,8 @@ def run_scenario(name: str, binary: Path, directory: Path, seed: str) -> tuple[b
         results = run_planted_faults(binary, directory, seed)
         missed = [f"  MISSED {fault}" for fault, is_detected in results.items() if not is_detected]
         return not missed, [f"{sum(results.values())} of {len(results)} detected", *missed]
+    if name in PACKET_SCENARIOS:
+        enter_network_namespace()
     violations: dict[str, list[str]] = defaultdict(list)
     initial_drop_count = count_kernel_drops()
     with contextlib.ExitStack() as cleanup:
@@ -79,11 +84,15 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description="Checks Weir's promises under faults. See docs/promises.md.")
     parser.add_argument("--binary", type=Path, default=Path(__file__).parents[2] / "target/release/weir")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 32), help="default: random")
-    parser.add_argument("--jobs", type=int, default=4, help="scenarios that run at once (default: 4)")
+    job_count = min(max(len(os.sched_getaffinity(0)) // 2, 1), MAX_JOB_COUNT)
+    parser.add_argument("--jobs", type=int, default=job_count, help="scenarios at once (default: one per two CPUs)")
     parser.add_argument("--scenarios", nargs="+", choices=names, default=names, metavar="NAME", help=", ".join(names))
     options = parser.parse_args()
     if not options.binary.is_file():
         parser.error(f"--binary {options.binary} does not exist; run `cargo build --release -p weir`")
+    if os.geteuid() != 0 and (skipped := [name for name in options.scenarios if name in PACKET_SCENARIOS]):
+        print(f"Not root: skipping {', '.join(skipped)}")
+        options.scenarios = [name for name in options.scenarios if name not in skipped]
     return options
 
 

@@ -41,8 +41,11 @@ class Node:
     config: Path
     log: Path
     metrics: str
+    listen: str
+    pid: int
     # A pidfd, so that no signal can reach a process that has reused the id.
     process_descriptor: int
+    group_id: int | None = None
 
     def send_signal(self, number: signal.Signals) -> None:
         with contextlib.suppress(ProcessLookupError):
@@ -59,8 +62,8 @@ class Node:
 
     def restart_process(self) -> None:
         with self.config.with_name("output.txt").open("a") as output:
-            process = subprocess.Popen(self.command, stdout=output, stderr=output)
-        self.process_descriptor = os.pidfd_open(process.pid)
+            process = subprocess.Popen(self.command, stdout=output, stderr=output, group=self.group_id)
+        self.pid, self.process_descriptor = process.pid, os.pidfd_open(process.pid)
 
     def get_state_directory(self) -> Path:
         return self.config.with_name("state")
@@ -126,8 +129,8 @@ class Network:
         description = json.loads(self.description_path.read_text())
         for node in description["nodes"]:
             config, log, descriptor = Path(node["config"]), Path(node["log"]), os.pidfd_open(node["pid"])
-            name = node["name"]
-            self.nodes[name] = Node(name, node["role"], node["command"], config, log, node["metrics"], descriptor)
+            name, role, command, metrics, listen = (node[it] for it in ("name", "role", "command", "metrics", "listen"))
+            self.nodes[name] = Node(name, role, command, config, log, metrics, listen, node["pid"], descriptor)
         return {
             client["name"]: ClientPorts(
                 parse_address(client["socks"]),
@@ -154,10 +157,10 @@ class Network:
             raise subprocess.SubprocessError(f"{command} exited with status {result.returncode}: {result.stderr}")
         return result.stdout
 
-    def read_path(self, client: str) -> list[str]:
-        """Returns the three relays and the connector of the client's active circuit."""
-        path = json.loads(self.run_command(client, "status", "--json"))["sites"][0]["active_path"]
-        return [*path["relays"], path["connector"]]
+    def read_path(self, client: str, kind: str = "active") -> list[str]:
+        """Returns the three relays and the connector of the client's active or standby circuit, if it has one."""
+        path = json.loads(self.run_command(client, "status", "--json"))["sites"][0][f"{kind}_path"]
+        return [*path["relays"], path["connector"]] if path else []
 
     def join_logs(self, record: Record) -> None:
         """The service's peer address selects the connector's `stream_opened`, whose id selects the other lines."""

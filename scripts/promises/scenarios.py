@@ -1,18 +1,21 @@
 """The fault schedules. Each runs on a network of its own."""
 
+import contextlib
 import functools
 import itertools
 import shutil
 import statistics
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
+from .degradation import Degradation, cut_connection, degrade_relay, label_relays
 from .harness import CANARY, Harness
 from .load import DOWNLOAD, IDLE, INTERACTIVE, STALLED_DOWNLOAD, STALLED_UPLOAD
-from .network import Node
+from .network import Node, wait_until
 from .record import DEADLINE_SECONDS, MIB, Interface, Outcome
-from .servers import AccessProxy
+from .servers import AccessProxy, start_thread
 
 CONTROLLER = "controller-0"
 CONNECTOR_HOP = 3
@@ -23,6 +26,18 @@ DRAIN_SECONDS = 3
 ROAMING_SECONDS = 15
 # docs/protocol.md: a session is held for `roaming_timeout` and this long to reconnect.
 RECONNECT_SECONDS = 8
+DEGRADATIONS = {
+    "loss": Degradation(loss_percent=5),
+    "heavy loss": Degradation(loss_percent=30),
+    "loss of large packets": Degradation(loss_percent=100, min_loss_size=1400),
+    "black hole": Degradation(loss_percent=100),
+    "delay": Degradation(delay_seconds=0.3),
+    "throttle": Degradation(bytes_per_second=16_000),
+}
+# From the start of a degradation until new streams must be fast again, and their median duration then. Two round trips
+# through a delayed relay take 2.4 s.
+AVOIDANCE_SECONDS = 3
+MAX_CANARY_SECONDS = 0.25
 
 
 def fail_node(node: Node, action: str, outage_seconds: float = OUTAGE_SECONDS) -> None:
@@ -352,7 +367,94 @@ def run_overlapping_faults(harness: Harness) -> None:
         time.sleep(RECONNECT_SECONDS)
 
 
+@contextlib.contextmanager
+def stutter_relay(relay: Node) -> Iterator[None]:
+    """Runs the relay for a quarter of the time, with pauses that are shorter than any heartbeat timeout."""
+    is_done = threading.Event()
+
+    def run_cycles() -> None:
+        while not is_done.wait(0.25):
+            relay.send_signal(SIGSTOP)
+            is_done.wait(0.75)
+            relay.send_signal(SIGCONT)
+
+    thread = start_thread(run_cycles)
+    yield
+    is_done.set()
+    thread.join()
+
+
+def start_degradable_network(harness: Harness) -> None:
+    """Nine relays leave a healthy path when both the active and the standby path are degraded."""
+    harness.start_network("--relays 9")
+    label_relays(harness.network)
+    harness.start_mixed_load()
+
+
+def check_degradation(harness: Harness, action: str, faults: list[contextlib.AbstractContextManager[None]]) -> None:
+    """No stream is lost, keystrokes flow again within the deadline, and new streams are as fast as before."""
+    with (
+        harness.record_fault(action, "relay", Outcome.RESUMED, ["client-0"], has_report=False),
+        contextlib.ExitStack() as active_faults,
+    ):
+        for fault in faults:
+            active_faults.enter_context(fault)
+        time.sleep(AVOIDANCE_SECONDS)
+        deadline, durations = time.time() + OUTAGE_SECONDS - AVOIDANCE_SECONDS, []
+        while time.time() < deadline:
+            end = harness.load.run_stream("client-0", Interface.SOCKS, CANARY).client_end
+            durations.append(end.closed_at - end.opened_at)
+            time.sleep(0.2)
+        description = f"median seconds of a new stream during {action}"
+        harness.add_bound("slow_path", description, statistics.median(durations), MAX_CANARY_SECONDS)
+
+
+def create_degradation(relay: Node, kind: str) -> contextlib.AbstractContextManager[None]:
+    return stutter_relay(relay) if kind == "stutter" else degrade_relay(relay, DEGRADATIONS[kind])
+
+
+def run_degraded_relays(harness: Harness) -> None:
+    start_degradable_network(harness)
+    cases = list(itertools.product([*DEGRADATIONS, "stutter"], range(3)))
+    for kind, hop_index in harness.generator.sample(cases, len(cases)):
+        relay = harness.get_hop("client-0", hop_index)
+        check_degradation(harness, f"{kind} at hop {hop_index}", [create_degradation(relay, kind)])
+
+
+def run_cut_connections(harness: Harness) -> None:
+    """One connection of each link goes silent, and its others keep working."""
+    start_degradable_network(harness)
+    cases = list(itertools.product(range(4), range(2)))
+    for link_index, rank in harness.generator.sample(cases, len(cases)):
+        names = ["client-0", *harness.network.read_path("client-0")][link_index : link_index + 2]
+        first, second = (harness.network.nodes[name] for name in names)
+        check_degradation(
+            harness, f"cut of connection {rank} of link {link_index}", [cut_connection(first, second, rank)]
+        )
+
+
+def run_double_degradations(harness: Harness) -> None:
+    """A relay of the active path and one of the standby path degrade at the same time."""
+    start_degradable_network(harness)
+    network, generator = harness.network, harness.generator
+    cases = [(["black hole"] * 2, [0, 0])]
+    cases += [(generator.sample([*DEGRADATIONS, "stutter"], 2), generator.choices(range(3), k=2)) for _ in range(7)]
+    for kinds, hop_indices in cases:
+        wait_until("client-0 has a standby path", lambda: network.read_path("client-0", "standby"))
+        paths = [network.read_path("client-0", kind) for kind in ("active", "standby")]
+        targets = {path[index]: kind for path, index, kind in zip(paths, hop_indices, kinds, strict=True) if path}
+        faults = [create_degradation(network.nodes[name], kind) for name, kind in targets.items()]
+        check_degradation(harness, f"{' and '.join(kinds)} at hops {hop_indices}", faults)
+
+
+# They need root, for a network namespace.
+PACKET_SCENARIOS: dict[str, Callable[[Harness], None]] = {
+    "degraded_relays": run_degraded_relays,
+    "cut_connections": run_cut_connections,
+    "double_degradations": run_double_degradations,
+}
 SCENARIOS: dict[str, Callable[[Harness], None]] = {
+    **PACKET_SCENARIOS,
     "relay_failures": run_relay_failures,
     "interrupted_drains": run_interrupted_drains,
     "roaming": run_roaming,
