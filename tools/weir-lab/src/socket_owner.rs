@@ -15,6 +15,7 @@ const SOCK_DIAG_BY_FAMILY: u16 = 20;
 
 /// How many of each process's highest descriptors are tried before all descriptors are scanned.
 const PROBE_DEPTH: u64 = 16;
+const MAX_CACHED_SOCKETS: usize = 1 << 20;
 
 pub(crate) struct OwnerFinder {
     netlink: File,
@@ -88,26 +89,35 @@ impl OwnerFinder {
         false
     }
 
-    /// This process comes last and is scanned only if no other owns `inode`, since it may run many labs and hold far
-    /// more descriptors than their nodes do.
+    /// Scans one process after another until it has found `inode`. Recent owners come first, since a process that opens
+    /// one connection tends to open more, while others may hold far more descriptors.
     fn scan_descriptors(&mut self, inode: u32) {
         let is_member =
             |id: &u32| fs::metadata(format!("/proc/{id}/ns/net")).is_ok_and(|ns| ns.ino() == self.network_inode);
         let all_ids = list_directory("/proc").filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-        self.process_ids = all_ids.filter(is_member).chain([std::process::id()]).collect();
-        self.owners_by_inode.clear();
-        let read_executable = |id: u32| fs::read_link(format!("/proc/{id}/exe")).ok();
-        let own_executable = read_executable(std::process::id());
-        for &process_id in &self.process_ids {
-            // Between `fork` and `exec`, a child holds this process's descriptors.
-            let is_found_elsewhere = |owner: &u32| read_executable(*owner) != own_executable;
-            if process_id == std::process::id() && self.owners_by_inode.get(&inode).is_some_and(is_found_elsewhere) {
-                break;
-            }
-            let entries = list_directory(format!("/proc/{process_id}/fd"));
-            self.owners_by_inode
-                .extend(entries.filter_map(|entry| Some((read_socket_inode(entry.path())?, process_id))));
+        let mut process_ids: Vec<u32> = all_ids.filter(is_member).chain([std::process::id()]).collect();
+        process_ids.sort_by_key(|id| self.process_ids.iter().position(|known| known == id).unwrap_or(usize::MAX));
+        self.process_ids = process_ids;
+        if self.owners_by_inode.len() > MAX_CACHED_SOCKETS {
+            self.owners_by_inode.clear();
         }
+        let Some(index) = (0..self.process_ids.len()).find(|&index| self.scan_process(self.process_ids[index], inode))
+        else {
+            return;
+        };
+        self.process_ids[..=index].rotate_right(1);
+        // Between `fork` and `exec`, a child holds this process's descriptors.
+        let read_executable = |id: u32| fs::read_link(format!("/proc/{id}/exe")).ok();
+        if read_executable(self.process_ids[0]) == read_executable(std::process::id()) {
+            self.scan_process(std::process::id(), inode);
+        }
+    }
+
+    /// Records the sockets of a process, and returns whether `inode` is known now.
+    fn scan_process(&mut self, process_id: u32, inode: u32) -> bool {
+        let entries = list_directory(format!("/proc/{process_id}/fd"));
+        self.owners_by_inode.extend(entries.filter_map(|entry| Some((read_socket_inode(entry.path())?, process_id))));
+        self.owners_by_inode.contains_key(&inode)
     }
 }
 

@@ -33,7 +33,6 @@ mod error;
 mod executor;
 mod generator;
 mod histogram;
-mod payload;
 mod protocol;
 mod service;
 mod usage;

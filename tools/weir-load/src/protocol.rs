@@ -8,8 +8,9 @@ use std::io::IoSlice;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use weir_sim::payload::{Payload, hash_pair};
+
 use crate::history::Side;
-use crate::payload::{Payload, hash_pair};
 
 pub(crate) const HEADER_SIZE: usize = 80;
 pub(crate) const UNLIMITED: u64 = u64::MAX;

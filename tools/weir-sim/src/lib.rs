@@ -12,7 +12,7 @@ mod enrollment;
 mod fault;
 mod growth;
 mod network;
-mod payload;
+pub mod payload;
 mod process;
 mod promises;
 mod random_scenario;

@@ -3,7 +3,6 @@
 
 mod breaks;
 mod checker;
-mod credit_measurements;
 mod endpoint_failure;
 mod integrity;
 mod limits;

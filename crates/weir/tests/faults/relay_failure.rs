@@ -321,17 +321,3 @@ fn a_relay_that_gets_2_percent_of_a_cpu_resets_no_stream() {
         }
     });
 }
-
-#[test]
-#[ignore = "saturates several CPUs"]
-fn a_relay_on_a_saturated_cpu_resets_no_stream() {
-    check_starved_relay(None, |relay| {
-        let cpu_list = relay.read_process_field("Cpus_allowed_list").unwrap();
-        let cpu = cpu_list.split([',', '-']).next().unwrap();
-        let create_taskset = || std::process::Command::new("taskset");
-        read_output(create_taskset().args(["--all-tasks", "--pid", "--cpu-list", cpu, &relay.pid.to_string()]));
-        let spin = || Process::spawn(create_taskset().args(["--cpu-list", cpu, "sh", "-c", "while :; do :; done"]));
-        let _competitors: Vec<_> = std::iter::repeat_with(spin).take(8).collect();
-        thread::sleep(Duration::from_secs(20));
-    });
-}

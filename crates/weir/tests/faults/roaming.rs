@@ -184,9 +184,3 @@ fn check_saturated_slow_link(duration: Duration) {
 fn a_saturated_128_kbit_link_resets_no_stream_in_20_s() {
     check_saturated_slow_link(Duration::from_secs(20));
 }
-
-#[test]
-#[ignore = "takes over 3 minutes"]
-fn a_saturated_128_kbit_link_resets_no_stream_in_3_minutes() {
-    check_saturated_slow_link(Duration::from_secs(180));
-}

@@ -61,7 +61,9 @@ pub fn run_scenario_on_host(
         let network = DevNetwork::start_command(command.args(arguments.split_whitespace()));
         let history = History::create(&network.directory().join("service").with_extension(HISTORY_EXTENSION));
         let service = Some(Service::start(SERVICE_ADDRESS, 1, history.unwrap()).unwrap());
-        exempt_local_connections(&host, &network);
+        // With thousands of descriptors in this process, looking up the owner of each would delay links by seconds.
+        let relay_ports: Vec<_> = network.select_nodes("relay").iter().map(|it| it.listen.unwrap().port()).collect();
+        lab.limit_emulation(&relay_ports).unwrap();
         test(Scenario { lab: &lab, host: &host, nodes_behind_links: Vec::new(), network, service, load_count: 0 });
     });
 }
@@ -86,19 +88,6 @@ impl Drop for ScenarioSlot {
         *RUNNING_COUNT.lock().unwrap() -= 1;
         SLOT_RELEASED.notify_one();
     }
-}
-
-/// Keeps all connections but those to relays away from the router, which would look up the owners of each one. With
-/// thousands of descriptors in this process, those look-ups would delay the first packets of links by seconds.
-fn exempt_local_connections(host: &Host, network: &DevNetwork) {
-    let ports = network.select_nodes("relay").into_iter().map(|relay| relay.listen.unwrap().port().to_string());
-    let ports = ports.collect::<Vec<_>>().join(", ");
-    let rules = format!(
-        "add table ip exempt
-        add chain ip exempt output {{ type route hook output priority filter; }}
-        add rule ip exempt output tcp sport != {{ {ports} }} tcp dport != {{ {ports} }} meta mark set 0"
-    );
-    host.run_nftables(&rules).unwrap();
 }
 
 /// Bounds what applications have buffered, and so the time that a slow link needs to drain it. A receive buffer

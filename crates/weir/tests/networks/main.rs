@@ -17,7 +17,6 @@ mod access;
 mod browser;
 mod exhaustion;
 mod fixture;
-mod measurements;
 mod programs;
 mod proxies;
 mod targets;

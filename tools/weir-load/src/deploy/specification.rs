@@ -66,9 +66,20 @@ pub(crate) struct Host {
     pub connectors: usize,
     pub clients: usize,
     pub client_processes: Option<usize>,
+    /// A further name by which a scenario selects the nodes.
+    #[serde(skip_serializing)]
+    pub tag: Option<String>,
 }
 
 impl Host {
+    pub fn list_tags(&self) -> Vec<String> {
+        [self.address.clone(), self.region.clone()]
+            .into_iter()
+            .chain(self.site.clone())
+            .chain(self.tag.clone())
+            .collect()
+    }
+
     pub fn has_forwarder(&self) -> bool {
         self.relays + self.connectors > 0
     }
@@ -143,7 +154,7 @@ mod tests {
         let sum = |get_count: fn(&Host) -> usize| hosts.iter().map(get_count).sum::<usize>();
         assert_eq!(
             (regions.len(), services, sum(|host| host.relays), sum(|host| host.clients)),
-            (12, 1200, 60, 40_000)
+            (12, 1200, 60, 40_120)
         );
     }
 

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+pub(crate) use self::stream::find_usual_round_trip;
 use self::stream::run_stream;
 use self::traffic::{Planner, StreamPlan};
 use crate::check::{BreakEvent, BreakKind};

@@ -402,6 +402,12 @@ fn read_report<T>(
     read(reports.as_ref()?.borrow().as_ref()?)
 }
 
+/// Returns the lower median of a probe's `unloaded` round trips, or without any the lowest of `all`.
+pub(crate) fn find_usual_round_trip<T: Copy + Ord>(unloaded: &mut [T], all: impl Iterator<Item = T>) -> Option<T> {
+    unloaded.sort_unstable();
+    unloaded.get(unloaded.len().saturating_sub(1) / 2).copied().or_else(|| all.min())
+}
+
 impl Keystrokes {
     fn schedule_keystroke(&mut self, generator: &Generator, previous: Instant) -> Option<Instant> {
         self.next_at = Some(previous + generator.workload.probe_interval.mul_f64(self.random.sample(Exp1)));
@@ -417,13 +423,11 @@ impl Keystrokes {
     }
 
     fn record_keystrokes(&self, generator: &Generator, class: StreamClass) {
-        let Some(lowest) = self.log.iter().map(|keystroke| keystroke.round_trip).min() else { return };
         let is_unloaded = |keystroke: &&Keystroke| {
             generator.get_offset(keystroke.scheduled_at).is_some_and(|offset| offset < generator.workload.unloaded)
         };
         let mut unloaded: Vec<_> = self.log.iter().filter(is_unloaded).map(|keystroke| keystroke.round_trip).collect();
-        unloaded.sort_unstable();
-        let usual = unloaded.get(unloaded.len().saturating_sub(1) / 2).copied().unwrap_or(lowest);
+        let Some(usual) = find_usual_round_trip(&mut unloaded, self.log.iter().map(|it| it.round_trip)) else { return };
         let runs = self.log.chunk_by(|left, right| left.path == right.path);
         let minimums: Vec<_> = runs.clone().map(|run| (&run[0].path, run.iter().map(|it| it.elapsed).min())).collect();
         for run in runs {

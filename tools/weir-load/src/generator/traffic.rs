@@ -7,9 +7,9 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp1, LogNormal, Pareto, Zipf};
+use weir_sim::payload::hash_pair;
 
 use crate::dial::ServiceAddress;
-use crate::payload::hash_pair;
 use crate::protocol::{Header, UNLIMITED};
 use crate::report::StreamClass;
 use crate::{Direction, Workload};

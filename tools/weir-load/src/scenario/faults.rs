@@ -107,6 +107,7 @@ impl Injector<'_> {
             .args(["-c", script])
             .env("WEIR", &node.command[0])
             .env("NODE_PID", node.pid.load(Ordering::Relaxed).to_string());
+        command.env("LOG_DIRECTORY", node.log.with_file_name(""));
         let started_at = Instant::now();
         let status =
             command.envs(node.config.iter().map(|path| ("NODE_CONFIG", path))).stdout(io::stderr()).status()?;

@@ -59,15 +59,19 @@ pub(super) struct Scenario {
     /// From the end of the load to the last sample.
     #[serde(with = "humantime_serde")]
     pub settle: Duration,
+    /// Without it bytes are still verified, but the history check does not run.
     pub history: bool,
     /// In seconds from the start of the loaded phase.
     #[serde(default)]
     pub windows: BTreeMap<String, [isize; 2]>,
     pub figures: BTreeMap<String, String>,
+    /// Multiplies the totals of the loads, and the clients of a deployment.
+    pub scale: Option<f64>,
+    /// Multiplies the relays on each host of a deployment.
+    pub relay_factor: Option<usize>,
     /// The runner sets the rest.
     #[serde(default)]
     pub seed: u64,
-    pub scale: Option<f64>,
     /// Of the deployment's hosts, in order.
     #[serde(default)]
     pub addresses: Vec<String>,
@@ -237,7 +241,8 @@ pub(super) fn flatten_table(table: &Table) -> Vec<(String, String)> {
 
 impl Scenario {
     pub fn parse(table: &Table) -> Result<Self> {
-        let scenario: Self = table.clone().try_into()?;
+        let mut scenario: Self = table.clone().try_into()?;
+        scenario.figures.retain(|name, _| scenario.history || name != "violations");
         ensure!(scenario.network.is_some() != scenario.deployment.is_some(), "expected either network or deployment");
         let loaded = scenario.get_phase("loaded")?;
         for (name, fault) in &scenario.fault {
@@ -274,6 +279,7 @@ impl Scenario {
     pub fn get_specification(&self) -> Result<Specification> {
         let mut specification = Specification::parse(&self.deployment.clone().unwrap_or_default().to_string())?;
         for host in &mut specification.hosts {
+            host.relays *= self.relay_factor.unwrap_or(1);
             host.clients = (host.clients as f64 * self.scale.unwrap_or(1.0)).ceil() as usize;
         }
         Ok(specification)

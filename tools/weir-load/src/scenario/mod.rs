@@ -4,6 +4,7 @@ mod faults;
 mod file;
 mod links;
 mod node;
+mod simulator;
 mod table;
 mod testbed;
 
@@ -212,7 +213,7 @@ fn run_trial(trial: &mut Trial, table: &Table, system: &System, options: &Scenar
     let (scenario, results) = (Scenario::parse(table)?, directory.path().join("results"));
     fs::create_dir(&results)?;
     let outcome = match system {
-        System::Simulator => bail!("the simulator cannot run this scenario"),
+        System::Simulator => simulator::run_simulation(&scenario, &results.join("simulator.results")),
         System::Build(build) if options.namespaces => run_in_namespaces(table, build, directory.path(), &results),
         _ => run_on_this_machine(table, scenario, system, directory.path(), &results.join("local.results")),
     };

@@ -1,5 +1,6 @@
 //! The processes of a run, and how a scenario selects among them.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
@@ -161,13 +162,14 @@ pub(super) fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
 }
 
 /// Returns the union of the terms in `text`, less those that start with `!`. A term is a name, a role or a tag,
-/// `busiest:TERM`, or `CLIENT/active/POSITION` or `CLIENT/standby/POSITION`.
+/// `TERM&TERM`, `busiest:TERM`, or `CLIENT/active/POSITION` or `CLIENT/standby/POSITION`.
 pub(super) fn select_nodes<'a>(nodes: &'a [Node], text: &str) -> Result<Vec<&'a Node>> {
     let mut selected: Vec<&Node> = Vec::new();
     for term in text.split_whitespace() {
         let matching =
             select_term(nodes, term.trim_start_matches('!')).with_context(|| format!("cannot select {term}"))?;
-        selected.retain(|node| matching.iter().all(|other| other.name != node.name));
+        let names: HashSet<_> = matching.iter().map(|node| &node.name).collect();
+        selected.retain(|node| !names.contains(&node.name));
         selected.extend(matching.into_iter().filter(|_| !term.starts_with('!')));
     }
     ensure!(!selected.is_empty(), "{text:?} selects no node");
@@ -183,6 +185,11 @@ fn select_term<'a>(nodes: &'a [Node], term: &str) -> Result<Vec<&'a Node>> {
         ensure!(hosts.clone().min() == hosts.max(), "the candidates must be on one host");
         let busiest = candidates.into_iter().max_by_key(|node| node.read_metric("circuits").unwrap_or(0.0) as u64);
         return Ok(busiest.into_iter().collect());
+    }
+    if let Some((first, second)) = term.split_once('&') {
+        let (mut matching, others) = (select_term(nodes, first)?, select_term(nodes, second)?);
+        matching.retain(|node| others.iter().any(|other| other.name == node.name));
+        return Ok(matching);
     }
     if let [client, kind, position] = term.split('/').collect::<Vec<_>>()[..] {
         let status: serde_json::Value =

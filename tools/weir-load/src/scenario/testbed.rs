@@ -238,7 +238,7 @@ impl<'a> Testbed<'a> {
                         node
                     }
                 };
-                node.tags = [host.address.clone(), host.region.clone()].into_iter().chain(host.site.clone()).collect();
+                node.tags = host.list_tags();
                 node.remote_host = (!is_local).then(|| address.clone());
             }
         }

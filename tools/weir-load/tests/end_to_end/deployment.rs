@@ -25,8 +25,11 @@ fn run_command(command: &mut Command) -> String {
 
 fn get_binary_directory() -> &'static Path {
     let directory = Path::new(WEIR_LOAD).parent().unwrap();
-    // `cargo test --workspace` has built it already.
-    if !directory.join("weir").exists() {
+    let (binary, crates) = (directory.join("weir"), Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates"));
+    let find_newer_sources =
+        || run_command(Command::new("find").arg(crates).args(["-path", "*/crates/*/src/*.rs", "-newer"]).arg(&binary));
+    // `cargo test --workspace` has built it already, and with other features than this build would have.
+    if !binary.exists() || !find_newer_sources().is_empty() {
         let profile = if cfg!(debug_assertions) { "dev" } else { "release" };
         run_command(Command::new(env!("CARGO")).args(["build", "--package", "weir", "--profile", profile]));
     }

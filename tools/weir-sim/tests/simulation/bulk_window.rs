@@ -67,15 +67,3 @@ fn a_short_transfer_passes_its_sessions_backlog() -> TestResult {
     }
     Ok(())
 }
-
-#[test]
-#[ignore = "a measurement"]
-fn measure_replies_beside_a_backlog() -> TestResult {
-    for (bits_per_second, rtt_ms) in
-        [(128_000, 600), (1_000_000, 40), (2_000_000, 700), (5_000_000, 80), (10_000_000, 20)]
-    {
-        let outcome = measure_replies(AccessLink::new(bits_per_second, millis(rtt_ms)), true)?;
-        println!("measured {bits_per_second} bit/s, {rtt_ms} ms: {outcome:.3?}");
-    }
-    Ok(())
-}

@@ -3,7 +3,6 @@
 mod admission;
 mod bulk_window;
 mod credit;
-mod credit_measurements;
 mod delivery;
 mod failure;
 mod fairness;

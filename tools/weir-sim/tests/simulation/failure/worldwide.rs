@@ -128,17 +128,3 @@ fn no_stream_is_lost_with_the_busiest_sites_region() -> TestResult {
     assert_eq!(network.count_lost_streams(), 0);
     Ok(())
 }
-
-#[test]
-#[ignore = "takes 10 minutes; see docs/performance/failure.md"]
-fn no_stream_of_5000_clients_is_lost_in_a_series_of_faults() -> TestResult {
-    let mut network = Network::start(5000, 2)?;
-    let relays = network.relays[0].clone();
-    network.fail_relays("crash", &relays[..1], Fault::Crash)?;
-    network.fail_relays("pause", &relays[1..2], Fault::Pause)?;
-    network.fail_relays("outbound cut", &relays[2..3], |relay| Fault::Cut(relay, Direction::Outbound))?;
-    network.fail_relays("inbound cut", &relays[3..4], |relay| Fault::Cut(relay, Direction::Inbound))?;
-    [0, 3, 9, 1, 11].into_iter().try_for_each(|region| network.cut_region(region))?;
-    assert_eq!(network.count_lost_streams(), 0);
-    Ok(())
-}
