@@ -144,4 +144,4 @@ One more connection asks `pg_is_in_recovery()` twice a second, and 2 s of silenc
 
 A connector summarizes 512 clients per round, and sends a long list less often. `sessions` takes 0.3 s at 40,000 sessions.
 
-`set-groups` signs a directory for each name. `sync` plans outside the lock and writes 2,048 names for each directory, revocations first: 83,980 changes take 6.1 to 8.2 s. One transaction would have held up a revocation for that long. A listed name stays revoked, because an export can lag a dismissal, and an unattended run has a limit on revocations, because an export can be cut short.
+`set-groups` signs a directory for each name, and one transaction would hold up every revocation. So `sync` plans outside the lock and writes 2,048 names for each directory, revocations first: 83,980 changes take 6.1 to 8.2 s. At ten times the size, fixed batches had not finished after about three minutes, since each signs a longer directory. With at most 40 batches, one run on a busy machine took 87 s on SQLite and 66 s on PostgreSQL, and `sessions` 2 to 3 s. In that run the slowest revocation beside an invitation took about 2 s on SQLite and 0.33 s on PostgreSQL. A listed name stays revoked, because an export can lag a dismissal, and an unattended run has a limit on revocations, because an export can be cut short.

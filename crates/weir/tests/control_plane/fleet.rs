@@ -18,6 +18,8 @@ fn views_follow_sessions_service_health_and_a_site_that_goes_offline() {
         network.query_admin(&["sessions", "client-1"]).get(0).cloned().filter(|session| session["stream_count"] == 2)
     });
     assert_eq!((&session["site"], &session["connector"]), (&json!("site-0"), &json!(CONNECTOR)));
+    let relays: Vec<String> = serde_json::from_value(session["relays"].clone()).unwrap();
+    assert!(relays.len() == 3 && relays.iter().all(|name| network.get_node(name).role == "relay"), "{relays:?}");
     assert!(session["rtt_ms"].as_f64().unwrap() > 0.0);
     assert_eq!(network.query_admin(&["sessions", "nobody"]), json!([]));
 
