@@ -1,5 +1,10 @@
 # The baseline, its peers and the tuned relay
 
+**Decision.** Every speed claim is a ratio from one alternating run, against the baseline `9f348cb` and against HAProxy
+and Tor. In the last such run, at `c578b06`, the busiest relay forwarded 8.26 Gbit per CPU-second on 16 downloads: 2.2
+times the baseline's 3.75, 2.1 times HAProxy's 4.02, and 8.9 times Tor's 0.93. The case is now
+`scenarios/throughput.toml`.
+
 The baseline is commit `9f348cb`, the first that carried streams end to end. The tuned build is `35b6d28`. Between them
 lie the changes of [cell-format.md](cell-format.md), [layer-cipher.md](layer-cipher.md) and
 [tls-records.md](tls-records.md), and also a new pacer and changes to credit and to the endpoints.

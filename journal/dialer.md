@@ -1,5 +1,11 @@
 # The dialer and the listener
 
+**Decision.** An attempt wins only when its pinned handshake completes, and the next one starts after a delay that
+follows the previous dial and the attempt's own connect time. On a 700 ms link that makes one handshake of 1,450 to
+2,158 bytes, where a fixed 250 ms stagger made three of about 3,900, in the same 1.4 s. WebSocket is a fallback of a
+route that has connected, and its outer TLS is not verified. A listener gives each handshake stage 1 s before it may
+evict it.
+
 Timings are from `measure_dial` over `delay_packets.py` (700 ms round trip, one listener with three addresses), three
 runs of each variant. Bytes are IP bytes in both directions.
 

@@ -1,5 +1,9 @@
 # One stream through the endpoints
 
+**Decision.** A client moves bulk data on its one thread, reads straight into the send buffer, and sets Reno on loopback
+application sockets. That gave 6.42 Gbit/s down and 5.34 up, against 5.70 and 5.29 with the socket calls on another
+thread, and 3.33 and 3.26 for HAProxy. Only the HTTP proxy has a thread of its own, which gains a quarter on uploads.
+
 **Result: one stream runs at 1.4 to 2.0 times the HAProxy chain on Zen 3, depending on the interface,** with the client
 on one thread. Moving its bulk socket calls to another thread was built twice and removed twice. The first sections
 describe the state before AEGIS protected TLS records, when the ratio was 1.0; [Second round](#second-round) has the rest.

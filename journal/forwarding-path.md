@@ -1,7 +1,9 @@
 # The forwarding path
 
 **Decision: read and write up to 256 KiB per call, queue cells in prefetched blocks, let credit join other writes, and
-keep glibc's allocator.** Call size and the record cipher decide most of the throughput. The first round below found
+keep glibc's allocator.** With 16 downloads, 256 KiB gave 4.23 Gbit per CPU-second against 2.77 at 32 KiB, and 512 KiB
+would have added a tenth for 1.5 ms more per keystroke.
+Call size and the record cipher decide most of the throughput. The first round below found
 nothing else that stood out from the spread of the runs; [the second](#the-second-round) compared profiles as well.
 
 ## Problem

@@ -1,5 +1,9 @@
 # Fuzzing state machines, not only parsers
 
+**Decision.** Besides the decoders, fuzz the state machines, by editing a live simulation's records or sealing the
+fuzzer's plaintext with real keys. That runs 30 to 440 inputs a second against 98,000 for the decoders alone, but it is
+the only option that gets past authentication without a switch in the product.
+
 The decoders are postcard and a few length checks, so a parser fuzzer finds little. The risk is in well-formed frames
 that arrive in the wrong state, and almost every such state lies behind a handshake or an authentication tag that a
 fuzzer cannot guess.

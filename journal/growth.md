@@ -1,5 +1,11 @@
 # What grows faster than the network
 
+**Decision.** Paths stay on a mesh, which is full within a region and has six peers in each other region, and a relay
+takes its gossip from its ring successor and three relays chosen by hash. At 250 relays that cut a relay's links from
+146 to 111, against a weak preference for the mesh, and its idle gossip from 12.5 to 6.2 kB/s. At 1,000 relays they are
+138 links and 25 kB/s. The price is 3% of path RTT, and gossip that still grows with the network.
+`scenarios/growth.toml` has replaced `scripts/growth`.
+
 The design must have room for 1,000 relays and 400,000 clients. A cost grows faster than the network if one relay's
 share of it rises when relays, sites and clients are added in proportion. `weir-sim growth` and `scripts/growth` were
 written to find such costs, and `docs/performance/growth.md` has the current figures.

@@ -1,5 +1,9 @@
 # Handshake primitives
 
+**Decision.** aws-lc-rs does X25519 and Ed25519, at 86 µs for a responder's curve operations against 234 with dalek. The
+entry relay gets Noise NN instead of NK, which lowers the mean relay CPU per circuit from 197 to 172 µs with a stream. A
+build alone costs 0.52 of Tor's, against a target of 0.5.
+
 **Result: use aws-lc-rs for X25519 and Ed25519,** not the curve25519-dalek that `snow` uses by default.
 
 ## Problem

@@ -1,5 +1,10 @@
 # Local interfaces
 
+**Decision.** A filter inspects a forward's first bytes as they pass, so that web pages are stopped and no stream is
+delayed: headless Chromium reached the service in none of four attempts. `weir connect` exits only on the stream's final
+report, and grows its pipes to 1 MiB after 16 MiB, which took it from 4.2 to 9.7 Gbit/s against a mock. Sockets are read
+until `EAGAIN`, and once more after a failure, which ended the loss of up to 1.6% of responses that precede a reset.
+
 ## Stopping a web page without delaying anyone
 
 A page can make a browser send HTTP to a forward, or to any service through the PAC file. A forward cannot wait for the

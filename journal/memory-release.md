@@ -1,5 +1,9 @@
 # Memory after a peak
 
+**Decision.** A connector keeps empty sessions in one sorted vector, and every node also trims its heap when its count
+of links, circuits and sessions halves. 30 s after a peak of 133 MiB, a connector holds 27 MiB instead of 59. The case
+is now `scenarios/memory-release.toml`.
+
 **Result: a connector falls from about 130 MiB to 27 instead of 59, against 18 at the start.** A relay already fell to 23
 in the local case and did not improve. What remains above idle is 6 to 12 MiB.
 

@@ -1,5 +1,10 @@
 # Network emulator
 
+**Decision.** A userspace router between TUN devices, run as a discrete-event simulation on the real clock, which finds
+a connection's processes while it holds the first packet. Benchmarks spin with two delivery threads, for a p99 lateness
+of 0.06 ms against 0.72 when sleeping; tests sleep, so that they fit two cores. [scenario-runner.md](scenario-runner.md)
+extends it to a machine's own network.
+
 ## Problem
 
 The headline figure is a few milliseconds of added p99 delay behind a saturated router queue, and it has to be measured beside Tor and HAProxy. The test kernel has no netem. A qdisc on the sender's own interface stays nearly empty because of TCP Small Queues. Tor has to run in a namespace with no route out, with every node on 127.0.0.1, where no address tells nodes apart.

@@ -1,5 +1,10 @@
 # One relay at 30,000 circuits
 
+**Decision.** One relay is tested at its target size on one machine, with clients inside the generator. That found two
+storms which no smaller test had. 31,639 opens timed out until a handshake backlog got a share of the relay's time, and
+spreading the standbys' rebuilds cut one relay's handshakes after a failure from 116,000 to 23,500. The cases of
+`scripts/scale` are now in `scenarios/`: `busy-relay-faults`, `stalled-receivers` and `idle-cost`.
+
 **Result: no stream is lost to a relay failure, and memory stays within its limits. Three targets are missed:** added
 delay on other circuits during a failure, CPU per circuit built, and idle CPU with open streams. The figures are in
 `docs/testing.md`.

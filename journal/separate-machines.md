@@ -1,5 +1,10 @@
 # The whole load on separate machines
 
+**Decision.** The whole load runs on about 105 separate machines, with relays placed by traffic and at most 333 clients
+on a generator thread, because one machine hides shared ports and slow hosts. Over five runs, that took keystroke p99
+from 2.6 s to an added 47 to 63 ms, and the streams lost to relay faults from about 2,250 to 0. The run is now
+`scenarios/jorvik.toml`.
+
 **Result:** three trial runs at full size found five faults that no test on one machine had shown. A fifth run found two more. The
 figures of the last runs are in `docs/performance/network.md`.
 

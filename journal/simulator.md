@@ -1,5 +1,10 @@
 # Simulator
 
+**Decision.** The production state machines run with real cryptography on a virtual clock, and every step is checked
+against safety or, while one fault happens at a time, availability. It found most of the bugs below. Each claim
+needs seeds that no fix has seen: with 100,000 passing, the next 400,000 failed nine. The pipes without loss that the
+first table describes have since become a TCP model with loss.
+
 ## Problem
 
 The protocol core compiled and had never run. Its hardest paths (a break during an open, a relay that can send but not

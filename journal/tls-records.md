@@ -2,7 +2,9 @@
 
 **Decision: rustls performs the handshake, and records are sealed and opened in place,** using the secrets from
 `dangerous_into_kernel_connection`. The cipher is the widest [AEGIS](#aegis) that both CPUs accelerate. The sections
-before that one were measured with AES-128-GCM, which remains the fallback.
+before that one were measured with AES-128-GCM, which remains the fallback. In place, 16 KiB records cost 249 ns per KiB
+forwarded against 411 through rustls's buffers, and an idle link 2 KB against 37. AEGIS then took a relay from 4.27 to 5.60
+Gbit per CPU-second.
 
 ## Problem
 
