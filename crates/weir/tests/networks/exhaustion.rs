@@ -144,7 +144,7 @@ fn connector_uses_every_local_port_and_then_refuses_new_streams_only() {
     let mut streams: Vec<_> = std::iter::from_fn(open_stream).take(2 * PORT_COUNT).collect();
     assert_eq!(streams.len(), PORT_COUNT);
     assert_echo(&mut streams[0], b"during the exhaustion");
-    assert_eq!(deployment.connector.read_metric("weir_connector_unhealthy_services"), 0.0);
+    assert!(is_echo_healthy(&deployment));
     // A reset frees the port at once, where a clean close would leave it in TIME-WAIT.
     rustix::net::sockopt::set_socket_linger(streams.pop().unwrap(), Some(Duration::ZERO)).unwrap();
     assert_echo(&mut wait_for_value("a new stream opens", open_stream), b"after the exhaustion");

@@ -37,6 +37,11 @@ pub fn open_echo_stream(client: &HostedNode) -> TcpStream {
     stream
 }
 
+pub fn is_echo_healthy(deployment: &Deployment) -> bool {
+    let connector = &deployment.connector;
+    connector.host.run(|| connector.read_metrics()[r#"weir_connector_service_healthy{service="echo"}"#] == 1.0)
+}
+
 pub fn add_access_link(deployment: &Deployment, client: &HostedNode, config: LinkConfig) -> DuplexLink {
     deployment.lab.add_access_link(&client.name, &client.host, config, config).unwrap()
 }

@@ -144,5 +144,5 @@ fn dead_service_on_a_host_without_ipv6_is_down() {
     set_echo_target(&mut deployment, "dual.example:9");
     let client = deployment.start_client("laptop");
     assert_eq!(client.open_stream("echo", ECHO_PORT).err(), Some(SERVICE_DOWN_CODE));
-    assert!(deployment.connector.read_metric("weir_connector_unhealthy_services") >= 1.0);
+    assert!(!is_echo_healthy(&deployment));
 }
