@@ -13,7 +13,7 @@ use weir_directory::{Identity, Role};
 use weir_proto::{
     Instant, Node,
     budget::{Budget, Reservation},
-    link::{Action, Connection, Dial, LinkId},
+    link::{Action, Connection, Dial, Link, LinkId, OutputUrgency},
     wire::Hello,
 };
 use weir_transport::{DetachedSocket, DialError, Dialer, LinkTls, MAX_RECORD_SIZE, Priority, RecordLayer};
@@ -308,7 +308,11 @@ impl LinkDriver {
         while let Some(action) = node.links().poll_action() {
             match action {
                 Action::Transmit(link) => {
-                    self.write(node, clock, clock.now(), (link, Connection::Interactive));
+                    let token = (link, Connection::Interactive);
+                    match (node.links().get(link).map(Link::get_output_urgency), classify_connection(node, token)) {
+                        (Some(OutputUrgency::Bulk), TrafficClass::Client) => self.queue_write(node, token),
+                        _ => self.write(node, clock, clock.now(), token),
+                    }
                     if node.links().get(link).is_some_and(|link| link.has_bulk_output()) {
                         self.queue_write(node, (link, Connection::Bulk));
                     }

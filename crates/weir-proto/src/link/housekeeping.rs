@@ -22,6 +22,9 @@ impl<T: Copy> Link<T> {
         if std::mem::take(&mut self.has_removed_circuits) {
             self.remove_stale_entries();
         }
+        // Whatever has found no write to join leaves now.
+        self.control.circuit_credit |= !self.circuit_control.is_empty();
+        self.control.link_credit |= self.receiver.get_report_urgency().is_some();
     }
 
     fn queue_overdue_reports(&mut self) {

@@ -16,6 +16,7 @@ mod receive;
 mod selection;
 mod table;
 mod transmit;
+mod urgency;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -38,6 +39,7 @@ pub use self::{
     receive::Incoming,
     table::{Action, Dial, LinkEvent, LinkTable},
     transmit::Fill,
+    urgency::OutputUrgency,
 };
 use crate::{
     Instant,
@@ -169,6 +171,8 @@ struct PendingControl {
     link_credit: bool,
     /// A `Credit` frame in `circuit_control` is urgent.
     circuit_credit: bool,
+    /// `circuit_control` holds something that more than a transfer waits for.
+    circuit_frames: bool,
     link_blocked: bool,
     reclaim: Option<u32>,
     returned: bool,
@@ -457,6 +461,7 @@ impl<T: Copy> Link<T> {
         if let Some(circuit) = get_circuit(&mut self.circuits, slot) {
             circuit.handshake_frame = Some(weir_directory::encode(frame).into());
             self.circuit_control.push_back((slot, CircuitControl::Handshake));
+            self.control.circuit_frames = true;
         }
     }
 
@@ -470,6 +475,7 @@ impl<T: Copy> Link<T> {
 
     fn queue_report(&mut self, slot: Slot, lane: Lane, urgency: Urgency) {
         self.control.circuit_credit |= urgency == Urgency::Immediate;
+        self.control.circuit_frames |= urgency == Urgency::Immediate && lane == Lane::Interactive;
         if let Some(circuit) = get_circuit(&mut self.circuits, slot)
             && !std::mem::replace(&mut circuit.lanes[lane as usize].is_report_queued, true)
         {

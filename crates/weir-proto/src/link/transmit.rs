@@ -1,7 +1,7 @@
 //! Chooses what a link sends next: control frames, then interactive cells, then paced bulk cells.
 
 use super::{
-    BulkLimit, CircuitControl, Class, Connection, Link, Slot,
+    BulkLimit, CircuitControl, Class, Connection, Link, OutputUrgency, Slot,
     accounts::Accounts,
     credit::{LaneReport, LinkReport},
     get_circuit, get_notice_bit,
@@ -41,7 +41,9 @@ impl<T: Copy> Link<T> {
     ) {
         match connection {
             Connection::Interactive => {
-                self.write_control(now, writer, accounts);
+                if self.get_output_urgency() != OutputUrgency::None {
+                    self.write_control(now, writer, accounts);
+                }
                 let cell_count = self.write_cells(now, (Class::Interactive, usize::MAX), writer, accounts, source);
                 if cell_count > 0 {
                     self.rate.record_interactive(cell_count * CELL_SIZE);
@@ -65,11 +67,6 @@ impl<T: Copy> Link<T> {
         }
     }
 
-    /// Whether `write_record` may have something for the interactive connection or, if not paced, for either.
-    pub(super) fn has_pending_output(&self) -> bool {
-        self.has_urgent_output() || !self.circuit_control.is_empty() || self.receiver.get_report_urgency().is_some()
-    }
-
     /// Whether a received record has left something that must not wait for another write.
     pub(super) fn has_urgent_output(&self) -> bool {
         let control = &self.control;
@@ -89,7 +86,6 @@ impl<T: Copy> Link<T> {
         let control = &mut self.control;
         let (LinkReport { limit, initial_window, account_window }, is_new) = self.receiver.create_report();
         control.link_credit |= is_new;
-        control.circuit_credit = false;
         let bulk_connection_bytes = self.bulk_connection.received_bytes;
         let frames = [
             control.welcome.take(),
@@ -120,6 +116,9 @@ impl<T: Copy> Link<T> {
             && self.write_circuit_control(now, slot, control, writer, accounts)
         {
             self.circuit_control.pop_front();
+        }
+        if self.circuit_control.is_empty() {
+            (self.control.circuit_credit, self.control.circuit_frames) = (false, false);
         }
         self.write_destroys(writer);
     }

@@ -92,6 +92,7 @@ impl<T: Copy> LinkTable<T> {
             {
                 circuit.queued_notices |= get_notice_bit(notice);
                 link.circuit_control.push_back((slot, CircuitControl::Notice(notice)));
+                link.control.circuit_frames = true;
             }
         });
     }

@@ -93,7 +93,7 @@ impl<T: Copy> LinkTable<T> {
             // The next transmission sets this again. If the socket is full, no timer is needed until it has room.
             link.bulk_limit = BulkLimit::None;
             queue_transmit(&mut self.actions, id, link);
-        } else if link.has_pending_output() {
+        } else if link.has_urgent_output() {
             queue_transmit(&mut self.actions, id, link);
         }
         // Expecting the usual pong saves a second entry in the timer queue.
