@@ -18,6 +18,7 @@ mod rate;
 pub mod relay;
 mod round_quota;
 mod scheduler;
+mod small_queue;
 mod time;
 mod window;
 pub mod wire;

@@ -3,7 +3,7 @@
 //! A flow whose owner says that it is in a short burst stays sparse beyond one quantum. `journal/scheduler.md` compares
 //! this with plain round robin and with Tor's EWMA.
 
-use std::collections::VecDeque;
+use crate::small_queue::SmallQueue;
 
 /// Cells per turn.
 pub(crate) const QUANTUM: u8 = ((8 << 10) / crate::wire::CELL_SIZE) as u8;
@@ -14,8 +14,8 @@ const MAX_BURST_COUNT: usize = 8;
 #[derive(Debug)]
 pub(crate) struct Scheduler<K> {
     /// Flows that were idle. They go first, for one quantum.
-    sparse: VecDeque<K>,
-    backlogged: VecDeque<K>,
+    sparse: SmallQueue<K>,
+    backlogged: SmallQueue<K>,
     sparse_spent: u8,
     backlogged_spent: u8,
     /// Cells of bursts since the last backlogged turn. Bursts take at most every other quantum.
@@ -65,7 +65,8 @@ impl<K: Copy> Scheduler<K> {
         if *spent >= QUANTUM {
             let key = self.remove_current();
             let stays_sparse = is_in_burst && self.sparse.len() < MAX_BURST_COUNT;
-            if stays_sparse { self.sparse.extend(key) } else { self.backlogged.extend(key) }
+            let queue = if stays_sparse { &mut self.sparse } else { &mut self.backlogged };
+            key.into_iter().for_each(|key| queue.push_back(key));
         }
         if is_sparse_turn && is_in_burst {
             self.burst_spent = self.burst_spent.saturating_add(cell_count);
@@ -77,8 +78,8 @@ impl<K: Copy> Scheduler<K> {
     pub fn retire_current(&mut self, is_in_burst: bool) -> bool {
         let must_stay = self.is_sparse_turn() && !self.backlogged.is_empty() && !is_in_burst;
         let key = self.remove_current();
-        if must_stay {
-            self.backlogged.extend(key);
+        if let Some(key) = key.filter(|_| must_stay) {
+            self.backlogged.push_back(key);
         }
         !must_stay
     }

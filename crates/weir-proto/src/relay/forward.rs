@@ -11,9 +11,6 @@ use crate::{
     wire::{Lane, Payload, Reason, Violation},
 };
 
-/// An empty queue keeps this much capacity, so that a busy circuit does not allocate.
-const RETAINED_QUEUE_CAPACITY: usize = 16;
-
 #[derive(Default)]
 pub(super) struct Forwarder {
     pool: BlockPool,
@@ -60,8 +57,8 @@ impl Forwarder {
         self.grown_circuits.retain(|&key| {
             let Some(circuit) = circuits.get_mut(key) else { return false };
             let queues = circuit.queues.as_flattened_mut();
-            queues.iter_mut().for_each(|queue| queue.release_unused_capacity());
-            circuit.has_grown_queue = queues.iter().any(|queue| queue.capacity() > RETAINED_QUEUE_CAPACITY);
+            circuit.has_grown_queue =
+                queues.iter_mut().fold(false, |has_grown, it| it.release_unused_capacity() | has_grown);
             circuit.has_grown_queue
         });
     }
@@ -133,8 +130,7 @@ impl Relay {
                 queue.push_cells(&payloads[..passing_count], &mut self.forwarder.pool);
                 self.forwarder.queued_cell_count += passing_count;
                 circuit.activity.cell_count = circuit.activity.cell_count.wrapping_add(passing_count as u32);
-                if queue.capacity() > RETAINED_QUEUE_CAPACITY && !std::mem::replace(&mut circuit.has_grown_queue, true)
-                {
+                if queue.has_several_blocks() && !std::mem::replace(&mut circuit.has_grown_queue, true) {
                     self.forwarder.grown_circuits.push(key);
                 }
             }

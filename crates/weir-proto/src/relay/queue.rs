@@ -4,10 +4,9 @@
 //! and one buffer where single cells cost one each, and the hardware prefetches it. A block has no unused space, and
 //! its credit is returned when its last cell leaves, so credit still covers all memory.
 
-use std::collections::VecDeque;
-
 use crate::{
     scheduler::QUANTUM,
+    small_queue::SmallQueue,
     wire::{CELL_SIZE, Payload},
 };
 
@@ -24,7 +23,7 @@ type Block = Box<[Payload]>;
 
 #[derive(Default)]
 pub(super) struct CellQueue {
-    blocks: VecDeque<Block>,
+    blocks: SmallQueue<Block>,
     /// Includes the cells of the first block that have been sent.
     cell_count: u32,
     sent_count: u8,
@@ -40,12 +39,13 @@ impl CellQueue {
         self.cell_count == 0
     }
 
-    pub fn capacity(&self) -> usize {
-        self.blocks.capacity()
+    pub fn has_several_blocks(&self) -> bool {
+        self.blocks.len() > 1
     }
 
-    pub fn release_unused_capacity(&mut self) {
-        self.blocks.shrink_to(2 * self.blocks.len());
+    /// Returns whether some capacity remains.
+    pub fn release_unused_capacity(&mut self) -> bool {
+        self.blocks.release_unused_capacity()
     }
 
     pub fn push_cells(&mut self, mut payloads: &[Payload], pool: &mut BlockPool) {
@@ -63,10 +63,12 @@ impl CellQueue {
         while copied_count < output.len()
             && let Some(block) = self.blocks.front()
         {
-            self.blocks.get(1).into_iter().for_each(|next| prefetch_block(next));
+            self.blocks.second().into_iter().for_each(|next| prefetch_block(next));
             let count = copy_cells(&mut output[copied_count..], &block[self.sent_count.into()..]);
             (copied_count, self.sent_count) = (copied_count + count, self.sent_count + count as u8);
-            if let Some(block) = self.blocks.pop_front_if(|block| block.len() == self.sent_count.into()) {
+            if block.len() == self.sent_count.into()
+                && let Some(block) = self.blocks.pop_front()
+            {
                 (freed_count, self.sent_count) = (freed_count + block.len(), 0);
                 pool.recycle_block(block);
             }
@@ -112,10 +114,13 @@ impl BlockPool {
 /// Returns the number of cells copied. One large copy would use `rep movsb`, which some CPUs run 15 times slower at
 /// some alignments.
 fn copy_cells(destination: &mut [Payload], source: &[Payload]) -> usize {
-    for (destination, source) in destination.iter_mut().zip(source) {
-        *std::hint::black_box(destination) = *source;
+    const PIECE_LENGTH: usize = (1 << 10) / CELL_SIZE;
+    let count = destination.len().min(source.len());
+    for (destination, source) in destination[..count].chunks_mut(PIECE_LENGTH).zip(source[..count].chunks(PIECE_LENGTH))
+    {
+        std::hint::black_box(destination).copy_from_slice(source);
     }
-    destination.len().min(source.len())
+    count
 }
 
 /// Starts loading `block`, so that its cache misses overlap the work on the previous one.
@@ -132,6 +137,8 @@ fn prefetch_block(block: &[Payload]) {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use proptest::{collection::vec, prelude::*};
 
     use super::*;
@@ -152,7 +159,12 @@ mod tests {
                 let (copied_count, newly_freed_count) = queue.pop_cells(&mut output, &mut pool);
                 prop_assert!(expected.drain(..pop_count.min(expected.len())).eq(output.drain(..copied_count)));
                 freed_count += newly_freed_count;
-                let allocated_count: usize = queue.blocks.iter().map(|block| block.len()).sum();
+                let mut allocated_count = 0;
+                for _ in 0..queue.blocks.len() {
+                    let block = queue.blocks.pop_front().unwrap();
+                    allocated_count += block.len();
+                    queue.blocks.push_back(block);
+                }
                 prop_assert_eq!([queue.len(), pushed_count - freed_count], [allocated_count; 2]);
                 prop_assert_eq!(queue.is_empty(), expected.is_empty());
                 prop_assert_eq!(pool.cell_count, pool.blocks.iter().flatten().map(|block| block.len()).sum::<usize>());
