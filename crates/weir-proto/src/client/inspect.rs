@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use weir_directory::{AdmissionError, Name, path::Path};
 
+use super::requests::KNOWN_OFFLINE_TIMEOUT;
 use super::{Client, requests::Route};
 use crate::{
     Instant,
@@ -134,10 +135,12 @@ impl Client {
     pub(super) fn maintain_pings(&mut self, now: Instant) -> bool {
         let timeout_reason = if self.is_online() { Reason::Timeout } else { Reason::NetworkUnavailable };
         let timeout_reason = self.refusal().map_or(timeout_reason, Reason::Refused);
+        let is_known_offline = !self.is_online() && self.have_dials_failed();
+        let early_by = if is_known_offline { PING_TIMEOUT - KNOWN_OFFLINE_TIMEOUT } else { Duration::ZERO };
         // A relay holds one reply per circuit, so pings take turns.
         if let Some(ping) = self.pings.iter_mut().find(|ping| ping.result.is_none()) {
             let circuit = self.engine.sessions[ping.session].preferred().map(|subflow| subflow.circuit);
-            if now >= ping.deadline {
+            if now + early_by >= ping.deadline {
                 ping.result = Some(Err(timeout_reason));
             } else if let Some(circuit) = circuit.filter(|&circuit| ping.sent.is_none_or(|(used, _)| used != circuit)) {
                 (ping.sent, ping.rtts) = (Some((circuit, now)), [None; HOP_COUNT]);

@@ -15,7 +15,7 @@ use crate::{
 const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a stream waits while no relay at all can be reached, and the same once several dials have failed.
 const OFFLINE_TIMEOUT: Duration = Duration::from_secs(12);
-const KNOWN_OFFLINE_TIMEOUT: Duration = Duration::from_secs(4);
+pub(super) const KNOWN_OFFLINE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long it waits for a renewal when relays refuse the credential.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -68,6 +68,9 @@ fn blocked_port_with_and_without_a_running_client() {
     let fixture = Fixture::start(&[]);
     fixture.network.select_nodes("relay").iter().for_each(|relay| relay.kill());
     assert_diagnosis(fixture.client.create_command(&["doctor"]), "port_blocked", "refused the connection");
+    let started_at = std::time::Instant::now();
+    assert!(read_error(&mut fixture.client.create_command(&["ping", "app"])).contains("refused the connection"));
+    assert!(started_at.elapsed().as_secs() < 14, "the ping waited for its whole timeout");
     for request in [CONNECT_REQUEST, "GET http://app/ HTTP/1.1\r\n\r\n"] {
         let (status, page) = read_response(&mut send_request(fixture.client.http, request));
         assert!(status == 503 && page.contains("refused the connection"), "{status} {page}");
