@@ -5,7 +5,7 @@ use weir_directory::{Role, Scope};
 use weir_proto::{Instant, Node};
 
 use crate::{
-    Failure, HostId, Simulation,
+    Degradation, Failure, HostId, Simulation,
     process::{Machine, with_node},
     promises::DisturbanceKind,
 };
@@ -27,6 +27,7 @@ pub enum Fault {
     Cut(HostId, Direction),
     /// Drops the packets from the first host to the second.
     CutPair(HostId, HostId),
+    Degrade(HostId, Degradation),
     /// SIGTERM for a relay or a connector, without the exit.
     Drain(HostId),
     /// The host's open connections go silent for good.
@@ -35,7 +36,7 @@ pub enum Fault {
     ResetConnection(HostId),
     /// Signs a directory without the identity and gives it to one relay.
     Revoke(HostId),
-    /// Ends the host's cuts, and wakes or restarts its process.
+    /// Ends the host's cuts and degradations, and wakes or restarts its process.
     Recover(HostId),
 }
 
@@ -60,6 +61,7 @@ impl Simulation {
                 self.record_disturbance(source, DisturbanceKind::Partition);
                 self.network.cut_pairs.push((source, destination));
             }
+            Fault::Degrade(host, degradation) => self.degrade_host(host, degradation),
             Fault::Drain(host) => {
                 self.record_disturbance(host, DisturbanceKind::Drain);
                 for worker in self.processes[host.0].workers.clone() {
@@ -72,8 +74,7 @@ impl Simulation {
                 }
             }
             Fault::ChangeAddress(host) => {
-                self.record_disturbance(host, DisturbanceKind::Silence);
-                self.disturbances.last_mut().expect("one was just recorded").ended_at = self.clock.now;
+                self.record_connection_change(host);
                 self.network.select_sockets(host).into_iter().for_each(|socket| self.network.sever_connection(socket));
             }
             Fault::ResetConnection(host) => {
@@ -102,8 +103,17 @@ impl Simulation {
 
     fn recover_host(&mut self, host: HostId) -> Result<(), Failure> {
         let now = self.clock.now;
+        if self
+            .disturbances
+            .iter()
+            .any(|it| (it.host, it.kind) == (host, DisturbanceKind::Degradation) && it.ended_at > now)
+        {
+            self.restore_port(host);
+        }
         for disturbance in &mut self.disturbances {
-            if disturbance.host == host && disturbance.kind != DisturbanceKind::Revocation {
+            if disturbance.host == host
+                && !matches!(disturbance.kind, DisturbanceKind::Revocation | DisturbanceKind::ConnectionLoss)
+            {
                 disturbance.ended_at = disturbance.ended_at.min(now);
             }
         }

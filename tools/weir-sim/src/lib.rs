@@ -7,6 +7,7 @@ mod application;
 mod clock;
 mod conservation;
 mod credit_faults;
+mod degradation;
 mod driver;
 mod enrollment;
 mod fault;
@@ -22,6 +23,7 @@ mod topology;
 
 pub use application::{Application, Side, Source, Stream, StreamEnd, StreamHandle, StreamPlan};
 pub use credit_faults::create_credit_interceptor;
+pub use degradation::Degradation;
 pub use enrollment::{Enrollment, get_service_name};
 pub use fault::{Direction, Fault};
 pub use growth::{GrowthOptions, measure_growth};

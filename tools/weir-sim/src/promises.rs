@@ -32,6 +32,9 @@ pub(crate) enum DisturbanceKind {
     Crash,
     Silence,
     Partition,
+    Degradation,
+    /// It never ends, because an idle connection is found dead only when it is next used.
+    ConnectionLoss,
     Drain,
     Revocation,
 }
@@ -48,6 +51,12 @@ impl Simulation {
     pub(crate) fn record_disturbance(&mut self, host: HostId, kind: DisturbanceKind) {
         self.disturbances.push(Disturbance { host, kind, started_at: self.clock.now, ended_at: Instant::NEVER });
         (0..self.workers.len()).for_each(|worker| self.record_exposures(worker));
+    }
+
+    /// The host has lost connections, and can make new ones at once.
+    pub(crate) fn record_connection_change(&mut self, host: HostId) {
+        self.record_disturbance(host, DisturbanceKind::Silence);
+        self.disturbances.last_mut().expect("one was just recorded").ended_at = self.clock.now;
     }
 
     /// Notes the client's streams whose active path has a relay that is failing or has just failed.

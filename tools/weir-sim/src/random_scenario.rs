@@ -12,11 +12,11 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use weir_directory::Role;
-use weir_proto::{Instant, connector::ServiceLimits, endpoint::ReportKind};
+use weir_proto::{Instant, connector::ServiceLimits, endpoint::ReportKind, link::Connection};
 
 use crate::{
-    AccessLink, Application, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StreamHandle,
-    StreamPlan, Topology, create_credit_interceptor, get_service_name,
+    AccessLink, Application, Degradation, Direction, Expectation, Failure, Fault, HostId, Simulation, Source,
+    StreamHandle, StreamPlan, Topology, create_credit_interceptor, get_service_name,
 };
 
 /// Covers the start of a network without a controller.
@@ -96,6 +96,14 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         }
     }
     simulation.run_for(recovered_at - simulation.now())?;
+    if generator.rng.random() {
+        generator.add_streams(&mut simulation);
+        for _ in 0..if generator.is_harsh { generator.rng.random_range(1..=3) } else { 1 } {
+            simulation.run_for(generator.draw_duration(6000))?;
+            recovered_at = recovered_at.max(simulation.now() + generator.schedule_degradation(&mut simulation));
+        }
+        simulation.run_for(recovered_at - simulation.now())?;
+    }
     simulation.run_until_idle(simulation.topology.client_config.roaming_timeout + STALL_TIMEOUT)?;
     check_recovery(&mut simulation, recovered_at)?;
     let streams = simulation.streams();
@@ -236,6 +244,28 @@ impl Generator {
         let mut relays: Vec<_> = paths.flat_map(|path| path.into_iter().take(3)).collect();
         relays.push(self.choose(&simulation.topology.select_hosts(Role::Relay)));
         self.choose(&relays)
+    }
+
+    /// Degrades a relay, or with only safety expected any host. Returns the time until its recovery.
+    fn schedule_degradation(&mut self, simulation: &mut Simulation) -> Duration {
+        let host = match self.choose(&[Role::Relay, Role::Relay, Role::Client, Role::Connector]) {
+            role @ (Role::Client | Role::Connector) if self.is_harsh => {
+                self.choose(&simulation.topology.select_hosts(role))
+            }
+            _ => self.draw_relay(simulation),
+        };
+        let degradation = match self.rng.random_range(0..6) {
+            0 => Degradation::Loss { percent: self.choose(&[1, 5, 30]) },
+            1 => Degradation::Delay(Duration::from_millis(self.choose(&[60, 300, 1500]))),
+            2 => Degradation::Rate { bits_per_second: self.choose(&[64_000, 500_000]) },
+            3 => Degradation::Stutter(Duration::from_millis(self.choose(&[100, 400, 1500]))),
+            4 => Degradation::LargePacketLoss,
+            _ => Degradation::ConnectionLoss(self.choose(&[Connection::Interactive, Connection::Bulk])),
+        };
+        let duration = self.draw_duration(12_000) + Duration::from_secs(2);
+        simulation.schedule_fault(Duration::ZERO, Fault::Degrade(host, degradation));
+        simulation.schedule_fault(duration, Fault::Recover(host));
+        duration
     }
 
     /// Starts one fault now, and returns the time until its recovery.

@@ -13,6 +13,11 @@ use crate::{
 };
 
 impl Simulation {
+    /// Forgets the stream's round trips so far.
+    pub fn reset_latencies(&mut self, handle: StreamHandle) {
+        self.streams[handle.0].latency_micros.reset();
+    }
+
     pub(crate) fn open_stream(&mut self, worker: usize, handle: StreamHandle) -> Result<(), Failure> {
         let (now, stream, state) = (self.clock.now, &mut self.streams[handle.0], &mut self.workers[worker]);
         let Machine::Client(client) = &mut state.machine else { panic!("client_host of {handle:?} is not a client") };

@@ -11,7 +11,7 @@ use super::Client;
 use crate::{
     Instant,
     endpoint::{CircuitKey, SessionEvent, SessionKey, Subflow, SubflowState},
-    wire::{Reason, Routing},
+    wire::{Lane, Reason, Routing},
 };
 
 /// A suspect subflow gets at least this long to answer, which covers a TCP retransmission.
@@ -30,7 +30,7 @@ const COPY_SPACING_MS: u8 = 25;
 enum MoveReason {
     Unanswered,
     Slower,
-    Stalled,
+    Stalled(Lane),
     /// A relay is draining or overloaded, or another path is shorter.
     Planned,
 }
@@ -44,8 +44,8 @@ pub(super) struct MoveHistory {
     /// The highest RTT of the preferred subflow since the alternative's last sample, and that sample.
     highest_rtt: Option<Duration>,
     alternative_rtt: Duration,
-    /// A paced channel has stalled on the preferred subflow.
-    is_stalled: bool,
+    /// The paced lane that has stalled on the preferred subflow.
+    stalled_lane: Option<Lane>,
 }
 
 impl MoveHistory {
@@ -79,8 +79,8 @@ impl Client {
                     self.check_all_links(now);
                 }
             }
-            SessionEvent::Stalled(circuit) => state.moves.is_stalled |= Some(circuit) == preferred,
-            SessionEvent::Recovered => {}
+            SessionEvent::Stalled(circuit, lane) if Some(circuit) == preferred => state.moves.stalled_lane = Some(lane),
+            SessionEvent::Stalled(..) | SessionEvent::Recovered => {}
         }
         self.wake_session(key, now);
     }
@@ -128,17 +128,18 @@ impl Client {
     pub(super) fn select_preferred(&mut self, now: Instant, key: SessionKey) -> Instant {
         let Some(current) = self.engine.sessions[key].preferred().map(|it| it.circuit) else { return Instant::NEVER };
         let (next, wake_at) = self.find_successor(now, key);
-        if let Some((_, MoveReason::Unanswered | MoveReason::Slower | MoveReason::Stalled)) = next {
+        if let Some((_, MoveReason::Unanswered | MoveReason::Slower | MoveReason::Stalled(_))) = next {
             let relays = self.get_path(current).map(|path| path.relays.clone()).into_iter().flatten();
             relays.for_each(|relay| _ = self.suspects.insert(relay, now + MOVE_MEMORY));
             self.circuits[current].avoided_until = now + MOVE_MEMORY;
             // What it still holds would compete with the repetition of the same data.
-            self.circuits[current].is_draining |= matches!(next, Some((_, MoveReason::Stalled)));
+            self.circuits[current].is_draining |= matches!(next, Some((_, MoveReason::Stalled(Lane::Bulk))));
+            self.entries.invalidate_statuses(&self.sessions[key].route.site);
             let moves = &mut self.sessions[key].moves;
             moves.recent_count = if moves.get_damping(now) == 1 { 1 } else { moves.recent_count + 1 };
             moves.moved_at = now;
         }
-        let routing = self.create_routing(now, key, next.map_or(current, |(circuit, _)| circuit));
+        let mut routing = self.create_routing(now, key, next.map_or(current, |(circuit, _)| circuit));
         let previous = self.engine.sessions[key].routing.order.first().copied();
         if previous != routing.order.first().copied() {
             tracing::debug!(event = "circuit_activated", relays = ?routing.relays, reason = ?next.map(|(_, reason)| reason));
@@ -153,23 +154,38 @@ impl Client {
                 self.defer_review(now, key);
             }
             self.request_tick();
-            return self.select_preferred_again(now, key, routing);
+            // A move ends the copies.
+            routing.copy_delays_ms.truncate(if previous.is_some() { 0 } else { usize::MAX });
+            self.engine.set_routing(now, key, routing);
+            return now;
         }
         self.engine.set_routing(now, key, routing);
         self.remove_surplus_subflows(now, key);
         wake_at
     }
 
-    fn select_preferred_again(&mut self, now: Instant, key: SessionKey, mut routing: Routing) -> Instant {
-        if !self.sessions[key].copies.is_copying() {
-            routing.copy_delays_ms.clear();
+    /// Uses up the evidence that the preferred subflow has stalled or is slower, whether or not the session can move.
+    fn find_faster_subflow(&mut self, now: Instant, key: SessionKey) -> Option<(CircuitKey, MoveReason)> {
+        let moves = &mut self.sessions[key].moves;
+        let threshold = MAX_EXCESS_DELAY * moves.get_damping(now);
+        let reason = moves.stalled_lane.take().map(MoveReason::Stalled);
+        let reason = reason.or((moves.excess_delay >= threshold).then_some(MoveReason::Slower))?;
+        moves.excess_delay = moves.excess_delay.min(MAX_SAMPLE_EXCESS);
+        // A stall may come from the access link, so its moves are spaced like the others.
+        if now < moves.moved_at + threshold {
+            return None;
         }
-        self.engine.set_routing(now, key, routing);
-        now
+        // Only the first alternative has been compared.
+        let candidate_count = if matches!(reason, MoveReason::Slower) { 1 } else { usize::MAX };
+        let mut candidates = self.engine.sessions[key].subflows.iter().skip(1).take(candidate_count);
+        candidates.find(|subflow| self.is_usable(now, subflow)).map(|subflow| (subflow.circuit, reason))
     }
 
     /// Returns the subflow to move to and why, and when to decide again.
     fn find_successor(&mut self, now: Instant, key: SessionKey) -> (Option<(CircuitKey, MoveReason)>, Instant) {
+        if let Some(next) = self.find_faster_subflow(now, key) {
+            return (Some(next), now);
+        }
         let (session, moves) = (&self.engine.sessions[key], &self.sessions[key].moves);
         let (preferred, damping) = (&session.subflows[0], moves.get_damping(now));
         let state = &self.circuits[preferred.circuit];
@@ -191,17 +207,6 @@ impl Client {
                 self.engine.probe_subflow(now, next.circuit);
             }
             return (None, Instant::NEVER);
-        }
-        if moves.is_stalled || moves.excess_delay >= MAX_EXCESS_DELAY * damping {
-            // A stall may come from the access link, so its moves are spaced like the others.
-            let is_due = damping == 1 || now >= moves.moved_at + MAX_EXCESS_DELAY * damping;
-            let next =
-                alternatives.find(|it| is_due && (moves.is_stalled || it.circuit == session.subflows[1].circuit));
-            let next =
-                next.map(|it| (it.circuit, if moves.is_stalled { MoveReason::Stalled } else { MoveReason::Slower }));
-            let moves = &mut self.sessions[key].moves;
-            (moves.is_stalled, moves.excess_delay) = (false, moves.excess_delay.min(MAX_SAMPLE_EXCESS));
-            return (next, Instant::NEVER);
         }
         if now < state.move_at && !session.has_undelivered_data() {
             return (None, state.move_at);

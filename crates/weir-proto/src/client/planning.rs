@@ -28,6 +28,8 @@ const REBUILD_HOLD: Duration = Duration::from_millis(500);
 const ENTRY_WAIT: Duration = Duration::from_secs(2);
 /// All subflows must have been suspect for this long before a build is started to bypass them.
 const MIN_BYPASS_DELAY: Duration = Duration::from_millis(200);
+/// How often the statuses of a site without connectors are requested while streams wait for it.
+const OFFLINE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_URGENT_BUILD_COUNT: usize = 2;
 const ROLE_COUNT: usize = 3;
 
@@ -315,6 +317,3 @@ impl Client {
         }
     }
 }
-
-/// How often the statuses of a site without connectors are requested while streams wait for it.
-const OFFLINE_POLL_INTERVAL: Duration = Duration::from_millis(250);

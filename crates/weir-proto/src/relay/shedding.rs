@@ -1,6 +1,6 @@
-//! Asks clients to move circuits away from a relay that is nearly saturated, while a neighbor has room.
+//! Asks clients to move circuits away from a relay that is nearly saturated or degraded, while a neighbor has room.
 //!
-//! A circuit is only asked, never closed, and only a few a second, so that the next relay is not overloaded in turn.
+//! A circuit is only asked, never closed, and under load only a few a second, so that the next relay is not overloaded in turn.
 //! `journal/overload-control.md` has the reasons.
 
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use weir_directory::{Directory, StatusBody};
 
-use super::{Relay, health::MIN_CONTENDING_COUNT};
+use super::{CircuitKey, Relay, health::MIN_CONTENDING_COUNT};
 use crate::{Instant, wire::Notice};
 
 /// Below the load at which the relay reports itself as saturated.
@@ -32,8 +32,11 @@ pub(super) struct Activity {
 impl Relay {
     /// Runs once a second.
     pub(super) fn shed_circuits(&mut self, now: Instant) {
-        let is_hot = (self.shared.get_load_percent() >= SHEDDING_LOAD_PERCENT
-            || self.shared.get_impairment().saturated_kbit_s.is_some())
+        let impairment = self.shared.get_impairment();
+        if impairment.is_degraded() && impairment.saturated_kbit_s.is_none() {
+            return self.evacuate_circuits(now);
+        }
+        let is_hot = (self.shared.get_load_percent() >= SHEDDING_LOAD_PERCENT || impairment.saturated_kbit_s.is_some())
             && self.circuit_counts.len() >= MIN_CONTENDING_COUNT
             && self.directory.as_ref().is_some_and(|directory| self.has_spare_relay(directory));
         // The first hot sweep only starts the counts, which also lets a short peak pass.
@@ -50,11 +53,27 @@ impl Relay {
         let shed_count = busier.clone().count().div_ceil(SHED_DIVISOR).min(MAX_SHED_COUNT);
         let candidates = busier.filter(|&key| now - self.circuits[key].activity.asked_at >= NOTICE_INTERVAL);
         for key in candidates.sample(&mut self.rng, shed_count) {
-            let circuit = &mut self.circuits[key];
-            circuit.activity.asked_at = now;
-            self.links.send_notice(circuit.previous, Notice::Overloaded { hop_index: circuit.hop_index });
-            self.statistics.shed_circuit_count += 1;
+            self.ask_to_leave(now, key);
         }
+    }
+
+    /// Loss and delay do not end when some circuits have left, so every circuit in use is asked.
+    fn evacuate_circuits(&mut self, now: Instant) {
+        if !self.directory.as_ref().is_some_and(|directory| self.has_spare_relay(directory)) {
+            return;
+        }
+        let is_due = |activity: &mut Activity| {
+            std::mem::take(&mut activity.cell_count) > 0 && now - activity.asked_at >= NOTICE_INTERVAL
+        };
+        let keys = self.circuits.iter_mut().filter_map(|(key, circuit)| is_due(&mut circuit.activity).then_some(key));
+        keys.collect::<Vec<_>>().into_iter().for_each(|key| self.ask_to_leave(now, key));
+    }
+
+    fn ask_to_leave(&mut self, now: Instant, key: CircuitKey) {
+        let circuit = &mut self.circuits[key];
+        circuit.activity.asked_at = now;
+        self.links.send_notice(circuit.previous, Notice::Overloaded { hop_index: circuit.hop_index });
+        self.statistics.shed_circuit_count += 1;
     }
 
     /// Whether another relay of this region has room, or of any region if this one has no other.

@@ -5,6 +5,7 @@
 
 mod control;
 mod port;
+pub(crate) use port::create_ideal_config;
 mod tcp;
 #[cfg(test)]
 mod tests;
@@ -18,7 +19,7 @@ use weir_proto::Instant;
 
 pub use self::{control::LinkLocation, port::PortStatistics, tcp::TcpAlgorithm};
 use self::{
-    port::{Port, create_ideal_config},
+    port::Port,
     tcp::{Acknowledgement, MAX_SEGMENT_SIZE, Packet, Receiver, Sender},
 };
 use crate::{

@@ -29,7 +29,7 @@ pub(super) struct Port {
 }
 
 /// Returns a link that has a rate and nothing else.
-pub(super) fn create_ideal_config(bits_per_second: u64) -> LinkConfig {
+pub(crate) fn create_ideal_config(bits_per_second: u64) -> LinkConfig {
     LinkConfig { rate: Some(bits_per_second), queue_limit: UNLIMITED_QUEUE, ..LinkConfig::default() }
 }
 

@@ -318,7 +318,11 @@ impl Client {
             tracing::info!(event = "relay_connected", relay = %entry.name);
             self.entries.backoffs.remove(&entry.name.clone());
         }
-        self.entries.refusals.clear();
+        // A relay that has not heard of a revocation yet does not outweigh two nodes that have.
+        self.entries.refusals.retain(|_, error| *error == AdmissionError::Revoked);
+        if self.entries.refusals.len() < 2 {
+            self.entries.refusals.clear();
+        }
         self.entries.failed_dial_count = 0;
     }
 

@@ -8,6 +8,7 @@ mod breaks;
 mod channel;
 pub(crate) mod expiry;
 mod receive;
+mod stall;
 mod subflow;
 mod timers;
 mod transmit;
@@ -21,7 +22,7 @@ use std::{
 use weir_directory::Name;
 
 pub(super) use self::channel::ChannelSender;
-use self::{channel::ChannelReceiver, expiry::Outage, window::Window};
+use self::{channel::ChannelReceiver, expiry::Outage, stall::StallDetector, window::Window};
 pub(crate) use self::{
     receive::SignalHandler,
     subflow::{Subflow, SubflowState},
@@ -58,7 +59,7 @@ pub(crate) enum SessionEvent {
         is_masked: bool,
     },
     /// A paced channel makes no progress on this subflow, although the far end answers.
-    Stalled(CircuitKey),
+    Stalled(CircuitKey, Lane),
     /// The outage has ended, or a suspect subflow has answered.
     Recovered,
 }
@@ -72,12 +73,7 @@ struct Channel {
     window: Window,
     /// The subflow that carries a paced channel.
     carrier: Option<CircuitKey>,
-    /// When the channel last had an acknowledgement, a new carrier or nothing in flight.
-    progress_at: Instant,
-    /// The longest recent time between acknowledgements while data was in flight.
-    progress_gap: Duration,
-    /// How often the stall timeout has expired since `progress_at`, and when it last did.
-    stall: Option<(u8, Instant)>,
+    stall: StallDetector,
     /// An empty segment is due. A cell that was dropped from the end of a lane is noticed only when another follows it.
     needs_probe: bool,
     /// The log has no memory to grow.

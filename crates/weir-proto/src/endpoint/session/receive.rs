@@ -10,8 +10,6 @@ use crate::{
 };
 
 pub(super) const ACK_MARGIN: Duration = Duration::from_millis(20);
-/// An outage's gap says nothing about the link's pace.
-const MAX_PROGRESS_GAP: Duration = Duration::from_secs(2);
 
 /// What a node does with the signals that the engine cannot handle alone.
 pub(crate) trait SignalHandler {
@@ -133,19 +131,17 @@ impl Engine {
         session.has_hedge_won &= progress.is_hedging;
         let (rtt, mut events) = (session.rtt(), [sample.map(|it| SessionEvent::Sample(circuit, it)), None, None]);
         events[1] = has_recovered.then_some(SessionEvent::Recovered);
-        for (index, channel) in session.channels.iter_mut().enumerate() {
-            if channel.sender.apply_ack(progress.received[index])? {
+        for (lane, channel) in Lane::ALL.into_iter().zip(&mut session.channels) {
+            let received = progress.received[lane as usize];
+            if channel.sender.apply_ack(received)? {
                 channel.is_blocked = false;
-                if index != INTERACTIVE {
-                    channel.window.apply_ack(now, progress.received[index], rtt);
-                    channel.progress_gap =
-                        (channel.progress_gap * 7 / 8).max((now - channel.progress_at).min(MAX_PROGRESS_GAP));
-                    (channel.progress_at, channel.stall) = (now, None);
+                if lane != Lane::Interactive {
+                    channel.window.apply_ack(now, received, rtt);
+                    channel.stall.apply_ack(now, received, channel.sender.retained() as u64);
                 }
-            } else if channel.stall.is_some_and(|(count, stalled_at)| count > 0 && stalled_at <= answered_at)
-                && sample.is_some()
-            {
-                events[2] = channel.carrier.map(SessionEvent::Stalled);
+            }
+            if sample.is_some() && channel.stall.get_stall().is_some_and(|(stalled_at, _)| stalled_at <= answered_at) {
+                events[2] = channel.carrier.map(|circuit| SessionEvent::Stalled(circuit, lane));
             }
         }
         let retained = session.count_retained_bytes().saturating_sub(Lane::ALL.len() * MIN_LOG_SIZE);
@@ -175,7 +171,7 @@ impl Engine {
                 if session.channels[lane as usize].receiver.received() <= offset
                     && let Some(subflow) = session.subflows.iter().find(|it| it.id == subflow)
                 {
-                    self.session_events.push_back((key, SessionEvent::Stalled(subflow.circuit)));
+                    self.session_events.push_back((key, SessionEvent::Stalled(subflow.circuit, lane)));
                 }
             }
             Signal::Break(report) => self.handle_break(now, key, &report),

@@ -9,11 +9,6 @@ use crate::{
     wire::{Lane, Signal},
 };
 
-/// A paced channel is stalled this long after an acknowledgement is due.
-const STALL_MARGIN: Duration = Duration::from_millis(250);
-/// Between the first timeout and the second, which moves the session. A crowded link starves a new circuit for a second.
-const MIN_STALL_INTERVAL: Duration = Duration::from_millis(1800);
-const MAX_STALL_BACKOFF_EXPONENT: u8 = 4;
 /// A subflow that carries only acknowledgements asks for a reply this often, to measure its RTT.
 pub(super) const RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Buffers are trimmed when a session has sent nothing for this long.
@@ -24,14 +19,7 @@ impl Channel {
         if self.sender.retained() == 0 || self.carrier.is_none() {
             return Instant::NEVER;
         }
-        // On a slow or crowded link, long gaps are normal.
-        let timeout = (rtt + get_ack_delay(rtt) + STALL_MARGIN).max(2 * self.progress_gap);
-        match self.stall {
-            Some((count, stalled_at)) => {
-                stalled_at + (2 * timeout).max(MIN_STALL_INTERVAL) * (1 << count.min(MAX_STALL_BACKOFF_EXPONENT))
-            }
-            None => self.progress_at + timeout,
-        }
+        self.stall.get_deadline(rtt)
     }
 }
 
@@ -63,7 +51,7 @@ impl Session {
             index > 0
                 && lane != Lane::Bulk
                 && channel.sender.retained() > 0
-                && channel.stall.is_none()
+                && !channel.stall.has_timed_out()
                 && !self.subflows[index].is_suspect()
         });
         let hedge = (1..self.subflows.len()).find(is_working).filter(|_| answered_after != Instant::NEVER);
@@ -113,7 +101,8 @@ impl Engine {
             let carrier = session.select_carrier(lane).map(|index| &session.subflows[index]);
             let channel = &mut session.channels[lane as usize];
             if channel.carrier != carrier.map(|it| it.circuit) {
-                (channel.carrier, channel.progress_at, channel.stall) = (carrier.map(|it| it.circuit), now, None);
+                channel.carrier = carrier.map(|it| it.circuit);
+                channel.stall.restart(now, channel.sender.acknowledged());
                 channel.window.restart(now);
             }
             if let Some(carrier) = carrier.filter(|carrier| channel.has_paced_output(carrier.cursors[lane as usize])) {
@@ -177,18 +166,17 @@ impl Engine {
 }
 
 impl Session {
-    /// The first timeout only checks the subflows, since a crowded link causes one too. After a second, the client moves
-    /// the session once it knows that the receiver lacks the data although a subflow works: from a reply if it is the
-    /// sender, and from `Stalled` if it is the receiver.
+    /// The client moves the session once it knows that the receiver lacks the data although a subflow works: from a reply
+    /// if it is the sender, and from `Stalled` if it is the receiver.
     fn handle_stall(&mut self, now: Instant, lane: Lane, is_client: bool) {
         let carrier = self.channels[lane as usize].carrier.and_then(|it| self.find_subflow(it)).map(|it| it.id);
         let channel = &mut self.channels[lane as usize];
-        let count = channel.stall.map_or(0, |(count, _)| count.saturating_add(1));
-        (channel.stall, channel.needs_probe) = (Some((count, now)), true);
-        let offset = channel.sender.acknowledged();
+        channel.stall.record_timeout(now);
+        channel.needs_probe = true;
         // While no subflow answers, more signals would only pile up.
-        if let Some(subflow) =
-            carrier.filter(|_| count > 0 && !is_client && self.subflows.iter().any(|it| !it.is_suspect()))
+        if let (Some(subflow), Some((_, offset))) = (carrier, channel.stall.get_stall())
+            && !is_client
+            && self.subflows.iter().any(|it| !it.is_suspect())
         {
             self.channels[INTERACTIVE].sender.push_signal(&Signal::Stalled { subflow, lane, offset });
             self.urgent_end = self.channels[INTERACTIVE].sender.end();

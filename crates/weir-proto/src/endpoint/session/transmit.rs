@@ -186,7 +186,7 @@ impl Engine {
         session.subflows[index].cursors[lane as usize] = end;
         let has_more = channel.has_paced_output(end);
         if was_idle {
-            channel.progress_at = now;
+            channel.stall.start_interval(now, offset, 0);
             self.schedule_session(now, key);
         }
         has_more

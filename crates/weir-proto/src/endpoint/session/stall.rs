@@ -1,0 +1,79 @@
+//! Notices that a paced channel's data has stopped, or has slowed to a fraction of its usual rate.
+//!
+//! Time is divided into intervals. One ends when a quarter of what was in flight at its start has been acknowledged,
+//! so a trickle does not end it. An interval that lasts far longer than the recent ones is a stall.
+
+use std::time::Duration;
+
+use crate::{Instant, endpoint::timeouts::get_ack_delay};
+
+/// A channel is stalled this long after a delayed acknowledgement is due, which is 2 RTTs and 300 ms in all.
+const MARGIN: Duration = Duration::from_millis(130);
+/// Between two timeouts. A crowded link starves a new circuit for a second.
+const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(1800);
+const MAX_BACKOFF_EXPONENT: u8 = 4;
+/// An outage says nothing about the link's pace.
+const MAX_USUAL_INTERVAL: Duration = Duration::from_secs(2);
+/// After this many intervals on one subflow, the first timeout is evidence against it.
+const ESTABLISHED_COUNT: u8 = 4;
+
+#[derive(Debug, Default)]
+pub(super) struct StallDetector {
+    started_at: Instant,
+    /// The interval ends with an acknowledgement beyond this offset.
+    awaited_offset: u64,
+    /// The longest recent interval.
+    usual_interval: Duration,
+    completed_count: u8,
+    /// How often the timeout has expired in this interval, and when it last did.
+    timeout_count: u8,
+    timed_out_at: Instant,
+}
+
+impl StallDetector {
+    pub fn start_interval(&mut self, now: Instant, acknowledged: u64, in_flight: u64) {
+        (self.started_at, self.awaited_offset, self.timeout_count) = (now, acknowledged + in_flight / 4, 0);
+    }
+
+    /// The channel has a new subflow, which must repeat what was in flight and may have to dial first.
+    pub fn restart(&mut self, now: Instant, acknowledged: u64) {
+        self.start_interval(now, acknowledged, 0);
+        self.completed_count = 0;
+    }
+
+    pub fn apply_ack(&mut self, now: Instant, acknowledged: u64, in_flight: u64) {
+        if acknowledged > self.awaited_offset {
+            // The first slow interval of a fault must not excuse the second.
+            let is_routine = self.completed_count >= ESTABLISHED_COUNT && !self.has_timed_out();
+            let limit = if is_routine { 2 * self.usual_interval } else { MAX_USUAL_INTERVAL };
+            self.usual_interval =
+                (self.usual_interval * 7 / 8).max((now - self.started_at).min(limit).min(MAX_USUAL_INTERVAL));
+            self.completed_count = self.completed_count.saturating_add(1);
+            self.start_interval(now, acknowledged, in_flight);
+        }
+    }
+
+    pub fn get_deadline(&self, rtt: Duration) -> Instant {
+        let timeout = (rtt + get_ack_delay(rtt) + MARGIN).max(5 * self.usual_interval / 2);
+        match self.timeout_count.checked_sub(1) {
+            None => self.started_at + timeout,
+            Some(count) => {
+                self.timed_out_at + (2 * timeout).max(MIN_REPEAT_INTERVAL) * (1 << count.min(MAX_BACKOFF_EXPONENT))
+            }
+        }
+    }
+
+    pub fn record_timeout(&mut self, now: Instant) {
+        (self.timeout_count, self.timed_out_at) = (self.timeout_count.saturating_add(1), now);
+    }
+
+    pub fn has_timed_out(&self) -> bool {
+        self.timeout_count > 0
+    }
+
+    /// Returns when the channel was last found stalled, and the offset that the receiver should have passed by then.
+    pub fn get_stall(&self) -> Option<(Instant, u64)> {
+        let min_count = if self.completed_count >= ESTABLISHED_COUNT { 1 } else { 2 };
+        (self.timeout_count >= min_count).then_some((self.timed_out_at, self.awaited_offset))
+    }
+}

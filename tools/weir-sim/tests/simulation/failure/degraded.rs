@@ -1,0 +1,167 @@
+//! A relay that fails or degrades costs a keystroke about one more round trip, and a transfer about a second.
+
+use std::time::Duration;
+
+use weir_directory::Role;
+use weir_proto::link::Connection;
+use weir_sim::{AccessLink, Degradation, Direction, Failure, Fault, HostId, Simulation, StreamHandle, StreamPlan};
+
+use crate::support::*;
+
+const KEYSTROKE_INTERVAL: Duration = millis(50);
+const REQUEST_INTERVAL: Duration = millis(200);
+const REQUEST_SIZE: u64 = 20_000;
+/// A relay with a single client has only its own pings to judge by, so it takes longer to notice a little loss.
+const EVACUATION_TIME: Duration = seconds(12);
+/// From this long after its start, a fault must not show.
+const SETTLING_TIME: Duration = seconds(3);
+
+#[derive(Debug, Clone, Copy)]
+enum Workload {
+    Keystrokes,
+    Requests,
+    Download,
+    Upload,
+}
+
+/// The worst delay of a workload: a round trip, a request's duration or a pause of a transfer.
+#[derive(Debug)]
+struct Delays {
+    path_rtt: Duration,
+    healthy: Duration,
+    early: Duration,
+    settled: Duration,
+    late: Duration,
+}
+
+fn run_workload(
+    simulation: &mut Simulation,
+    (workload, handle): (Workload, StreamHandle),
+    duration: Duration,
+) -> Result<Duration, Failure> {
+    let (client, started_at) = (simulation.get_stream(handle).plan.client_host, simulation.now());
+    let mut worst = Duration::ZERO;
+    match workload {
+        Workload::Keystrokes => {
+            simulation.reset_latencies(handle);
+            simulation.run_for(duration)?;
+            worst = Duration::from_micros(simulation.get_stream(handle).latency_micros.max());
+        }
+        Workload::Requests => {
+            let add_request = |index| {
+                let plan = StreamPlan::download(client, 0, REQUEST_SIZE);
+                simulation.add_stream(StreamPlan { start_delay: REQUEST_INTERVAL * index, ..plan })
+            };
+            let count = duration.div_duration_f64(REQUEST_INTERVAL) as u32;
+            let mut requests: Vec<_> = (0..count).map(add_request).collect();
+            while !requests.is_empty() {
+                simulation.run_for(millis(2))?;
+                requests.retain(|&request| simulation.get_stream(request).count_read_bytes() < REQUEST_SIZE);
+                let ends = requests.iter().filter_map(|&request| simulation.get_stream(request).client.as_ref());
+                worst = ends.map(|end| simulation.now() - end.created_at).fold(worst, Duration::max);
+                assert!(worst < seconds(30), "a request has not finished");
+            }
+        }
+        Workload::Download | Workload::Upload => {
+            // A trickle is no progress.
+            let (mut byte_count, mut progress_at) = (simulation.get_stream(handle).count_read_bytes(), started_at);
+            while simulation.now() - started_at < duration || progress_at < started_at + duration {
+                simulation.run_for(millis(5))?;
+                worst = worst.max(simulation.now() - progress_at);
+                if simulation.get_stream(handle).count_read_bytes() >= byte_count + 50_000 {
+                    (byte_count, progress_at) = (simulation.get_stream(handle).count_read_bytes(), simulation.now());
+                }
+                assert!(worst < seconds(30), "the transfer has stopped");
+            }
+        }
+    }
+    Ok(worst)
+}
+
+fn measure_delays(
+    workload: Workload,
+    seed: u64,
+    create_faults: impl Fn(&[HostId]) -> Vec<Fault>,
+) -> Result<Delays, Failure> {
+    let mut topology = create_topology(9);
+    let client = topology.select_hosts(Role::Client)[0];
+    topology.set_access_link(client, AccessLink::new(20_000_000, millis(30)));
+    let (mut simulation, _) = start_simulation(topology, seed)?;
+    simulation.steps_per_conservation_check = 1000;
+    let handle = simulation.add_stream(match workload {
+        Workload::Keystrokes => StreamPlan::keystrokes(client, 0, KEYSTROKE_INTERVAL, 1 << 30),
+        Workload::Requests => StreamPlan::keystrokes(client, 0, seconds(1000), 2),
+        Workload::Download => StreamPlan::download(client, 0, 1 << 40),
+        Workload::Upload => StreamPlan::upload(client, 0, 1 << 40),
+    });
+    simulation.run_for(seconds(4) + millis(seed * 37 % 1000))?;
+    let healthy = run_workload(&mut simulation, (workload, handle), seconds(2))?;
+    let path = simulation.get_path(handle).unwrap();
+    let hops = [client].into_iter().chain(path.iter().copied()).zip(path.iter().copied());
+    let path_rtt = hops.map(|(near, far)| simulation.topology().get_rtt(near, far)).sum();
+    create_faults(&path).into_iter().try_for_each(|fault| simulation.inject_fault(fault))?;
+    let early = run_workload(&mut simulation, (workload, handle), SETTLING_TIME)?;
+    let settled = run_workload(&mut simulation, (workload, handle), EVACUATION_TIME - SETTLING_TIME)?;
+    let late = run_workload(&mut simulation, (workload, handle), seconds(2))?;
+    assert!(simulation.get_stream(handle).ends().all(|end| !end.is_closed()));
+    Ok(Delays { path_rtt, healthy, early, settled, late })
+}
+
+const FAULTS: [fn(HostId) -> Fault; 11] = [
+    Fault::Crash,
+    Fault::Pause,
+    |host| Fault::Cut(host, Direction::Both),
+    |host| Fault::Degrade(host, Degradation::Loss { percent: 5 }),
+    |host| Fault::Degrade(host, Degradation::Loss { percent: 30 }),
+    |host| Fault::Degrade(host, Degradation::Delay(millis(300))),
+    |host| Fault::Degrade(host, Degradation::Rate { bits_per_second: 200_000 }),
+    |host| Fault::Degrade(host, Degradation::Stutter(millis(300))),
+    |host| Fault::Degrade(host, Degradation::LargePacketLoss),
+    |host| Fault::Degrade(host, Degradation::ConnectionLoss(Connection::Interactive)),
+    |host| Fault::Degrade(host, Degradation::ConnectionLoss(Connection::Bulk)),
+];
+
+/// Tries each fault in each position, and in two at once.
+fn check_each_fault(workload: Workload, is_acceptable: impl Fn(&Delays) -> bool) -> TestResult {
+    let first_seed: u64 = std::env::var("WEIR_SIM_SEED").map_or(0, |seed| seed.parse().unwrap());
+    let mut failures = Vec::new();
+    for (index, create_fault) in FAULTS.into_iter().enumerate() {
+        for positions in [[0].as_slice(), &[1], &[2], &[0, 2]] {
+            let seed = first_seed + (index * 4 + positions.iter().sum::<usize>()) as u64;
+            let delays =
+                measure_delays(workload, seed, |path| positions.iter().map(|&it| create_fault(path[it])).collect())?;
+            let fault = create_fault(create_topology(0).select_hosts(Role::Client)[0]);
+            let line = format!("{fault:?} in {positions:?}, seed {seed}: {delays:.1?}");
+            println!("{line}");
+            failures.extend((!is_acceptable(&delays)).then_some(line));
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}
+
+#[test]
+fn a_keystroke_waits_at_most_two_round_trips_and_100_ms_more() -> TestResult {
+    check_each_fault(Workload::Keystrokes, |it| {
+        it.early <= it.healthy + 2 * it.path_rtt + millis(100) && it.settled.max(it.late) <= it.healthy + millis(25)
+    })
+}
+
+fn has_recovered_quickly(delays: &Delays) -> bool {
+    delays.early.max(delays.settled) <= millis(1500)
+}
+
+#[test]
+fn requests_wait_for_at_most_1500_ms() -> TestResult {
+    check_each_fault(Workload::Requests, has_recovered_quickly)
+}
+
+#[test]
+fn a_download_pauses_for_at_most_1500_ms() -> TestResult {
+    check_each_fault(Workload::Download, has_recovered_quickly)
+}
+
+#[test]
+fn an_upload_pauses_for_at_most_1500_ms() -> TestResult {
+    check_each_fault(Workload::Upload, has_recovered_quickly)
+}
