@@ -158,6 +158,7 @@ impl Client {
             // Bytes that the connector may have delivered before it forgot the session are never sent again.
             return self.abandon_session(now, key, Reason::StreamUnknown);
         }
+        self.entries.refusals.record_admission(now, &path.relays[0]);
         session.builds.retain(|&build| build != circuit);
         (session.backoff, self.timeout_exponent) = (Default::default(), self.timeout_exponent.saturating_sub(1));
         self.build_count -= 1;

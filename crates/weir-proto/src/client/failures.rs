@@ -53,8 +53,10 @@ impl Client {
         if !matches!(teardown.reason, Reason::Busy | Reason::IdentityLimit) || is_urgent {
             self.assign_blame(now, state.path.as_ref(), teardown);
         }
-        if let (Reason::Refused(error), Some(reporter)) = (teardown.reason, &teardown.reporter) {
-            self.record_refusal(reporter, error);
+        if let (Reason::Refused(error), Some(link)) = (teardown.reason, self.links.get(state.link)) {
+            let is_from_connector =
+                state.path.as_ref().is_some_and(|path| teardown.reporter.as_ref() == Some(&path.connector));
+            self.entries.refusals.record_refusal(now, &link.peer().name, error, is_from_connector);
         }
         if teardown.reason == Reason::IdentityLimit {
             self.remove_idle_sessions(now, key);

@@ -78,7 +78,7 @@ impl Client {
             links: links.collect(),
             sessions: sessions.collect(),
             services: services.map(|(name, service)| (name.clone(), service.port)).collect(),
-            refusal: self.refusal().or(self.get_any_refusal().filter(|_| !self.is_online())),
+            refusal: self.refusal().or(self.entries.refusals.get_any().filter(|_| !self.is_online())),
             relay_time: self
                 .relay_clock
                 .map(|(unix_time, read_at)| unix_time.saturating_add((now - read_at).as_secs())),

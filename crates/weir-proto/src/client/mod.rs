@@ -8,6 +8,7 @@ mod failures;
 mod inspect;
 mod moves;
 mod planning;
+mod refusals;
 mod requests;
 mod sessions;
 
@@ -305,7 +306,7 @@ impl Node for Client {
                     add_transit_time(self.links.get(link).expect("the link has just delivered this"), teardown);
                 circuits.into_iter().for_each(|circuit| self.handle_circuit_lost(now, circuit, &teardown));
             }
-            Incoming::Welcome { .. } => self.handle_welcome(link),
+            Incoming::Welcome { .. } => self.handle_welcome(now, link),
             Incoming::Gossip(gossip) => self.handle_gossip(now, link, *gossip),
             Incoming::Heartbeat(_) => {}
             Incoming::Create { .. } => return Err(CloseReason::Protocol(Violation::UnexpectedFrame)),

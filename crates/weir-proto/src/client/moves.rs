@@ -10,7 +10,7 @@ use weir_directory::path::{find_common_points, is_clearly_lower};
 use super::Client;
 use crate::{
     Instant,
-    endpoint::{CircuitKey, SessionEvent, SessionKey, Subflow, SubflowState},
+    endpoint::{CircuitKey, MAX_SUBFLOW_COUNT, SessionEvent, SessionKey, Subflow, SubflowState},
     wire::{Lane, Reason, Routing},
 };
 
@@ -244,7 +244,11 @@ impl Client {
             1 => vec![COPY_SPACING_MS],
             _ => vec![0, COPY_SPACING_MS],
         };
-        Routing { order: subflows.iter().map(|subflow| subflow.id).collect(), copy_delays_ms, relays }
+        Routing {
+            order: subflows.iter().take(MAX_SUBFLOW_COUNT).map(|subflow| subflow.id).collect(),
+            copy_delays_ms,
+            relays,
+        }
     }
 
     /// Whether `candidate` would carry the session through a failure that takes all of `subflows`, or its copies.

@@ -135,7 +135,7 @@ impl Client {
             return self.unresolved_streams.is_empty();
         }
         let (timeout, reason) = match self.refusal() {
-            None if let Some(error) = self.get_any_refusal() => (REFUSAL_TIMEOUT, Reason::Refused(error)),
+            None if let Some(error) = self.entries.refusals.get_any() => (REFUSAL_TIMEOUT, Reason::Refused(error)),
             None if self.have_dials_failed() => (KNOWN_OFFLINE_TIMEOUT, Reason::NetworkUnavailable),
             None => (OFFLINE_TIMEOUT, Reason::NetworkUnavailable),
             Some(error @ (AdmissionError::Expired | AdmissionError::RetiredKey)) => {

@@ -16,7 +16,10 @@ use weir_directory::{
     path::{PathCost, PathModel},
 };
 
-use super::Client;
+use super::{
+    Client,
+    refusals::{REFUSAL_QUORUM, Refusals},
+};
 use crate::{
     Instant,
     endpoint::{CircuitKey, expiry::RESUME_TIMEOUT, timeouts::UNKNOWN_RTT},
@@ -31,8 +34,6 @@ const ACTIVE_HEARTBEAT: Duration = Duration::from_secs(1);
 const IDLE_HEARTBEAT: Duration = Duration::from_secs(25);
 /// A late link is replaced only after this much silence, because cellular links often stall for less.
 const MIN_REPLACEMENT_SILENCE: Duration = Duration::from_secs(1);
-/// One node with a wrong clock or directory must not end anything. Every network has this many relays.
-const REFUSAL_QUORUM: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Entries {
@@ -51,8 +52,7 @@ pub(super) struct Entries {
     offline_at: Instant,
     /// The relays whose connections have recently failed, and when.
     closed_links: Vec<(Name, Instant)>,
-    /// Since a relay last admitted this client: the nodes that have refused its credential, and why.
-    refusals: BTreeMap<Name, AdmissionError>,
+    pub refusals: Refusals,
     /// Since a relay last admitted this client: how many dials have failed.
     failed_dial_count: usize,
 }
@@ -81,7 +81,7 @@ impl Entries {
     /// The credential has changed.
     pub fn clear_refusals(&mut self) {
         self.backoffs.clear();
-        self.refusals.clear();
+        self.refusals = Refusals::default();
     }
 
     fn find(&self, link: LinkId) -> Option<&Entry> {
@@ -157,31 +157,12 @@ impl Client {
     /// Returns the last time at which this client's own network was at fault, as far as it can tell.
     pub(super) fn get_offline_time(&self, now: Instant) -> Instant {
         let is_heard = self.links.iter().any(|(_, link)| link.get_health(now) == LinkHealth::Responsive);
-        if is_heard || !self.entries.refusals.is_empty() { self.entries.offline_at } else { now }
+        if is_heard || self.entries.refusals.explains_disconnection(now) { self.entries.offline_at } else { now }
     }
 
     /// Why the network refuses this client's credential, once enough nodes agree. An admitted link clears it.
     pub fn refusal(&self) -> Option<AdmissionError> {
-        let refusals = &self.entries.refusals;
-        let is_connector = |name: &Name| self.directory.contents().connectors.get(name.as_str()).is_some();
-        // A renewal is harmless, so one connector's word is enough for that.
-        refusals.iter().find_map(|(name, &error)| {
-            let is_outdated =
-                matches!(error, AdmissionError::Expired | AdmissionError::RetiredKey) && is_connector(name);
-            (is_outdated || refusals.values().filter(|&&other| other == error).count() >= REFUSAL_QUORUM)
-                .then_some(error)
-        })
-    }
-
-    /// Why any node has last refused the credential.
-    pub(super) fn get_any_refusal(&self) -> Option<AdmissionError> {
-        self.refusal().or(self.entries.refusals.values().next().copied())
-    }
-
-    pub(super) fn record_refusal(&mut self, node: &Name, error: AdmissionError) {
-        if self.directory.get_node(node.as_str()).is_some() {
-            self.entries.refusals.insert(node.clone(), error);
-        }
+        self.entries.refusals.get_verdict()
     }
 
     /// Whether the link counts toward those that the client needs.
@@ -313,15 +294,12 @@ impl Client {
         }
     }
 
-    pub(super) fn handle_welcome(&mut self, id: LinkId) {
+    pub(super) fn handle_welcome(&mut self, now: Instant, id: LinkId) {
         if let Some(entry) = self.entries.find(id) {
             tracing::info!(event = "relay_connected", relay = %entry.name);
-            self.entries.backoffs.remove(&entry.name.clone());
-        }
-        // A relay that has not heard of a revocation yet does not outweigh two nodes that have.
-        self.entries.refusals.retain(|_, error| *error == AdmissionError::Revoked);
-        if self.entries.refusals.len() < 2 {
-            self.entries.refusals.clear();
+            let name = entry.name.clone();
+            self.entries.backoffs.remove(&name);
+            self.entries.refusals.record_admission(now, &name);
         }
         self.entries.failed_dial_count = 0;
     }
@@ -360,7 +338,7 @@ impl Client {
             }
             CloseReason::Refused(error) => {
                 backoff.postpone(now, Duration::from_secs(5), &mut self.rng);
-                self.record_refusal(name, error);
+                self.entries.refusals.record_refusal(now, name, error, false);
             }
             _ => {}
         }

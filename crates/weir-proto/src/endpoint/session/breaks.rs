@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{
-    INTERACTIVE, SessionEvent, Subflow, SubflowState,
+    SessionEvent, Subflow, SubflowState,
     expiry::{Outage, RESUME_TIMEOUT, estimate_failure_time},
 };
 use crate::{
@@ -54,7 +54,7 @@ impl Engine {
         if needs_report {
             session.last_break = (session.last_break.0.saturating_add(1), stream_limit);
             let report = Break { number: session.last_break.0, subflow: id, stream_limit, cause: cause.clone() };
-            session.channels[INTERACTIVE].sender.push_signal(&Signal::Break(Box::new(report)));
+            session.push_report(&Signal::Break(Box::new(report)));
         }
         let delay =
             if session.has_undelivered_data() { Duration::ZERO } else { self.get_idle_delay(now, key, failed_at) };
@@ -92,7 +92,10 @@ impl Engine {
             // A client whose uplink is down still hears this, so only a reply ends its outage.
             let has_path = session.outage.is_none() || !self.is_client;
             session.flush_at = session.flush_at.min(if has_path { Instant::NEVER } else { now });
-            self.report_streams(now, key, first_index..report.stream_limit.max(first_index), &report.cause, has_path);
+            if report.stream_limit > first_index && session.break_allowance.refill(now) > 0 {
+                session.break_allowance.spend(1);
+                self.report_streams(now, key, first_index..report.stream_limit, &report.cause, has_path);
+            }
             if has_path {
                 self.end_outage(now, key);
             }

@@ -48,6 +48,11 @@ const MAX_REFUSAL_SIZE: usize = 32;
 const INTERACTIVE: usize = Lane::Interactive as usize;
 /// The preferred subflow, two alternatives, and those that are being replaced.
 pub(crate) const MAX_SUBFLOW_COUNT: usize = 8;
+/// A `Break` with two node names.
+const MAX_REPORT_SIZE: usize = 192;
+/// Each `Break` costs two reports per stream. A real one takes a lost circuit, so it is much rarer than this.
+const BREAKS_PER_SECOND: f64 = 2.0;
+const BREAK_BURST: f64 = 4.0;
 
 /// What the client's policy needs to know about a session.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -110,6 +115,7 @@ pub(crate) struct Session {
     has_hedge_won: bool,
     /// The number and the stream limit of the last break that this end has reported.
     last_break: (u32, u64),
+    break_allowance: TokenBucket,
     /// The far end waits for an acknowledgement of paced data, and so notices if the next `Progress` is lost.
     pub(super) owes_ack: bool,
     /// Client only: when bulk data last arrived, until the download has gone quiet.
@@ -205,6 +211,15 @@ impl Session {
         self.subflows.sort_by_key(|subflow| order.iter().position(|&id| id == subflow.id).unwrap_or(usize::MAX));
     }
 
+    /// Drops the signal only if memory is short and the far end has left more than a log's floor unacknowledged.
+    fn push_report(&mut self, signal: &Signal) {
+        if self.try_reserve(MAX_REPORT_SIZE)
+            || self.channels[INTERACTIVE].sender.retained() < MIN_LOG_SIZE + 8 * MAX_REPORT_SIZE
+        {
+            self.channels[INTERACTIVE].sender.push_signal(signal);
+        }
+    }
+
     /// Reserves memory for the channels' logs and `additional` more bytes. Returns whether they may grow by that much.
     fn try_reserve(&mut self, additional: usize) -> bool {
         let size = (self.count_retained_bytes() + additional).saturating_sub(Lane::ALL.len() * MIN_LOG_SIZE);
@@ -246,6 +261,7 @@ impl Engine {
             is_peer_hedging: false,
             has_hedge_won: false,
             last_break: (0, 0),
+            break_allowance: TokenBucket::new(BREAKS_PER_SECOND, BREAK_BURST),
             owes_ack: false,
             bulk_received_at: None,
             ack_at: Instant::NEVER,

@@ -20,6 +20,8 @@ const MAX_TIMEOUT_MARGIN: Duration = Duration::from_millis(50);
 const MAX_INITIAL_RTT: Duration = Duration::from_secs(2);
 /// This many unanswered messages ask for a reply even if their data does not.
 const MAX_UNREQUESTED_COUNT: usize = 32;
+/// A far end that leaves this many messages unanswered gets no more data on the subflow, and older ones are forgotten.
+pub(super) const MAX_UNANSWERED_COUNT: usize = 512;
 /// A suspect subflow sends this many more messages at once, which lets TCP notice a loss. After that it sends one per
 /// `SUSPECT_INTERVAL`, so that an outage does not queue a cell for every keystroke.
 const SUSPECT_BURST: u8 = 6;
@@ -166,6 +168,10 @@ impl Subflow {
     }
 
     pub(super) fn record_sent(&mut self, now: Instant, needs_reply: bool, segment_end: u64) {
+        if self.unanswered.len() == MAX_UNANSWERED_COUNT {
+            self.unanswered.pop_front();
+            self.answered_count += 1;
+        }
         self.unanswered.push_back(Sent { sent_at: now, needs_reply, segment_end });
         self.suspect_sent_count = self.suspect_sent_count.saturating_add(1);
     }

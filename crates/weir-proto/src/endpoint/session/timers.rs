@@ -178,7 +178,7 @@ impl Session {
             && !is_client
             && self.subflows.iter().any(|it| !it.is_suspect())
         {
-            self.channels[INTERACTIVE].sender.push_signal(&Signal::Stalled { subflow, lane, offset });
+            self.push_report(&Signal::Stalled { subflow, lane, offset });
             self.urgent_end = self.channels[INTERACTIVE].sender.end();
         }
         let count = self.count_hedged_subflows();

@@ -3,6 +3,7 @@
 use super::{
     Channel, INTERACTIVE, MIN_LOG_SIZE, Session,
     receive::ACK_MARGIN,
+    subflow::MAX_UNANSWERED_COUNT,
     timers::{RTT_REFRESH_INTERVAL, TRIM_DELAY},
 };
 use crate::{
@@ -15,8 +16,6 @@ use crate::{
 const MAX_SEGMENT_HEADER_SIZE: usize = 14;
 /// The same for a `Progress`, with counts that a session does not outlive.
 const MAX_PROGRESS_SIZE: usize = 17 + 8 * Lane::ALL.len();
-/// A far end that leaves this many messages unanswered gets no more data on the subflow, which bounds their records.
-const MAX_UNANSWERED_COUNT: usize = 4096;
 
 impl Channel {
     pub(super) fn has_paced_output(&self, cursor: u64) -> bool {
