@@ -110,3 +110,16 @@ without hosts keeps its bytes.
 
 A proxy that only tracks message boundaries and copies bytes would need none of these. It was not built, because it
 would be a second HTTP parser to keep free of request smuggling.
+
+## The size of the binary
+
+Bytes of `cargo build --release` on x86-64 Linux, each row adding to the one above:
+
+| Setting | Client | Every role |
+|---|---|---|
+| 0.1.0 | | 135 MB |
+| No line tables | 20.5 MB | 34.6 MB |
+| No symbols | 16.3 MB | 27.6 MB |
+| One codegen unit | 13.3 MB | Not measured |
+
+`panic = "abort"` was not tried, because the simulator catches panics.

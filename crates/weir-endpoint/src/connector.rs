@@ -248,6 +248,10 @@ impl Worker for ConnectorWorker {
         self.endpoint.poll_ready(context)
     }
 
+    fn record_recent_load(&mut self, cpu_percent: u8) {
+        self.endpoint.pump.record_loop_load(cpu_percent);
+    }
+
     /// This is also the connector's once-a-second housekeeping.
     fn record_load(&mut self, cpu_percent: u8) {
         let Endpoint { node, state, clock, .. } = &mut self.endpoint;

@@ -13,6 +13,7 @@ use crate::{Clock, timer::Timer};
 
 const COMMANDS_PER_ROUND: usize = 64;
 const LOAD_INTERVAL: Duration = Duration::from_secs(1);
+const RECENT_LOAD_INTERVAL: Duration = Duration::from_millis(50);
 
 pub trait Worker: Send + 'static {
     fn clock(&self) -> &Clock;
@@ -28,6 +29,9 @@ pub trait Worker: Send + 'static {
 
     /// Reports the share of the last second or more that the worker was busy.
     fn record_load(&mut self, cpu_percent: u8);
+
+    /// The same for the last 50 ms or more.
+    fn record_recent_load(&mut self, _cpu_percent: u8) {}
 
     /// Whether the loop should end, once every handle is gone.
     fn is_finished(&self) -> bool {
@@ -67,10 +71,32 @@ impl<W: 'static> Handle<W> {
     }
 }
 
+/// Measures the share of each interval in which the loop does not wait.
+struct LoadMeter {
+    interval: Duration,
+    started_at: std::time::Instant,
+    idle_time_at_start: Duration,
+}
+
+impl LoadMeter {
+    fn new(interval: Duration) -> Self {
+        Self { interval, started_at: std::time::Instant::now(), idle_time_at_start: Duration::ZERO }
+    }
+
+    /// Returns the percentage if an interval has ended. `idle_time` is a running total.
+    fn take_percent(&mut self, now: std::time::Instant, idle_time: Duration) -> Option<u8> {
+        let elapsed = Some(now - self.started_at).filter(|&elapsed| elapsed >= self.interval)?;
+        let idle_fraction = (idle_time - self.idle_time_at_start).div_duration_f64(elapsed);
+        (self.started_at, self.idle_time_at_start) = (now, idle_time);
+        Some((100.0 * (1.0 - idle_fraction)) as u8)
+    }
+}
+
 /// Runs until every [`Handle`] has been dropped and the worker is finished.
 pub async fn run_worker<W: Worker>(mut worker: W, Commands(mut commands): Commands<W>) {
     let mut timer = Timer::new();
-    let (mut load_measured_at, mut idle_time) = (std::time::Instant::now(), Duration::ZERO);
+    let (mut load, mut recent_load) = (LoadMeter::new(LOAD_INTERVAL), LoadMeter::new(RECENT_LOAD_INTERVAL));
+    let mut idle_time = Duration::ZERO;
     let mut is_orphaned = false;
     let run_loop = async move {
         while !(is_orphaned && worker.is_finished()) {
@@ -80,11 +106,11 @@ pub async fn run_worker<W: Worker>(mut worker: W, Commands(mut commands): Comman
                 .count();
             let has_more = worker.run_round() || command_count == COMMANDS_PER_ROUND;
             let round_ended_at = std::time::Instant::now();
-            let elapsed = round_ended_at - load_measured_at;
-            if elapsed >= LOAD_INTERVAL {
-                worker.record_load((100.0 * (1.0 - idle_time.div_duration_f64(elapsed))) as u8);
-                (load_measured_at, idle_time) = (round_ended_at, Duration::ZERO);
-            }
+            load.take_percent(round_ended_at, idle_time).into_iter().for_each(|it| worker.record_load(it));
+            recent_load
+                .take_percent(round_ended_at, idle_time)
+                .into_iter()
+                .for_each(|it| worker.record_recent_load(it));
             let deadline = worker.clock().to_deadline(worker.next_deadline());
             let must_continue = has_more || deadline.into_std() <= round_ended_at;
             if !must_continue {

@@ -29,7 +29,9 @@ impl Timer {
 
     /// A timer that fires early costs one empty round, which is cheaper than moving it after every round.
     pub fn fire_by(&mut self, now: Instant, deadline: Instant) {
-        if let Some(precise) = self.precise.as_ref().filter(|_| deadline < now + MAX_PRECISE_DELAY) {
+        // A deadline that was far when it was set does not become the pacer's by coming near.
+        let is_near = deadline < now + MAX_PRECISE_DELAY && deadline != self.sleep.deadline();
+        if let Some(precise) = self.precise.as_ref().filter(|_| is_near) {
             let is_armed = self.precise_deadline > now;
             let earliest =
                 if is_armed { deadline + MIN_PRECISE_INTERVAL } else { self.precise_deadline + MIN_PRECISE_INTERVAL };

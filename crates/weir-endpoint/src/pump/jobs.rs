@@ -23,6 +23,8 @@ use crate::targets::ConnectError;
 const MIN_BATCH_LENGTH: usize = 4;
 /// Bounds the copies of data that a thread holds, and how long the first job's result waits for the last.
 const MAX_BATCH_LENGTH: usize = 32;
+/// An event loop that is less busy keeps anything short of a full batch, since a thread would only add CPU time.
+const MIN_BUSY_PERCENT: u8 = 50;
 
 pub(crate) type ConnectFuture = Pin<Box<dyn Future<Output = Result<ApplicationSocket, ConnectError>> + Send>>;
 
@@ -72,6 +74,7 @@ pub(super) enum Placement {
 
 pub(super) struct SocketThreads {
     max_thread_count: usize,
+    pub loop_cpu_percent: u8,
     running: Vec<JoinHandle<Vec<Completion>>>,
     wakeups: ReadyQueue<()>,
     waker: TokenWaker<()>,
@@ -83,6 +86,7 @@ impl SocketThreads {
         let wakeups = ReadyQueue::default();
         Self {
             max_thread_count,
+            loop_cpu_percent: 0,
             running: Vec::new(),
             waker: wakeups.create_waker(()),
             wakeups,
@@ -100,7 +104,8 @@ impl SocketThreads {
 
     pub fn place_jobs(&self, job_count: usize) -> Placement {
         let free_count = self.max_thread_count - self.running.len();
-        if job_count < MIN_BATCH_LENGTH || self.max_thread_count == 0 {
+        let min_count = if self.loop_cpu_percent < MIN_BUSY_PERCENT { MAX_BATCH_LENGTH } else { MIN_BATCH_LENGTH };
+        if job_count < min_count || self.max_thread_count == 0 {
             Placement::EventLoop
         } else if free_count == 0 {
             Placement::Wait

@@ -129,6 +129,10 @@ impl StreamPump {
         limiters.map(RateLimiter::next_deadline).min().unwrap_or(Instant::NEVER)
     }
 
+    pub fn record_loop_load(&mut self, cpu_percent: u8) {
+        self.threads.loop_cpu_percent = cpu_percent;
+    }
+
     /// Whether every socket has been closed.
     pub fn is_empty(&self) -> bool {
         self.applications.is_empty() && self.interactive_queue.is_empty() && self.threads.is_idle()

@@ -34,6 +34,8 @@ use crate::{
     wire::{CloseReason, Notice, Reason, Teardown},
 };
 
+/// Thousands of streams and sessions have timers, and a wakeup for each would cost more than their work.
+const ENGINE_TIMER_STEP: Duration = Duration::from_millis(4);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -211,7 +213,7 @@ impl Node for Connector {
 
     fn next_deadline(&self) -> Instant {
         let own_deadline = if self.lost_circuits.is_empty() { self.tick_at } else { Instant::ZERO };
-        own_deadline.min(self.links.next_deadline()).min(self.engine.next_deadline())
+        own_deadline.min(self.links.next_deadline()).min(self.engine.next_deadline().round_up(ENGINE_TIMER_STEP))
     }
 
     fn poll_transmit(&mut self, now: Instant, link: LinkId, connection: Connection, buffer: &mut [u8]) -> usize {

@@ -16,12 +16,17 @@ use super::{
     value::{MIB, parse_count, parse_duration, parse_limit, parse_rate, parse_size},
 };
 
+const MAX_DEFAULT_WORKER_COUNT: u64 = 8;
+/// What one worker forwards of mixed traffic with room to spare.
+const BYTES_PER_SECOND_PER_WORKER: u64 = 1_000_000_000 / 8;
+
 #[derive(Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RelaySettings {
     #[serde(deserialize_with = "parse_addresses")]
     listen: Option<Vec<SocketAddr>>,
     #[serde(deserialize_with = "parse_count::<1, { u8::MAX as usize }, _>")]
+    /// 0 unless it is set.
     workers: usize,
     #[serde(deserialize_with = "parse_size::<{ 4 * MIB }, _>")]
     total_buffer_limit: usize,
@@ -49,7 +54,7 @@ impl Default for RelaySettings {
         let config = RelayConfig::default();
         Self {
             listen: None,
-            workers: config.worker_count.into(),
+            workers: 0,
             total_buffer_limit: config.total_buffer_limit,
             circuit_buffer_limit: config.circuit_buffer_limit,
             bandwidth_limit: config.bandwidth_limit,
@@ -67,11 +72,19 @@ impl Default for RelaySettings {
 }
 
 impl RelaySettings {
+    /// The default leaves half of the CPUs to TLS handshakes and the kernel. Workers divide `bandwidth_limit` equally,
+    /// and each has its own links, so there are no more than the limit needs.
+    pub(super) fn count_workers(&self, cpu_count: usize) -> u8 {
+        let needed_count = self.bandwidth_limit.map_or(u64::MAX, |limit| limit.div_ceil(BYTES_PER_SECOND_PER_WORKER));
+        let default_count = (cpu_count as u64 / 2).min(needed_count).clamp(1, MAX_DEFAULT_WORKER_COUNT);
+        if self.workers > 0 { self.workers as u8 } else { default_count as u8 }
+    }
+
     pub fn to_relay_config(&self) -> RelayConfig {
         RelayConfig {
             total_buffer_limit: self.total_buffer_limit,
             circuit_buffer_limit: self.circuit_buffer_limit,
-            worker_count: self.workers as u8,
+            worker_count: self.count_workers(std::thread::available_parallelism().map_or(1, usize::from)),
             bandwidth_limit: self.bandwidth_limit,
             max_links_per_identity: self.max_links_per_identity,
             max_circuits_per_identity: self.max_circuits_per_identity,

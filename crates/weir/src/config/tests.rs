@@ -97,3 +97,19 @@ fn loads_a_windows_file_with_paths_relative_to_it() {
     let error = format!("{:#}", Config::load(Some(&path)).unwrap_err());
     assert!(error.starts_with(&format!("{}: log.level = 7: ", path.display())), "{error}");
 }
+
+#[cfg(feature = "server")]
+#[test]
+fn default_worker_count_follows_the_cpus_and_the_bandwidth_limit() {
+    for (settings, cpu_count, expected_count) in [
+        ("", 1, 1),
+        ("", 4, 2),
+        ("", 64, 8),
+        ("bandwidth_limit = '100MB/s'", 64, 1),
+        ("bandwidth_limit = '300MB/s'", 64, 3),
+        ("workers = 20", 2, 20),
+    ] {
+        let relay: super::relay::RelaySettings = toml::from_str(settings).unwrap();
+        assert_eq!(relay.count_workers(cpu_count), expected_count, "{settings:?} on {cpu_count} CPUs");
+    }
+}

@@ -138,7 +138,9 @@ impl Plan {
         let mut listen = None;
         let role_settings = match role {
             NodeRole::Controller => toml! { listen = (listen.insert(self.ports.reserve_address()?).to_string()) },
+            // The relays share this machine, so each has one worker.
             NodeRole::Relay => toml! {
+                workers = 1
                 listen = (listen.insert(self.ports.reserve_address()?).to_string())
                 max_circuits_per_identity = MAX_CIRCUITS_PER_IDENTITY
             },

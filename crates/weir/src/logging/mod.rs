@@ -25,7 +25,7 @@ use self::queue::LineQueue;
 use crate::config::LogSettings;
 
 /// The writer pauses this long after each write, so that a busy node's lines share a write and never wake a thread.
-const WRITE_INTERVAL: Duration = Duration::from_millis(1);
+const WRITE_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a process that ends waits for an output that is slow but not blocked.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 const PRINT_TIMEOUT: Duration = Duration::from_secs(2);

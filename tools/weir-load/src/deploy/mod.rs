@@ -166,8 +166,9 @@ impl<'a> Writer<'a> {
         for index in 0..host.relays {
             let name: Name = format!("relay-{}", self.topology.relays.len()).parse()?;
             let listen = create_address(Ipv4Addr::UNSPECIFIED, ports.relay, index)?;
-            node_table +=
-                &write_node(name.as_str(), "relay", toml! { listen = (listen.to_string()) }, &settings.relay)?;
+            // Relays may share a machine, so each has one worker unless the settings say otherwise.
+            let relay_settings = toml! { listen = (listen.to_string()) workers = 1 };
+            node_table += &write_node(name.as_str(), "relay", relay_settings, &settings.relay)?;
             let address = format!("{}:{}", host.address, listen.port());
             self.relay_entries.push(json!({"name": name, "region": host.region, "addresses": [address]}));
             self.nodes.push((name.clone(), directory.join(name.as_str()).join("state")));
