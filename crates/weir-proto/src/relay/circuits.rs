@@ -9,7 +9,10 @@ use crate::{
     Instant,
     handshake::{CONNECTOR_HOP_INDEX, MAX_REQUEST_SIZE, Responder},
     handshake_queue::{HandshakeRequest, HandshakeTurn},
-    link::{Attachment, LinkId, credit::FLOOR_COST},
+    link::{
+        Attachment, LinkId,
+        credit::{FLOOR_COST, Pressure},
+    },
     onion::Layer,
     time::to_u32,
     wire::{AccountId, CircuitId, CloseReason, Lane, Message, Notice, Reason, Teardown, Violation, read_message},
@@ -17,6 +20,8 @@ use crate::{
 
 const STARTING_RETRY_DELAY: Duration = Duration::from_millis(500);
 const FULL_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A client that is only late answers within this time of the report of its silence.
+const SILENCE_MARGIN: Duration = Duration::from_secs(1);
 
 pub(super) struct Circuit {
     pub hop_index: u8,
@@ -32,6 +37,8 @@ pub(super) struct Circuit {
     pub queues: [[CellQueue; Lane::ALL.len()]; 2],
     pub has_grown_queue: bool,
     pub activity: Activity,
+    /// When `ClientSilent` passed, or `NEVER` if a cell has come from the client since.
+    pub client_silent_at: Instant,
     /// This relay's own encoded message to the client. A newer one replaces it.
     pub reply: Option<Box<[u8]>>,
 }
@@ -127,6 +134,7 @@ impl Relay {
                 queues: Default::default(),
                 has_grown_queue: false,
                 activity: Activity::default(),
+                client_silent_at: Instant::NEVER,
                 reply: None,
             }))
         })
@@ -256,6 +264,24 @@ impl Relay {
         }
     }
 
+    /// Under pressure, ends the largest circuits of silent clients now instead of at `client_link_timeout`. The reason is
+    /// the one that the timeout would give, so both ends hold the streams. No share depends on this, but each is larger.
+    pub(super) fn release_silent_circuits(&mut self, now: Instant) {
+        if self.shared.credit_pool.get_pressure() == Pressure::Low {
+            return;
+        }
+        let silent = self.circuits.iter().filter(|(_, circuit)| now - circuit.client_silent_at >= SILENCE_MARGIN);
+        let mut sizes: Vec<_> = silent.map(|(key, circuit)| (circuit.count_queued_cells(), key)).collect();
+        sizes.retain(|&(cell_count, _)| cell_count > Lane::ALL.len());
+        sizes.sort_unstable();
+        let teardown = Teardown::reported_by(Reason::ClientLinkSilent, &self.shared.name);
+        while self.shared.credit_pool.get_pressure() != Pressure::Low
+            && let Some((_, key)) = sizes.pop()
+        {
+            self.destroy_circuit(key, &teardown);
+        }
+    }
+
     /// Tells both ends of each circuit that the client's link is silent. The circuits stay, in case it revives.
     pub(super) fn report_silent_client(&mut self, now: Instant, id: LinkId) {
         let sides = self.links.get(id).filter(|link| link.is_silent()).into_iter().flat_map(|link| link.circuits());
@@ -266,7 +292,8 @@ impl Relay {
             return self.unreported_silent_links.push(id);
         }
         for key in keys {
-            let Some(circuit) = self.circuits.get(key) else { continue };
+            let Some(circuit) = self.circuits.get_mut(key) else { continue };
+            circuit.client_silent_at = now;
             for attachment in [Some(circuit.previous), circuit.next].into_iter().flatten() {
                 self.links.send_notice(attachment, Notice::ClientSilent);
             }

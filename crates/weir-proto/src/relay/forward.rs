@@ -119,6 +119,9 @@ impl Relay {
                 (Side::Previous, Some(layer)) => remove_layer(layer, lane, payloads)?,
                 (Side::Previous, None) => return Err(Violation::UnexpectedMessage.into()),
             };
+            if side == Side::Previous {
+                circuit.client_silent_at = Instant::NEVER;
+            }
             if passing_count > 0 {
                 // Without a next hop, this is a cell for this relay whose marker was altered.
                 let destination = circuit.get_attachment(side.opposite()).filter(|_| circuit.is_extended);

@@ -250,6 +250,7 @@ impl Relay {
             (self.sweep_at, self.swept_cell_count) = (now + SWEEP_INTERVAL, self.forwarder.forwarded_cell_count);
             self.sweep_links(now);
             self.shed_circuits(now);
+            self.release_silent_circuits(now);
             self.forwarder.release_idle_memory(&mut self.circuits);
         }
         // A dial may reuse the slot of a link that was closed above, so that link's state must be removed first.
@@ -310,8 +311,12 @@ impl Node for Relay {
             Incoming::Violated { circuit, violation } => self.fail_circuit(circuit.key, violation.into()),
             Incoming::Notice { circuit: CircuitSide { key, side }, notice } => {
                 // A client cannot speak for its entry relay.
-                let circuit = self.circuits.get(key).filter(|circuit| side == Side::Next || circuit.hop_index > 0);
-                if let Some(attachment) = circuit.and_then(|circuit| circuit.get_attachment(side.opposite())) {
+                let circuit = self.circuits.get_mut(key).filter(|circuit| side == Side::Next || circuit.hop_index > 0);
+                let Some(circuit) = circuit else { return Ok(()) };
+                if side == Side::Previous && notice == Notice::ClientSilent {
+                    circuit.client_silent_at = now;
+                }
+                if let Some(attachment) = circuit.get_attachment(side.opposite()) {
                     self.links.send_notice(attachment, notice);
                 }
             }

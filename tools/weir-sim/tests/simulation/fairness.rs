@@ -2,7 +2,7 @@
 
 use weir_directory::Role;
 use weir_proto::{link::Tuning, relay::Relay};
-use weir_sim::{AccessLink, Expectation, Fault, StreamPlan};
+use weir_sim::{AccessLink, Expectation, Fault, LinkLocation, StreamPlan};
 
 use crate::support::*;
 
@@ -89,17 +89,22 @@ fn a_slow_link_stays_full_while_stalled_circuits_hold_the_pool() -> TestResult {
     (topology.relay_config.total_buffer_limit, topology.relay_config.circuit_buffer_limit) = (4 << 20, 256 << 10);
     (topology.relay_config.client_link_timeout, topology.client_config.standby_circuits) = (seconds(600), false);
     let slow_client = topology.add_client(0, AccessLink::new(BITS_PER_SECOND, millis(40)));
-    let paused_clients: Vec<_> =
+    let stalled_clients: Vec<_> =
         (0..60).map(|_| topology.add_client(0, AccessLink::new(2_000_000, millis(10)))).collect();
     let (mut simulation, _) = start_simulation(topology, 1)?;
     simulation.expectation = Expectation::Safety;
-    for client in paused_clients {
+    for &client in &stalled_clients {
         for isolation_key in 0..2 {
             simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::download(client, 0, 1 << 40) });
         }
-        simulation.schedule_fault(seconds(2), Fault::Pause(client));
     }
-    simulation.run_for(seconds(5))?;
+    simulation.run_for(seconds(2))?;
+    // A trickle keeps their links from going silent, which would release their queues.
+    for client in stalled_clients {
+        let location = LinkLocation::Downlink(client);
+        simulation.set_link_config(location, simulation.get_link_config(location).with_rate_mbit(0.016));
+    }
+    simulation.run_for(seconds(3))?;
     let handle = simulation.add_stream(StreamPlan::download(slow_client, 0, 1 << 40));
     simulation.run_for(seconds(15))?;
     let start_bytes = simulation.get_stream(handle).count_read_bytes();

@@ -203,3 +203,36 @@ fn one_client_cannot_fill_a_relay_with_circuits() -> TestResult {
     assert!(handles.into_iter().all(|handle| simulation.get_stream(handle).is_complete()));
     Ok(())
 }
+
+/// Together they hold most of the pool, each within its share.
+#[test]
+fn many_paused_clients_give_up_their_queues_and_keep_their_streams() -> TestResult {
+    for rtt in [millis(0), millis(700)] {
+        let mut topology = create_topology(3);
+        (topology.relay_config.total_buffer_limit, topology.intra_region_rtt) = (4 << 20, millis(40));
+        let victim = topology.add_client(0, AccessLink::new(4_000_000, millis(0)));
+        let clients: Vec<_> = (0..24).map(|_| topology.add_client(0, AccessLink::new(1_000_000, rtt))).collect();
+        let (mut simulation, _) = start_simulation(topology, 1)?;
+        (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 1000);
+        let download = [simulation.add_stream(StreamPlan::download(victim, 0, 1 << 40))];
+        let mut handles = Vec::new();
+        for &client in &clients {
+            let plans =
+                (0..8).map(|isolation_key| StreamPlan { isolation_key, ..StreamPlan::download(client, 0, 300_000) });
+            handles.extend(plans.map(|plan| simulation.add_stream(plan)));
+            simulation.schedule_fault(seconds(9), Fault::Pause(client));
+            simulation.schedule_fault(seconds(21), Fault::Recover(client));
+        }
+        simulation.run_for(seconds(18))?;
+        let start_bytes = count_read_bytes(&simulation, &download);
+        simulation.run_for(seconds(2))?;
+        let bits_per_second = (count_read_bytes(&simulation, &download) - start_bytes) * 4;
+        let count_released = |relay: &Relay| {
+            relay.collect_statistics().destroyed_circuit_counts.get("client_link_silent").map_or(0, |&it| it as usize)
+        };
+        assert!(sum_over_relays(&simulation, count_released) > 0 && bits_per_second > 3_400_000, "{bits_per_second}");
+        run_until(&mut simulation, seconds(60), |it| handles.iter().all(|&handle| it.get_stream(handle).is_closed()))?;
+        assert!(handles.iter().all(|&handle| simulation.get_stream(handle).is_complete()), "rtt = {rtt:?}");
+    }
+    Ok(())
+}
