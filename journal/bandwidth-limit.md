@@ -3,6 +3,8 @@
 **Decision: waiting links are granted quanta, weighted by their waiting circuits, for as long as there are tokens.** The
 limit's use also counts as load, so that clients choose other relays.
 
+Turns now go to accounts instead of links (`identity-shares.md`).
+
 ## Problem
 
 The limit had been tested with three clients. On 105 machines, with every relay limited to 100 MB/s, a rolling restart left

@@ -4,6 +4,8 @@
 circuits outnumber the memory, credit slows them down and Tor's design closes them. Current figures are in
 `docs/performance/memory.md`.
 
+Accounts have since replaced the eviction and the thresholds that are described here (`identity-shares.md`).
+
 ## The design and its reasons
 
 A cell needs credit on its lane and memory at the receiver. The memory is the lane's floor or link credit.
