@@ -85,7 +85,7 @@ the link's timeout would a minute later. Clients that trickle keep their share, 
 Cells within the allowance are charged to the account's later turns, so it gets one share in all.
 
 - **The burst was 64 KiB, and halved everyone's throughput** on a 20 Mbit/s link in the simulator: 0.51 of the fair share, and 21 ms more
-  at p99. The pacer took each burst for a loss of capacity. With 16 KiB it was 0.91 and 6 ms. Charging the pacer for every interactive byte
+  at p99. The pacer probably took each burst for a loss of capacity. With 16 KiB it was 0.91 and 6 ms. Charging the pacer for every interactive byte
   added 0.03, and was left to the new rate controller.
 - **Half of a bandwidth limit for priority was not enough.** One client's allowance was that half, and a typist's p99 rose from 18 to 40 ms.
   One account may now take a sixteenth, and the p99 stays at 18.
