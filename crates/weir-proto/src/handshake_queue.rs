@@ -5,10 +5,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use crate::{Instant, round_quota::RoundQuota, wire::AccountId};
+use crate::{Instant, wire::AccountId};
 
-/// The approximate CPU time of one handshake.
-const HANDSHAKE_COST: Duration = Duration::from_micros(125);
+/// Handshakes get half as much time as the rest of the previous round took, within these bounds.
+const MIN_BATCH_TIME: Duration = Duration::from_micros(500);
+const MAX_BATCH_TIME: Duration = Duration::from_millis(10);
 /// A pause of the whole process says nothing about the next handshake.
 const MAX_SERVICE_TIME: Duration = Duration::from_millis(20);
 /// A client waits 3 s for a hop.
@@ -62,21 +63,39 @@ pub(crate) struct HandshakeQueue<K> {
     queues: [VecDeque<(K, AccountId, Instant)>; Class::COUNT],
     /// Counts the entries of the classes before `Surplus`.
     prompt_counts: foldhash::HashMap<AccountId, u32>,
-    quota: RoundQuota,
+    min_cost: Duration,
+    /// The measured time of one handshake. With a fixed one, a slow CPU's batches would make each round longer than the last.
+    cost: Duration,
+    /// When the last batch started and how many handshakes it had, until the time of its end is known.
+    running_batch: Option<(Instant, u32)>,
+    batch_ended_at: Instant,
     /// The mean time per handshake while others were waiting, with everything else that the node did meanwhile.
     service_time: Duration,
     /// When the last round started and how many handshakes it had, if it left some waiting.
     last_round: Option<(Instant, u32)>,
 }
 
-impl<K> Default for HandshakeQueue<K> {
-    fn default() -> Self {
-        let (queues, prompt_counts, quota, last_round) = Default::default();
-        Self { queues, prompt_counts, quota, service_time: HANDSHAKE_COST, last_round }
-    }
-}
-
 impl<K: Copy> HandshakeQueue<K> {
+    /// `min_cost` is the CPU time of one handshake on a fast machine.
+    pub fn new(min_cost: Duration) -> Self {
+        let (queues, prompt_counts, running_batch, batch_ended_at, last_round) = Default::default();
+        let (cost, service_time) = (min_cost, min_cost);
+        Self { queues, prompt_counts, min_cost, cost, running_batch, batch_ended_at, service_time, last_round }
+    }
+
+    /// The node passes on each reading of the clock for a transmission. The first after a batch dates its end.
+    pub fn record_time(&mut self, now: Instant) {
+        if let Some((started_at, count)) = self.running_batch.take() {
+            (self.cost, self.batch_ended_at) = (self.average_time(self.cost, now - started_at, count), now);
+        }
+    }
+
+    /// Adds `count` handshakes that took `elapsed` to a mean over about 128.
+    fn average_time(&self, mean: Duration, elapsed: Duration, count: u32) -> Duration {
+        let (sample, weight) = ((elapsed / count).clamp(self.min_cost, MAX_SERVICE_TIME), count.min(64));
+        (mean * (128 - weight) + sample * weight) / 128
+    }
+
     pub fn len(&self) -> usize {
         self.queues.iter().map(VecDeque::len).sum()
     }
@@ -126,13 +145,14 @@ impl<K: Copy> HandshakeQueue<K> {
 
     /// Returns this round's turns. A circuit for which `exists` is false has been cancelled, and takes none.
     pub fn take_turns(&mut self, now: Instant, exists: impl Fn(K) -> bool) -> Vec<HandshakeTurn<K>> {
+        self.record_time(now);
+        let mut batch_time = MIN_BATCH_TIME;
         if let Some((started_at, count @ 1..)) = self.last_round.take() {
-            let sample = ((now - started_at) / count).clamp(HANDSHAKE_COST, MAX_SERVICE_TIME);
-            let weight = count.min(64);
-            self.service_time = (self.service_time * (128 - weight) + sample * weight) / 128;
+            self.service_time = self.average_time(self.service_time, now - started_at, count);
+            batch_time = ((now - self.batch_ended_at) / 2).clamp(MIN_BATCH_TIME, MAX_BATCH_TIME);
         }
-        let (max_count, mut run_count, mut turns) =
-            (self.quota.take_count(now, self.len(), HANDSHAKE_COST), 0, Vec::new());
+        let max_count = (batch_time.div_duration_f32(self.cost) as u32).max(1);
+        let (mut run_count, mut turns) = (0, Vec::new());
         for index in 0..Class::COUNT {
             // A class that gets no turn must still lose its expired circuits.
             while let Some((key, account, queued_at)) = self.queues[index].pop_front_if(|&mut (key, _, queued_at)| {
@@ -151,7 +171,8 @@ impl<K: Copy> HandshakeQueue<K> {
                 }
             }
         }
-        self.last_round = (self.len() > 0).then_some((now, run_count as u32));
+        self.last_round = (self.len() > 0).then_some((now, run_count));
+        self.running_batch = (run_count > 0).then_some((now, run_count));
         turns
     }
 
@@ -167,6 +188,8 @@ impl<K: Copy> HandshakeQueue<K> {
 mod tests {
     use super::*;
 
+    const COST: Duration = Duration::from_micros(125);
+
     fn create_request(account: u64, hop_index: u8, is_urgent: bool) -> HandshakeRequest {
         HandshakeRequest { account: AccountId(account), hop_index, is_urgent }
     }
@@ -177,7 +200,7 @@ mod tests {
 
     #[test]
     fn later_hops_go_first_and_one_accounts_surplus_precedes_only_standbys() {
-        let mut queue = HandshakeQueue::default();
+        let mut queue = HandshakeQueue::new(COST);
         let standbys = [create_request(1, 0, false), create_request(2, 2, false)];
         let others = [create_request(4, 0, true), create_request(5, 1, true)];
         for (key, request) in (0..).zip(standbys.into_iter().chain([create_request(3, 0, true); 6]).chain(others)) {
@@ -192,7 +215,7 @@ mod tests {
 
     #[test]
     fn no_handshake_runs_for_a_cancelled_or_expired_circuit() {
-        let mut queue = HandshakeQueue::default();
+        let mut queue = HandshakeQueue::new(COST);
         for (key, queued_at) in [(0, Instant::ZERO), (1, Instant::ZERO + MAX_AGE), (2, Instant::ZERO + MAX_AGE)] {
             queue.push(queued_at, key, create_request(key, 0, true));
         }
@@ -200,11 +223,26 @@ mod tests {
         assert!(matches!(turns[..], [HandshakeTurn::Refuse(0, _), HandshakeTurn::Run(2)]), "{turns:?}");
     }
 
+    #[test]
+    fn handshakes_take_a_third_of_a_busy_round_however_slow_the_cpu_is() {
+        const OTHER_TIME: Duration = Duration::from_millis(12);
+        for cost in [COST, 8 * COST] {
+            let (mut queue, mut now, mut batch_time) = (HandshakeQueue::new(COST), Instant::ZERO, Duration::ZERO);
+            for _ in 0..100 {
+                (0..100).for_each(|account| queue.push(now, (), create_request(account, 0, true)));
+                batch_time = cost * queue.take_turns(now, |()| true).len() as u32;
+                queue.record_time(now + batch_time);
+                now = now + batch_time + OTHER_TIME;
+            }
+            assert!(batch_time.abs_diff(OTHER_TIME / 2) <= cost, "{batch_time:?}");
+        }
+    }
+
     /// Three times as many circuits arrive as a slow node can serve.
     #[test]
     fn an_overloaded_node_serves_at_its_full_rate_and_refuses_the_rest_on_arrival() {
         for service_time in [1, 5].map(Duration::from_millis) {
-            let (mut queue, mut now, mut next_account) = (HandshakeQueue::default(), Instant::ZERO, 0);
+            let (mut queue, mut now, mut next_account) = (HandshakeQueue::new(COST), Instant::ZERO, 0);
             let (mut run_count, mut expired_count, mut last_wait) = (0, 0, Duration::ZERO);
             while now < Instant::ZERO + Duration::from_secs(20) {
                 let turns = queue.take_turns(now, |_| true);

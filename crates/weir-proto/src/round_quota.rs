@@ -1,7 +1,7 @@
-//! How many queued tasks, such as circuit handshakes, a round may run.
+//! How many queued tasks, such as teardowns to clients, a round may run.
 //!
-//! A fixed count starves them when thousands of links make each round long. Builds then time out and are repeated,
-//! which keeps the node overloaded. So a backlog gets about a third of the time, however long a round is.
+//! A fixed count starves them when thousands of links make each round long. So a backlog gets about a third of the
+//! time, however long a round is.
 
 use std::time::Duration;
 

@@ -15,7 +15,7 @@ pub use weir_proto::relay::RelayConfig;
 use weir_proto::relay::RelayShared;
 pub use weir_runtime::StartError;
 use weir_runtime::{Clock, ControlPlane, HeapTrimmer, NodeState, publish_directory};
-use weir_transport::{Dialer, Listener, ListenerConfig, PendingHandshakes};
+use weir_transport::{Dialer, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes};
 
 use self::{admission::Admission, worker::WorkerHandle};
 
@@ -48,9 +48,9 @@ impl Relay {
     pub async fn start(options: RelayOptions) -> Result<Self, StartError> {
         let RelayOptions { state_directory, dialer, mut listener, config, drain_timeout } = options;
         let mut state = NodeState::load(&state_directory, Role::Relay, &dialer)?;
-        // Credit leaves an eighth of the budget free. Half of that is for handshakes and half for record buffers.
-        let handshake_size = listener.get_max_bytes() / listener.max_pending_handshakes.max(1);
-        let affordable_handshakes = (config.total_buffer_limit / 16 / handshake_size.max(1)).max(1);
+        // Credit leaves an eighth of the budget free. Half of that is for handshakes, an eighth for their queue, and
+        // the rest for record buffers.
+        let affordable_handshakes = (config.total_buffer_limit / 16 / PENDING_HANDSHAKE_BYTES).max(1);
         listener.max_pending_handshakes = listener.max_pending_handshakes.min(affordable_handshakes);
         let handshake_bytes = listener.get_max_bytes();
         let mut listener = Listener::bind(ListenerConfig { reserves_descriptors: true, ..listener }).await?;

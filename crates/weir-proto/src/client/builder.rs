@@ -14,7 +14,7 @@ use weir_directory::{
 use super::{Client, blame::FAILURE_PENALTY};
 use crate::{
     Instant,
-    endpoint::{Circuit, CircuitKey, SessionKey, expiry::RECONNECT_TIMEOUT},
+    endpoint::{Circuit, CircuitKey, SessionKey, expiry::RECONNECT_TIMEOUT, timeouts::UNKNOWN_RTT},
     handshake::{CONNECTOR_HOP_INDEX, Initiator},
     link::LinkId,
     wire::{HOP_COUNT, Introduction, Message, Reason, Teardown, Violation, decode_prefix},
@@ -130,6 +130,10 @@ impl Client {
         if hop_index != circuit.layers.len() || !matches!(state.stage, Stage::Handshaking(_)) {
             return Err(Violation::UnexpectedMessage.into());
         }
+        // A relay that has no link to the next hop needs two more round trips to dial.
+        let path_rtt = state.path.as_ref().map_or(Duration::ZERO, |path| 3 * path.estimated_rtt);
+        let rtt = self.links.get(state.link).and_then(|link| link.min_rtt()).unwrap_or(UNKNOWN_RTT);
+        self.overload.record_delay(now, now - (state.stage_started_at + 2 * rtt + path_rtt), &mut self.rng);
         let Stage::Handshaking(initiator) = std::mem::replace(&mut state.stage, Stage::AwaitingPath) else {
             unreachable!()
         };
@@ -300,7 +304,7 @@ impl Client {
         let (Some(path), Some(link)) = (&state.path, self.links.get(state.link)) else { return false };
         // A relay that has no link to the next hop needs two more round trips to dial.
         let expected_time = link.rtt() + 3 * path.estimated_rtt + STALL_MARGIN.max(link.rtt());
-        now - state.stage_started_at > expected_time * (1 << self.timeout_exponent)
+        now - state.stage_started_at > expected_time * (1 << self.timeout_exponent) + 2 * self.overload.get_delay(now)
     }
 
     pub(super) fn blame_stalled_build(&mut self, now: Instant, key: CircuitKey) {
@@ -313,7 +317,9 @@ impl Client {
     pub(super) fn check_build_timeout(&mut self, now: Instant, key: CircuitKey) -> Option<Teardown> {
         let state = self.circuits.get(key)?;
         let link = self.links.get(state.link)?;
-        if now - state.stage_started_at <= HOP_TIMEOUT * (1 << self.timeout_exponent) + link.rtt() * 3 {
+        if now - state.stage_started_at
+            <= HOP_TIMEOUT * (1 << self.timeout_exponent) + link.rtt() * 3 + self.overload.get_delay(now)
+        {
             return None;
         }
         // A link that answers nothing is no sign of a slow relay.

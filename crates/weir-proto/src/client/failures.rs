@@ -13,7 +13,7 @@ use crate::{
     Instant,
     endpoint::{
         CircuitKey, SessionKey, Subflow, SubflowState,
-        expiry::{RECONNECT_TIMEOUT, RESUME_TIMEOUT},
+        expiry::{RECONNECT_TIMEOUT, RESUME_TIMEOUT, get_roaming_hold},
     },
     handshake::CONNECTOR_HOP_INDEX,
     link::{Link, LinkHealth, LinkId},
@@ -41,12 +41,16 @@ impl Client {
     pub(super) fn handle_circuit_lost(&mut self, now: Instant, circuit: CircuitKey, teardown: &Teardown) {
         // A credential that is merely outdated is being renewed.
         let is_outdated = matches!(teardown.reason, Reason::Refused(error) if error != AdmissionError::Revoked);
-        self.engine.report_failure(
-            now,
-            circuit,
-            teardown,
-            if is_outdated { RECONNECT_TIMEOUT } else { RESUME_TIMEOUT },
-        );
+        let hold = match teardown.reason {
+            _ if is_outdated => RECONNECT_TIMEOUT,
+            // A relay has released the circuit while this client was away, and the connector holds the session as long.
+            Reason::ClientLinkSilent if teardown.reporter.is_some() => get_roaming_hold(self.config.roaming_timeout),
+            _ => RESUME_TIMEOUT,
+        };
+        self.engine.report_failure(now, circuit, teardown, hold);
+        if teardown.reason == Reason::Busy {
+            self.overload.record_delay(now, Duration::from_millis(teardown.retry_after_ms.into()) / 2, &mut self.rng);
+        }
         let Some(state) = self.remove_circuit(now, circuit, teardown.reason) else { return };
         let (key, is_urgent) = (state.session, now >= self.get_urgent_time(now, state.session));
         // A busy relay refuses standbys first. Leaving it as an entry for that would cause more handshakes still.
@@ -187,6 +191,7 @@ impl Client {
         let is_overloaded = matches!(teardown.reason, Reason::Busy | Reason::BufferLimit | Reason::Timeout);
         let (first, longest) = match is_urgent {
             true if is_overloaded && (session.outage.is_none() || session.streams.is_empty()) => (50, 4000),
+            true if teardown.reason == Reason::Busy => (50, 2000),
             true => (20, 500),
             false => (1000, 30_000),
         };

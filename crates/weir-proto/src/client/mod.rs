@@ -7,6 +7,7 @@ mod entries;
 mod failures;
 mod inspect;
 mod moves;
+mod overload;
 mod planning;
 mod refusals;
 mod requests;
@@ -24,6 +25,7 @@ use self::{
     entries::Entries,
     failures::add_transit_time,
     inspect::Ping,
+    overload::{Overload, PollTimer},
     requests::{Request, Route},
     sessions::SessionState,
 };
@@ -36,8 +38,6 @@ use crate::{
     wire::{AccountId, CloseReason, Lane, Message, Payload, Reason, Signal, Teardown, Violation, read_message},
 };
 
-/// While anything is being dialed, built or resumed.
-const BUSY_TICK_INTERVAL: Duration = Duration::from_millis(50);
 const SETTLED_TICK_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Clone)]
@@ -100,6 +100,8 @@ pub struct Client {
     build_count: usize,
     /// How often the timeout of a build has been doubled.
     timeout_exponent: u32,
+    overload: Overload,
+    poll_timer: PollTimer,
     pings: Vec<Ping>,
     tick_at: Instant,
 }
@@ -133,6 +135,8 @@ impl Client {
             session_timers: TimerQueue::default(),
             build_count: 0,
             timeout_exponent: 0,
+            overload: Overload::default(),
+            poll_timer: PollTimer::default(),
             pings: Vec::new(),
             tick_at: Instant::ZERO,
             config,
@@ -184,7 +188,11 @@ impl Client {
         self.suspects.retain(|_, until| now < *until);
         self.update_heartbeats(now);
         let is_settled = self.maintain_entries(now) & self.maintain_requests(now) & self.maintain_pings(now);
-        self.tick_at = now + if is_settled { SETTLED_TICK_INTERVAL } else { BUSY_TICK_INTERVAL };
+        self.tick_at = match is_settled {
+            false => self.poll_timer.get_next_time(now),
+            true if now < self.overload.ends_at() => self.overload.ends_at().min(now + SETTLED_TICK_INTERVAL),
+            true => now + SETTLED_TICK_INTERVAL,
+        };
     }
 
     /// Something that any session may be waiting for has changed.

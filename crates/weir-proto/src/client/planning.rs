@@ -9,7 +9,7 @@ use weir_directory::{
     path::{Path, PathCost, PathModel, Risk, find_common_points, is_clearly_lower},
 };
 
-use super::{BUSY_TICK_INTERVAL, Client, builder::STATUS_MAX_AGE};
+use super::{Client, builder::STATUS_MAX_AGE};
 use crate::{
     Instant,
     endpoint::{SessionKey, Subflow, SubflowState},
@@ -86,13 +86,13 @@ impl Client {
         let urgent_at = self.get_urgent_time(now, key);
         if now >= urgent_at {
             self.start_urgent_build(now, key, urgent_at);
-            return now + BUSY_TICK_INTERVAL;
+            return self.poll_timer.get_next_time(now);
         }
         while let state = &self.sessions[key]
             && state.builds.is_empty()
             && state.is_accepting | !self.engine.sessions[key].streams.is_empty()
         {
-            let due_at = state.review.due_at.max(state.backoff.retry_time());
+            let due_at = state.review.due_at.max(state.backoff.retry_time()).max(self.overload.ends_at());
             if now < due_at {
                 return due_at.min(urgent_at);
             }
@@ -114,7 +114,7 @@ impl Client {
                 review.needs_third &= state.copies.is_copying();
             }
         }
-        now + BUSY_TICK_INTERVAL
+        self.poll_timer.get_next_time(now)
     }
 
     fn start_urgent_build(&mut self, now: Instant, key: SessionKey, urgent_at: Instant) {

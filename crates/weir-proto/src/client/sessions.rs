@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use weir_directory::{AdmissionError, Name, path::Path};
 
-use super::{BUSY_TICK_INTERVAL, Client, Route, copies::CopyPolicy, moves::MoveHistory, planning::Review};
+use super::{Client, Route, copies::CopyPolicy, moves::MoveHistory, planning::Review};
 use crate::{
     Instant,
     endpoint::{
@@ -155,7 +155,7 @@ impl Client {
             return idle_at.min(if session.streams.is_empty() { Instant::NEVER } else { now + USE_CHECK_INTERVAL });
         };
         if is_path_expected {
-            outage.path_expected_at = now + BUSY_TICK_INTERVAL;
+            outage.path_expected_at = self.poll_timer.get_next_time(now);
         }
         let (expires_at, reason) = (outage.get_expiry_time(self.config.roaming_timeout), outage.cause.reason);
         if session.subflows.is_empty() && self.refusal() == Some(AdmissionError::Revoked) {
@@ -163,7 +163,7 @@ impl Client {
         } else if now >= expires_at {
             self.abandon_session(now, key, reason);
         }
-        expires_at.min(now + BUSY_TICK_INTERVAL)
+        expires_at.min(self.poll_timer.get_next_time(now))
     }
 
     /// Whether a subflow may yet answer, or the outage is one of this client's own network.

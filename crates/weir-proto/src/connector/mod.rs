@@ -28,14 +28,15 @@ use crate::{
     Instant, Node,
     endpoint::{CircuitKey, EndpointNode, Engine, SessionKey, StreamEvent},
     handshake::{CONNECTOR_HOP_INDEX, StaticKey},
+    handshake_queue::{HandshakeQueue, HandshakeRequest},
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
     relay::Synchronization,
-    round_quota::RoundQuota,
     wire::{CloseReason, Notice, Reason, Teardown},
 };
 
 /// Thousands of streams and sessions have timers, and a wakeup for each would cost more than their work.
 const ENGINE_TIMER_STEP: Duration = Duration::from_millis(4);
+const HANDSHAKE_COST: Duration = Duration::from_micros(250);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -88,12 +89,13 @@ pub struct Connector {
     /// Established circuits in order of creation, from the oldest that has not joined its session.
     unjoined_circuits: VecDeque<(Instant, CircuitKey)>,
     clients: BTreeMap<Name, ClientState>,
-    /// Circuits that wait for their handshake: first those that streams are waiting on, then standbys.
-    handshake_queues: [VecDeque<CircuitKey>; 2],
-    handshake_quota: RoundQuota,
+    handshakes: HandshakeQueue<CircuitKey>,
     lost_circuits: VecDeque<LostCircuits>,
     /// Sessions that have an outage.
     held_sessions: BTreeSet<SessionKey>,
+    /// `Some` after the loss of all links, as when every relay restarts, for as long as sessions are held. Until that
+    /// time their clients are known to be returning, so that a path is expected for the rest.
+    recovering_until: Option<Instant>,
     tick_at: Instant,
     sweep_at: Instant,
 }
@@ -124,10 +126,10 @@ impl Connector {
             sessions: SecondaryMap::new(),
             unjoined_circuits: VecDeque::new(),
             clients: BTreeMap::new(),
-            handshake_queues: Default::default(),
-            handshake_quota: RoundQuota::default(),
+            handshakes: HandshakeQueue::new(HANDSHAKE_COST),
             lost_circuits: VecDeque::new(),
             held_sessions: BTreeSet::new(),
+            recovering_until: None,
             tick_at: now,
             sweep_at: now,
             config,
@@ -217,6 +219,7 @@ impl Node for Connector {
     }
 
     fn poll_transmit(&mut self, now: Instant, link: LinkId, connection: Connection, buffer: &mut [u8]) -> usize {
+        self.handshakes.record_time(now);
         self.engine.flush_wakes(&mut self.links);
         self.links.poll_transmit(now, link, connection, buffer, &mut self.engine)
     }
@@ -234,7 +237,7 @@ impl Node for Connector {
                 }
             }
             Incoming::Create { id, hop_index, is_urgent, handshake, account } => {
-                self.handle_create(link, id, hop_index, is_urgent, handshake, account)?;
+                self.handle_create(now, link, id, HandshakeRequest { account, hop_index, is_urgent }, handshake)?;
             }
             Incoming::Destroyed { circuits, teardown } => {
                 self.lost_circuits.push_back(LostCircuits { keys: circuits, teardown, lost_at: now });
@@ -254,6 +257,9 @@ impl Node for Connector {
             let teardown = link.create_teardown(now, Reason::ConnectorLinkLost, reason);
             let teardown = Teardown { reporter: Some(self.identity.name().clone()), ..teardown };
             self.lost_circuits.push_back(LostCircuits { keys: link.circuits().collect(), teardown, lost_at: now });
+            if link.is_welcomed() && self.links.iter().all(|(_, other)| !other.is_welcomed()) {
+                self.recovering_until.get_or_insert(now);
+            }
         }
     }
 }

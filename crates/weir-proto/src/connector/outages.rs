@@ -59,10 +59,12 @@ impl Connector {
 
     pub(super) fn expire_sessions(&mut self, now: Instant) {
         let mut expired = Vec::new();
+        self.recovering_until.take_if(|_| self.held_sessions.is_empty() && self.lost_circuits.is_empty());
+        let is_recovering = self.recovering_until.is_some_and(|until| now < until);
         self.held_sessions.retain(|&key| {
             let Some(session) = self.engine.sessions.get_mut(key) else { return false };
             let Some(outage) = &mut session.outage else { return false };
-            if !session.subflows.is_empty() {
+            if !session.subflows.is_empty() || is_recovering {
                 outage.path_expected_at = now + super::TICK_INTERVAL;
             } else if !self.sessions[key].circuits.is_empty() {
                 // A circuit that has not joined may be a replayed handshake, so an application hardly waits for one.
@@ -119,7 +121,7 @@ impl Connector {
         !self.lost_circuits.is_empty()
     }
 
-    fn destroy_circuit(&mut self, now: Instant, key: CircuitKey, teardown: &Teardown) {
+    pub(super) fn destroy_circuit(&mut self, now: Instant, key: CircuitKey, teardown: &Teardown) {
         self.report_failure(now, key, teardown);
         if let Some(CircuitState::Established(circuit)) = self.circuits.remove(key) {
             if let Some(client) = self.clients.get_mut(&circuit.signed_credential.credential.name) {

@@ -3,7 +3,7 @@
 //! The last relay can replay a first handshake message, but cannot use the keys that result. So a circuit counts for
 //! its identity and its session only from its first cell, when it joins.
 
-use std::{collections::BTreeMap, collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::RngExt;
 use weir_directory::{AdmissionError, Role, SignedCredential};
@@ -16,17 +16,17 @@ use crate::{
         expiry::{RECONNECT_TIMEOUT, get_roaming_hold},
     },
     handshake::{CONNECTOR_HOP_INDEX, Responder},
+    handshake_queue::{HandshakeRequest, HandshakeTurn},
     link::LinkId,
+    time::to_u32,
     wire::{
-        AccountId, CircuitId, CloseReason, Introduction, Lane, Outcome, Payload, Reason, Signal, Teardown, Violation,
+        CircuitId, CloseReason, Introduction, Lane, Outcome, Payload, Reason, Signal, Teardown, Violation,
         decode_prefix, read_message,
     },
 };
 
-const HANDSHAKE_COST: Duration = Duration::from_micros(250);
-/// About one second of work. Standby circuits may fill only a quarter of it.
-const MAX_PENDING_HANDSHAKES: usize = 4096;
-const BUSY_RETRY_MS: u32 = 500;
+/// Clients that return further apart than this are not waiting for their turn at the relays.
+const RECOVERY_GAP: Duration = Duration::from_secs(1);
 /// Beyond this many handshakes, the oldest circuit that has not joined is destroyed. A client needs one round trip.
 const MAX_UNJOINED_COUNT: usize = 16_384;
 
@@ -69,46 +69,52 @@ pub(super) struct ClientState {
 impl Connector {
     pub(super) fn handle_create(
         &mut self,
+        now: Instant,
         link: LinkId,
         id: CircuitId,
-        hop_index: u8,
-        is_urgent: bool,
+        request: HandshakeRequest,
         handshake: &[u8],
-        account: AccountId,
     ) -> Result<(), CloseReason> {
-        if hop_index != CONNECTOR_HOP_INDEX {
+        if request.hop_index != CONNECTOR_HOP_INDEX {
             return Err(CloseReason::Protocol(Violation::UnexpectedFrame));
         }
-        let pending_count: usize = self.handshake_queues.iter().map(VecDeque::len).sum();
         // A draining connector still takes circuits, because its open streams may need to resume.
-        let is_available =
-            self.is_synchronized() && pending_count < MAX_PENDING_HANDSHAKES / if is_urgent { 1 } else { 4 };
+        let is_available = self.is_synchronized() && self.handshakes.has_room(request);
         let create_circuit = |key| {
-            let attachment = is_available.then(|| self.links.accept_circuit(link, id, key, account)).flatten();
+            let attachment = is_available.then(|| self.links.accept_circuit(link, id, key, request.account)).flatten();
             attachment.map(Circuit::new).ok_or(())
         };
         if let Ok(key) = self.engine.circuits.try_insert_with_key(create_circuit) {
-            self.circuits.insert(key, CircuitState::Queued(handshake.into(), is_urgent));
-            self.handshake_queues[usize::from(!is_urgent)].push_back(key);
+            self.circuits.insert(key, CircuitState::Queued(handshake.into(), request.is_urgent));
+            self.handshakes.push(now, key, request);
         } else {
-            let teardown = Teardown { retry_after_ms: BUSY_RETRY_MS, ..self.create_teardown(Reason::Busy) };
+            let teardown = self.create_refusal(self.handshakes.get_retry_delay(request.is_urgent));
             self.links.refuse_circuit(link, id, &teardown);
         }
         Ok(())
     }
 
+    fn create_refusal(&self, retry_delay: Duration) -> Teardown {
+        Teardown { retry_after_ms: to_u32(retry_delay.as_millis()), ..self.create_teardown(Reason::Busy) }
+    }
+
     /// Returns whether more are waiting.
     pub(super) fn run_handshakes(&mut self, now: Instant) -> bool {
-        let pending_count = self.handshake_queues.iter().map(VecDeque::len).sum();
-        for _ in 0..self.handshake_quota.take_count(now, pending_count, HANDSHAKE_COST) {
-            let Some(key) = self.handshake_queues.iter_mut().find_map(VecDeque::pop_front) else { return false };
-            if let Some(CircuitState::Queued(request, is_urgent)) = self.circuits.remove(key)
-                && let Err(reason) = self.run_handshake(now, key, &request, is_urgent)
-            {
-                self.fail_circuit(now, key, reason);
+        for turn in self.handshakes.take_turns(now, |key| self.circuits.contains_key(key)) {
+            match turn {
+                HandshakeTurn::Run(key) => {
+                    if let Some(CircuitState::Queued(request, is_urgent)) = self.circuits.remove(key)
+                        && let Err(reason) = self.run_handshake(now, key, &request, is_urgent)
+                    {
+                        self.fail_circuit(now, key, reason);
+                    }
+                }
+                HandshakeTurn::Refuse(key, retry_delay) => {
+                    self.destroy_circuit(now, key, &self.create_refusal(retry_delay))
+                }
             }
         }
-        self.handshake_queues.iter().any(|queue| !queue.is_empty())
+        self.handshakes.len() > 0
     }
 
     fn run_handshake(&mut self, now: Instant, key: CircuitKey, request: &[u8], is_urgent: bool) -> Result<(), Reason> {
@@ -146,7 +152,12 @@ impl Connector {
             return Err(Reason::IdentityLimit);
         }
         let session = match client.sessions.get(&id) {
-            Some(&session) => session,
+            Some(&session) => {
+                if let Some(until) = self.recovering_until.as_mut().filter(|_| self.held_sessions.contains(&session)) {
+                    *until = now + RECOVERY_GAP;
+                }
+                session
+            }
             None => {
                 let session = self.engine.create_session(id, Some(credential.name.clone()), client.account.clone());
                 let (session, signed_credential) = (session.ok_or(Reason::BufferLimit)?, signed.clone());

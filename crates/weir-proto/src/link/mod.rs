@@ -334,7 +334,9 @@ impl<T: Copy> Link<T> {
     /// How many bytes the driver should pull for one write. More would commit cells long before they can be sent.
     pub fn get_batch_size(&self, connection: Connection) -> usize {
         let bulk_size = self.rate.get_batch_size();
-        if connection == Connection::Interactive { bulk_size.max(MAX_RECORD_SIZE) } else { bulk_size }
+        // A busy node writes once per round, and a neighbor's link has thousands of clients' interactive cells.
+        let record_count = if self.peer.role == Role::Client { 1 } else { 16 };
+        if connection == Connection::Interactive { bulk_size.max(record_count * MAX_RECORD_SIZE) } else { bulk_size }
     }
 
     pub fn carries_bulk(&self, connection: Connection) -> bool {

@@ -41,6 +41,7 @@ use crate::{
     wire::{AccountId, CELL_SIZE, CloseReason, Notice, Teardown},
 };
 
+const HANDSHAKE_COST: Duration = Duration::from_micros(125);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -173,7 +174,7 @@ impl Relay {
             circuits: SlotMap::with_key(),
             circuit_counts: Default::default(),
             forwarder: Forwarder::default(),
-            handshakes: HandshakeQueue::default(),
+            handshakes: HandshakeQueue::new(HANDSHAKE_COST),
             peer_search: PeerSearch::default(),
             publication: Publication::default(),
             statistics: RelayStatistics::default(),
@@ -288,6 +289,7 @@ impl Node for Relay {
     }
 
     fn poll_transmit(&mut self, now: Instant, link: LinkId, connection: Connection, buffer: &mut [u8]) -> usize {
+        self.handshakes.record_time(now);
         self.forwarder.write_record(now, &mut self.links, &mut self.circuits, link, connection, buffer)
     }
 

@@ -15,13 +15,14 @@ use super::{ACTIVE_HEARTBEAT, Entry, IDLE_HEARTBEAT};
 use crate::{
     Instant,
     client::Client,
-    endpoint::timeouts::DIAL_TIMEOUT,
+    endpoint::{expiry::RESUME_TIMEOUT, timeouts::DIAL_TIMEOUT},
     link::{Dial, LinkHealth, LinkId, LinkOptions, credit::CreditPolicy},
     relay::MAX_GOSSIP_SIZE,
     wire::CloseReason,
 };
 
 const MIN_DIAL_STAGGER: Duration = Duration::from_millis(300);
+const RESTART_DIAL_STAGGER: Duration = Duration::from_secs(3);
 /// For one relay. Whatever made a new link unnecessary would otherwise do so again, once per handshake.
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_DIALS: usize = 4;
@@ -36,8 +37,9 @@ const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(3);
 impl Client {
     /// Keeps one link, or two while there are sessions. Returns whether nothing is in progress.
     pub(in crate::client) fn maintain_entries(&mut self, now: Instant) -> bool {
-        let needed_count = if self.sessions.is_empty() { 1 } else { 2 };
-        let has_surplus = self.close_unused_links(now, needed_count);
+        let kept_count = if self.sessions.is_empty() { 1 } else { 2 };
+        let has_surplus = self.close_unused_links(now, kept_count);
+        let needed_count = if now < self.overload.ends_at() { 1 } else { kept_count };
         let good_rtts: Vec<_> = self
             .entries
             .list
@@ -96,7 +98,7 @@ impl Client {
             let model = self.create_model(now, paths, false, good_rtts.is_empty());
             let other_relay = self.select_relay_to_dial(now, &model, &mut rng).map(|(name, _)| name);
             drop(model);
-            lost_relay.into_iter().chain(other_relay).for_each(|name| self.dial_entry(now, name));
+            lost_relay.into_iter().chain(other_relay).for_each(|name| self.dial_entry(now, name, good_rtts.is_empty()));
         }
         false
     }
@@ -197,13 +199,13 @@ impl Client {
     /// Dials `name` although there may be enough links.
     pub(in crate::client) fn request_entry(&mut self, now: Instant, name: &Name) {
         if !self.is_dialing_relay(name) {
-            self.dial_entry(now, name.clone());
+            self.dial_entry(now, name.clone(), false);
         }
         self.entries.list.iter_mut().filter(|it| it.name == *name).for_each(|it| it.is_requested = true);
         self.request_tick();
     }
 
-    fn dial_entry(&mut self, now: Instant, name: Name) {
+    fn dial_entry(&mut self, now: Instant, name: Name, is_urgent: bool) {
         let Some(dial) = Dial::new(&self.directory, &name, None, DIAL_TIMEOUT) else { return };
         let options = LinkOptions {
             credit: CreditPolicy::for_endpoint(),
@@ -213,12 +215,15 @@ impl Client {
             tuning: self.config.tuning,
         };
         // A relay that needs much longer is raced by another.
-        self.entries.next_dial_at = now + self.get_dial_time();
+        // One whose neighbors have all just closed their links has probably restarted with them, and has a queue.
+        let closed_count = self.entries.closed_links.iter().filter(|(_, time)| now - *time < RESUME_TIMEOUT).count();
+        let restart_delay = if closed_count >= 2 { RESTART_DIAL_STAGGER } else { Duration::ZERO };
+        self.entries.next_dial_at = now + self.get_dial_time() + restart_delay.max(self.overload.get_delay(now));
         self.entries.recent_dials.retain(|&(_, dialed_at)| now - dialed_at < MIN_REDIAL_INTERVAL);
         self.entries.recent_dials.push((name.clone(), now));
         self.entries.list.iter_mut().filter(|it| it.name == name).for_each(|it| it.redialed_at = now);
         self.entries.list.push(Entry {
-            link: self.links.dial(now, dial, options),
+            link: self.links.dial(now, Dial { is_urgent, ..dial }, options),
             name,
             is_retiring: false,
             is_requested: false,

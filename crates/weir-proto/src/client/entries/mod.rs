@@ -129,10 +129,9 @@ impl Client {
     /// Whether the link has been quiet for long enough to dial another.
     fn is_link_lost(&self, now: Instant, id: LinkId) -> bool {
         self.get_health(now, id) >= LinkHealth::Late
-            && self
-                .links
-                .get(id)
-                .is_none_or(|link| link.is_silent() || link.get_ping_age(now) >= MIN_REPLACEMENT_SILENCE)
+            && self.links.get(id).is_none_or(|link| {
+                link.is_silent() || link.get_ping_age(now) >= MIN_REPLACEMENT_SILENCE + self.overload.get_delay(now)
+            })
     }
 
     /// Whether the link is silent, or is late although another has been heard since.
@@ -279,6 +278,8 @@ impl Client {
         if is_reconnection || was_offline {
             self.entries.offline_at = now;
         }
+        let rtt = Some(self.entries.last_rtt).filter(|rtt| !rtt.is_zero()).unwrap_or_else(|| self.get_relay_rtt(name));
+        self.overload.record_delay(now, now - (link.created_at() + 4 * rtt), &mut self.rng);
         self.entries.find_mut(id).into_iter().for_each(|entry| entry.used_at = now);
     }
 
@@ -334,6 +335,10 @@ impl Client {
         backoff.record_failure(now, Duration::from_millis(200), longest, &mut self.rng);
         match reason {
             CloseReason::Unavailable { retry_after_ms } => {
+                // A relay that is only starting or draining says so after its handshake.
+                if !link.is_connected() {
+                    self.overload.record_delay(now, Duration::from_millis(retry_after_ms.into()) / 2, &mut self.rng);
+                }
                 backoff.postpone(now, Duration::from_millis(retry_after_ms.min(10_000).into()), &mut self.rng);
             }
             CloseReason::Refused(error) => {
