@@ -123,6 +123,11 @@ impl Connector {
 
     pub(super) fn destroy_circuit(&mut self, now: Instant, key: CircuitKey, teardown: &Teardown) {
         self.report_failure(now, key, teardown);
+        self.remove_circuit(now, key, teardown);
+    }
+
+    /// Destroys a circuit without a report.
+    pub(super) fn remove_circuit(&mut self, now: Instant, key: CircuitKey, teardown: &Teardown) {
         if let Some(CircuitState::Established(circuit)) = self.circuits.remove(key) {
             if let Some(client) = self.clients.get_mut(&circuit.signed_credential.credential.name) {
                 client.circuit_count -= usize::from(circuit.has_joined);

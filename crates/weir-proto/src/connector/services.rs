@@ -55,14 +55,13 @@ impl Connector {
         let peer = &signed.credential.name;
         let verdict =
             self.authorize(&signed.credential, &service).and_then(|()| self.check_limits(&signed.credential, &service));
-        let client = self.clients.get_mut(peer).expect("a client outlives its sessions");
+        let client = self.clients.get(peer).expect("a client outlives its sessions");
         let create_stream = |()| {
             self.engine.create_stream(now, service.clone(), Phase::Opening, &client.account).ok_or(Reason::BufferLimit)
         };
         let key = verdict
             .and_then(create_stream)
             .inspect_err(|reason| tracing::info!(event = "stream_refused", %peer, %service, reason = reason.code()))?;
-        client.stream_count += 1;
         self.engine.streams[key].send.apply_grant(granted);
         self.engine.attach_stream(now, key, session, index);
         self.queue_connect(key, &service);
@@ -79,7 +78,8 @@ impl Connector {
 
     fn check_limits(&self, credential: &Credential, service: &Name) -> Result<(), Reason> {
         let limits = self.config.services.get(service).ok_or(Reason::ServiceNotConfigured)?;
-        let identity_stream_count = self.clients.get(&credential.name).map_or(0, |client| client.stream_count);
+        let identity_stream_count =
+            self.clients.get(&credential.name).map_or(0, |client| client.account.count_streams());
         if self.is_draining {
             Err(Reason::Draining)
         } else if self.services.is_audit_log_blocked {
@@ -192,9 +192,6 @@ impl Connector {
     }
 
     pub(super) fn release_stream(&mut self, key: StreamKey, report: &StreamReport) {
-        if let Some(client) = report.peer.as_ref().and_then(|peer| self.clients.get_mut(peer)) {
-            client.stream_count -= 1;
-        }
         if let Some(state) = self.services.states.get_mut(&report.service) {
             state.stream_count -= 1;
         }

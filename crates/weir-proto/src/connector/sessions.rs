@@ -20,7 +20,7 @@ use crate::{
     link::LinkId,
     time::to_u32,
     wire::{
-        CircuitId, CloseReason, Introduction, Lane, Outcome, Payload, Reason, Signal, Teardown, Violation,
+        CircuitId, CloseReason, Introduction, Lane, Outcome, Payload, Reason, Routing, Signal, Teardown, Violation,
         decode_prefix, read_message,
     },
 };
@@ -63,7 +63,6 @@ pub(super) struct ClientState {
     pub account: MemoryAccount,
     /// The circuits that have joined.
     pub circuit_count: usize,
-    pub stream_count: usize,
 }
 
 impl Connector {
@@ -144,7 +143,6 @@ impl Connector {
             verified_credential: None,
             account: self.engine.create_account(),
             circuit_count: 0,
-            stream_count: 0,
         });
         client.verified_credential = Some((signed.clone(), directory.version()));
         // Standbys leave half of the limit to the circuits that streams wait for.
@@ -224,16 +222,41 @@ impl Connector {
     fn join_session(&mut self, now: Instant, key: CircuitKey) -> Result<(), Reason> {
         let Some(CircuitState::Established(circuit)) = self.circuits.get_mut(key) else { return Err(Reason::Finished) };
         let client = self.clients.get_mut(&circuit.signed_credential.credential.name).ok_or(Reason::StreamUnknown)?;
-        let subflows = &self.engine.sessions[circuit.session].subflows;
-        if client.circuit_count >= self.config.max_circuits_per_identity || subflows.len() >= MAX_SUBFLOW_COUNT {
+        if client.circuit_count >= self.config.max_circuits_per_identity {
             return Err(Reason::IdentityLimit);
         }
         (client.circuit_count, circuit.has_joined) = (client.circuit_count + 1, true);
         self.sessions[circuit.session].signed_credential = circuit.signed_credential.clone();
         self.engine.add_subflow(circuit.session, key, circuit.subflow, now - circuit.created_at);
         // The handshake and this cell have crossed the path in both directions.
-        self.engine.end_outage(now, circuit.session);
+        let session = circuit.session;
+        self.engine.end_outage(now, session);
+        self.evict_subflow(now, session, key);
         Ok(())
+    }
+
+    /// Makes room for the circuit that has `joined`, which is the one subflow known to work. The others may all lead to
+    /// addresses that the client has left. The preferred subflow stays, because its loss would be a break.
+    fn evict_subflow(&mut self, now: Instant, key: SessionKey, joined: CircuitKey) {
+        let session = &self.engine.sessions[key];
+        let candidates = session.subflows.iter().skip(1).filter(|it| it.circuit != joined);
+        if session.subflows.len() > MAX_SUBFLOW_COUNT
+            && let Some(evicted) = candidates.min_by_key(|it| (!it.is_reported(), it.id))
+        {
+            self.remove_circuit(now, evicted.circuit, &self.create_teardown(Reason::Finished));
+        }
+    }
+
+    /// A `Routing` names all of the client's subflows, so one that it stops naming has been destroyed. That teardown
+    /// never arrives from an address that the client has left, and the subflow would count as a path that may return.
+    fn remove_dropped_subflows(&mut self, now: Instant, key: SessionKey, routing: &Routing) {
+        let session = &self.engine.sessions[key];
+        let is_dropped = |id: &u32| session.routing.order.contains(id) && !routing.order.contains(id);
+        let dropped: Vec<_> = session.subflows.iter().filter(|it| is_dropped(&it.id)).map(|it| it.circuit).collect();
+        // The last subflow must end with a report, which starts the session's expiry.
+        if dropped.len() < session.subflows.len() {
+            dropped.into_iter().for_each(|it| self.remove_circuit(now, it, &self.create_teardown(Reason::Finished)));
+        }
     }
 
     fn destroy_circuits_where(&mut self, now: Instant, check: impl Fn(&SignedCredential) -> Option<AdmissionError>) {
@@ -282,7 +305,7 @@ impl Connector {
         for key in self.sessions.iter().filter(is_unused).map(|(key, _)| key).collect::<Vec<_>>() {
             self.remove_session(now, key, Reason::Timeout);
         }
-        self.clients.retain(|_, client| !client.sessions.is_empty() || client.stream_count > 0);
+        self.clients.retain(|_, client| !client.sessions.is_empty());
     }
 }
 
@@ -292,6 +315,9 @@ impl SignalHandler for Connector {
     }
 
     fn intercept_signal(&mut self, now: Instant, session: SessionKey, signal: Signal) -> Option<Signal> {
+        if let Signal::Routing(routing) = &signal {
+            self.remove_dropped_subflows(now, session, routing);
+        }
         let Signal::Open { stream, service, granted } = signal else { return Some(signal) };
         if stream < self.engine.sessions[session].next_stream_index || stream == u64::MAX {
             self.fail_session(now, session, Violation::UnexpectedMessage);

@@ -21,17 +21,31 @@ pub(crate) struct MemoryAccount {
     own: Budget,
     /// Counts the streams whose window is above the floor.
     window_count: Budget,
+    /// Counts the streams that hold a floor, including those that have closed and not told the far end.
+    stream_count: Budget,
 }
 
 impl MemoryAccount {
     pub(super) fn new(total: &Budget) -> Self {
-        Self { total: total.clone(), own: Budget::new(usize::MAX), window_count: Budget::new(usize::MAX) }
+        let [own, window_count, stream_count] = [(); 3].map(|()| Budget::new(usize::MAX));
+        Self { total: total.clone(), own, window_count, stream_count }
+    }
+
+    pub fn count_streams(&self) -> usize {
+        self.stream_count.reserved()
     }
 
     /// Reserves `floor` bytes and leaves a little for refusals, or returns `None` if the budget is spent.
     pub(super) fn create_holding(&self, floor: usize) -> Option<Holding> {
-        let [mut total, own, window] = [&self.total, &self.own, &self.window_count].map(Budget::create_reservation);
-        total.try_resize(floor, self.total.limit() / 64).then_some(Holding { floor, total, own, window })
+        let budgets = [&self.total, &self.own, &self.window_count, &self.stream_count];
+        let [mut total, own, window, stream] = budgets.map(Budget::create_reservation);
+        total.try_resize(floor, self.total.limit() / 64).then_some(Holding { floor, total, own, window, stream })
+    }
+
+    pub(super) fn create_stream_holding(&self, floor: usize) -> Option<Holding> {
+        let mut holding = self.create_holding(floor)?;
+        holding.stream.resize(1);
+        Some(holding)
     }
 }
 
@@ -42,11 +56,13 @@ pub(super) struct Holding {
     total: Reservation,
     own: Reservation,
     window: Reservation,
+    stream: Reservation,
 }
 
 impl Holding {
     pub fn move_to(&mut self, account: &MemoryAccount) {
-        for (reservation, budget) in [(&mut self.own, &account.own), (&mut self.window, &account.window_count)] {
+        let budgets = [&account.own, &account.window_count, &account.stream_count];
+        for (reservation, budget) in [&mut self.own, &mut self.window, &mut self.stream].into_iter().zip(budgets) {
             let size = std::mem::replace(reservation, budget.create_reservation()).size();
             reservation.resize(size);
         }

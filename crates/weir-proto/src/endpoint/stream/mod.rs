@@ -183,7 +183,7 @@ impl Engine {
         phase: Phase,
         account: &MemoryAccount,
     ) -> Option<StreamKey> {
-        let memory = account.create_holding(STREAM_OVERHEAD + MIN_WINDOW + MIN_SEND_BUFFER)?;
+        let memory = account.create_stream_holding(STREAM_OVERHEAD + MIN_WINDOW + MIN_SEND_BUFFER)?;
         let mut stream = Stream {
             session: None,
             id: StreamId::default(),
