@@ -166,7 +166,7 @@ impl StreamEnd {
     }
 
     /// Bytes that the application's kernel has accepted.
-    pub(crate) fn get_accepted_bytes(&self) -> u64 {
+    pub fn get_accepted_bytes(&self) -> u64 {
         self.delivered_bytes.min(self.read_bytes + RECEIVE_BUFFER_SIZE)
     }
 

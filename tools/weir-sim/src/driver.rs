@@ -39,9 +39,11 @@ impl Simulation {
         }
         let _span =
             tracing::info_span!("run", at = ?self.get_elapsed(), node = %self.topology.get_name(host)).entered();
+        let unix_time =
+            (now.as_micros() / 1_000_000).saturating_add_signed(self.topology.hosts[host.0].clock_offset_seconds);
         match &mut self.workers[worker].machine {
-            Machine::Relay(relay) => relay.shared().set_unix_time(now.as_micros() / 1_000_000),
-            Machine::Connector(connector) => connector.set_unix_time(now.as_micros() / 1_000_000),
+            Machine::Relay(relay) => relay.shared().set_unix_time(unix_time),
+            Machine::Connector(connector) => connector.set_unix_time(unix_time),
             _ => {}
         }
         for _ in 0..MAX_ITERATION_COUNT {

@@ -12,14 +12,14 @@ use weir_proto::{
     Instant,
     client::Client,
     connector::Connector,
-    endpoint::StreamId,
+    endpoint::{Engine, StreamId, StreamReport},
     link::Connection,
     relay::Relay,
     wire::{MAX_RECORD_SIZE, TAG_SIZE},
 };
 
 use crate::{
-    Enrollment, Expectation, Fault, HostId, SocketId, Stream, StreamHandle, StreamPlan, Topology,
+    Enrollment, Expectation, Fault, HostId, Side, SocketId, Stream, StreamHandle, StreamPlan, Topology,
     clock::{Clock, Event},
     network::{Network, NetworkEvent, Segment},
     process::{Machine, Process, SocketState, Task, Worker},
@@ -263,6 +263,18 @@ impl Simulation {
 
     pub fn get_connector(&self, host: HostId) -> Option<&Connector> {
         self.select_machines(host).find_map(|it| if let Machine::Connector(node) = it { Some(&**node) } else { None })
+    }
+
+    /// Returns the stream engine of a running client or connector.
+    pub fn get_engine(&mut self, host: HostId) -> Option<&Engine> {
+        let worker = self.processes[host.0].workers.clone().next()?;
+        self.workers[worker].machine.get_engine().map(|engine| &*engine)
+    }
+
+    /// Returns what the endpoint at `side` would report about the stream now.
+    pub fn describe_stream(&mut self, handle: StreamHandle, side: Side) -> Option<Box<StreamReport>> {
+        let end = self.streams[handle.0].get_end(side)?;
+        self.workers[end.worker].machine.get_engine()?.describe_stream(self.clock.now, end.key)
     }
 
     /// Opens a connection whose records the caller reads and writes, starting with the `Hello`.

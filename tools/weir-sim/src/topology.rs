@@ -38,6 +38,8 @@ pub(crate) struct Host {
     pub access: AccessLink,
     /// Replaces [`Topology::relay_config`].
     pub relay_config: Option<RelayConfig>,
+    /// Added to the wall clock of a relay or a connector.
+    pub clock_offset_seconds: i64,
 }
 
 /// Regions and sites are numbered from 0. Each site has one service.
@@ -102,7 +104,7 @@ impl Topology {
         let name = create_name(&role.to_string(), peers.len());
         peers.push(id);
         self.hosts_by_name.insert(name.clone(), id);
-        self.hosts.push(Host { name, role, region, site, access, relay_config: None });
+        self.hosts.push(Host { name, role, region, site, access, relay_config: None, clock_offset_seconds: 0 });
         id
     }
 
@@ -112,6 +114,10 @@ impl Topology {
 
     pub fn set_relay_config(&mut self, relay: HostId, config: RelayConfig) {
         self.hosts[relay.0].relay_config = Some(config);
+    }
+
+    pub fn set_clock_offset(&mut self, host: HostId, offset_seconds: i64) {
+        self.hosts[host.0].clock_offset_seconds = offset_seconds;
     }
 
     pub fn get_relay_config(&self, relay: HostId) -> &RelayConfig {

@@ -4,6 +4,7 @@ mod admission;
 mod bulk_window;
 mod credit;
 mod delivery;
+mod endpoints;
 mod failure;
 mod fairness;
 mod growth;

@@ -1,5 +1,7 @@
 pub mod arbitrary;
 pub mod raw_client;
+pub mod scripted_circuit;
+pub mod scripted_clients;
 pub mod scripted_path;
 
 use std::time::Duration;
@@ -35,6 +37,10 @@ pub fn encode_with_bytes(item: &impl serde::Serialize, bytes: &[u8]) -> Vec<u8> 
 pub struct ChannelOffsets([u64; Lane::ALL.len()]);
 
 impl ChannelOffsets {
+    pub fn is_unused(&self) -> bool {
+        self.0 == [0; Lane::ALL.len()]
+    }
+
     /// Returns a body with the next segment of the lane's channel.
     pub fn encode_segment(&mut self, lane: Lane, signals: &[u8]) -> Vec<u8> {
         let offset = self.0[lane as usize];

@@ -167,10 +167,13 @@ impl RawClient {
         self.build_circuit(simulation, &["relay-0", "relay-1", "relay-2", "connector-0"])
     }
 
-    /// Opens stream 0 with unlimited credit.
+    /// Returns the `Open` of stream 0, with unlimited credit.
+    pub fn create_open() -> Signal {
+        Signal::Open { stream: 0, service: weir_sim::get_service_name(0), granted: u64::MAX }
+    }
+
     pub fn open_stream(&mut self, simulation: &mut Simulation, id: CircuitId) {
-        let open = Signal::Open { stream: 0, service: weir_sim::get_service_name(0), granted: u64::MAX };
-        self.send_signals(simulation, id, Lane::Interactive, &encode_item(&open));
+        self.send_signals(simulation, id, Lane::Interactive, &encode_item(&Self::create_open()));
     }
 
     /// Returns whether the hop at `hop_index` answers a ping.

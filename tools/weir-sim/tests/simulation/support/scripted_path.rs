@@ -10,13 +10,14 @@ use weir_proto::{
     endpoint::{EndpointNode, StreamEvent, StreamKey},
     handshake::{Responder, StaticKey},
     link::{Action, Connection, LinkId},
-    onion::LayerStack,
     wire::{
-        CircuitId, Frame, Gossip, Item, Lane, MAX_RECORD_SIZE, Message, Reason, RunHeader, Signal, encode_item,
-        read_item, read_message,
+        CircuitId, Frame, Gossip, Item, Lane, MAX_RECORD_SIZE, Message, Reason, Signal, encode_item, read_item,
+        read_message,
     },
 };
 use weir_sim::{Enrollment, Topology, get_service_name};
+
+use super::scripted_circuit::ScriptedCircuit;
 
 pub struct ScriptedPath {
     pub client: Client,
@@ -25,17 +26,14 @@ pub struct ScriptedPath {
     pub events: Vec<StreamEvent>,
     /// Why the client destroyed the circuit.
     pub destroy_reason: Option<Reason>,
+    /// One for each session, in the order of the client's ids. No further circuit is answered.
+    pub circuits: Vec<ScriptedCircuit>,
     topology: Topology,
     enrollment: Enrollment,
     link: Option<(LinkId, Name)>,
-    is_open: bool,
-    layers: LayerStack,
-    offsets: super::ChannelOffsets,
     replies: VecDeque<Vec<u8>>,
     rng: StdRng,
 }
-
-const CIRCUIT: CircuitId = CircuitId(1);
 
 impl ScriptedPath {
     /// Returns once the client's stream 0 is open.
@@ -47,7 +45,7 @@ impl ScriptedPath {
         let mut client =
             Client::new(identity, enrollment.directory.clone(), topology.client_config.clone(), rng.random());
         let stream = client.open_stream(now, get_service_name(0), 0).unwrap();
-        let (events, is_open, layers, offsets, replies) = Default::default();
+        let (events, replies) = Default::default();
         let (destroy_reason, link) = (None, None);
         let mut path = Self {
             client,
@@ -58,9 +56,7 @@ impl ScriptedPath {
             topology,
             enrollment,
             link,
-            is_open,
-            layers,
-            offsets,
+            circuits: vec![ScriptedCircuit::new(CircuitId(1))],
             replies,
             rng,
         };
@@ -70,17 +66,25 @@ impl ScriptedPath {
         path
     }
 
-    pub fn send_body(&mut self, hop_index: usize, lane: Lane, body: &[u8]) {
-        let header = RunHeader { circuit: CIRCUIT, lane, uses_floor: false };
-        self.replies.push_back(header.encode_runs(&self.layers.seal_body(hop_index, lane, body)));
+    /// Returns an open stream of a second session. The caller sends that session's segments with [`Self::send_on`].
+    pub fn open_second_session(&mut self) -> StreamKey {
+        self.circuits.push(ScriptedCircuit::new(CircuitId(3)));
+        let stream = self.client.open_stream(self.now, get_service_name(0), 1).unwrap();
+        self.run_client(Duration::ZERO);
+        stream
     }
 
-    fn send_message(&mut self, hop_index: usize, message: &Message<'_>) {
-        self.send_body(hop_index, Lane::Interactive, &encode_item(message));
+    pub fn send_on(&mut self, circuit_index: usize, hop_index: usize, lane: Lane, body: &[u8]) {
+        self.replies.push_back(self.circuits[circuit_index].seal_body(hop_index, lane, body));
+    }
+
+    /// Sends on the first circuit.
+    pub fn send_body(&mut self, hop_index: usize, lane: Lane, body: &[u8]) {
+        self.send_on(0, hop_index, lane, body);
     }
 
     pub fn send_signals(&mut self, hop_index: usize, lane: Lane, signals: &[u8]) {
-        let body = self.offsets.encode_segment(lane, signals);
+        let body = self.circuits[0].offsets.encode_segment(lane, signals);
         self.send_body(hop_index, lane, &body);
     }
 
@@ -137,17 +141,21 @@ impl ScriptedPath {
                 let fragment = &weir_directory::encode(&self.create_gossip());
                 self.replies.push_back(Frame::Gossip { is_last: true, fragment }.encode_record());
             }
-            Item::Frame(Frame::Create { circuit: CIRCUIT, handshake, .. }) => {
-                let handshake = &self.add_hop(&self.link.clone().unwrap().1, handshake);
-                self.replies.push_back(Frame::Created { circuit: CIRCUIT, handshake }.encode_record());
+            Item::Frame(Frame::Create { circuit, handshake, .. }) => {
+                let Some(index) = self.circuits.iter().position(|it| it.id == circuit) else { return };
+                let handshake = &self.add_hop(index, &self.link.clone().unwrap().1, handshake);
+                self.replies.push_back(Frame::Created { circuit, handshake }.encode_record());
             }
-            Item::Frame(Frame::Destroy { teardown, .. }) => _ = self.destroy_reason.get_or_insert(teardown.reason),
-            Item::Run(RunHeader { circuit: CIRCUIT, lane, .. }, payloads) => {
-                let mut run = self.layers.start_run(lane, payloads);
-                while let Some(body) = self.layers.read_body(&mut run).unwrap() {
-                    let mut bytes = &*body.bytes;
+            Item::Frame(Frame::Destroy { teardown, circuits }) => {
+                self.circuits.iter_mut().for_each(|it| it.is_destroyed |= circuits.contains(&it.id));
+                self.destroy_reason.get_or_insert(teardown.reason);
+            }
+            Item::Run(header, payloads) => {
+                let Some(index) = self.circuits.iter().position(|it| it.id == header.circuit) else { return };
+                for (hop_index, body) in self.circuits[index].open_run(header.lane, payloads) {
+                    let mut bytes = body.as_slice();
                     while let Some((message, _)) = read_message(&mut bytes).unwrap() {
-                        self.handle_message(body.layer_index, message);
+                        self.handle_message(index, hop_index, message);
                     }
                 }
             }
@@ -155,27 +163,29 @@ impl ScriptedPath {
         }
     }
 
-    fn handle_message(&mut self, hop_index: usize, message: Message<'_>) {
+    fn handle_message(&mut self, index: usize, hop_index: usize, message: Message<'_>) {
         match message {
             Message::Extend { next_hop, handshake, .. } => {
-                let handshake = &self.add_hop(&next_hop, handshake);
-                self.send_message(hop_index, &Message::Extended { handshake });
+                let handshake = &self.add_hop(index, &next_hop, handshake);
+                self.send_on(index, hop_index, Lane::Interactive, &encode_item(&Message::Extended { handshake }));
             }
             // The first segment has the `Open` of stream 0.
-            Message::Segment { offset: 0, .. } if !std::mem::replace(&mut self.is_open, true) => {
-                let ack = Signal::Ack { stream: 0, confirmed: 0, granted: 1 << 20 };
-                self.send_signals(3, Lane::Interactive, &encode_item(&ack));
+            Message::Segment { offset: 0, .. } if self.circuits[index].offsets.is_unused() => {
+                let ack = encode_item(&Signal::Ack { stream: 0, confirmed: 0, granted: 1 << 20 });
+                let body = self.circuits[index].offsets.encode_segment(Lane::Interactive, &ack);
+                self.send_on(index, 3, Lane::Interactive, &body);
             }
             _ => {}
         }
     }
 
     /// Returns the handshake's reply.
-    fn add_hop(&mut self, name: &Name, request: &[u8]) -> Vec<u8> {
+    fn add_hop(&mut self, index: usize, name: &Name, request: &[u8]) -> Vec<u8> {
         let key = StaticKey::new(self.enrollment.get_identity(self.topology.find_host(name).unwrap()).keys.agreement);
-        let (responder, _) = Responder::start(self.layers.len() as u8, &key, request, &mut self.rng).unwrap();
+        let layers = &mut self.circuits[index].layers;
+        let (responder, _) = Responder::start(layers.len() as u8, &key, request, &mut self.rng).unwrap();
         let (layer, reply) = responder.finish(&weir_directory::encode(&7u64)).unwrap();
-        self.layers.push(layer);
+        layers.push(layer);
         reply
     }
 

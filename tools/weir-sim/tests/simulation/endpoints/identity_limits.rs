@@ -1,0 +1,167 @@
+//! Neither replays nor a client's own leftovers lock it out, and one relay's refusal fails no stream.
+
+use weir_directory::AdmissionError;
+use weir_proto::wire::CloseReason;
+use weir_sim::{AccessLink, Expectation, Fault, StreamPlan};
+
+use super::*;
+
+const CIRCUIT_LIMIT: usize = 8;
+
+fn assert_all_complete(simulation: &Simulation, case: impl std::fmt::Debug) {
+    for (index, stream) in simulation.streams().iter().enumerate() {
+        assert!(stream.is_complete(), "{case:?}: stream {index}: {:?}", stream.client.as_ref().map(|end| end.outcome));
+    }
+}
+
+#[test]
+fn replayed_handshakes_use_none_of_an_identitys_circuits_or_subflows() -> TestResult {
+    let mut topology = create_topology(6);
+    topology.connector_config.max_circuits_per_identity = CIRCUIT_LIMIT;
+    let raw_host = topology.add_client(0, AccessLink::BROADBAND);
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    let handshakes = record_handshakes(&mut simulation);
+    simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(200), 75));
+    simulation.run_for(seconds(1))?;
+    let (handshake, mut peer) = (handshakes.take().remove(0), RawClient::connect_as_host(&mut simulation, raw_host));
+    assert!((0..4 * CIRCUIT_LIMIT).all(|_| replay_handshake(&mut simulation, &mut peer, &handshake)));
+    assert_eq!(count_interruptions(&simulation), 0);
+    simulation.add_stream(StreamPlan { isolation_key: 1, ..StreamPlan::download(client, 0, 100) });
+    // The replayed session needs a new subflow.
+    simulation.schedule_fault(seconds(1), Fault::ChangeAddress(client));
+    simulation.run_until_closed(seconds(10))?;
+    assert_all_complete(&simulation, ());
+    Ok(())
+}
+
+#[test]
+fn half_built_circuits_count_for_no_identity_and_expire() -> TestResult {
+    let mut topology = create_topology(3);
+    (topology.connector_config.max_circuits_per_identity, topology.connector_config.roaming_timeout) =
+        (CIRCUIT_LIMIT, seconds(5));
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    let mut peer = RawClient::connect_as_host(&mut simulation, client);
+    let circuits: Vec<_> = (0..4 * CIRCUIT_LIMIT).map(|_| peer.build_full_circuit(&mut simulation).unwrap()).collect();
+    simulation.add_stream(StreamPlan::download(client, 0, 100));
+    // The peer answers heartbeats meanwhile, so only the connector can end its circuits.
+    (0..1200).for_each(|_| peer.await_replies(&mut simulation));
+    assert_all_complete(&simulation, ());
+    assert!(
+        circuits.iter().all(|&circuit| peer.get_destroy_reason(circuit) == Some(weir_proto::wire::Reason::Timeout))
+    );
+    let connector = get_first_host(&simulation, Role::Connector);
+    assert_eq!(simulation.get_connector(connector).unwrap().session_count(), 0);
+    Ok(())
+}
+
+/// Each proxy username is an isolation key.
+#[test]
+fn finished_streams_with_many_isolation_keys_do_not_lock_a_client_out() -> TestResult {
+    for (relay_limit, connector_limit) in [(32, 1024), (1024, 32), (32, 32)] {
+        let mut topology = create_topology(6);
+        topology.client_config = Default::default();
+        topology.relay_config.max_circuits_per_identity = relay_limit;
+        topology.connector_config.max_circuits_per_identity = connector_limit;
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        for isolation_key in 0..200 {
+            let handle = simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::download(client, 0, 100) });
+            run_until(&mut simulation, seconds(2), |simulation| simulation.get_stream(handle).is_closed())?;
+        }
+        assert_all_complete(&simulation, (relay_limit, connector_limit));
+    }
+    Ok(())
+}
+
+/// Relays keep the circuits of each old address until the roaming timeout.
+#[test]
+fn repeated_address_changes_do_not_lock_a_session_out() -> TestResult {
+    for interval in [3, 4, 5, 6, 8, 12, 20] {
+        let (mut simulation, client) = start_simulation(create_topology(6), interval)?;
+        simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(200), 55 * interval));
+        (1..=10).for_each(|index| simulation.schedule_fault(seconds(interval * index), Fault::ChangeAddress(client)));
+        simulation.run_until_closed(seconds(5))?;
+        assert_all_complete(&simulation, interval);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_new_circuit_replaces_the_oldest_standby_of_a_full_session() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+    let mut peer = RawClient::connect_as_host(&mut simulation, client);
+    let join_session = |_| {
+        peer.session_byte = 0;
+        let circuit = peer.build_full_circuit(&mut simulation).unwrap();
+        assert!(peer.ping_hop(&mut simulation, circuit, 3));
+        circuit
+    };
+    let circuits: Vec<_> = (0..11).map(join_session).collect();
+    let destroyed = (0..circuits.len()).filter(|&index| peer.get_destroy_reason(circuits[index]).is_some());
+    assert_eq!(destroyed.collect::<Vec<_>>(), [1, 2, 3]);
+    Ok(())
+}
+
+#[test]
+fn the_circuits_of_an_old_address_do_not_hold_a_killed_clients_streams() -> TestResult {
+    let mut failures = Vec::new();
+    for (interval, delay) in
+        [millis(200), seconds(3600)].into_iter().flat_map(|it| [6, 12, 30].map(|delay| (it, delay)))
+    {
+        let (mut simulation, client) = start_simulation(create_topology(6), delay)?;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, interval, 1000));
+        simulation.schedule_fault(seconds(5), Fault::ChangeAddress(client));
+        simulation.schedule_fault(seconds(5 + delay), Fault::Crash(client));
+        simulation.run_for(seconds(5 + delay + 5))?;
+        failures.extend((!simulation.get_stream(handle).is_closed()).then_some((interval, delay)));
+    }
+    assert_eq!(failures, []);
+    Ok(())
+}
+
+/// Opens a stream from each of 20 new client processes, which choose their first relay at random.
+fn open_after_restarts(simulation: &mut Simulation, client: HostId) -> TestResult {
+    simulation.expectation = Expectation::Safety;
+    for _ in 0..20 {
+        simulation.inject_fault(Fault::Crash(client))?;
+        simulation.inject_fault(Fault::Recover(client))?;
+        let handle = simulation.add_stream(StreamPlan::download(client, 0, 100));
+        run_until(simulation, seconds(2), |simulation| simulation.get_stream(handle).is_closed())?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_relay_with_a_wrong_clock_fails_no_open() -> TestResult {
+    for (relay_count, offset_days) in [(4, 8), (6, 8), (6, -8)] {
+        let mut topology = create_topology(relay_count);
+        topology.set_clock_offset(topology.select_hosts(Role::Relay)[0], offset_days * 86_400);
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        let peer = RawClient::connect_as_host(&mut simulation, client);
+        assert_eq!(matches!(peer.close_reason, Some(CloseReason::Refused(_))), offset_days > 0);
+        open_after_restarts(&mut simulation, client)?;
+        assert_all_complete(&simulation, (relay_count, offset_days));
+    }
+    Ok(())
+}
+
+#[test]
+fn one_relay_that_refuses_the_credential_fails_no_open() -> TestResult {
+    use AdmissionError::*;
+    for error in [InvalidSignature, RetiredKey, Expired, Revoked, DirectoryExpired, UnsupportedVersion] {
+        let (mut simulation, client) = start_simulation(create_topology(4), 1)?;
+        let (relay, refusal_count) = (get_first_host(&simulation, Role::Relay), Rc::new(std::cell::Cell::new(0)));
+        let counter = refusal_count.clone();
+        simulation.has_forged_cells = true;
+        simulation.interceptor = Some(Box::new(move |route, record| {
+            if (route.source, route.destination) != (relay, client) {
+                return vec![record];
+            }
+            counter.update(|count| count + 1);
+            vec![Frame::Close(CloseReason::Refused(error)).encode_record()]
+        }));
+        open_after_restarts(&mut simulation, client)?;
+        assert!(refusal_count.get() > 0, "the client never dialed the relay");
+        assert_all_complete(&simulation, error);
+    }
+    Ok(())
+}

@@ -1,0 +1,131 @@
+//! Plays a last relay and its clients for a real connector, whose services the test plays itself.
+
+use std::{collections::VecDeque, time::Duration};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use weir_directory::Role;
+use weir_proto::{
+    Instant, Node,
+    connector::Connector,
+    endpoint::{EndpointNode, StreamEvent},
+    handshake::{CONNECTOR_HOP_INDEX, Initiator, StaticKey},
+    link::{Action, Connection, LinkId},
+    wire::{AccountId, CircuitId, Frame, Introduction, Item, Lane, MAX_RECORD_SIZE, read_item},
+};
+use weir_sim::{Enrollment, Topology, get_service_name};
+
+use super::scripted_circuit::ScriptedCircuit;
+
+pub struct ScriptedClients {
+    pub connector: Connector,
+    pub now: Instant,
+    pub events: Vec<StreamEvent>,
+    pub circuits: Vec<ScriptedCircuit>,
+    topology: Topology,
+    enrollment: Enrollment,
+    link: Option<LinkId>,
+    initiator: Option<Initiator>,
+    replies: VecDeque<Vec<u8>>,
+    rng: StdRng,
+}
+
+impl ScriptedClients {
+    /// Returns once the connector has a link.
+    pub fn attach(seed: u64, buffer_limit: usize) -> Self {
+        let (topology, mut rng) = (super::create_topology(3), StdRng::seed_from_u64(seed));
+        let (enrollment, now) = (Enrollment::new(&topology, 1000, &mut rng), Instant::from_micros(1_000_000_000));
+        let mut config = topology.connector_config.clone();
+        (config.buffer_limit, config.services) = (buffer_limit, [(get_service_name(0), Default::default())].into());
+        let identity = enrollment.get_identity(topology.select_hosts(Role::Connector)[0]).clone();
+        let mut connector = Connector::new(now, identity, Some(enrollment.directory.clone()), config, rng.random());
+        connector.mark_synchronized();
+        let (events, circuits, link, initiator, replies) = Default::default();
+        let mut clients =
+            Self { connector, now, events, circuits, topology, enrollment, link, initiator, replies, rng };
+        clients.run_connector(Duration::ZERO);
+        clients
+    }
+
+    /// Adds a circuit of the session whose id is 16 times `session_byte`. Its index is its subflow id.
+    pub fn build_circuit(&mut self, session_byte: u8) {
+        let [client, connector] = [Role::Client, Role::Connector]
+            .map(|role| self.enrollment.get_identity(self.topology.select_hosts(role)[0]));
+        let (signed_credential, subflow) = (client.signed_credential.clone(), self.circuits.len() as u32);
+        let payload = weir_directory::encode(&Introduction { signed_credential, session: [session_byte; 16], subflow });
+        let (key, remote_key) = (StaticKey::new(client.keys.agreement), connector.credential().keys.agreement);
+        let (circuit, hop_index) = (CircuitId(2 * subflow + 2), CONNECTOR_HOP_INDEX);
+        let (initiator, handshake) = Initiator::start(hop_index, &key, &remote_key, &payload, &mut self.rng).unwrap();
+        let create =
+            Frame::Create { circuit, hop_index, is_urgent: true, handshake: &handshake, account: AccountId(0) };
+        self.replies.push_back(create.encode_record());
+        self.circuits.push(ScriptedCircuit::new(circuit));
+        self.initiator = Some(initiator);
+        self.run_connector(super::millis(10));
+    }
+
+    pub fn send_on(&mut self, circuit_index: usize, lane: Lane, body: &[u8]) {
+        self.replies.push_back(self.circuits[circuit_index].seal_body(0, lane, body));
+    }
+
+    /// Moves the clock by `elapsed`, and exchanges records until neither side has any.
+    pub fn run_connector(&mut self, elapsed: Duration) {
+        self.now = self.now + elapsed;
+        loop {
+            while let (Some(mut record), Some(link)) = (self.replies.pop_front(), self.link) {
+                self.connector.handle_record(self.now, link, Connection::Interactive, &mut record);
+            }
+            self.connector.advance(self.now);
+            while let Some(action) = self.connector.links().poll_action() {
+                self.perform_action(action);
+            }
+            self.events.extend(std::iter::from_fn(|| self.connector.poll_stream_event()));
+            if self.replies.is_empty() {
+                return;
+            }
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        match action {
+            Action::Dial(link, connection, _) if self.link.is_none() => {
+                self.connector.links().handle_connected(self.now, link, connection);
+                self.link = Some(link);
+                let credit = Frame::LinkCredit { limit: 1 << 30, initial_window: 1 << 30, account_window: u32::MAX };
+                let frames = [Frame::Welcome { token: 0, worker_index: 0, worker_count: 1 }, credit];
+                self.replies.extend(frames.iter().map(Frame::encode_record));
+            }
+            Action::Transmit(link) => {
+                let mut buffer = vec![0; MAX_RECORD_SIZE];
+                while let length @ 1.. =
+                    self.connector.poll_transmit(self.now, link, Connection::Interactive, &mut buffer)
+                {
+                    let mut rest = &mut buffer[..length];
+                    while !rest.is_empty() {
+                        self.handle_item(read_item(&mut rest).unwrap());
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_item(&mut self, item: Item<'_>) {
+        match item {
+            Item::Frame(Frame::Ping { sent_at, .. }) => {
+                let pong = Frame::Pong { sent_at, received_at: sent_at, bulk_connection_bytes: 0 };
+                self.replies.push_back(pong.encode_record());
+            }
+            Item::Frame(Frame::Created { handshake, .. }) => {
+                let (layer, _) = self.initiator.take().unwrap().finish(handshake).unwrap();
+                self.circuits.last_mut().unwrap().layers.push(layer);
+            }
+            Item::Frame(Frame::Destroy { circuits, .. }) => {
+                self.circuits.iter_mut().for_each(|it| it.is_destroyed |= circuits.contains(&it.id));
+            }
+            Item::Run(header, payloads) => {
+                self.circuits.iter_mut().find(|it| it.id == header.circuit).unwrap().open_run(header.lane, payloads);
+            }
+            Item::Frame(_) => {}
+        }
+    }
+}
