@@ -144,7 +144,9 @@ impl Simulation {
         let (stream, disturbance) = (&self.streams[handle.0], &self.disturbances[disturbance_index]);
         let has_lasted = disturbance.kind == DisturbanceKind::Crash
             || (disturbance.kind == DisturbanceKind::Silence && disturbance.ended_at >= self.clock.now);
-        if self.expectation == Expectation::Safety || !has_lasted {
+        // The only path has returned, and a client that has reached it again finishes its attempt.
+        let is_rebuilding = stream.lacked_alternative && disturbance.ended_at < self.clock.now;
+        if self.expectation == Expectation::Safety || !has_lasted || is_rebuilding {
             return Ok(());
         }
         let has_reported = |end: &StreamEnd| end.reports.iter().any(|(time, _)| *time >= disturbance.started_at);

@@ -265,7 +265,9 @@ impl Client {
     /// Destroys one subflow that the session has no use for, once the connector has left it too.
     fn remove_surplus_subflows(&mut self, now: Instant, key: SessionKey) {
         let session = &self.engine.sessions[key];
-        if session.outage.is_some() || !session.preferred().is_some_and(|it| self.is_usable(now, it)) {
+        if session.outage.is_some()
+            || !session.preferred().is_some_and(|it| self.is_usable(now, it) && it.answered_at != Instant::ZERO)
+        {
             return;
         }
         let is_surplus = |&(index, subflow): &(usize, &Subflow)| {
@@ -276,7 +278,9 @@ impl Client {
             };
             let is_leaving =
                 self.is_draining(subflow.circuit) || self.is_link_silent(self.circuits[subflow.circuit].link);
-            (!is_needed || is_leaving || !self.config.standby_circuits) && subflow.is_released()
+            (!is_needed || is_leaving || !self.config.standby_circuits)
+                && subflow.is_released()
+                && (session.is_routing_acknowledged() || subflow.answered_at == Instant::ZERO)
         };
         if let Some((index, subflow)) = session.subflows.iter().enumerate().skip(1).find(is_surplus) {
             self.remove_circuit(now, subflow.circuit, Reason::Finished);

@@ -108,6 +108,8 @@ pub(crate) struct Session {
     /// The end of its last signal that an application waits for and that is itself a reply.
     answer_end: u64,
     is_routing_pending: bool,
+    /// The end of the last `Routing` in the interactive channel.
+    routing_end: u64,
     /// A segment has asked for a `Progress`, which the next stream to get data shares with its `Ack`.
     is_ack_requested: bool,
     is_peer_hedging: bool,
@@ -153,6 +155,10 @@ impl Session {
         self.urgent_end > interactive.sender.acknowledged()
             || !self.interactive_queue.is_empty()
             || paced.iter().any(|channel| channel.sender.retained() > 0 || !channel.scheduler.is_empty())
+    }
+
+    pub fn is_routing_acknowledged(&self) -> bool {
+        !self.is_routing_pending && self.is_acknowledged((Lane::Interactive, self.routing_end))
     }
 
     pub(super) fn is_acknowledged(&self, (lane, offset): (Lane, u64)) -> bool {
@@ -257,6 +263,7 @@ impl Engine {
             urgent_end: 0,
             answer_end: 0,
             is_routing_pending: false,
+            routing_end: 0,
             is_ack_requested: false,
             is_peer_hedging: false,
             has_hedge_won: false,

@@ -127,7 +127,7 @@ impl Engine {
         if std::mem::take(&mut session.is_routing_pending) {
             let sender = &mut session.channels[INTERACTIVE].sender;
             sender.push_signal(&Signal::Routing(Box::new(session.routing.clone())));
-            session.urgent_end = sender.end();
+            (session.urgent_end, session.routing_end) = (sender.end(), sender.end());
         }
         let space =
             session.reserve_log_space(Lane::Interactive, session.subflows[index].cursors[INTERACTIVE], max_size);
