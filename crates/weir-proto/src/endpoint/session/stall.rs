@@ -44,8 +44,9 @@ impl StallDetector {
     pub fn apply_ack(&mut self, now: Instant, acknowledged: u64, in_flight: u64) {
         if acknowledged > self.awaited_offset {
             // The first slow interval of a fault must not excuse the second.
-            let is_routine = self.completed_count >= ESTABLISHED_COUNT && !self.has_timed_out();
-            let limit = if is_routine { 2 * self.usual_interval } else { MAX_USUAL_INTERVAL };
+            let growth = if self.has_timed_out() { 4 } else { 2 };
+            let limit =
+                if self.completed_count >= ESTABLISHED_COUNT { growth * self.usual_interval } else { Duration::MAX };
             self.usual_interval =
                 (self.usual_interval * 7 / 8).max((now - self.started_at).min(limit).min(MAX_USUAL_INTERVAL));
             self.completed_count = self.completed_count.saturating_add(1);
