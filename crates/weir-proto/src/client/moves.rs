@@ -63,8 +63,10 @@ impl Client {
                 if Some(circuit) == preferred {
                     state.copies.record_reply();
                 }
-                if !self.record_sample(now, key, circuit, rtt) && self.sessions[key].copies.is_copying() == was_copying
-                {
+                // The reply may be the one that a subflow's removal waits for.
+                let has_leaving = session.subflows.iter().any(|it| self.circuits[it.circuit].is_draining);
+                let needs_review = self.record_sample(now, key, circuit, rtt) || has_leaving;
+                if !needs_review && self.sessions[key].copies.is_copying() == was_copying {
                     return;
                 }
             }
@@ -276,11 +278,12 @@ impl Client {
                 2 => self.get_path(subflow.circuit).is_some_and(|path| self.is_useful_third(key, path)),
                 _ => false,
             };
-            let is_leaving =
-                self.is_draining(subflow.circuit) || self.is_link_silent(self.circuits[subflow.circuit].link);
-            (!is_needed || is_leaving || !self.config.standby_circuits)
+            let is_silent = self.is_link_silent(self.circuits[subflow.circuit].link);
+            // A teardown that overtook the `Routing` would look like a break to the connector.
+            let is_left = session.is_routing_acknowledged() || subflow.answered_at == Instant::ZERO || is_silent;
+            (!is_needed || is_silent || self.is_draining(subflow.circuit) || !self.config.standby_circuits)
                 && subflow.is_released()
-                && (session.is_routing_acknowledged() || subflow.answered_at == Instant::ZERO)
+                && is_left
         };
         if let Some((index, subflow)) = session.subflows.iter().enumerate().skip(1).find(is_surplus) {
             self.remove_circuit(now, subflow.circuit, Reason::Finished);
