@@ -11,8 +11,8 @@ use crate::{
 /// 1. It reports connections through [`LinkTable`] and passes each received record to [`Node::handle_record`].
 /// 2. It calls [`Node::advance`], and again without waiting for as long as that returns `true`.
 /// 3. It performs each [`LinkTable::poll_action`]. For `Transmit` it calls [`Node::poll_transmit`] until that
-///    returns 0 or the socket is full, and in the second case again when the socket has room. After polling a
-///    bulk connection it polls the interactive one, for the ping that follows a burst.
+///    returns 0 or the socket is full, and in the second case again when the socket has room. It does so for
+///    the interactive connection and for each of [`crate::link::Link::get_bulk_outputs`].
 /// 4. It waits for I/O or for [`Node::next_deadline`].
 pub trait Node {
     /// What a link stores beside each of its circuits.
@@ -38,14 +38,21 @@ pub trait Node {
 
     fn handle_link_event(&mut self, now: Instant, link: LinkId, event: LinkEvent<Self::Circuit>);
 
-    fn handle_record(&mut self, now: Instant, link: LinkId, connection: Connection, mut record: &mut [u8]) {
-        self.links().note_received(now, link, connection, record.len());
+    fn handle_record(&mut self, now: Instant, link: LinkId, connection: Connection, record: &mut [u8]) {
+        self.links().note_received(now, link);
+        self.handle_items(now, link, connection, record);
+        while let Some(mut runs) = self.links().take_early_record(link) {
+            self.handle_items(now, link, Connection::Interactive, &mut runs);
+        }
+        self.process_link_events(now);
+    }
+
+    fn handle_items(&mut self, now: Instant, link: LinkId, connection: Connection, mut record: &mut [u8]) {
         while let Some(incoming) = self.links().read_incoming(now, link, connection, &mut record) {
             if let Err(reason) = self.handle_incoming(now, link, incoming) {
                 self.links().close(link, reason);
             }
         }
-        self.process_link_events(now);
     }
 
     fn process_link_events(&mut self, now: Instant) {

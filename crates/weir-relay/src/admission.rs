@@ -8,7 +8,7 @@ use weir_proto::{
     Node,
     link::Connection,
     relay::RelayShared,
-    wire::{CloseReason, Frame, Hello, Purpose},
+    wire::{CloseReason, Frame, Hello},
 };
 use weir_runtime::Clock;
 use weir_transport::{DetachedSocket, HandshakePermit, Incoming, LinkTls, RecordLayer, SecureConnection};
@@ -73,8 +73,7 @@ impl RelayWorker {
             Ok(link) => link,
             Err(reason) => return Some((reason, parts)),
         };
-        let connection =
-            if let Purpose::Bulk { .. } = hello.purpose { Connection::Bulk } else { Connection::Interactive };
+        let connection = Connection::from(hello.purpose);
         let (socket, records, received) = parts;
         if self.driver.attach_connection((link, connection), socket, records, received).is_err() {
             self.relay.links().handle_failure(now, link, connection);

@@ -5,8 +5,7 @@ use std::{io, pin::Pin, task::Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use weir_proto::{
-    Instant,
-    link::{Competition, Connection, LinkId, SocketState},
+    link::{Connection, LinkId},
     wire::MIN_RECORD_CAPACITY,
 };
 use weir_transport::{
@@ -14,10 +13,7 @@ use weir_transport::{
     RecordLayer, Socket, platform,
 };
 
-use crate::{
-    TokenWaker,
-    kernel_window::{Adjustment, KernelWindow},
-};
+use crate::TokenWaker;
 
 pub(crate) const RECORD_OVERHEAD: usize = RECORD_HEADER_SIZE + RECORD_TRAILER_SIZE;
 pub(crate) const MIN_BATCH_SIZE: usize = MIN_RECORD_CAPACITY + RECORD_OVERHEAD;
@@ -38,9 +34,6 @@ pub(crate) struct ConnectionIo {
     unsent: Vec<u8>,
     unsent_offset: usize,
     needs_flush: bool,
-    may_have_backlog: bool,
-    /// Absent if the operator has chosen the congestion control.
-    kernel_window: Option<KernelWindow>,
     unsent_limit: usize,
     /// The kernel may hold more than a heartbeat for this socket.
     was_busy: bool,
@@ -59,7 +52,6 @@ impl ConnectionIo {
     pub fn new(socket: Socket, records: RecordLayer, received: Vec<u8>, waker: TokenWaker<Token>) -> Self {
         waker.wake();
         Self {
-            kernel_window: platform::has_default_congestion_control(&socket).then(KernelWindow::default),
             socket,
             records,
             waker,
@@ -68,7 +60,6 @@ impl ConnectionIo {
             unsent: Vec::new(),
             unsent_offset: 0,
             needs_flush: false,
-            may_have_backlog: false,
             unsent_limit: platform::UNSENT_LIMIT,
             was_busy: false,
             is_read_queued: false,
@@ -167,7 +158,6 @@ impl ConnectionIo {
         };
         if size > 0 {
             self.was_busy |= size > SMALL_TRANSFER_SIZE;
-            self.may_have_backlog |= size > SMALL_TRANSFER_SIZE;
             let written = write_available(&mut self.socket, &self.waker, &batch[..size])?;
             self.unsent = batch[written..size].to_vec();
             self.needs_flush = true;
@@ -176,39 +166,6 @@ impl ConnectionIo {
             }
         }
         Ok((size, is_full))
-    }
-
-    /// Asks the kernel for unsent bytes only if there can be any, and for bytes in flight only after a loss.
-    pub fn measure_socket_state(&mut self) -> SocketState {
-        let backlog = if self.may_have_backlog { platform::get_unsent_bytes(&self.socket) } else { 0 };
-        self.may_have_backlog = backlog > 0 || self.is_write_blocked();
-        let has_lost_packet = self.kernel_window.as_ref().is_some_and(KernelWindow::has_lost_packet);
-        SocketState {
-            unsent_bytes: backlog + self.unsent.len() - self.unsent_offset,
-            in_flight_bytes: has_lost_packet.then(|| self.measure_in_flight_bytes(backlog)).flatten(),
-            is_write_blocked: self.is_write_blocked(),
-            loss_rate: self.kernel_window.as_ref().map_or(0.0, KernelWindow::get_loss_rate),
-        }
-    }
-
-    fn measure_in_flight_bytes(&self, backlog: usize) -> Option<usize> {
-        let sent_bytes = platform::get_unacknowledged_bytes(self.socket.tcp_stream()).ok()?.saturating_sub(backlog);
-        Some((sent_bytes as f64 * platform::get_tcp_state(&self.socket).ok()?.in_flight_fraction) as usize)
-    }
-
-    /// Keeps the kernel's congestion window from limiting the link where the pacer should.
-    pub fn adjust_kernel_window(&mut self, now: Instant, connection: Connection, competition: Competition) {
-        let Some(window) = &mut self.kernel_window else { return };
-        let Some(Ok(state)) = window.take_due_check(now).then(|| platform::get_tcp_state(&self.socket)) else { return };
-        let adjustment = match connection {
-            Connection::Interactive => window.check_interactive(state),
-            Connection::Bulk => window.check_bulk(now, state, competition),
-        };
-        match adjustment {
-            Some(Adjustment::RestartSlowStart) => platform::restart_slow_start(&self.socket),
-            Some(Adjustment::RestartBbr) => platform::restart_bbr(&self.socket),
-            None => {}
-        }
     }
 
     /// Lets the kernel hold about one batch unsent: less would split writes, and more would defeat the scheduler.

@@ -9,7 +9,6 @@ mod control_plane;
 mod directory_cache;
 mod event_loop;
 mod heap;
-mod kernel_window;
 mod link_driver;
 pub mod metrics;
 mod ready;

@@ -16,7 +16,7 @@ use weir_proto::{
     link::{Action, Connection, Dial, Link, LinkId, OutputUrgency},
     wire::Hello,
 };
-use weir_transport::{DetachedSocket, DialError, Dialer, LinkTls, MAX_RECORD_SIZE, Priority, RecordLayer};
+use weir_transport::{DetachedSocket, DialError, Dialer, LinkTls, MAX_RECORD_SIZE, Priority, RecordLayer, platform};
 
 use crate::{
     Clock, ReadyQueue, SCRATCH_SIZE, TokenWaker,
@@ -77,7 +77,7 @@ impl Drop for PendingDial {
 pub struct LinkDriver {
     options: LinkDriverOptions,
     /// Not a `SecondaryMap`: the node may reuse a link's slot before the driver has seen that link's `Close`.
-    links: FxHashMap<LinkId, [Option<Slot>; 2]>,
+    links: FxHashMap<LinkId, Vec<Option<Slot>>>,
     /// Only counts. `options.reservation` follows it.
     buffers: Budget,
     ready: ReadyQueue<Token>,
@@ -148,7 +148,11 @@ impl LinkDriver {
         records: RecordLayer,
         received: Vec<u8>,
     ) -> io::Result<()> {
-        let io = ConnectionIo::new(socket.attach()?, records, received, self.ready.create_waker(token));
+        let socket = socket.attach()?;
+        if let Some(name) = select_congestion_control(token.1) {
+            platform::prefer_congestion_control(&socket, name);
+        }
+        let io = ConnectionIo::new(socket, records, received, self.ready.create_waker(token));
         if !self.reserve_buffers(io.get_buffer_cost()) {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
@@ -159,11 +163,20 @@ impl LinkDriver {
     }
 
     fn set_slot(&mut self, (link, connection): Token, slot: Slot) {
-        self.links.entry(link).or_default()[connection as usize] = Some(slot);
+        let slots = self.links.entry(link).or_default();
+        if slots.len() <= connection.index() {
+            slots.reserve_exact(connection.index() + 1 - slots.len());
+            slots.resize_with(connection.index() + 1, || None);
+        }
+        slots[connection.index()] = Some(slot);
+    }
+
+    fn remove_slot(&mut self, (link, connection): Token) {
+        self.links.entry(link).and_modify(|slots| drop(slots.get_mut(connection.index()).map(Option::take)));
     }
 
     fn get_io(&mut self, (link, connection): Token) -> Option<&mut ConnectionIo> {
-        match &mut self.links.get_mut(&link)?[connection as usize] {
+        match self.links.get_mut(&link)?.get_mut(connection.index())? {
             Some(Slot::Open(io, _)) => Some(io),
             _ => None,
         }
@@ -176,7 +189,7 @@ impl LinkDriver {
 
     /// Runs `operation` on a connection, and accounts for the buffers that it leaves behind.
     fn use_io<R>(&mut self, token: Token, operation: impl FnOnce(&mut ConnectionIo) -> R) -> Option<R> {
-        let Some(Slot::Open(io, share)) = &mut self.links.get_mut(&token.0)?[token.1 as usize] else { return None };
+        let Some(Slot::Open(io, share)) = self.links.get_mut(&token.0)?.get_mut(token.1.index())? else { return None };
         let result = operation(io);
         share.resize(io.get_buffer_cost());
         self.options.reservation.0.shrink_to(self.buffers.reserved());
@@ -251,7 +264,7 @@ impl LinkDriver {
         let (link, connection) = token;
         let mut total = 0;
         while total < max_size / 2 {
-            if !node.links().get(link).is_some_and(|link| link.can_receive(connection)) {
+            if node.links().get(link).is_none() {
                 return false;
             }
             if self.get_io(token).is_some_and(|io| !io.has_partial_record()) && !self.reserve_buffers(MAX_RECORD_SIZE) {
@@ -271,7 +284,7 @@ impl LinkDriver {
                     self.statistics.received_bytes += result.byte_count as u64;
                     if now.is_none() {
                         // On a slow link, part of a record is the only sign of life for a long time.
-                        node.links().note_received(clock.now(), link, connection, 0);
+                        node.links().note_received(clock.now(), link);
                     }
                 }
                 Some(Err(error)) => {
@@ -295,7 +308,7 @@ impl LinkDriver {
             });
         }
         // A link survives the failure of a bulk connection that it had not started to use.
-        self.links.entry(link).and_modify(|slots| slots[token.1 as usize] = None);
+        self.remove_slot(token);
         node.links().handle_failure(clock.now(), link, token.1);
         node.process_link_events(clock.now());
     }
@@ -311,14 +324,14 @@ impl LinkDriver {
                     let token = (link, Connection::Interactive);
                     match (node.links().get(link).map(Link::get_output_urgency), classify_connection(node, token)) {
                         (Some(OutputUrgency::Bulk), TrafficClass::Client) => self.queue_write(node, token),
-                        _ => self.write(node, clock, clock.now(), token),
+                        _ => self.write(node, clock, token),
                     }
-                    if node.links().get(link).is_some_and(|link| link.has_bulk_output()) {
-                        self.queue_write(node, (link, Connection::Bulk));
+                    for connection in node.links().get(link).map(Link::get_bulk_outputs).unwrap_or_default().iter() {
+                        self.queue_write(node, (link, connection));
                     }
                 }
-                Action::Receive(link) => self.queue_read(node, (link, Connection::Bulk)),
                 Action::Dial(link, connection, dial) => self.start_dial((link, connection), *dial),
+                Action::Disconnect(link, connection) => self.remove_slot((link, connection)),
                 Action::Close(link, farewell) => self.close_link(link, farewell),
             }
         }
@@ -341,17 +354,12 @@ impl LinkDriver {
     fn take_write_turn(&mut self, node: &mut impl Node, clock: &Clock, token: Token) {
         let Some(io) = self.get_io(token) else { return };
         io.is_write_queued = false;
-        let now = clock.now();
-        self.write(node, clock, now, token);
-        if token.1 == Connection::Bulk {
-            // The congestion controller's ping must follow its burst directly.
-            self.write(node, clock, now, (token.0, Connection::Interactive));
-        }
+        self.write(node, clock, token);
     }
 
     /// Sends one batch, and queues the connection again if there may be more.
-    fn write(&mut self, node: &mut impl Node, clock: &Clock, now: Instant, token: Token) {
-        let (link, connection) = token;
+    fn write(&mut self, node: &mut impl Node, clock: &Clock, token: Token) {
+        let ((link, connection), now) = (token, clock.now());
         let Some(plaintext_size) = node.links().get(link).map(|link| link.get_batch_size(connection)) else { return };
         let record_count = plaintext_size.min(SCRATCH_SIZE).div_ceil(weir_transport::MAX_RECORD_PLAINTEXT);
         let mut batch_size =
@@ -361,29 +369,14 @@ impl LinkDriver {
             batch_size = MIN_BATCH_SIZE;
         }
         let send_batch = |io: &mut ConnectionIo| -> io::Result<(usize, bool)> {
-            let carries_bulk = node.links().get(link).is_some_and(|link| link.carries_bulk(connection));
-            let is_writable = io.flush()?;
-            if carries_bulk {
-                node.links().record_socket_state(now, link, io.measure_socket_state());
-            }
-            if !is_writable {
+            if !io.flush()? {
                 return Ok((0, false));
             }
-            if connection == Connection::Bulk {
+            if connection != Connection::Interactive {
                 io.adapt_unsent_limit(batch_size);
             }
             let write_record = |buffer: &mut [u8]| node.poll_transmit(now, link, connection, buffer);
             let (size, is_full) = with_scratch(|scratch| io.write_records(&mut scratch[..batch_size], write_record))?;
-            if carries_bulk && size > 0 {
-                node.links().record_socket_state(now, link, io.measure_socket_state());
-            }
-            if size > 0 {
-                io.adjust_kernel_window(
-                    now,
-                    connection,
-                    node.links().get(link).map(|link| link.get_competition()).unwrap_or_default(),
-                );
-            }
             Ok((size, is_full && !io.is_write_blocked()))
         };
         match self.use_io(token, send_batch) {
@@ -432,7 +425,7 @@ impl LinkDriver {
 
     fn poll_dial(&mut self, node: &mut impl Node, clock: &Clock, token: Token) {
         let (link, connection) = token;
-        let Some(slot) = self.links.get_mut(&link).map(|slots| &mut slots[connection as usize]) else { return };
+        let Some(slot) = self.links.get_mut(&link).and_then(|slots| slots.get_mut(connection.index())) else { return };
         let Some(Slot::Dialing(dial)) = slot else { return };
         dial.waker.rearm();
         let std::task::Poll::Ready(result) = std::pin::Pin::new(&mut dial.result).poll(&mut dial.waker.context())
@@ -469,6 +462,17 @@ fn classify_connection(node: &mut impl Node, (link, connection): Token) -> Traff
         (Some(Role::Client) | None, _) => TrafficClass::Client,
         (_, Connection::Interactive) => TrafficClass::Urgent,
         _ => TrafficClass::Shared,
+    }
+}
+
+/// Neither choice is needed, and neither changes afterwards. `journal/bulk-connection.md` has what they gain.
+fn select_congestion_control(connection: Connection) -> Option<&'static str> {
+    match connection {
+        // After a loss, Reno's window would stay below one round trip of keystrokes for many round trips.
+        Connection::Interactive => Some("cubic"),
+        Connection::Bulk(..7) => None,
+        // These are dialed only on a path that is too fast and too lossy for seven Reno windows.
+        Connection::Bulk(_) => Some("bbr"),
     }
 }
 

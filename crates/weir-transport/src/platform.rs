@@ -1,6 +1,6 @@
 //! Every system call that is specific to an operating system, each with a portable fallback.
 
-use std::{io, time::Duration};
+use std::io;
 
 use socket2::SockRef;
 use tokio::net::TcpStream;
@@ -19,27 +19,10 @@ pub struct SocketMemory {
     pub send_limit: usize,
 }
 
-/// The state of a connection's congestion control.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct TcpState {
-    /// It is recovering from a retransmission timeout.
-    pub has_timed_out: bool,
-    /// A loss has set the slow start threshold.
-    pub has_threshold: bool,
-    pub window_packets: u32,
-    /// The part of the unacknowledged packets that is still in the network: neither selectively acknowledged nor lost.
-    pub in_flight_fraction: f64,
-    pub rtt: Duration,
-    pub min_rtt: Duration,
-    /// Running totals, which wrap.
-    pub sent_packet_count: u32,
-    pub resent_packet_count: u32,
-}
-
 /// Sets `TCP_NODELAY`, [`UNSENT_LIMIT`] and the congestion control. Call it before `connect` or `listen`.
 ///
 /// Only Linux can choose the algorithm. Without `congestion_control` it is Reno, which stays out of the way of Weir's
-/// own pacing until a packet is lost: CUBIC ends its slow start early on a paced flow, and BBR paces it a second time.
+/// own pacing: CUBIC ends its slow start early on a paced flow, and BBR paces it a second time.
 pub fn configure_link_socket(socket: SockRef<'_>, congestion_control: Option<&str>) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     // Some sandboxed kernels lack the option. A link works without it, with more queueing delay.
@@ -49,23 +32,12 @@ pub fn configure_link_socket(socket: SockRef<'_>, congestion_control: Option<&st
     system::set_congestion_control(&socket, congestion_control)
 }
 
-/// Whether the socket has Reno, which [`configure_link_socket`] selects unless another algorithm is configured.
-pub fn has_default_congestion_control(socket: &Socket) -> bool {
-    system::is_reno(&SockRef::from(socket.tcp_stream()))
-}
-
-/// Starts BBR afresh, in the mode in which it follows a growing rate, or else moves the connection to CUBIC.
-pub fn restart_bbr(socket: &Socket) {
-    let set_algorithm = |name| system::set_congestion_control(&SockRef::from(socket.tcp_stream()), Some(name));
-    // Selecting the current algorithm does nothing.
-    let _ = set_algorithm("reno").and_then(|()| set_algorithm("bbr")).or_else(|_| set_algorithm("cubic"));
-}
-
-/// Returns a connection to Reno's slow start, as if it had lost no packet. Does nothing where BBR is unavailable.
-pub fn restart_slow_start(socket: &Socket) {
-    // Only a change to BBR resets the slow start threshold.
-    for name in ["reno", "bbr", "reno"] {
-        let _ = system::set_congestion_control(&SockRef::from(socket.tcp_stream()), Some(name));
+/// Replaces the Reno that [`configure_link_socket`] selects. Does nothing if the operator has chosen another algorithm,
+/// or if this process may not use `name`.
+pub fn prefer_congestion_control(socket: &Socket, name: &str) {
+    let socket = SockRef::from(socket.tcp_stream());
+    if system::is_reno(&socket) {
+        let _ = system::set_congestion_control(&socket, Some(name));
     }
 }
 
@@ -104,16 +76,6 @@ pub fn set_buffer_limits(socket: &Socket, send: usize, receive: usize) -> io::Re
 /// Windows has no such query (`SIO_TCP_INFO` omits unsent bytes) and returns [`io::ErrorKind::Unsupported`].
 pub fn get_unacknowledged_bytes(stream: &TcpStream) -> io::Result<usize> {
     system::get_unacknowledged_bytes(&SockRef::from(stream))
-}
-
-/// Returns how many written bytes the kernel has not sent yet. Outside Linux it cannot tell, and returns 0.
-pub fn get_unsent_bytes(socket: &Socket) -> usize {
-    system::get_unsent_bytes(&SockRef::from(socket.tcp_stream())).unwrap_or(0)
-}
-
-/// Outside Linux it returns [`io::ErrorKind::Unsupported`].
-pub fn get_tcp_state(socket: &Socket) -> io::Result<TcpState> {
-    system::get_tcp_state(&SockRef::from(socket.tcp_stream()))
 }
 
 /// Returns the socket's kernel memory. Outside Linux, both buffers are reported as full.
@@ -209,31 +171,9 @@ mod system {
         unix::set_option(socket, libc::IPPROTO_IP, IP_LOCAL_PORT_RANGE, 0xffff_0001)
     }
 
-    pub fn get_unsent_bytes(socket: &SockRef<'_>) -> io::Result<usize> {
-        query_queue(socket, libc::SIOCOUTQNSD as _)
-    }
-
-    pub fn get_tcp_state(socket: &SockRef<'_>) -> io::Result<TcpState> {
-        const INFINITE_THRESHOLD: u32 = 0x7fff_ffff;
-        const TCP_CA_LOSS: u8 = 4;
-        // The indexes are those of the 32-bit words of `struct tcp_info`.
-        let info = unix::get_option::<40>(socket, libc::IPPROTO_TCP, libc::TCP_INFO)?;
-        let [sent, acknowledged, lost, resent] = [6, 7, 8, 9].map(|index| info[index]);
-        Ok(TcpState {
-            has_timed_out: info[0].to_ne_bytes()[1] == TCP_CA_LOSS,
-            has_threshold: info[19] < INFINITE_THRESHOLD,
-            window_packets: info[20],
-            in_flight_fraction: f64::from((sent + resent).saturating_sub(acknowledged + lost)) / f64::from(sent.max(1)),
-            rtt: Duration::from_micros(info[17].into()),
-            min_rtt: Duration::from_micros(info[37].into()),
-            sent_packet_count: info[39],
-            resent_packet_count: info[25],
-        })
-    }
-
     fn query_queue(socket: &SockRef<'_>, request: libc::Ioctl) -> io::Result<usize> {
         let mut bytes: libc::c_int = 0;
-        // SAFETY: both requests write one `int` through the pointer.
+        // SAFETY: the request writes one `int` through the pointer.
         unix::check_status(unsafe { libc::ioctl(socket.as_raw_fd(), request, &raw mut bytes) })?;
         Ok(bytes as usize)
     }
@@ -264,14 +204,6 @@ mod system {
 
     pub fn use_all_local_ports(_: &SockRef<'_>) -> io::Result<()> {
         Ok(())
-    }
-
-    pub fn get_tcp_state(_: &SockRef<'_>) -> io::Result<TcpState> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
-    pub fn get_unsent_bytes(_: &SockRef<'_>) -> io::Result<usize> {
-        Err(io::ErrorKind::Unsupported.into())
     }
 
     #[cfg(target_os = "macos")]

@@ -146,11 +146,8 @@ async fn kernel_options_and_counters_follow_the_socket() {
         written += length.unwrap();
     }
     let unacknowledged = platform::get_unacknowledged_bytes(socket.tcp_stream()).unwrap();
-    let state = platform::get_tcp_state(&socket).unwrap();
-    assert!(state.sent_packet_count > 0 && state.window_packets > 0, "{state:?}");
-    assert!(platform::has_default_congestion_control(&socket));
-    platform::restart_slow_start(&socket);
-    assert!(platform::has_default_congestion_control(&socket));
+    platform::prefer_congestion_control(&socket, "unknown");
+    assert!(socket2::SockRef::from(socket.tcp_stream()).tcp_congestion().unwrap().starts_with(b"reno"));
     let memory = platform::get_socket_memory(&socket).unwrap();
     assert!((1..written).contains(&unacknowledged) && memory.send_bytes >= unacknowledged, "{memory:?}");
     assert_eq!((memory.send_limit, memory.receive_limit, memory.receive_bytes), (100_000, 80_000, 0));

@@ -117,6 +117,8 @@ pub struct StreamEnd {
     pub delivered_bytes: u64,
     pub has_received_fin: bool,
     pub read_bytes: u64,
+    /// When the endpoint delivered the far end's FIN.
+    pub finished_reading_at: Option<Instant>,
     pub is_aborted: bool,
     pub reports: Vec<(Instant, StreamReport)>,
     pub(crate) worker: usize,
@@ -141,6 +143,7 @@ impl StreamEnd {
             delivered_bytes: 0,
             has_received_fin: false,
             read_bytes: 0,
+            finished_reading_at: None,
             is_aborted: false,
             reports: Vec::new(),
             worker,
@@ -206,7 +209,9 @@ impl StreamEnd {
             engine.consume_stream(now, self.key, expected.len());
             self.delivered_bytes += expected.len() as u64;
         };
-        self.has_received_fin |= engine.take_stream_fin(self.key);
+        if engine.take_stream_fin(self.key) {
+            (self.has_received_fin, self.finished_reading_at) = (true, Some(now));
+        }
         let unconfirmed_bytes = self.delivered_bytes - self.get_accepted_bytes();
         let is_fin_unconfirmed = self.has_received_fin && unconfirmed_bytes > 0;
         engine.confirm_delivery(now, self.key, unconfirmed_bytes + u64::from(is_fin_unconfirmed));

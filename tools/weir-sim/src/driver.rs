@@ -6,7 +6,7 @@ use weir_directory::VerifyingKey;
 use weir_proto::{
     Instant, Node,
     link::{Action, Connection, Dial, LinkId},
-    wire::{CloseReason, Frame, Hello, Item, MAX_RECORD_SIZE, MIN_RECORD_CAPACITY, Purpose, read_item},
+    wire::{CloseReason, Frame, Hello, Item, MAX_RECORD_SIZE, MIN_RECORD_CAPACITY, read_item},
 };
 
 use crate::{
@@ -88,25 +88,30 @@ impl Simulation {
     }
 
     fn perform_action(&mut self, worker: usize, action: Action) -> Result<(), Failure> {
-        let sockets = &mut self.workers[worker].sockets;
         match action {
             Action::Dial(link, connection, dial) => self.start_dial(worker, link, connection, &dial)?,
             Action::Transmit(link) => {
-                let sockets = [Connection::Interactive, Connection::Bulk].map(|it| sockets.get(&(link, it)).copied());
-                sockets.into_iter().flatten().for_each(|socket| self.write_socket(socket));
+                self.write_connection(worker, link, Connection::Interactive);
+                let machine = &mut self.workers[worker].machine;
+                let outputs = with_node!(*machine, node => node.links().get(link).map(|link| link.get_bulk_outputs()));
+                outputs.unwrap_or_default().iter().for_each(|it| self.write_connection(worker, link, it));
             }
-            Action::Receive(link) => {
-                let task = sockets.get(&(link, Connection::Bulk)).copied().map(Task::Read);
-                self.workers[worker].tasks.extend(task);
+            Action::Disconnect(link, connection) => {
+                self.workers[worker]
+                    .sockets
+                    .remove(&(link, connection))
+                    .into_iter()
+                    .for_each(|it| self.close_socket(it));
             }
             Action::Close(link, record) => {
-                let sockets = [Connection::Interactive, Connection::Bulk].map(|it| sockets.remove(&(link, it)));
-                if let (Some(socket), Some(record)) = (sockets[0], record)
+                let connections = (link, Connection::Interactive)..=(link, Connection::Bulk(u8::MAX));
+                let sockets: Vec<_> = self.workers[worker].sockets.extract_if(connections, |_, _| true).collect();
+                if let (Some(&((_, Connection::Interactive), socket)), Some(record)) = (sockets.first(), record)
                     && let Some((_, SocketState::Linked(..))) = self.socket_states[socket.0]
                 {
                     self.send_record(socket, record);
                 }
-                sockets.into_iter().flatten().for_each(|socket| self.close_socket(socket));
+                sockets.into_iter().for_each(|(_, socket)| self.close_socket(socket));
             }
         }
         Ok(())
@@ -166,8 +171,8 @@ impl Simulation {
         let now = self.clock.now;
         while let Some((_, state)) = self.socket_states[socket.0].filter(|(owner, _)| *owner == worker) {
             let machine = &mut self.workers[worker].machine;
-            if let SocketState::Linked(link, connection) = state
-                && with_node!(*machine, node => node.links().get(link).is_none_or(|it| !it.can_receive(connection)))
+            if let SocketState::Linked(link, _) = state
+                && with_node!(*machine, node => node.links().get(link).is_none())
             {
                 return;
             }
@@ -193,8 +198,8 @@ impl Simulation {
                 (Some(Segment::Record(mut record)), SocketState::Linked(link, connection)) => {
                     with_node!(*machine, node => node.handle_record(now, link, connection, &mut record));
                 }
-                (Some(Segment::Fragment), SocketState::Linked(link, connection)) => {
-                    with_node!(*machine, node => node.links().note_received(now, link, connection, 0));
+                (Some(Segment::Fragment), SocketState::Linked(link, _)) => {
+                    with_node!(*machine, node => node.links().note_received(now, link));
                 }
                 (Some(Segment::Fragment | Segment::Record(_)), _) => {}
             }
@@ -208,7 +213,7 @@ impl Simulation {
         let shared = self.get_relay_workers(host).next().expect("only relays listen").shared();
         let worker = self.processes[host.0].workers.start + usize::from(shared.select_worker(self.clock.now, &hello));
         let Hello { signed_credential, purpose } = hello;
-        let connection = if let Purpose::Bulk { .. } = purpose { Connection::Bulk } else { Connection::Interactive };
+        let connection = Connection::from(purpose);
         let Machine::Relay(relay) = &mut self.workers[worker].machine else { unreachable!("only relays listen") };
         relay.shared().admit(&signed_credential, tls_key)?;
         let link = relay.accept_connection(self.clock.now, signed_credential.into(), purpose)?;
@@ -222,10 +227,10 @@ impl Simulation {
         let Some((worker, SocketState::Linked(link, connection))) = self.socket_states[socket.0] else { return };
         self.write_records(worker, link, connection, socket);
         self.network.flush_socket(&mut self.clock, socket);
-        // The congestion controller's ping follows its burst.
-        if connection == Connection::Bulk
-            && let Some(&socket) = self.workers[worker].sockets.get(&(link, Connection::Interactive))
-        {
+    }
+
+    fn write_connection(&mut self, worker: usize, link: LinkId, connection: Connection) {
+        if let Some(&socket) = self.workers[worker].sockets.get(&(link, connection)) {
             self.write_socket(socket);
         }
     }

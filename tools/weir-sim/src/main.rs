@@ -3,6 +3,7 @@
 use std::{num::NonZeroUsize, process::ExitCode};
 
 use clap::Parser;
+use serde_json::json;
 use tracing::Level;
 
 #[derive(Parser)]
@@ -28,6 +29,35 @@ enum Command {
     },
     /// Runs a network of the given size, and prints each relay's costs as one line of JSON per phase
     Growth(weir_sim::GrowthOptions),
+    /// Saturates a bottleneck, and prints keystroke delay and goodput as JSON
+    Load {
+        #[command(flatten)]
+        trial: Box<weir_sim::LoadTrial>,
+        #[arg(long)]
+        level: Option<Level>,
+    },
+    /// Prints drawn access links as lines of JSON
+    DrawLinks {
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+        #[arg(long, default_value_t = 200)]
+        seed_count: u64,
+    },
+}
+
+fn describe_result(result: &weir_sim::LoadResult) -> serde_json::Value {
+    let to_millis = |time: std::time::Duration| time.as_micros() as f64 / 1e3;
+    json!({
+        "unloaded_median_ms": to_millis(result.unloaded_median),
+        "loaded_median_ms": to_millis(result.loaded_median),
+        "added_p99_ms": to_millis(result.get_added_p99()),
+        "reply_median_ms": to_millis(result.reply_median),
+        "goodput_share": result.goodput_share,
+        "utilization": result.utilization,
+        "competitor_share": result.competitor_share,
+        "fairness": result.fairness,
+        "drop_rate": result.drop_rate,
+    })
 }
 
 fn main() -> ExitCode {
@@ -49,6 +79,19 @@ fn main() -> ExitCode {
         Command::Growth(options) => {
             let failure = weir_sim::measure_growth(&options, |phase| println!("{phase}")).err();
             (None, failure.iter().map(|failure| (options.seed, failure.to_string())).collect())
+        }
+        Command::Load { trial, level } => {
+            level.into_iter().for_each(weir_sim::print_trace);
+            let failure = trial.run().map(|result| println!("{}", describe_result(&result))).err();
+            (None, failure.iter().map(|failure| (trial.seed, failure.to_string())).collect())
+        }
+        Command::DrawLinks { first_seed, seed_count } => {
+            for seed in first_seed..first_seed.saturating_add(seed_count) {
+                let weir_sim::DrawnLink { downlink, uplink, is_upload } = weir_sim::draw_link(seed);
+                let (downlink, uplink) = (downlink.to_string(), uplink.to_string());
+                println!("{}", json!({"seed": seed, "downlink": downlink, "uplink": uplink, "is_upload": is_upload}));
+            }
+            (None, Vec::new())
         }
     };
     failures.iter().for_each(|(seed, message)| println!("seed {seed} {message}"));

@@ -261,7 +261,7 @@ impl Generator {
             2 => Degradation::Rate { bits_per_second: self.choose(&[64_000, 500_000]) },
             3 => Degradation::Stutter(Duration::from_millis(self.choose(&[100, 400, 1500]))),
             4 => Degradation::LargePacketLoss,
-            _ => Degradation::ConnectionLoss(self.choose(&[Connection::Interactive, Connection::Bulk])),
+            _ => Degradation::ConnectionLoss(self.choose(&[Connection::Interactive, Connection::Bulk(0)])),
         };
         let duration = self.draw_duration(12_000) + Duration::from_secs(2);
         simulation.schedule_fault(Duration::ZERO, Fault::Degrade(host, degradation));

@@ -1,17 +1,17 @@
 //! Links: circuits, credit, scheduling, pacing and heartbeats between two neighbors.
 //!
-//! A link starts on one connection. Once it carries bulk traffic it gains a second, so that a packet lost from a
+//! A link starts on one connection. Once it carries bulk traffic it gains others, so that a packet lost from a
 //! download does not hold up keystrokes and control frames. A link stores no cells: it pulls each one from its node
 //! when the socket has room. Everything else that waits to be sent is state that coalesces.
 
 mod accounts;
-mod bulk_connection;
-mod congestion;
+mod bulk;
 pub mod credit;
 mod gossip_buffer;
 mod housekeeping;
 mod liveness;
 mod ping;
+mod rate;
 mod receive;
 mod selection;
 mod table;
@@ -25,8 +25,7 @@ use weir_directory::{Name, Role, SignedCredential};
 
 use self::{
     accounts::{Accounts, ShareKey, Shares},
-    bulk_connection::BulkConnection,
-    congestion::{BulkLimit, RateController},
+    bulk::{BulkLimit, BulkTransport},
     credit::{CreditPolicy, LaneReceiver, LaneSender, LinkReceiver, LinkSender, Permit, Urgency},
     gossip_buffer::GossipBuffer,
     liveness::Liveness,
@@ -34,8 +33,9 @@ use self::{
     selection::Class,
 };
 pub use self::{
-    congestion::{Competition, LinkEstimate, SocketState},
+    bulk::ConnectionSet,
     liveness::LinkHealth,
+    rate::LinkEstimate,
     receive::Incoming,
     table::{Action, Dial, LinkEvent, LinkTable},
     transmit::Fill,
@@ -44,7 +44,7 @@ pub use self::{
 use crate::{
     Instant,
     budget::Budget,
-    wire::{AccountId, CELL_SIZE, CircuitId, Frame, Lane, MAX_RECORD_SIZE, Notice, Teardown},
+    wire::{AccountId, CELL_SIZE, CircuitId, Frame, Lane, MAX_RECORD_SIZE, Notice, Purpose, Teardown},
 };
 
 /// How many cells a circuit whose paced lanes have been quiet sends ahead of backlogged ones. It covers a 100 KB reply.
@@ -54,11 +54,31 @@ slotmap::new_key_type! {
     pub struct LinkId;
 }
 
-/// One of a link's two TCP connections.
+/// One of a link's TCP connections.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Connection {
     Interactive,
-    Bulk,
+    /// The value is below `MAX_BULK_CONNECTION_COUNT`.
+    Bulk(u8),
+}
+
+impl Connection {
+    pub fn index(self) -> usize {
+        match self {
+            Self::Interactive => 0,
+            Self::Bulk(index) => usize::from(index) + 1,
+        }
+    }
+
+    fn from_index(index: usize) -> Self {
+        index.checked_sub(1).map_or(Self::Interactive, |index| Self::Bulk(index as u8))
+    }
+}
+
+impl From<Purpose> for Connection {
+    fn from(purpose: Purpose) -> Self {
+        if let Purpose::Bulk { index, .. } = purpose { Self::Bulk(index) } else { Self::Interactive }
+    }
 }
 
 /// A circuit's position on one link. It never refers to a later circuit, because ids are not reused.
@@ -105,7 +125,7 @@ pub struct LinkOptions {
 pub struct Tuning {
     /// Pace bulk cells by queueing delay. See `journal/congestion-control.md`.
     pub pacing: bool,
-    /// Dial a second connection for bulk cells. See `journal/bulk-connection.md`.
+    /// Dial further connections for bulk cells. See `journal/bulk-connection.md`.
     pub bulk_connection: bool,
 }
 
@@ -197,6 +217,7 @@ pub struct Link<T> {
     last_received_slot: Option<Slot>,
     next_circuit_id: u32,
     highest_peer_circuit_id: u32,
+    peak_circuit_count: u32,
 
     sender: LinkSender,
     receiver: LinkReceiver,
@@ -207,9 +228,8 @@ pub struct Link<T> {
     parked: [VecDeque<Slot>; Class::COUNT],
     /// False only if no lane has cells or has sent any recently. Periodic work then leaves the circuits uncached.
     has_active_lanes: bool,
-    rate: RateController,
     bulk_limit: BulkLimit,
-    bulk_connection: BulkConnection,
+    bulk: BulkTransport,
     liveness: Liveness,
     peer_heartbeat_interval: Duration,
     pings: PingTracker,
@@ -245,15 +265,15 @@ impl<T: Copy> Link<T> {
             last_received_slot: None,
             next_circuit_id: if is_dialer { 1 } else { 2 },
             highest_peer_circuit_id: 0,
+            peak_circuit_count: 0,
             sender: LinkSender::default(),
             receiver: LinkReceiver::new(options.credit),
             shares: Shares::default(),
             has_removed_circuits: false,
             parked: Default::default(),
             has_active_lanes: false,
-            rate: RateController::new(options.tuning.pacing),
             bulk_limit: BulkLimit::None,
-            bulk_connection: BulkConnection::default(),
+            bulk: BulkTransport::new(options.tuning.pacing),
             liveness: Liveness::new(now, options.heartbeat_interval, is_client_link),
             peer_heartbeat_interval: Duration::ZERO,
             pings: PingTracker::default(),
@@ -315,41 +335,29 @@ impl<T: Copy> Link<T> {
     }
 
     pub fn get_estimate(&self, now: Instant) -> LinkEstimate {
-        self.rate.get_estimate(now)
-    }
-
-    pub fn get_competition(&self) -> Competition {
-        self.rate.get_competition()
+        self.bulk.get_estimate(now)
     }
 
     pub fn has_bulk_connection(&self) -> bool {
-        self.bulk_connection.is_attached()
+        self.count_bulk_connections() > 0
     }
 
-    /// The driver must leave a bulk connection unread until the cells sent before it have arrived.
-    pub fn can_receive(&self, connection: Connection) -> bool {
-        connection == Connection::Interactive || self.bulk_connection.has_peer_moved
+    pub fn count_bulk_connections(&self) -> usize {
+        self.bulk.connections.open.len()
     }
 
     /// How many bytes the driver should pull for one write. More would commit cells long before they can be sent.
     pub fn get_batch_size(&self, connection: Connection) -> usize {
-        let bulk_size = self.rate.get_batch_size();
+        let bulk_size = self.bulk.get_batch_size();
         // A busy node writes once per round, and a neighbor's link has thousands of clients' interactive cells.
         let record_count = if self.peer.role == Role::Client { 1 } else { 16 };
         if connection == Connection::Interactive { bulk_size.max(record_count * MAX_RECORD_SIZE) } else { bulk_size }
     }
 
-    pub fn carries_bulk(&self, connection: Connection) -> bool {
-        (connection == Connection::Bulk) == self.bulk_connection.has_moved()
-    }
-
-    /// Whether the bulk connection may have something to send.
-    pub fn has_bulk_output(&self) -> bool {
+    /// The bulk connections that may have something to send.
+    pub fn get_bulk_outputs(&self) -> ConnectionSet {
         let bulk = Class::Paced as usize;
-        self.bulk_connection.has_moved()
-            && (self.bulk_connection.is_keepalive_due
-                || !self.shares.schedulers[bulk].is_empty()
-                || !self.parked[bulk].is_empty())
+        self.bulk.get_outputs(!self.shares.schedulers[bulk].is_empty() || !self.parked[bulk].is_empty())
     }
 
     pub fn circuit_count(&self) -> usize {
@@ -422,6 +430,7 @@ impl<T: Copy> Link<T> {
         }
         let index = self.circuits.insert(circuit) as u32;
         self.indexes_by_id.insert(id, index);
+        self.peak_circuit_count = self.peak_circuit_count.max(self.circuits.len() as u32);
         Some(Slot { index, id })
     }
 

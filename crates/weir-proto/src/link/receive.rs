@@ -14,8 +14,8 @@ use crate::{
     Instant,
     handshake::{MAX_REPLY_SIZE, MAX_REQUEST_SIZE},
     wire::{
-        AccountId, CircuitId, CloseReason, Frame, Gossip, Item, Lane, Notice, Payload, Purpose, RunHeader, Teardown,
-        Violation, decode_prefix,
+        AccountId, CircuitId, CloseReason, Frame, Gossip, Item, Lane, Notice, Payload, RunHeader, Teardown, Violation,
+        decode_prefix, read_item,
     },
 };
 
@@ -78,7 +78,35 @@ impl From<Violation> for Failure {
 }
 
 impl<T: Copy> Link<T> {
-    pub(super) fn handle_item<'a>(
+    /// Removes the next item from `record`, or all of it if it is a paced record that has arrived early.
+    pub(super) fn read_item<'a>(
+        &mut self,
+        now: Instant,
+        connection: Connection,
+        record: &mut &'a mut [u8],
+        accounts: &mut Accounts,
+    ) -> Result<Option<Incoming<'a, T>>, Failure> {
+        let item = read_item(record)?;
+        if !self.bulk.connections.is_established(connection) {
+            // The refusal of a bulk connection does not concern the link. The connection's end follows.
+            if let Item::Frame(Frame::Close(_)) = item {
+                return Ok(None);
+            }
+            self.bulk.confirm_connection(now, connection);
+        }
+        let Item::Frame(Frame::Paced(header)) = item else { return self.handle_item(now, connection, item, accounts) };
+        // A cell on a floor can outlive its circuit.
+        let cell_limit =
+            self.get_credit_balance().outstanding as usize + Lane::ALL.len() * self.peak_circuit_count as usize;
+        self.bulk.connections.count_bytes(record.len());
+        self.bulk.receiver.handle_header(now, connection, header, record, cell_limit)?;
+        if self.bulk.connections.retiring.contains(connection) {
+            self.bulk.receiver.redirect_report(connection);
+        }
+        Ok(None)
+    }
+
+    fn handle_item<'a>(
         &mut self,
         now: Instant,
         connection: Connection,
@@ -92,9 +120,16 @@ impl<T: Copy> Link<T> {
             (Item::Frame(Frame::Close(CloseReason::UnsupportedVersion)), _) => {
                 Err(Failure::Remote(CloseReason::Refused(AdmissionError::UnsupportedVersion)))
             }
+            (Item::Frame(Frame::Report { record_counts, delays }), _) => {
+                Ok(self.bulk.handle_report(now, &record_counts, delays).map(|()| None)?)
+            }
+            (Item::Frame(Frame::Retire), Connection::Bulk(_)) => {
+                self.bulk.handle_retire(now, connection, self.is_dialer())?;
+                Ok(None)
+            }
             (Item::Frame(Frame::Close(reason)), _) => Err(Failure::Remote(reason)),
             (Item::Frame(frame), Connection::Interactive) => self.handle_frame(now, frame, accounts),
-            (Item::Frame(_), Connection::Bulk) => Err(Violation::UnexpectedFrame.into()),
+            (Item::Frame(_), Connection::Bulk(_)) => Err(Violation::UnexpectedFrame.into()),
         }
     }
 
@@ -106,10 +141,9 @@ impl<T: Copy> Link<T> {
         payloads: &'a mut [Payload],
     ) -> Result<Option<Incoming<'a, T>>, Violation> {
         let (is_paced, cell_count) = (lane != Lane::Interactive, payloads.len() as u64);
-        if (connection == Connection::Bulk) != (is_paced && self.bulk_connection.has_peer_moved) {
+        if connection != Connection::Interactive && !is_paced {
             return Err(Violation::UnexpectedFrame);
         }
-        self.bulk_connection.count_cells(if is_paced { cell_count as u32 } else { 0 });
         if !uses_floor {
             self.receiver.count_cells(cell_count)?;
         }
@@ -137,7 +171,7 @@ impl<T: Copy> Link<T> {
         match frame {
             Frame::Welcome { token, worker_index, worker_count } if !self.is_welcomed => {
                 self.is_welcomed = true;
-                self.bulk_connection.purpose = Some(Purpose::Bulk { worker_index, token });
+                self.bulk.connections.address = Some((worker_index, token));
                 return Ok(Some(Incoming::Welcome { worker_count }));
             }
             Frame::Ping { sent_at, heartbeat_ms } => {
@@ -146,13 +180,11 @@ impl<T: Copy> Link<T> {
                 let has_changed = std::mem::replace(&mut self.peer_heartbeat_interval, interval) != interval;
                 return Ok(has_changed.then_some(Incoming::Heartbeat(interval)));
             }
-            Frame::Pong { sent_at, received_at, bulk_connection_bytes } => {
+            Frame::Pong { sent_at, received_at } => {
                 let sent_at = Instant::from_micros(sent_at);
-                if let Some(rtt) = self.pings.record_pong(now, sent_at) {
-                    self.rate.record_pong(now, sent_at, received_at);
-                    self.liveness.record_rtt(now, rtt);
-                }
-                if self.bulk_connection.handle_pong(now, bulk_connection_bytes) {
+                let Some(rtt) = self.pings.record_pong(now, sent_at) else { return Ok(None) };
+                self.liveness.record_rtt(now, rtt);
+                if self.bulk.handle_pong(now, sent_at, received_at, self.liveness.rtt()) {
                     return Err(Failure::Local(CloseReason::ConnectionLost));
                 }
             }
@@ -199,9 +231,15 @@ impl<T: Copy> Link<T> {
             Frame::Notice { circuit, notice } => {
                 return Ok(self.find_owner(circuit).map(|circuit| Incoming::Notice { circuit, notice }));
             }
-            Frame::BulkMoved => self.bulk_connection.has_peer_moved = true,
+            Frame::ConnectionRequest { count } => self.bulk.connections.apply_request(count),
             Frame::Gossip { is_last, fragment } => return self.append_gossip(is_last, fragment),
-            Frame::Welcome { .. } | Frame::Close(_) | Frame::Padding | Frame::Unknown => {
+            Frame::Welcome { .. }
+            | Frame::Close(_)
+            | Frame::Padding
+            | Frame::Paced(_)
+            | Frame::Report { .. }
+            | Frame::Retire
+            | Frame::Unknown => {
                 return Err(Violation::UnexpectedFrame.into());
             }
         }

@@ -10,7 +10,7 @@ use crate::{
     Instant,
     node::CellSource,
     time::to_u32,
-    wire::{CELL_SIZE, Frame, RecordWriter},
+    wire::{CELL_SIZE, Frame, RUN_HEADER_SIZE, RecordWriter},
 };
 
 /// Room for any frame that has no variable-length field.
@@ -39,31 +39,30 @@ impl<T: Copy> Link<T> {
         accounts: &mut Accounts,
         source: &mut impl CellSource<T>,
     ) {
-        match connection {
-            Connection::Interactive => {
-                if self.get_output_urgency() != OutputUrgency::None {
-                    self.write_control(now, writer, accounts);
-                }
-                let cell_count = self.write_cells(now, (Class::Interactive, usize::MAX), writer, accounts, source);
-                if cell_count > 0 {
-                    self.rate.record_interactive(cell_count * CELL_SIZE);
-                }
-                self.write_gossip(writer);
-                if !self.bulk_connection.has_moved() {
-                    self.write_bulk_cells(now, writer, accounts, source);
-                }
-                self.write_ping(now, writer);
+        if self.bulk.connections.retiring.contains(connection) {
+            if self.bulk.connections.keepalives.remove(connection) {
+                writer.write_frame(&Frame::Retire);
             }
-            Connection::Bulk if self.bulk_connection.has_moved() => {
-                self.write_bulk_cells(now, writer, accounts, source);
-                if std::mem::take(&mut self.bulk_connection.is_keepalive_due) && writer.is_empty() {
-                    writer.write_frame(&Frame::Padding);
-                }
-                if !writer.is_empty() {
-                    self.bulk_connection.record_sent(now, writer.len());
-                }
+            return;
+        }
+        if let Some(report) = self.bulk.receiver.take_requested_report(connection) {
+            writer.write_frame(&report);
+        }
+        if connection == Connection::Interactive {
+            if self.get_output_urgency() != OutputUrgency::None {
+                self.write_control(now, writer, accounts);
             }
-            Connection::Bulk => {}
+            self.write_cells(now, (Class::Interactive, usize::MAX), writer, accounts, source);
+            self.write_gossip(writer);
+            self.write_ping(now, writer);
+        }
+        // Paced cells get their own record on the interactive connection, since it may have to wait for its turn.
+        if connection == self.bulk.current_connection() && (connection != Connection::Interactive || writer.is_empty())
+        {
+            self.write_paced_record(now, writer, accounts, source);
+        }
+        if self.bulk.connections.keepalives.remove(connection) && writer.is_empty() {
+            writer.write_frame(&Frame::Padding);
         }
     }
 
@@ -76,8 +75,7 @@ impl<T: Copy> Link<T> {
             || control.link_blocked
             || control.returned
             || control.reclaim.is_some()
-            || self.bulk_connection.is_keepalive_due
-            || self.bulk_connection.is_move_pending()
+            || self.bulk.has_interactive_output()
             || control.circuit_credit
     }
 
@@ -86,14 +84,14 @@ impl<T: Copy> Link<T> {
         let control = &mut self.control;
         let (LinkReport { limit, initial_window, account_window }, is_new) = self.receiver.create_report();
         control.link_credit |= is_new;
-        let bulk_connection_bytes = self.bulk_connection.received_bytes;
+        let connections = &mut self.bulk.connections;
         let frames = [
             control.welcome.take(),
-            control.pong.take().map(|(sent_at, received_at)| Frame::Pong {
-                sent_at,
-                received_at: received_at.as_micros(),
-                bulk_connection_bytes,
-            }),
+            control.pong.and_then(|_| self.bulk.receiver.take_confirmation()),
+            control
+                .pong
+                .take()
+                .map(|(sent_at, received_at)| Frame::Pong { sent_at, received_at: received_at.as_micros() }),
             std::mem::take(&mut control.link_credit).then_some(Frame::LinkCredit {
                 limit,
                 initial_window,
@@ -102,14 +100,11 @@ impl<T: Copy> Link<T> {
             std::mem::take(&mut control.link_blocked).then_some(Frame::Blocked(None)),
             std::mem::take(&mut control.returned).then_some(Frame::Returned { total: self.sender.returned() }),
             control.reclaim.take().map(|keep| Frame::Reclaim { keep }),
-            self.bulk_connection.is_move_pending().then_some(Frame::BulkMoved),
+            std::mem::take(&mut connections.is_request_pending)
+                .then_some(Frame::ConnectionRequest { count: connections.requested_count() }),
         ];
         for frame in frames.iter().flatten() {
             writer.write_frame(frame);
-        }
-        if self.bulk_connection.is_move_pending() {
-            self.bulk_connection.finish_move();
-            self.rate.record_connection_change(now);
         }
         while let Some(&(slot, control)) = self.circuit_control.front()
             && writer.remaining() >= SMALL_FRAME_SIZE
@@ -184,16 +179,15 @@ impl<T: Copy> Link<T> {
     fn write_ping(&mut self, now: Instant, writer: &mut RecordWriter<'_>) {
         let is_refresh_due = !writer.is_empty() && self.pings.is_refresh_due(now, writer.len() >= CELL_SIZE);
         let heartbeat_ms = to_u32(self.liveness.heartbeat_interval.as_millis());
-        if (self.control.ping || self.rate.is_ping_due(now, self.bulk_limit) || is_refresh_due)
+        if (self.control.ping || is_refresh_due)
             && writer.write_frame(&Frame::Ping { sent_at: now.as_micros(), heartbeat_ms })
         {
             self.control.ping = false;
             self.pings.record_ping(now);
-            self.rate.record_ping(now);
         }
     }
 
-    fn write_bulk_cells(
+    fn write_paced_record(
         &mut self,
         now: Instant,
         writer: &mut RecordWriter<'_>,
@@ -202,16 +196,24 @@ impl<T: Copy> Link<T> {
     ) {
         self.bulk_limit = BulkLimit::None;
         if self.select_turn(now, Class::Paced, accounts).is_none() {
-            return;
+            self.bulk.record_underuse();
+            return self.bulk.select_connection(now);
         }
-        let paced_count = self.rate.get_allowance(now) / CELL_SIZE;
-        let cell_count = self.write_cells(now, (Class::Paced, paced_count), writer, accounts, source);
-        self.bulk_connection.count_cells(cell_count as u32);
-        let limit = match self.select_turn(now, Class::Paced, accounts) {
-            None => Some(BulkLimit::None),
-            Some(_) => (cell_count == paced_count).then_some(BulkLimit::Pacing),
+        let Some((header, size)) = self.bulk.poll_record(now, self.liveness.rtt()) else {
+            self.bulk_limit = BulkLimit::Pacing;
+            return self.bulk.select_connection(now);
         };
-        self.bulk_limit = limit.unwrap_or(BulkLimit::None);
-        self.rate.record_paced(now, cell_count * CELL_SIZE, limit);
+        let start = writer.len();
+        writer.write_frame(&Frame::Paced(header));
+        let max_count = (size.saturating_sub(writer.len() + RUN_HEADER_SIZE) / CELL_SIZE).max(1);
+        let runs_start = writer.len();
+        let cell_count = self.write_cells(now, (Class::Paced, max_count), writer, accounts, source);
+        if cell_count == 0 {
+            self.bulk.record_underuse();
+            return writer.truncate(start);
+        }
+        // Prepaid cells follow on the interactive connection, and count as part of this record.
+        let byte_count = (writer.len() - start).max(cell_count * CELL_SIZE);
+        self.bulk.record_sent(now, header, byte_count, writer.len() > runs_start);
     }
 }

@@ -19,7 +19,7 @@ impl<T: Copy> Link<T> {
         let has_frames = control.ping || control.pong.is_some() || control.welcome.is_some() || control.circuit_frames;
         if has_cells || has_frames || self.destroyed_count > 0 || self.is_sending_gossip() {
             OutputUrgency::Interactive
-        } else if self.has_urgent_output() || self.carries_bulk(Connection::Interactive) {
+        } else if self.has_urgent_output() || self.bulk.current_connection() == Connection::Interactive {
             OutputUrgency::Bulk
         } else {
             OutputUrgency::None

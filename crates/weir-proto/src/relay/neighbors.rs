@@ -73,8 +73,8 @@ fn make_room_for_link(links: &mut LinkTable<CircuitSide>, ids: &[LinkId], limit:
 impl Relay {
     /// Takes over a connection that [`super::RelayShared::admit`] accepted. Returns the link that it belongs to.
     pub fn accept_connection(&mut self, now: Instant, peer: Peer, purpose: Purpose) -> Result<LinkId, CloseReason> {
-        if let Purpose::Bulk { token, .. } = purpose {
-            return self.links.accept_bulk_connection(now, &peer, token).ok_or(CloseReason::Idle);
+        if let Purpose::Bulk { token, index, .. } = purpose {
+            return self.links.accept_bulk_connection(now, &peer, token, index).ok_or(CloseReason::Idle);
         }
         self.refresh_directory(now);
         if let (Some(directory), Some(signed)) = (&self.directory, &peer.signed_credential) {

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use weir_directory::{GroupId, Name, SignedCredential, SignedStatus, Update};
 
 use super::{
-    CELL_SIZE, CircuitId, CloseReason, Lane, Payload, RUN_HEADER_SIZE, RunHeader, Teardown, Violation, decode_prefix,
-    run::RUN_BIT,
+    CELL_SIZE, CircuitId, CloseReason, Delays, Lane, Payload, RUN_HEADER_SIZE, RecordHeader, RunHeader, Teardown,
+    Violation, decode_prefix, run::RUN_BIT,
 };
 
 /// The largest TLS plaintext.
@@ -29,8 +29,8 @@ pub struct Hello {
 pub enum Purpose {
     /// A new link. Without a worker index the relay chooses one.
     Link { worker_index: Option<u8> },
-    /// The second connection of the link that `Frame::Welcome` named.
-    Bulk { worker_index: u8, token: u64 },
+    /// A further connection of the link that `Frame::Welcome` named.
+    Bulk { worker_index: u8, token: u64, index: u8 },
 }
 
 impl Hello {
@@ -83,7 +83,6 @@ pub enum Frame<'a> {
     Pong {
         sent_at: u64,
         received_at: u64,
-        bulk_connection_bytes: u64,
     },
     LinkCredit {
         limit: u64,
@@ -127,9 +126,9 @@ pub enum Frame<'a> {
         circuit: CircuitId,
         notice: Notice,
     },
-    /// Every later bulk cell from this side is on the bulk connection.
-    BulkMoved,
-    /// Keeps an idle bulk connection open through a NAT.
+    /// The rest of the record is runs of paced cells.
+    Paced(RecordHeader),
+    /// Tells the dialer that a bulk connection is accepted, and keeps an idle one open through a NAT.
     Padding,
     /// A fragment of an encoded [`Gossip`].
     Gossip {
@@ -137,6 +136,17 @@ pub enum Frame<'a> {
         #[serde(serialize_with = "super::serialize_bytes")]
         fragment: &'a [u8],
     },
+    /// How many paced records have arrived on each connection, wrapping, and their delays since the last such report.
+    Report {
+        record_counts: Vec<u16>,
+        delays: Option<Delays>,
+    },
+    /// Asks the dialer for this many bulk connections.
+    ConnectionRequest {
+        count: u8,
+    },
+    /// The last frame from this side on a bulk connection. The dialer sends it first, and closes after the answer.
+    Retire,
     /// A frame or notice of a later release. It is never sent, and new variants go above it.
     #[serde(other)]
     Unknown,
@@ -234,6 +244,11 @@ impl<'a> RecordWriter<'a> {
 
     pub fn remaining(&self) -> usize {
         self.buffer.len() - self.length
+    }
+
+    /// Discards what was written after the writer had `length` bytes.
+    pub fn truncate(&mut self, length: usize) {
+        (self.length, self.open_run) = (length, None);
     }
 
     /// Returns whether the frame fitted.

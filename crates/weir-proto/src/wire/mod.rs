@@ -6,6 +6,7 @@ mod cell;
 mod chunk;
 mod frame;
 mod message;
+mod paced;
 mod reason;
 mod run;
 #[cfg(test)]
@@ -24,6 +25,7 @@ pub use message::{
     BodyWriter, Break, Introduction, LENGTH_SIZE, Message, Progress, Routing, Signal, encode_item, get_item_size,
     read_message,
 };
+pub use paced::{Delays, MAX_BULK_CONNECTION_COUNT, RecordHeader};
 pub use reason::{CloseReason, Outcome, Reason, Teardown, Violation};
 pub use run::{MAX_RUN_LENGTH, RUN_HEADER_SIZE, RunHeader};
 

@@ -11,8 +11,8 @@ use weir_proto::{
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable},
     relay::{Relay, RelayConfig, RelayShared},
     wire::{
-        CELL_SIZE, CircuitId, CloseReason, Hello, Item, Lane, MIN_RECORD_CAPACITY, Payload, Purpose, RUN_HEADER_SIZE,
-        RunHeader, read_item,
+        CELL_SIZE, CircuitId, CloseReason, Hello, Item, Lane, MIN_RECORD_CAPACITY, Payload, RUN_HEADER_SIZE, RunHeader,
+        read_item,
     },
 };
 use weir_runtime::{Clock, LinkDriver, LinkDriverOptions, NodeState, Worker, create_channel, run_worker};
@@ -138,7 +138,7 @@ struct TamperingWorker {
 
 impl TamperingWorker {
     fn accept_connection(&mut self, hello: Hello, connection: SecureConnection) {
-        let kind = if let Purpose::Bulk { .. } = hello.purpose { Connection::Bulk } else { Connection::Interactive };
+        let kind = Connection::from(hello.purpose);
         let credential = hello.signed_credential.into();
         if let Ok(link) = self.node.relay.accept_connection(self.clock.now(), credential, hello.purpose) {
             let SecureConnection { socket, records, received, .. } = connection;

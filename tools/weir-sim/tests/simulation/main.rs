@@ -13,6 +13,7 @@ mod integrity;
 mod limits;
 mod memory;
 mod paths;
+mod rate_control;
 mod robustness;
 mod seeds;
 mod shares;

@@ -192,7 +192,9 @@ impl Subflow {
         let (oldest, newest) = (*self.unanswered.front()?, self.unanswered[(count as usize).checked_sub(1)?]);
         self.unanswered.drain(..count as usize);
         (self.answered_count, self.answered_at) = (self.answered_count + count, newest.sent_at);
-        (self.state, self.is_reported) = (SubflowState::Ready, false);
+        // An answer that has waited out the failure in a socket does not show that the circuit has survived it.
+        self.is_reported &= matches!(self.state, SubflowState::Suspect(noticed_at) if newest.sent_at < noticed_at);
+        self.state = SubflowState::Ready;
         self.unreleased.take_if(|(left_at, _)| *left_at <= newest.sent_at);
         // If this process was suspended meanwhile, its clock has counted less time than the far end's.
         let sample = (now - oldest.sent_at).checked_sub(Duration::from_micros(progress.delay_us.into()))?;

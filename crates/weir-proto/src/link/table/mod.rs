@@ -10,8 +10,7 @@ use weir_directory::{Directory, Name, Role, VerifyingKey};
 
 use self::timers::COARSE_TIMER_STEP;
 use super::{
-    BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, Peer, SocketState, WaitCounts, accounts::Accounts,
-    receive::Failure,
+    BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, Peer, WaitCounts, accounts::Accounts, receive::Failure,
 };
 use crate::{
     Instant,
@@ -20,10 +19,9 @@ use crate::{
     node::CellSource,
     round_quota::RoundQuota,
     time::{TimerQueue, to_u32},
-    wire::{CloseReason, Frame, Gossip, Purpose, Reason, RecordWriter, Teardown, read_item},
+    wire::{CloseReason, Frame, Gossip, MAX_BULK_CONNECTION_COUNT, Purpose, Reason, RecordWriter, Teardown},
 };
 
-const BLOCKED_PING_INTERVAL: Duration = Duration::from_millis(5);
 /// For the incomplete gossip of all of an endpoint's links. One of them may take 7/16 of it.
 const ENDPOINT_GOSSIP_BUDGET: usize = 64 << 20;
 
@@ -53,9 +51,9 @@ pub enum Action {
     Dial(LinkId, Connection, Box<Dial>),
     /// The link may have records to send.
     Transmit(LinkId),
-    /// The link's bulk connection may now be read.
-    Receive(LinkId),
-    /// Close both connections and cancel any dial, after trying to send this record.
+    /// Close one bulk connection. The link goes on.
+    Disconnect(LinkId, Connection),
+    /// Close all connections and cancel any dial, after trying to send this record.
     Close(LinkId, Option<Vec<u8>>),
 }
 
@@ -164,7 +162,8 @@ impl<T: Copy> LinkTable<T> {
     /// The driver reports a completed dial, after it has sent the `Hello`.
     pub fn handle_connected(&mut self, now: Instant, id: LinkId, connection: Connection) {
         self.update_link(id, |link| match connection {
-            Connection::Bulk => link.bulk_connection.attach(now),
+            Connection::Bulk(_) if link.is_dialer() => {}
+            Connection::Bulk(_) => link.bulk.accept_connection(now, connection),
             Connection::Interactive => {
                 link.is_connected = true;
                 link.liveness.note_received(now);
@@ -181,8 +180,9 @@ impl<T: Copy> LinkTable<T> {
     /// The driver reports a failed dial or connection.
     pub fn handle_failure(&mut self, now: Instant, id: LinkId, connection: Connection) {
         match self.links.get_mut(id) {
-            Some(link) if connection == Connection::Bulk && !link.bulk_connection.is_in_use() => {
-                link.bulk_connection.handle_dial_failure(now);
+            Some(link) if connection != Connection::Interactive && !link.bulk.has_used(connection) => {
+                link.bulk.remove_connection(now, connection);
+                queue_transmit(&mut self.actions, id, link);
             }
             _ => self.remove_link(id, CloseReason::ConnectionLost, true),
         }
@@ -193,22 +193,11 @@ impl<T: Copy> LinkTable<T> {
         self.remove_link(id, CloseReason::Unavailable { retry_after_ms }, true);
     }
 
-    /// The driver reports that bytes arrived. `plaintext_length` is 0 for part of a record.
-    pub fn note_received(&mut self, now: Instant, id: LinkId, connection: Connection, plaintext_length: usize) {
+    /// The driver reports that bytes arrived.
+    pub fn note_received(&mut self, now: Instant, id: LinkId) {
         let Some(link) = self.links.get_mut(id) else { return };
-        if connection == Connection::Bulk {
-            link.bulk_connection.received_bytes += plaintext_length as u64;
-        }
         if link.liveness.note_received(now) {
-            link.bulk_connection.restart_stall_timer();
             self.events.push_back((id, LinkEvent::Revived));
-        }
-    }
-
-    /// The driver reports what the kernel holds on the connection that carries bulk cells.
-    pub fn record_socket_state(&mut self, now: Instant, id: LinkId, state: SocketState) {
-        if let Some(link) = self.links.get_mut(id) {
-            link.rate.record_socket_state(now, state);
         }
     }
 
@@ -235,12 +224,21 @@ impl<T: Copy> LinkTable<T> {
         id
     }
 
-    /// Attaches a bulk connection to the link that `token` names, if that link belongs to `peer` and has none.
-    pub(crate) fn accept_bulk_connection(&mut self, now: Instant, peer: &Peer, token: u64) -> Option<LinkId> {
+    /// Attaches a bulk connection to the link that `token` names, if that link belongs to `peer` and lacks it.
+    pub(crate) fn accept_bulk_connection(
+        &mut self,
+        now: Instant,
+        peer: &Peer,
+        token: u64,
+        index: u8,
+    ) -> Option<LinkId> {
         let id = LinkId::from(KeyData::from_ffi(token));
         let link = self.links.get(id)?;
-        let is_valid = link.peer.name == peer.name && !link.is_dialer() && !link.has_bulk_connection();
-        is_valid.then(|| self.handle_connected(now, id, Connection::Bulk)).map(|()| id)
+        let is_valid = link.peer.name == peer.name
+            && !link.is_dialer()
+            && index < MAX_BULK_CONNECTION_COUNT
+            && !link.bulk.connections.is_established(Connection::Bulk(index));
+        is_valid.then(|| self.handle_connected(now, id, Connection::Bulk(index))).map(|()| id)
     }
 
     pub fn close(&mut self, id: LinkId, reason: CloseReason) {
@@ -310,12 +308,7 @@ impl<T: Copy> LinkTable<T> {
     ) -> Option<Incoming<'a, T>> {
         while !record.is_empty() {
             let link = self.links.get_mut(id)?;
-            let could_receive = link.can_receive(Connection::Bulk);
-            let item = read_item(record).map_err(Failure::from);
-            match item.and_then(|item| link.handle_item(now, connection, item, &mut self.accounts)) {
-                Ok(None) if !could_receive && link.can_receive(Connection::Bulk) => {
-                    self.actions.push_back(Action::Receive(id));
-                }
+            match link.read_item(now, connection, record, &mut self.accounts) {
                 Ok(None) => {}
                 Ok(incoming) => return incoming,
                 Err(Failure::Local(reason)) => self.remove_link(id, reason, false),
@@ -323,17 +316,26 @@ impl<T: Copy> LinkTable<T> {
             }
         }
         let link = self.links.get_mut(id)?;
+        self.actions.extend(link.bulk.retired.take().map(|connection| Action::Disconnect(id, connection)));
         // A pong can bring the next heartbeat forward.
         let heartbeat_at = link.liveness.next_deadline().round_up(COARSE_TIMER_STEP);
         self.timers.schedule(id, &mut link.queued_deadline, heartbeat_at);
         // A frame may have brought credit or opened the congestion window.
         let has_cells =
             link.shares.schedulers.iter().any(|it| !it.is_empty()) || link.parked.iter().any(|it| !it.is_empty());
-        if link.has_urgent_output() || (has_cells && connection == Connection::Interactive) {
+        if link.has_urgent_output()
+            || link.bulk.has_bulk_frames()
+            || (has_cells && (connection == Connection::Interactive || link.bulk.take_window_update()))
+        {
             queue_transmit(&mut self.actions, id, link);
         }
         start_bulk_dial(&mut self.actions, now, id, link);
         None
+    }
+
+    /// Returns the runs of a paced record that arrived early, once those before it have been handled.
+    pub(crate) fn take_early_record(&mut self, id: LinkId) -> Option<Box<[u8]>> {
+        self.links.get_mut(id)?.bulk.receiver.take_next_record()
     }
 
     pub(crate) fn poll_transmit(
@@ -346,15 +348,14 @@ impl<T: Copy> LinkTable<T> {
     ) -> usize {
         let Some(link) = self.links.get_mut(id).filter(|link| link.is_connected) else { return 0 };
         let mut writer = RecordWriter::new(buffer);
+        let had_request = link.bulk.connections.is_request_pending;
         link.write_record(now, connection, &mut writer, &mut self.accounts, source);
         if link.bulk_limit == BulkLimit::Pacing {
-            // A retry time in the past is a ping that waits for room on the interactive connection.
-            let retry_at = link.rate.get_retry_time();
-            let deadline = if retry_at > now { retry_at } else { now + BLOCKED_PING_INTERVAL };
-            self.timers.schedule(id, &mut link.queued_deadline, deadline);
+            self.timers.schedule(id, &mut link.queued_deadline, link.bulk.get_retry_time().max(now));
         }
         // A share may have moved to the lane of the other connection, or of this one after that lane was served.
-        if std::mem::take(&mut link.shares.has_changed_lane) {
+        if std::mem::take(&mut link.shares.has_changed_lane) || link.bulk.connections.is_request_pending && !had_request
+        {
             queue_transmit(&mut self.actions, id, link);
         }
         start_bulk_dial(&mut self.actions, now, id, link);
@@ -369,12 +370,12 @@ fn queue_transmit<T>(actions: &mut VecDeque<Action>, id: LinkId, link: &mut Link
 }
 
 fn start_bulk_dial<T>(actions: &mut VecDeque<Action>, now: Instant, id: LinkId, link: &mut Link<T>) {
-    if let (true, Some(dial)) = (link.tuning.bulk_connection, &link.dial)
-        && let Some(purpose) = link.bulk_connection.start_dial(now)
+    while let (true, Some(dial)) = (link.tuning.bulk_connection, &link.dial)
+        && let Some(purpose) = link.bulk.connections.start_dial(now)
     {
         actions.push_back(Action::Dial(
             id,
-            Connection::Bulk,
+            purpose.into(),
             Box::new(Dial { purpose, is_urgent: false, ..Dial::clone(dial) }),
         ));
     }

@@ -22,7 +22,7 @@ impl<T: Copy> Link<T> {
         }
         let coarse_deadline = self.liveness.next_deadline().min(self.housekeeping_at).round_up(COARSE_TIMER_STEP);
         let is_paced = self.bulk_limit == BulkLimit::Pacing;
-        coarse_deadline.min(if is_paced { self.rate.get_retry_time() } else { Instant::NEVER })
+        coarse_deadline.min(if is_paced { self.bulk.get_retry_time() } else { Instant::NEVER })
     }
 }
 
@@ -81,19 +81,18 @@ impl<T: Copy> LinkTable<T> {
         }
         if now >= link.housekeeping_at {
             link.do_housekeeping(now);
-            if link.is_dialer() {
-                link.bulk_connection.schedule_keepalive(now);
-            }
-            // Only a pong shows whether the bulk connection still works.
-            link.control.ping |= link.bulk_connection.has_unacknowledged_bytes() && !link.is_silent();
-            let is_idle = link.liveness.heartbeat_interval > IDLE_HOUSEKEEPING_INTERVAL;
+            link.bulk.do_housekeeping(now);
+            // Only a pong shows whether the bulk connections still work.
+            link.control.ping |= link.bulk.has_unreported_records() && !link.is_silent();
+            let is_idle =
+                link.liveness.heartbeat_interval > IDLE_HOUSEKEEPING_INTERVAL && !link.bulk.has_unreported_records();
             link.housekeeping_at = now + if is_idle { IDLE_HOUSEKEEPING_INTERVAL } else { HOUSEKEEPING_INTERVAL };
         }
-        if link.bulk_limit == BulkLimit::Pacing && now >= link.rate.get_retry_time() {
+        if link.bulk_limit == BulkLimit::Pacing && now >= link.bulk.get_retry_time() {
             // The next transmission sets this again. If the socket is full, no timer is needed until it has room.
             link.bulk_limit = BulkLimit::None;
             queue_transmit(&mut self.actions, id, link);
-        } else if link.has_urgent_output() {
+        } else if link.has_urgent_output() || link.bulk.has_bulk_frames() {
             queue_transmit(&mut self.actions, id, link);
         }
         // Expecting the usual pong saves a second entry in the timer queue.

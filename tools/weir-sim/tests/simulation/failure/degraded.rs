@@ -118,7 +118,7 @@ const FAULTS: [fn(HostId) -> Fault; 11] = [
     |host| Fault::Degrade(host, Degradation::Stutter(millis(300))),
     |host| Fault::Degrade(host, Degradation::LargePacketLoss),
     |host| Fault::Degrade(host, Degradation::ConnectionLoss(Connection::Interactive)),
-    |host| Fault::Degrade(host, Degradation::ConnectionLoss(Connection::Bulk)),
+    |host| Fault::Degrade(host, Degradation::ConnectionLoss(Connection::Bulk(0))),
 ];
 
 /// Tries each fault in each position, and in two at once.

@@ -3,8 +3,8 @@
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use weir_directory::{AdmissionError, Name};
 use weir_proto::wire::{
-    AccountId, Break, CircuitId, CloseReason, Frame, Gossip, Lane, Message, Notice, Outcome, Progress, Reason, Routing,
-    Signal, Teardown,
+    AccountId, Break, CircuitId, CloseReason, Delays, Frame, Gossip, Lane, Message, Notice, Outcome, Progress, Reason,
+    RecordHeader, Routing, Signal, Teardown,
 };
 
 use super::encode_with_bytes;
@@ -65,11 +65,11 @@ pub fn draw_frame(rng: &mut StdRng) -> Vec<u8> {
         silence_ms: first as u32,
         retry_after_ms: second as u32,
     };
-    let frame = match rng.random_range(0..19) {
+    let frame = match rng.random_range(0..22) {
         0 => Frame::Welcome { token: first, worker_index: second as u8, worker_count: third as u8 },
         1 => Frame::Close(CloseReason::Unavailable { retry_after_ms: first as u32 }),
         2 => Frame::Ping { sent_at: first, heartbeat_ms: second as u32 },
-        3 => Frame::Pong { sent_at: first, received_at: second, bulk_connection_bytes: third },
+        3 => Frame::Pong { sent_at: first, received_at: second },
         4 => Frame::LinkCredit { limit: first, initial_window: second as u32, account_window: first as u32 },
         5 => Frame::Reclaim { keep: first as u32 },
         6 => Frame::Returned { total: first },
@@ -86,7 +86,17 @@ pub fn draw_frame(rng: &mut StdRng) -> Vec<u8> {
         11 => Frame::Destroy { teardown, circuits: vec![circuit; second as usize % 3] },
         12 => Frame::Notice { circuit, notice: Notice::ClientSilent },
         13 => Frame::Notice { circuit, notice: Notice::Draining { hop_index: first as u8 } },
-        14 => Frame::BulkMoved,
+        14 => Frame::Paced(RecordHeader { sequence: first as u32, sent_at: second as u32, is_report_requested: flag }),
+        17 => Frame::Report {
+            record_counts: vec![first as u16; second as usize % 3],
+            delays: flag.then_some(Delays {
+                min: first as u32,
+                latest_above_min: second as u32,
+                max_rise: third as u32,
+            }),
+        },
+        19 => Frame::Retire,
+        18 => Frame::ConnectionRequest { count: first as u8 },
         15 => Frame::Padding,
         16 => Frame::Gossip { is_last: flag, fragment: &bytes },
         _ => Frame::Gossip { is_last: true, fragment: &gossip },

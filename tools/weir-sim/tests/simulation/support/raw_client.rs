@@ -76,7 +76,7 @@ impl RawClient {
     fn handle_item(&mut self, simulation: &mut Simulation, item: Item<'_>) {
         match item {
             Item::Frame(Frame::Ping { sent_at, .. }) => {
-                self.send_frame(simulation, &Frame::Pong { sent_at, received_at: sent_at, bulk_connection_bytes: 0 });
+                self.send_frame(simulation, &Frame::Pong { sent_at, received_at: sent_at });
             }
             Item::Frame(Frame::Close(reason)) => self.close_reason = Some(reason),
             Item::Frame(Frame::Created { circuit, handshake }) => {

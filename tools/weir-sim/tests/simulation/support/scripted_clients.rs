@@ -112,7 +112,7 @@ impl ScriptedClients {
     fn handle_item(&mut self, item: Item<'_>) {
         match item {
             Item::Frame(Frame::Ping { sent_at, .. }) => {
-                let pong = Frame::Pong { sent_at, received_at: sent_at, bulk_connection_bytes: 0 };
+                let pong = Frame::Pong { sent_at, received_at: sent_at };
                 self.replies.push_back(pong.encode_record());
             }
             Item::Frame(Frame::Created { handshake, .. }) => {

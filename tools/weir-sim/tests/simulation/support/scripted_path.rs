@@ -134,7 +134,7 @@ impl ScriptedPath {
     fn handle_item(&mut self, item: Item<'_>) {
         match item {
             Item::Frame(Frame::Ping { sent_at, .. }) => {
-                let pong = Frame::Pong { sent_at, received_at: self.rng.random(), bulk_connection_bytes: 0 };
+                let pong = Frame::Pong { sent_at, received_at: self.rng.random() };
                 self.replies.push_back(pong.encode_record());
             }
             Item::Frame(Frame::Gossip { .. }) => {

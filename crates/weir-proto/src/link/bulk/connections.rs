@@ -1,0 +1,149 @@
+//! Which bulk connections a link has, and which it needs.
+
+use std::time::Duration;
+
+use crate::{
+    Instant,
+    link::Connection,
+    wire::{MAX_BULK_CONNECTION_COUNT, Purpose},
+};
+
+/// The first connection is dialed after this many paced bytes. One small reply is not worth a TLS handshake.
+const DIAL_THRESHOLD: u32 = 32 << 10;
+const REDIAL_INTERVAL: Duration = Duration::from_secs(30);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+
+/// A set of connections, with one bit for each index.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct ConnectionSet(u16);
+
+impl ConnectionSet {
+    pub fn contains(self, connection: Connection) -> bool {
+        self.0 & (1 << connection.index()) != 0
+    }
+
+    pub fn insert(&mut self, connection: Connection) {
+        self.0 |= 1 << connection.index();
+    }
+
+    /// Returns whether it was present.
+    pub fn remove(&mut self, connection: Connection) -> bool {
+        let was_present = self.contains(connection);
+        self.0 &= !(1 << connection.index());
+        was_present
+    }
+
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn iter(mut self) -> impl Iterator<Item = Connection> + Clone {
+        std::iter::from_fn(move || {
+            let index = (self.0 != 0).then(|| self.0.trailing_zeros())?;
+            self.0 &= self.0 - 1;
+            Some(Connection::from_index(index as usize))
+        })
+    }
+}
+
+#[derive(Debug, Default)]
+pub(in crate::link) struct BulkConnections {
+    /// The worker index and the token from `Welcome`, on the dialer's side.
+    pub address: Option<(u8, u64)>,
+    /// The listener may yet refuse these, so they count as dialing until a record arrives on them.
+    dialing: ConnectionSet,
+    pub open: ConnectionSet,
+    /// These must send a record, to confirm that they are open or to keep a NAT's mapping.
+    pub keepalives: ConnectionSet,
+    /// These take no more records, and are read until they end. Those also in `keepalives` have yet to send `Retire`.
+    pub retiring: ConnectionSet,
+    keepalive_at: Instant,
+    /// A paced record has passed since the last keepalives.
+    is_active: bool,
+    paced_bytes: u32,
+    /// How many either side has asked for.
+    requested_count: u8,
+    pub is_request_pending: bool,
+    redial_at: Instant,
+}
+
+impl BulkConnections {
+    pub fn count_bytes(&mut self, byte_count: usize) {
+        self.is_active = true;
+        self.paced_bytes = self.paced_bytes.saturating_add(byte_count as u32);
+        self.requested_count = self.requested_count.max((self.paced_bytes >= DIAL_THRESHOLD).into());
+    }
+
+    pub fn requested_count(&self) -> u8 {
+        self.requested_count
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.open.len() == usize::from(MAX_BULK_CONNECTION_COUNT)
+    }
+
+    /// Asks for about twice as many, unless an earlier request is unmet.
+    pub fn request_more(&mut self, min_count: u8) {
+        if self.open.len() >= self.requested_count.into() && !self.is_complete() {
+            self.apply_request(min_count.max(2 * self.open.len() as u8 + 1));
+            self.is_request_pending = self.address.is_none();
+        }
+    }
+
+    pub fn apply_request(&mut self, count: u8) {
+        self.requested_count = self.requested_count.max(count.min(MAX_BULK_CONNECTION_COUNT));
+    }
+
+    /// Returns what to dial, if anything is due.
+    pub fn start_dial(&mut self, now: Instant) -> Option<Purpose> {
+        let is_due = self.open.len() + self.dialing.len() < self.requested_count.into() && now >= self.redial_at;
+        let (worker_index, token) = self.address.filter(|_| is_due)?;
+        let is_free = |connection| !self.is_established(connection) && !self.dialing.contains(connection);
+        let index = (0..MAX_BULK_CONNECTION_COUNT).find(|&index| is_free(Connection::Bulk(index)))?;
+        self.dialing.insert(Connection::Bulk(index));
+        Some(Purpose::Bulk { worker_index, token, index })
+    }
+
+    pub fn insert(&mut self, now: Instant, connection: Connection) {
+        self.dialing.remove(connection);
+        self.open.insert(connection);
+        self.keepalive_at = now + KEEPALIVE_INTERVAL;
+    }
+
+    /// A connection has ended that has retired or has carried no paced record.
+    pub fn remove(&mut self, now: Instant, connection: Connection) {
+        for set in [&mut self.dialing, &mut self.open, &mut self.keepalives] {
+            set.remove(connection);
+        }
+        if !self.retiring.remove(connection) {
+            self.redial_at = now + REDIAL_INTERVAL;
+        }
+    }
+
+    pub fn is_established(&self, connection: Connection) -> bool {
+        connection == Connection::Interactive || self.open.contains(connection) || self.retiring.contains(connection)
+    }
+
+    pub fn retire(&mut self, connection: Connection) {
+        if self.open.remove(connection) {
+            self.retiring.insert(connection);
+            self.keepalives.insert(connection);
+            self.requested_count = 1;
+        }
+    }
+
+    /// An idle link keeps only its first bulk connection.
+    pub fn schedule_keepalives(&mut self, now: Instant) {
+        if self.address.is_some() && now >= self.keepalive_at {
+            self.keepalive_at = now + KEEPALIVE_INTERVAL;
+            self.open.iter().for_each(|connection| self.keepalives.insert(connection));
+            if !std::mem::take(&mut self.is_active) {
+                self.open.iter().skip(1).for_each(|connection| self.retire(connection));
+            }
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Puts the paced records of all connections back in order, and reports their arrival.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    Instant,
+    link::Connection,
+    wire::{CELL_SIZE, Delays, Frame, Item, Lane, RUN_HEADER_SIZE, RecordHeader, Violation, read_item},
+};
+
+#[derive(Debug, Default)]
+pub(in crate::link) struct BulkReceiver {
+    next_sequence: u64,
+    /// The runs of the records that have arrived ahead of `next_sequence`.
+    early_records: BTreeMap<u64, Box<[u8]>>,
+    early_cell_count: usize,
+    /// By connection index.
+    record_counts: Vec<u16>,
+    /// Of the records since the last report that had any.
+    delays: Option<Delays>,
+    latest_delay: Option<u32>,
+    /// Where the sender last asked for a report that has not been sent.
+    requested_on: Option<Connection>,
+    /// A record has arrived since the last report that went with a pong.
+    has_unconfirmed_records: bool,
+}
+
+/// Never more than the runs hold.
+fn estimate_cell_count(runs: &[u8]) -> usize {
+    runs.len().div_ceil(RUN_HEADER_SIZE + CELL_SIZE)
+}
+
+fn check_runs(mut runs: &mut [u8]) -> Result<(), Violation> {
+    while !runs.is_empty() {
+        if !matches!(read_item(&mut runs)?, Item::Run(header, _) if header.lane != Lane::Interactive) {
+            return Err(Violation::UnexpectedFrame);
+        }
+    }
+    Ok(())
+}
+
+impl BulkReceiver {
+    /// Takes the rest of `record` away if it is early. `cell_limit` is the most that credit lets the peer have sent.
+    pub fn handle_header(
+        &mut self,
+        now: Instant,
+        connection: Connection,
+        header: RecordHeader,
+        record: &mut &mut [u8],
+        cell_limit: usize,
+    ) -> Result<(), Violation> {
+        let index = connection.index();
+        self.record_counts.resize(self.record_counts.len().max(index + 1), 0);
+        self.record_counts[index] = self.record_counts[index].wrapping_add(1);
+        let distance = header.sequence.wrapping_sub(self.next_sequence as u32);
+        let sequence = self.next_sequence + u64::from(distance);
+        // A record that a later one has overtaken was retransmitted, and says nothing about the queue.
+        if (distance as i32) >= 0 && self.early_records.last_key_value().is_none_or(|(&newest, _)| sequence > newest) {
+            let delay = (now.as_micros() as u32).wrapping_sub(header.sent_at);
+            self.delays = Some(Delays::include(self.delays, self.latest_delay.replace(delay).unwrap_or(delay), delay));
+        }
+        self.has_unconfirmed_records = true;
+        if header.is_report_requested {
+            self.requested_on = Some(connection);
+        }
+        if record.is_empty() {
+            return Ok(());
+        }
+        if distance == 0 {
+            self.next_sequence += 1;
+            return Ok(());
+        }
+        let runs = std::mem::take(record);
+        check_runs(runs)?;
+        self.early_cell_count += estimate_cell_count(runs);
+        if self.early_cell_count > cell_limit || distance as usize > cell_limit {
+            return Err(Violation::LinkCreditExceeded);
+        }
+        match self.early_records.insert(sequence, Box::from(&*runs)) {
+            Some(_) => Err(Violation::UnexpectedFrame),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the runs of an early record whose turn has come.
+    pub fn take_next_record(&mut self) -> Option<Box<[u8]>> {
+        let runs = self.early_records.first_entry().filter(|first| *first.key() == self.next_sequence)?.remove();
+        self.next_sequence += 1;
+        self.early_cell_count -= estimate_cell_count(&runs);
+        Some(runs)
+    }
+
+    pub fn has_used(&self, connection: Connection) -> bool {
+        connection.index() < self.record_counts.len()
+    }
+
+    /// A report returns on the connection of its request, where it shares a packet with TCP's acknowledgement and
+    /// where its loss holds up no keystroke.
+    pub fn get_report_connection(&self) -> Option<Connection> {
+        self.requested_on
+    }
+
+    /// Moves a report that waits for `connection` to the interactive one.
+    pub fn redirect_report(&mut self, connection: Connection) {
+        self.requested_on = self.requested_on.map(|it| if it == connection { Connection::Interactive } else { it });
+    }
+
+    pub fn take_requested_report(&mut self, connection: Connection) -> Option<Frame<'static>> {
+        self.requested_on.take_if(|requested_on| *requested_on == connection)?;
+        Some(Frame::Report { record_counts: self.record_counts.clone(), delays: self.delays.take() })
+    }
+
+    /// A report that precedes a pong tells the peer whether its bulk connections work.
+    pub fn take_confirmation(&mut self) -> Option<Frame<'static>> {
+        std::mem::take(&mut self.has_unconfirmed_records)
+            .then(|| Frame::Report { record_counts: self.record_counts.clone(), delays: None })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::{CircuitId, RunHeader};
+
+    /// Passes a record of one cell that holds `sequence`, and returns the cells that may now be handled.
+    fn receive(receiver: &mut BulkReceiver, sequence: u32, lane: Lane) -> Result<Vec<u8>, Violation> {
+        let run_header = RunHeader { circuit: CircuitId(1), lane, uses_floor: false };
+        let mut runs = run_header.encode_runs(&[[sequence as u8; CELL_SIZE]]);
+        let (mut rest, header) = (&mut runs[..], RecordHeader { sequence, sent_at: 0, is_report_requested: false });
+        receiver.handle_header(Instant::ZERO, Connection::Bulk(sequence as u8 % 2), header, &mut rest, 3)?;
+        let early_cells = std::iter::from_fn(|| receiver.take_next_record()).map(|runs| runs[RUN_HEADER_SIZE]);
+        Ok(rest.last().copied().into_iter().chain(early_cells).collect())
+    }
+
+    #[test]
+    fn records_are_released_in_order_across_the_wrap_of_the_sequence() {
+        let mut receiver = BulkReceiver { next_sequence: u64::from(u32::MAX) - 1, ..Default::default() };
+        let released = [1, u32::MAX, u32::MAX - 1, 0].map(|it| receive(&mut receiver, it, Lane::Bulk).unwrap());
+        assert_eq!(released, [vec![], vec![], vec![254, 255], vec![0, 1]]);
+        assert_eq!(receiver.early_cell_count, 0);
+    }
+
+    #[test]
+    fn early_records_must_be_new_paced_and_within_credit() {
+        let receive_all = |sequences: &[u32], lane| {
+            let mut receiver = BulkReceiver::default();
+            sequences.iter().find_map(|&sequence| receive(&mut receiver, sequence, lane).err())
+        };
+        assert_eq!(receive_all(&[3, 2, 1, 0], Lane::Short), None);
+        assert_eq!(receive_all(&[4], Lane::Bulk), Some(Violation::LinkCreditExceeded));
+        assert_eq!(receive_all(&[0, 0], Lane::Bulk), Some(Violation::LinkCreditExceeded));
+        assert_eq!(receive_all(&[2, 2], Lane::Bulk), Some(Violation::UnexpectedFrame));
+        assert_eq!(receive_all(&[1], Lane::Interactive), Some(Violation::UnexpectedFrame));
+    }
+}

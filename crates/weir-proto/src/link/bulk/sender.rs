@@ -1,0 +1,193 @@
+//! Numbers paced records, spreads them over the connections, and finds out from reports which have been lost.
+//!
+//! Each connection's kernel halves its window after a loss, whatever the cause. The sender follows that window with
+//! Reno's rules, the most cautious in use, and stays within it. A record that is late has therefore been lost and not
+//! held back, and when the windows are too small together, another connection is needed.
+
+use std::{collections::VecDeque, time::Duration};
+
+use crate::{
+    Instant,
+    link::{
+        Connection,
+        rate::{INITIAL_WINDOW, PACKET_SIZE, SentRecord},
+    },
+    wire::Violation,
+};
+
+const MIN_WINDOW: f64 = 2.0;
+/// A kernel that has been idle for an RTT and this long starts again from its initial window.
+pub(super) const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// Half of what the 16-bit counts of a report can tell apart.
+const MAX_RECORD_COUNT: usize = 1 << 15;
+
+/// One connection's unreported records, and its kernel's window in packets.
+#[derive(Debug)]
+struct Ledger {
+    records: VecDeque<SentRecord>,
+    reported_count: u16,
+    packet_count: u32,
+    window: f64,
+    threshold: f64,
+    /// Records sent before this time cause no further reduction.
+    recovery_end: Instant,
+    last_sent_at: Instant,
+}
+
+impl Default for Ledger {
+    fn default() -> Self {
+        Self {
+            records: VecDeque::new(),
+            reported_count: 0,
+            packet_count: 0,
+            window: INITIAL_WINDOW,
+            threshold: f64::INFINITY,
+            recovery_end: Instant::ZERO,
+            last_sent_at: Instant::ZERO,
+        }
+    }
+}
+
+fn count_packets(byte_count: u32) -> u32 {
+    byte_count.div_ceil(PACKET_SIZE as u32)
+}
+
+impl Ledger {
+    /// The part of the window that is in use.
+    fn get_load(&self) -> f64 {
+        if self.records.len() >= MAX_RECORD_COUNT { f64::INFINITY } else { self.packet_count as f64 / self.window }
+    }
+
+    /// Returns the newest record that `count` adds. Reports can overtake each other, so `count` may be old.
+    fn apply_count(&mut self, count: u16, byte_count: &mut u64) -> Result<Option<SentRecord>, Violation> {
+        let added_count = usize::from(count.wrapping_sub(self.reported_count));
+        if added_count > MAX_RECORD_COUNT {
+            return Ok(None);
+        } else if added_count > self.records.len() {
+            return Err(Violation::UnexpectedFrame);
+        }
+        self.reported_count = count;
+        // After a loss, a kernel's window grows only while it is used.
+        let is_used = self.get_load() >= 0.5;
+        let mut newest = None;
+        for record in self.records.drain(..added_count) {
+            let packet_count = count_packets(record.size);
+            self.packet_count -= packet_count;
+            if self.window < self.threshold {
+                self.window += packet_count as f64;
+            } else if is_used && record.sent_at >= self.recovery_end {
+                self.window += packet_count as f64 / self.window;
+            }
+            *byte_count += u64::from(record.size);
+            newest = Some(record);
+        }
+        Ok(newest)
+    }
+
+    /// Returns whether the loss of a record sent at `sent_at` starts a new recovery.
+    fn record_loss(&mut self, now: Instant, sent_at: Instant, packet_count: u32) -> bool {
+        let is_new = sent_at >= self.recovery_end;
+        if is_new {
+            // The kernel's window is at most twice what has been in flight.
+            self.window = (self.window / 2.0).min(packet_count as f64).max(MIN_WINDOW);
+            (self.threshold, self.recovery_end) = (self.window, now);
+        }
+        is_new
+    }
+}
+
+#[derive(Debug, Default)]
+pub(in crate::link) struct BulkSender {
+    /// By connection index.
+    ledgers: Vec<Ledger>,
+    next_sequence: u32,
+}
+
+impl BulkSender {
+    pub fn next_sequence(&self) -> u32 {
+        self.next_sequence
+    }
+
+    pub fn record_sent(&mut self, connection: Connection, record: SentRecord, rtt: Duration, has_runs: bool) {
+        if self.ledgers.len() <= connection.index() {
+            self.ledgers.resize_with(connection.index() + 1, Ledger::default);
+        }
+        let ledger = &mut self.ledgers[connection.index()];
+        if record.sent_at - ledger.last_sent_at > rtt + MIN_RETRANSMISSION_TIMEOUT {
+            ledger.window = ledger.window.min(INITIAL_WINDOW);
+        }
+        ledger.last_sent_at = record.sent_at;
+        ledger.packet_count += count_packets(record.size);
+        ledger.records.push_back(record);
+        self.next_sequence = self.next_sequence.wrapping_add(has_runs.into());
+    }
+
+    /// A new connection has taken the index of one that has retired. The counts of records go on.
+    pub fn reset_window(&mut self, connection: Connection) {
+        if let Some(ledger) = self.ledgers.get_mut(connection.index()) {
+            (ledger.window, ledger.threshold) = (INITIAL_WINDOW, f64::INFINITY);
+        }
+    }
+
+    pub fn has_used(&self, connection: Connection) -> bool {
+        self.ledgers.get(connection.index()).is_some_and(|ledger| ledger.last_sent_at != Instant::ZERO)
+    }
+
+    /// The part of the connection's window that would be in use after `byte_count` more bytes.
+    pub fn get_load(&self, connection: Connection, byte_count: usize) -> f64 {
+        let (load, window) =
+            self.ledgers.get(connection.index()).map_or((0.0, INITIAL_WINDOW), |it| (it.get_load(), it.window));
+        load + count_packets(byte_count as u32) as f64 / window
+    }
+
+    pub fn get_window_bytes(&self, connection: Connection) -> f64 {
+        self.ledgers.get(connection.index()).map_or(INITIAL_WINDOW, |it| it.window) * PACKET_SIZE as f64
+    }
+
+    pub fn has_lost_record(&self, connection: Connection) -> bool {
+        self.ledgers.get(connection.index()).is_some_and(|ledger| ledger.threshold.is_finite())
+    }
+
+    pub fn has_unreported_records(&self) -> bool {
+        self.ledgers.iter().any(|ledger| !ledger.records.is_empty())
+    }
+
+    /// When the oldest record on a bulk connection was sent that no report has covered.
+    pub fn get_oldest_send_time(&self) -> Option<Instant> {
+        self.ledgers.iter().skip(1).filter_map(|ledger| Some(ledger.records.front()?.sent_at)).min()
+    }
+
+    /// Returns the newest record that the report adds, with its connection.
+    pub fn apply_counts(
+        &mut self,
+        record_counts: &[u16],
+        byte_count: &mut u64,
+    ) -> Result<Option<(Connection, SentRecord)>, Violation> {
+        if record_counts.len() > self.ledgers.len() {
+            return Err(Violation::UnexpectedFrame);
+        }
+        let mut newest: Option<(Connection, SentRecord)> = None;
+        for (index, (ledger, &count)) in self.ledgers.iter_mut().zip(record_counts).enumerate() {
+            let record = ledger.apply_count(count, byte_count)?.map(|record| (Connection::from_index(index), record));
+            newest = newest.into_iter().chain(record).max_by_key(|(_, record)| record.end_offset);
+        }
+        Ok(newest)
+    }
+
+    /// Declares lost what was sent before `deadline` and has not arrived, once per recovery of each connection.
+    pub fn detect_losses(&mut self, now: Instant, deadline: Instant) -> impl Iterator<Item = SentRecord> {
+        self.ledgers.iter_mut().filter_map(move |ledger| {
+            let record = *ledger.records.front().filter(|record| record.sent_at < deadline)?;
+            ledger.record_loss(now, record.sent_at, ledger.packet_count).then_some(record)
+        })
+    }
+
+    /// Returns whether the loss of a record sent at `sent_at` starts a new recovery.
+    pub fn record_loss(&mut self, now: Instant, connection: Connection, sent_at: Instant, in_flight: f64) -> bool {
+        self.ledgers[connection.index()].record_loss(now, sent_at, count_packets(in_flight as u32))
+    }
+
+    pub fn release_memory(&mut self) {
+        self.ledgers.iter_mut().filter(|it| it.records.is_empty()).for_each(|it| it.records = VecDeque::new());
+    }
+}

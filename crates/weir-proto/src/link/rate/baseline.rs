@@ -1,0 +1,183 @@
+//! Separates the queue from the path's own delay, and Weir's queue from other traffic's.
+//!
+//! All of Weir's links back off when a queue forms, so a delay that outlasts a backoff is not theirs. If it is constant,
+//! the path has become longer. If records still pass it close together, it is a queue that TCP holds, and a link that
+//! yielded would starve. Otherwise the link itself has become slow.
+
+use std::time::Duration;
+
+use super::{PACKET, SentRecord, estimator::Estimator};
+use crate::{Instant, wire::Delays};
+
+/// Every link pauses at each multiple of this on the wall clock, so that a queue which they share empties. A competing
+/// link skips every second time.
+const DRAIN_PERIOD: Duration = Duration::from_secs(4);
+/// The base rises by this much per second, which covers the drift between two clocks, and by this part of the jitter,
+/// which forgets a minimum that was a rare chance.
+const DRIFT: f64 = 0.0001;
+const JITTER_DRIFT: f64 = 0.055;
+/// A delay of this many times the target is observed for `OBSERVATION_TIME` or two rounds, once the bytes in flight have
+/// fallen to `BACKOFF_FRACTION`.
+const STANDING_TARGETS: f64 = 1.5;
+const BACKOFF_FRACTION: f64 = 0.11;
+const OBSERVATION_TIME: f64 = 0.85;
+/// Delays within this range are constant.
+const FLAT_RANGE: f64 = 0.003;
+/// A longer constant delay may be CUBIC's plateau, and counts as a new path only after three equal drains.
+const MAX_ROUTE_CHANGE: f64 = 0.1;
+/// Behind TCP's queue, no record is delayed by this part of the queue more than the one before it.
+const MAX_RELATIVE_RISE: f64 = 0.16;
+/// A competing link tolerates this many times the queue that the others hold without it.
+const COMPETING_GAIN: f64 = 4.0;
+
+/// The lowest one-way delay of a link's pings. It reveals a long queue that was there before the first paced record.
+#[derive(Debug, Default, Clone, Copy)]
+pub(in crate::link) struct PingBaseline {
+    /// With the newest delay. Both are in microseconds, include the offset between the clocks, and wrap.
+    min: Option<(u32, u32)>,
+}
+
+impl PingBaseline {
+    pub fn record_delay(&mut self, delay: u32) {
+        let (min, previous) = self.min.unwrap_or((delay, delay));
+        let is_new_path = subtract_delays(delay, previous).abs() < FLAT_RANGE / 6.0;
+        self.min = Some((if is_new_path || subtract_delays(delay, min) < 0.0 { delay } else { min }, delay));
+    }
+}
+
+fn subtract_delays(first: u32, second: u32) -> f64 {
+    f64::from(first.wrapping_sub(second) as i32) * 1e-6
+}
+
+/// The delays since the link has backed off.
+#[derive(Debug, Clone, Copy)]
+struct Observation {
+    started_at: Instant,
+    min: f64,
+    max: f64,
+    max_rise: f64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Baseline {
+    /// The newest report's one-way delay, which includes the offset between the clocks, and its queueing delay.
+    reference: Option<(u32, f64)>,
+    updated_at: Option<Instant>,
+    /// The bytes in flight when the queue was last within its limit.
+    normal_in_flight: f64,
+    observation: Option<Observation>,
+    /// The queue that other traffic holds, or 0.
+    foreign_delay: f64,
+    /// What the last drain left, and whether the one before had left the same.
+    drain_delay: f64,
+    was_drain_flat: bool,
+    next_drain_at: Instant,
+    drain_end: Instant,
+    is_drain_result_due: bool,
+}
+
+impl Baseline {
+    pub fn is_competing(&self) -> bool {
+        self.foreign_delay > 0.0
+    }
+
+    pub fn is_observing(&self) -> bool {
+        self.observation.is_some()
+    }
+
+    pub fn get_allowance(&self) -> f64 {
+        COMPETING_GAIN * self.foreign_delay
+    }
+
+    /// The pause before a restart has the effect of a drain.
+    pub fn restart(&mut self, now: Instant) {
+        (self.observation, self.drain_end, self.is_drain_result_due) = (None, now, true);
+        self.next_drain_at = now.round_up(DRAIN_PERIOD);
+    }
+
+    /// Before the first report. Less than a long queue may be the records' own serialization, or clock drift.
+    pub fn seed(&mut self, pings: PingBaseline, delays: Delays) {
+        let min = pings.min.map(|(min, _)| min).filter(|&min| subtract_delays(delays.min, min) > MAX_ROUTE_CHANGE);
+        if let (None, Some(min)) = (self.reference, min) {
+            self.reference = Some((min, 0.0));
+        }
+    }
+
+    pub fn drain_end(&self) -> Instant {
+        self.drain_end
+    }
+
+    pub fn start_due_drain(&mut self, now: Instant, seconds: f64) {
+        if now >= self.next_drain_at {
+            (self.drain_end, self.is_drain_result_due) =
+                (now + Duration::from_secs_f64(seconds).min(DRAIN_PERIOD / 2), true);
+            let period = DRAIN_PERIOD * (1 + u32::from(self.is_competing()));
+            self.next_drain_at = (now + Duration::from_micros(1)).round_up(period);
+        }
+    }
+
+    /// Returns the queueing delay.
+    pub fn record_report(
+        &mut self,
+        now: Instant,
+        record: &SentRecord,
+        delays: Delays,
+        in_flight_bytes: f64,
+        estimator: &Estimator,
+    ) -> f64 {
+        let elapsed = (now - self.updated_at.replace(now).unwrap_or(now)).as_secs_f64();
+        let drift = elapsed * (DRIFT + if self.is_competing() { 0.0 } else { JITTER_DRIFT * estimator.jitter });
+        let measure = |(sample, delay): (u32, f64)| delay + subtract_delays(delays.min, sample) - drift;
+        // More than the RTT means that a clock has jumped.
+        let is_possible = |delay: &f64| (0.0..(now - record.sent_at).as_secs_f64() + FLAT_RANGE).contains(delay);
+        let mut delay = self.reference.map(measure).filter(is_possible).unwrap_or(0.0);
+        let threshold = STANDING_TARGETS * estimator.get_target();
+        if record.sent_at >= self.drain_end && std::mem::take(&mut self.is_drain_result_due) {
+            delay = self.record_drain(delay);
+        }
+        if delay < threshold {
+            self.foreign_delay = 0.0;
+        }
+        if delay <= threshold + self.get_allowance() {
+            (self.normal_in_flight, self.observation) = (in_flight_bytes, None);
+        } else if let Some(observation) = &mut self.observation {
+            (observation.min, observation.max) = (observation.min.min(delay), observation.max.max(delay));
+            observation.max_rise = observation.max_rise.max(f64::from(delays.max_rise) * 1e-6);
+            let duration = OBSERVATION_TIME.max(2.0 * estimator.get_round());
+            if (record.sent_at - observation.started_at).as_secs_f64() > duration {
+                delay = self.finish_observation(delay);
+            }
+        } else if in_flight_bytes <= (BACKOFF_FRACTION * self.normal_in_flight).max(2.0 * PACKET) {
+            self.observation = Some(Observation { started_at: now, min: f64::INFINITY, max: 0.0, max_rise: 0.0 });
+        }
+        self.reference = Some((delays.min, delay));
+        delay
+    }
+
+    /// Returns what remains of `delay` as a queue.
+    fn finish_observation(&mut self, delay: f64) -> f64 {
+        let Some(Observation { min, max, max_rise, .. }) = self.observation.take() else { return delay };
+        if max - min < FLAT_RANGE && delay < MAX_ROUTE_CHANGE {
+            return delay - min;
+        }
+        if max_rise < MAX_RELATIVE_RISE * delay {
+            self.foreign_delay = delay;
+        }
+        delay
+    }
+
+    /// Returns what remains of `delay` as a queue.
+    fn record_drain(&mut self, delay: f64) -> f64 {
+        let previous = std::mem::replace(&mut self.drain_delay, delay);
+        let is_flat = (delay - previous).abs() < FLAT_RANGE.min(delay / 4.0);
+        let was_flat = std::mem::replace(&mut self.was_drain_flat, is_flat);
+        if is_flat && (was_flat || (delay < MAX_ROUTE_CHANGE && !self.is_competing())) {
+            (self.foreign_delay, self.drain_delay) = (0.0, 0.0);
+            return delay - delay.min(previous);
+        }
+        if self.is_competing() {
+            self.foreign_delay = delay.max(self.foreign_delay / 2.0);
+        }
+        delay
+    }
+}

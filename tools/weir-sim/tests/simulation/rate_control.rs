@@ -1,0 +1,202 @@
+//! Checks each property of rate control over many drawn links, none of which its constants were fitted to.
+//! The limits are well outside what single links show, so that a failure means a defect and not a seed.
+
+use std::{ops::Range, time::Duration};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use weir_proto::link::Connection;
+use weir_sim::{
+    Bottleneck, DrawnLink, Expectation, LinkConfig, LinkLocation, LoadResult, LoadTrial, StreamPlan, TcpAlgorithm,
+};
+
+use crate::support::{TestResult, create_topology, millis, run_until, seconds, start_simulation};
+
+const LINK_COUNT: u64 = 12;
+
+/// Runs a trial for each of `LINK_COUNT` links of 2 to 8 Mbit/s with an RTT of 20 to 120 ms and a long queue.
+fn run_trials(adapt: impl Fn(&mut LoadTrial, &mut StdRng)) -> Vec<LoadResult> {
+    let run_trial = |seed| {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let link = LinkConfig::default().with_rate_mbit(rng.random_range(2.0..8.0)).with_queue_time(millis(400));
+        let link = link.with_delay(millis(rng.random_range(10..60)));
+        let mut trial = LoadTrial::new(DrawnLink { downlink: link, uplink: link, is_upload: seed % 2 == 1 }, seed);
+        (trial.uplink, trial.seconds) = (None, 40);
+        adapt(&mut trial, &mut rng);
+        let result = trial.run().unwrap_or_else(|failure| panic!("{trial:?} {failure}"));
+        println!("{}: {result:.2?}", trial.downlink);
+        result
+    };
+    (0..LINK_COUNT).map(run_trial).collect()
+}
+
+/// Checks the median against `median_range` and every value against `range`.
+#[track_caller]
+fn check_values(
+    results: &[LoadResult],
+    get_value: fn(&LoadResult) -> f64,
+    median_range: Range<f64>,
+    range: Range<f64>,
+) {
+    let mut values: Vec<_> = results.iter().map(get_value).collect();
+    values.sort_by(f64::total_cmp);
+    assert!(
+        median_range.contains(&values[values.len() / 2]) && values.iter().all(|it| range.contains(it)),
+        "{values:.2?}"
+    );
+}
+
+fn get_added_p99_ms(result: &LoadResult) -> f64 {
+    result.get_added_p99().as_secs_f64() * 1e3
+}
+
+fn get_added_median_ms(result: &LoadResult) -> f64 {
+    result.loaded_median.saturating_sub(result.unloaded_median).as_secs_f64() * 1e3
+}
+
+#[test]
+fn a_fifo_is_filled_with_a_short_queue() {
+    let results = run_trials(|_, _| {});
+    check_values(&results, get_added_p99_ms, 0.0..15.0, 0.0..35.0);
+    check_values(&results, |it| it.utilization, 0.94..1.01, 0.9..1.01);
+}
+
+#[test]
+fn links_that_share_a_fifo_keep_it_short_and_none_starves() {
+    let results = run_trials(|trial, rng| {
+        (trial.bottleneck, trial.bulk_client_count, trial.ramp) = (Bottleneck::Connector, rng.random_range(2..6), 5);
+    });
+    check_values(&results, get_added_p99_ms, 0.0..40.0, 0.0..120.0);
+    check_values(&results, |it| it.utilization, 0.92..1.01, 0.85..1.01);
+    check_values(&results, |it| it.fairness, 0.6..1.01, 0.25..1.01);
+}
+
+#[test]
+fn random_loss_is_not_taken_for_congestion() {
+    let results = run_trials(|trial, rng| trial.downlink.loss = rng.random_range(0.003..0.02));
+    check_values(&results, |it| it.utilization, 0.85..1.01, 0.65..1.01);
+    check_values(&results, get_added_median_ms, 0.0..15.0, 0.0..40.0);
+}
+
+#[test]
+fn a_policer_is_found_and_rarely_exceeded() {
+    let results =
+        run_trials(|trial, rng| trial.downlink = trial.downlink.with_policer(rng.random_range(30_000..150_000)));
+    check_values(&results, |it| it.drop_rate, 0.0..0.015, 0.0..0.04);
+    check_values(&results, |it| it.utilization, 0.85..1.01, 0.7..1.02);
+}
+
+#[test]
+fn a_varying_rate_is_followed() {
+    let results = run_trials(|trial, rng| {
+        (trial.downlink.variation, trial.downlink.aggregation) = (0.5, millis(rng.random_range(2..10)));
+    });
+    check_values(&results, get_added_p99_ms, 0.0..150.0, 0.0..300.0);
+    check_values(&results, |it| it.utilization, 0.75..1.01, 0.6..1.01);
+}
+
+#[test]
+fn a_link_beside_cubic_flows_gets_about_one_share() {
+    let results = run_trials(|trial, rng| {
+        (trial.download_count, trial.upload_count, trial.seconds) = (2, 0, 60);
+        (trial.competitor_count, trial.competitor_lead) = (rng.random_range(1..=3), rng.random_range(0..10));
+    });
+    check_values(&results, |it| it.goodput_share / it.competitor_share, 0.5..2.0, 0.15..3.0);
+}
+
+/// Runs a download across a change of its path, and returns the keystrokes' p99 and the goodput's share of 5 Mbit/s.
+fn measure_after_change(
+    seed: u64,
+    settling_time: Duration,
+    change: impl Fn(&mut weir_sim::Simulation, weir_sim::HostId) -> TestResult,
+) -> Result<(Duration, f64), weir_sim::Failure> {
+    let (mut simulation, client) = start_simulation(create_topology(3), seed)?;
+    simulation.expectation = Expectation::Safety;
+    simulation.update_port(client, |_| "rate=5 delay=20 queue=400".parse().unwrap());
+    let download = simulation.add_stream(StreamPlan::download(client, 0, 1 << 40));
+    simulation.run_for(seconds(5))?;
+    change(&mut simulation, client)?;
+    simulation.run_for(settling_time)?;
+    let keystrokes = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(47), 200));
+    let earlier_bytes = simulation.get_stream(download).count_read_bytes();
+    simulation.run_for(seconds(10))?;
+    let p99 = Duration::from_micros(simulation.get_stream(keystrokes).latency_micros.value_at_quantile(0.99));
+    Ok((p99, (simulation.get_stream(download).count_read_bytes() - earlier_bytes) as f64 / 6.25e6))
+}
+
+#[test]
+fn a_longer_route_becomes_the_base_delay() -> TestResult {
+    for (seed, added_ms) in (0..).zip([4, 10, 25, 60, 150]) {
+        let settling_time = seconds(if added_ms < 100 { 8 } else { 45 });
+        let (p99, goodput_share) = measure_after_change(seed, settling_time, |simulation, client| {
+            let config = simulation.get_link_config(LinkLocation::Downlink(client));
+            simulation.set_link_config(LinkLocation::Downlink(client), config.with_delay(millis(20 + added_ms)));
+            Ok(())
+        })?;
+        assert!(p99 < millis(90 + added_ms) && goodput_share > 0.8, "{added_ms} ms: {p99:?}, {goodput_share}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_queue_is_short_again_after_a_competitor_has_left() -> TestResult {
+    for seed in 0..6 {
+        let (p99, goodput_share) = measure_after_change(seed, seconds(18), |simulation, client| {
+            let connector = simulation.topology().select_hosts(weir_directory::Role::Connector)[0];
+            let competitor = simulation.start_tcp_flow(connector, client, TcpAlgorithm::Cubic);
+            simulation.run_for(seconds(15 + seed))?;
+            simulation.black_hole_connection(competitor);
+            Ok(())
+        })?;
+        assert!(p99 < millis(90) && goodput_share > 0.8, "seed {seed}: {p99:?}, {goodput_share}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dead_bulk_connection_closes_its_link_and_loses_no_byte() -> TestResult {
+    for seed in 0..6 {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.update_port(client, |_| "rate=5 delay=20 queue=400 loss=0.01".parse().unwrap());
+        let plan = if seed % 2 == 0 { StreamPlan::download } else { StreamPlan::upload };
+        let handle = simulation.add_stream(plan(client, 0, 8 << 20));
+        simulation.run_for(seconds(4))?;
+        let entry = simulation.get_path(handle).unwrap()[0];
+        let connections = simulation.find_connections(client, entry);
+        assert!(connections.len() > 3, "loss has added no connection: {connections:?}");
+        let (socket, _) = *connections.iter().find(|(_, it)| *it == Connection::Bulk(seed as u8 / 3)).unwrap();
+        simulation.black_hole_connection(socket);
+        run_until(&mut simulation, seconds(5), |it| {
+            it.find_connections(client, entry).iter().all(|it| it.0 != socket)
+        })?;
+        simulation.run_until_closed(seconds(10))?;
+        assert!(simulation.get_stream(handle).is_complete());
+    }
+    Ok(())
+}
+
+#[test]
+fn connections_that_loss_has_added_retire_and_return() -> TestResult {
+    for seed in 0..8 {
+        let (mut simulation, client) = start_simulation(create_topology(3), seed)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.update_port(client, |_| "rate=5 delay=40 queue=400 loss=0.01".parse().unwrap());
+        let keystrokes = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1), 1000));
+        let plan = if seed % 2 == 0 { StreamPlan::download } else { StreamPlan::upload };
+        for _ in 0..3 {
+            let handle = simulation.add_stream(plan(client, 0, 2 << 20));
+            run_until(&mut simulation, seconds(30), |it| it.get_stream(handle).is_complete())?;
+            let entry = simulation.get_path(keystrokes).unwrap()[0];
+            let count_connections = |it: &weir_sim::Simulation| it.find_connections(client, entry).len();
+            let relays = simulation.topology().select_hosts(weir_directory::Role::Relay);
+            assert!(relays.iter().any(|&relay| simulation.find_connections(client, relay).len() > 2), "seed {seed}");
+            // The next transfer starts while the last connections are still retiring.
+            let peak_count = count_connections(&simulation);
+            run_until(&mut simulation, seconds(45), |it| count_connections(it) < peak_count.max(3))?;
+        }
+        simulation.run_for(seconds(60))?;
+        let relays = simulation.topology().select_hosts(weir_directory::Role::Relay);
+        assert!(relays.iter().all(|&relay| simulation.find_connections(relay, client).len() <= 2), "seed {seed}");
+    }
+    Ok(())
+}
