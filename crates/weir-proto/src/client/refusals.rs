@@ -36,9 +36,13 @@ impl Refusals {
     }
 
     pub fn get_verdict(&self) -> Option<AdmissionError> {
+        self.get_quorum_error().or(self.outdated)
+    }
+
+    fn get_quorum_error(&self) -> Option<AdmissionError> {
         let errors = self.by_relay.values().map(|&(error, _)| error);
         let has_quorum = |error: &AdmissionError| errors.clone().filter(|it| it == error).count() >= REFUSAL_QUORUM;
-        errors.clone().find(has_quorum).or(self.outdated)
+        errors.clone().find(has_quorum)
     }
 
     /// The verdict, or else what one relay has said.
@@ -46,9 +50,11 @@ impl Refusals {
         self.get_verdict().or(self.by_relay.values().next().map(|&(error, _)| error))
     }
 
-    /// Whether refusals, and not the client's own network, explain that it has no link.
+    /// Whether refusals, and not the client's own network, explain that it has no link. Any relay on a path can set
+    /// `outdated`, so it explains nothing.
     pub fn explains_disconnection(&self, now: Instant) -> bool {
-        self.get_verdict().is_some() || self.by_relay.values().any(|&(_, refused_at)| now - refused_at < RECENT_TIME)
+        self.get_quorum_error().is_some()
+            || self.by_relay.values().any(|&(_, refused_at)| now - refused_at < RECENT_TIME)
     }
 }
 
