@@ -6,7 +6,7 @@ use super::{Connector, sessions::CircuitState};
 use crate::{
     Instant,
     endpoint::{
-        CircuitKey, SessionKey,
+        CircuitKey, SessionKey, Subflow, SubflowState,
         expiry::{RECONNECT_TIMEOUT, RESUME_TIMEOUT, get_roaming_hold},
     },
     time::to_u32,
@@ -64,9 +64,14 @@ impl Connector {
         self.held_sessions.retain(|&key| {
             let Some(session) = self.engine.sessions.get_mut(key) else { return false };
             let Some(outage) = &mut session.outage else { return false };
-            if !session.subflows.is_empty() || is_recovering {
+            // A subflow that was lost before this outage, as one of the client's old address was, is no sign of a path.
+            let started_at = outage.failed_at.min(outage.noticed_at);
+            let is_stale = |it: &Subflow| {
+                it.is_reported() && matches!(it.state, SubflowState::Suspect(since) if since < started_at)
+            };
+            if !session.subflows.iter().all(is_stale) || is_recovering {
                 outage.path_expected_at = now + super::TICK_INTERVAL;
-            } else if !self.sessions[key].circuits.is_empty() {
+            } else if self.sessions[key].circuits.len() > session.subflows.len() {
                 // A circuit that has not joined may be a replayed handshake, so an application hardly waits for one.
                 let max_time = if session.streams.is_empty() {
                     Instant::NEVER

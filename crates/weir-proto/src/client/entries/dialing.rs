@@ -76,8 +76,9 @@ impl Client {
             }
             return is_settled;
         }
-        // A dial that began during an outage waits out doubled timeouts, and a new one does not.
-        if dials.len() >= MAX_CONCURRENT_DIALS {
+        // A dial that began during an outage waits out doubled timeouts, and a new one does not. A small network
+        // has no relay left to dial before `MAX_CONCURRENT_DIALS` is reached.
+        if dials.len() >= self.directory.enrolled_relays().take(MAX_CONCURRENT_DIALS).count() {
             let max_age = STALE_DIAL_AGE + 4 * self.entries.last_rtt;
             let is_stale = |it: &&&Entry| self.links.get(it.link).is_some_and(|link| now - link.created_at() > max_age);
             if let Some(entry) = dials.iter().find(is_stale).filter(|_| !self.entries.last_rtt.is_zero()) {

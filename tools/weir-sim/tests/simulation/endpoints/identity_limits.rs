@@ -105,7 +105,7 @@ fn a_new_circuit_replaces_the_oldest_standby_of_a_full_session() -> TestResult {
 fn the_circuits_of_an_old_address_do_not_hold_a_killed_clients_streams() -> TestResult {
     let mut failures = Vec::new();
     for (interval, delay) in
-        [millis(200), seconds(3600)].into_iter().flat_map(|it| [6, 12, 30].map(|delay| (it, delay)))
+        [millis(200), seconds(3600)].into_iter().flat_map(|it| [6, 7, 8, 9, 10, 12, 30].map(|delay| (it, delay)))
     {
         let (mut simulation, client) = start_simulation(create_topology(6), delay)?;
         let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, interval, 1000));
@@ -163,5 +163,25 @@ fn one_relay_that_refuses_the_credential_fails_no_open() -> TestResult {
         assert!(refusal_count.get() > 0, "the client never dialed the relay");
         assert_all_complete(&simulation, error);
     }
+    Ok(())
+}
+
+/// The dials that began during the outage never complete.
+#[test]
+fn a_stream_opens_as_soon_as_the_network_returns_with_a_new_address() -> TestResult {
+    let mut failures = Vec::new();
+    for (relay_count, outage_seconds) in (10..50).flat_map(|it| [(3, it), (6, it)]) {
+        let (mut simulation, client) = start_simulation(create_topology(relay_count), outage_seconds)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.schedule_fault(millis(48), Fault::Cut(client, weir_sim::Direction::Both));
+        simulation.add_stream(StreamPlan::download(client, 0, 100));
+        simulation.run_for(seconds(outage_seconds))?;
+        simulation.inject_fault(Fault::ChangeAddress(client))?;
+        simulation.inject_fault(Fault::Recover(client))?;
+        let handle = simulation.add_stream(StreamPlan::download(client, 0, 100));
+        simulation.run_until_closed(seconds(40))?;
+        failures.extend((!simulation.get_stream(handle).is_complete()).then_some((relay_count, outage_seconds)));
+    }
+    assert_eq!(failures, []);
     Ok(())
 }
