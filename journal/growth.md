@@ -125,3 +125,9 @@ After that a client with a stream costs 10 to 13 ms and about 100 KB. About 45% 
 handshakes, and about 46 status signatures. The guess that link-time optimization would take off 30% was wrong; it gave
 43 s against 40 s. 400,000 such clients would need about 50 GB and 100 minutes, so half of the clients in the largest
 run only keep their link.
+
+## Status gossip with health reports
+
+Left linear: 26 kB/s, or 0.2 Mbit/s, for each of 1,000 relays. Health could have made it a storm, since one degraded relay changes
+the status of each neighbor. Statuses that a change causes are therefore rationed by the size of the network, to about 33 a second
+of each kind. Measurements are in `docs/performance/growth.md`.

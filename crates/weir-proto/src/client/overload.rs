@@ -62,3 +62,33 @@ impl PollTimer {
         self.due_at
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn a_delay_is_bounded_and_expires() {
+        let (mut overload, mut rng, now) = (Overload::default(), StdRng::seed_from_u64(1), Instant::ZERO);
+        overload.record_delay(now, MIN_DELAY / 2, &mut rng);
+        assert_eq!(overload.get_delay(now), Duration::ZERO);
+        overload.record_delay(now, Duration::from_secs(3600), &mut rng);
+        overload.record_delay(now, MIN_DELAY, &mut rng);
+        assert_eq!(overload.get_delay(now + MAX_DELAY), MAX_DELAY);
+        assert_eq!(overload.get_delay(now + 4 * MAX_DELAY), Duration::ZERO);
+    }
+
+    #[test]
+    fn polling_slows_only_after_two_late_wake_ups() {
+        let mut timer = PollTimer::default();
+        let mut due_at = timer.get_next_time(Instant::ZERO);
+        let intervals_ms = [0, 40, 40, 900, 900, 0].map(|lateness_ms| {
+            let now = due_at + Duration::from_millis(lateness_ms);
+            due_at = timer.get_next_time(now);
+            (due_at - now).as_millis()
+        });
+        assert_eq!(intervals_ms, [50, 50, 320, 320, 500, 50]);
+    }
+}

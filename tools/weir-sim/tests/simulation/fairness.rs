@@ -1,7 +1,10 @@
 //! Promise 4: a stalled stream or circuit never lowers another circuit below its fair share.
 
 use weir_directory::Role;
-use weir_proto::{link::Tuning, relay::Relay};
+use weir_proto::{
+    link::{Tuning, credit::CELL_COST},
+    relay::Relay,
+};
 use weir_sim::{AccessLink, Expectation, Fault, LinkLocation, StreamPlan};
 
 use crate::support::*;
@@ -90,7 +93,7 @@ fn a_slow_link_stays_full_while_stalled_circuits_hold_the_pool() -> TestResult {
     (topology.relay_config.client_link_timeout, topology.client_config.standby_circuits) = (seconds(600), false);
     let slow_client = topology.add_client(0, AccessLink::new(BITS_PER_SECOND, millis(40)));
     let stalled_clients: Vec<_> =
-        (0..60).map(|_| topology.add_client(0, AccessLink::new(2_000_000, millis(10)))).collect();
+        (0..75).map(|_| topology.add_client(0, AccessLink::new(2_000_000, millis(10)))).collect();
     let (mut simulation, _) = start_simulation(topology, 1)?;
     simulation.expectation = Expectation::Safety;
     for &client in &stalled_clients {
@@ -110,9 +113,9 @@ fn a_slow_link_stays_full_while_stalled_circuits_hold_the_pool() -> TestResult {
     let start_bytes = simulation.get_stream(handle).count_read_bytes();
     simulation.run_for(seconds(30))?;
     let goodput = (simulation.get_stream(handle).count_read_bytes() - start_bytes) * 8 / 30;
-    let queued_count = sum_over_relays(&simulation, Relay::queued_cell_count);
-    println!("{goodput} bit/s beside {queued_count} queued cells");
+    let queued_bytes = sum_over_relays(&simulation, Relay::queued_cell_count) * CELL_COST;
+    println!("{goodput} bit/s beside {queued_bytes} queued bytes");
     // Headers and pings take about a quarter of a link this slow.
-    assert!(queued_count > 3000 && goodput > BITS_PER_SECOND * 7 / 10);
+    assert!(queued_bytes > 3_200_000 && goodput > BITS_PER_SECOND * 7 / 10);
     Ok(())
 }

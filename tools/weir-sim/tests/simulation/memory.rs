@@ -32,23 +32,24 @@ fn stalled_readers_leave_nothing_queued_in_any_relay() -> TestResult {
 }
 
 #[test]
-fn a_paused_client_fills_no_relay_beyond_its_limits() -> TestResult {
+fn paused_clients_fill_no_relay_beyond_its_limits() -> TestResult {
     let mut topology = create_topology(3);
     (topology.relay_config.total_buffer_limit, topology.relay_config.circuit_buffer_limit) = (4 << 20, 256 << 10);
-    let other_client = topology.add_client(0, AccessLink::BROADBAND);
-    let (mut simulation, client) = start_simulation(topology, 1)?;
+    let clients: Vec<_> = (0..12).map(|_| topology.add_client(0, AccessLink::new(5_000_000, millis(10)))).collect();
+    let (mut simulation, other_client) = start_simulation(topology, 1)?;
     simulation.expectation = Expectation::Safety;
-    for isolation_key in 0..60 {
+    for (&client, isolation_key) in clients.iter().cycle().zip(0..60) {
         simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::download(client, 0, 600_000) });
     }
     simulation.run_for(seconds(1))?;
-    simulation.inject_fault(Fault::Pause(client))?;
+    clients.iter().try_for_each(|&client| simulation.inject_fault(Fault::Pause(client)))?;
     simulation.run_for(seconds(5))?;
-    assert!(sum_over_relays(&simulation, Relay::queued_cell_count) * CELL_COST > 256 << 10, "nothing is stalled");
+    let queued_bytes = sum_over_relays(&simulation, Relay::queued_cell_count) * CELL_COST;
+    assert!(queued_bytes > 1 << 20, "only {queued_bytes} bytes are stalled");
     let handle = simulation.add_stream(StreamPlan::download(other_client, 0, 2_000_000));
     simulation.run_for(seconds(5))?;
     assert!(simulation.get_stream(handle).is_complete());
-    simulation.inject_fault(Fault::Recover(client))?;
+    clients.iter().try_for_each(|&client| simulation.inject_fault(Fault::Recover(client)))?;
     simulation.run_until_idle(seconds(20))?;
     assert!(simulation.streams().iter().all(|stream| stream.is_complete()));
     Ok(())
@@ -77,30 +78,40 @@ fn a_paused_client_keeps_its_circuits_on_small_relays() -> TestResult {
 }
 
 #[test]
-fn a_peer_that_grants_unlimited_credit_and_never_reads_harms_no_other() -> TestResult {
+fn peers_that_grant_unlimited_credit_and_never_read_harm_no_other() -> TestResult {
+    const PEER_COUNT: usize = 6;
     let mut topology = create_topology(3);
     (topology.relay_config.total_buffer_limit, topology.relay_config.circuit_buffer_limit) = (4 << 20, 256 << 10);
-    let raw_host = topology.add_client(0, AccessLink::BROADBAND);
+    let raw_hosts: Vec<_> = (0..PEER_COUNT).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
     let (mut simulation, client) = start_simulation(topology, 1)?;
-    let mut peer = RawClient::connect_as_host(&mut simulation, raw_host);
-    let circuits: Vec<_> = (0..60).map(|_| peer.build_full_circuit(&mut simulation).unwrap()).collect();
-    for (circuit, session_byte) in circuits.into_iter().zip(0..) {
-        let id = StreamId { session: u64::from_be_bytes([session_byte; 8]), index: 0 };
-        let plan = StreamPlan { accept_delay: seconds(2), ..StreamPlan::download(raw_host, 0, 1 << 40) };
+    let mut peers: Vec<_> = raw_hosts.iter().map(|&host| RawClient::connect_as_host(&mut simulation, host)).collect();
+    // A connector sends 15 cells on a circuit that acknowledges nothing.
+    let circuits: Vec<_> = (0..252)
+        .map(|index| {
+            peers[index % PEER_COUNT].session_byte = index as u8;
+            peers[index % PEER_COUNT].build_full_circuit(&mut simulation).unwrap()
+        })
+        .collect();
+    for (index, circuit) in circuits.into_iter().enumerate() {
+        let id = StreamId { session: u64::from_be_bytes([index as u8; 8]), index: 0 };
+        let plan =
+            StreamPlan { accept_delay: seconds(2), ..StreamPlan::download(raw_hosts[index % PEER_COUNT], 0, 1 << 40) };
         simulation.add_raw_stream(id, plan);
-        peer.open_stream(&mut simulation, circuit);
+        peers[index % PEER_COUNT].open_stream(&mut simulation, circuit);
     }
     let plan = StreamPlan { start_delay: seconds(6), ..StreamPlan::download(client, 0, 2_000_000) };
     let handle = simulation.add_stream(plan);
     let mut peak_cell_count = 0;
     for sent_at in 0..12 {
-        peer.send_frame(&mut simulation, &Frame::Ping { sent_at, heartbeat_ms: 1000 });
+        for peer in &mut peers {
+            peer.send_frame(&mut simulation, &Frame::Ping { sent_at, heartbeat_ms: 1000 });
+        }
         simulation.run_for(seconds(1))?;
         peak_cell_count = peak_cell_count.max(sum_over_relays(&simulation, Relay::queued_cell_count));
     }
-    assert!(peak_cell_count * CELL_COST > 256 << 10, "only {peak_cell_count} cells were stalled");
+    assert!(peak_cell_count * CELL_COST > 768 << 10, "only {peak_cell_count} cells were stalled");
     assert!(simulation.get_stream(handle).is_complete());
-    simulation.close_raw_socket(peer.socket);
+    peers.iter().for_each(|peer| simulation.close_raw_socket(peer.socket));
     simulation.run_until_idle(seconds(20))
 }
 

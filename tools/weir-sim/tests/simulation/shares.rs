@@ -113,6 +113,27 @@ fn a_greedy_client_gets_one_share_of_a_link() -> TestResult {
     assert_greed_gains_nothing(topology)
 }
 
+#[test]
+fn links_that_cannot_send_take_nothing_from_a_bandwidth_limit() -> TestResult {
+    let mut topology = create_limited_topology();
+    let paused_clients: Vec<_> = (0..20).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    simulation.expectation = Expectation::Safety;
+    let handle = simulation.add_stream(StreamPlan::download(client, 0, 1 << 40));
+    for &client in &paused_clients {
+        simulation.add_stream(StreamPlan::download(client, 0, 1 << 40));
+    }
+    simulation.run_for(seconds(3))?;
+    paused_clients.iter().try_for_each(|&client| simulation.inject_fault(Fault::Pause(client)))?;
+    simulation.run_for(seconds(10))?;
+    let start_bytes = simulation.get_stream(handle).count_read_bytes();
+    simulation.run_for(seconds(5))?;
+    let goodput = (simulation.get_stream(handle).count_read_bytes() - start_bytes) * 8 / 5;
+    assert!(sum_over_relays(&simulation, Relay::queued_cell_count) * CELL_COST > 1 << 20, "nothing is stalled");
+    assert!(goodput > BOTTLENECK_BITS_PER_SECOND * 85 / 100, "{goodput} bit/s");
+    Ok(())
+}
+
 /// Their allowances together exceed the limit.
 #[test]
 fn the_interactive_cells_of_many_clients_neither_exceed_a_bandwidth_limit_nor_stop_transfers() -> TestResult {

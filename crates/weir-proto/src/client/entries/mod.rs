@@ -322,7 +322,8 @@ impl Client {
             tracing::warn!(event = "link_closed", peer = %name, %reason, is_remote, circuits = link.circuit_count());
             self.check_all_links(now);
             self.defer_replacement(now);
-        } else if !self.is_online() {
+        } else if !self.is_online() && !matches!(reason, CloseReason::Unavailable { .. }) {
+            // A relay that refuses a dial as busy has been reached.
             self.entries.failed_dial_count += 1;
         }
         if link.is_welcomed() && matches!(reason, CloseReason::ConnectionLost | CloseReason::Silent) {
