@@ -145,18 +145,15 @@ def measure_delays(stream: Stream, fault: Fault) -> Iterator[tuple[str, str, flo
     """Yields the check, the subject, the seconds since the fault and the limit, for all that the fault makes due."""
     if fault.outcome not in (Outcome.RESUMED, Outcome.RESET):
         return
-    is_report_due = fault.has_report or (
-        fault.outcome is Outcome.RESUMED
-        and any(
-            event.name == "stream_interrupted" and fault.overlaps(event.time, event.time)
-            for event in stream.client_events + stream.connector_events
-        )
-    )
+    all_events = stream.client_events + stream.connector_events
+    report_times = [e.time for e in all_events if e.name == "stream_interrupted" and fault.overlaps(e.time, e.time)]
+    is_report_due = fault.has_report or (fault.outcome is Outcome.RESUMED and bool(report_times))
+    broken_at = min(report_times) if fault.is_gradual and report_times else fault.started_at
     connector = stream.connector_events[0].node if stream.connector_events else "connector"
     for node, (end, _, events) in zip((stream.client, connector), get_directions(stream), strict=True):
         if node == fault.node and fault.action in ("kill", "pause"):
             continue
-        delays = {e.name: e.time - fault.started_at for e in reversed(events) if e.time >= fault.started_at}
+        delays = {e.name: e.time - broken_at for e in reversed(events) if e.time >= broken_at}
         if is_report_due:
             yield "late_report", node, delays.get("stream_interrupted", math.inf), DEADLINE_SECONDS
         if fault.outcome is Outcome.RESET:

@@ -116,6 +116,7 @@ class Fault:
     timeout_seconds: float = DEADLINE_SECONDS  # Until `outcome`.
     ended_at: float = math.inf
     has_report: bool = True  # If false, the fault may pass without `stream_interrupted`, but not at one end only.
+    is_gradual: bool = False  # It may break a circuit at any time, so log deadlines count from the first report.
     may_refuse: bool = False  # Whether new streams may be refused although open ones are held.
     recovery_seconds: float = math.inf  # Streams that open this long after the fault must avoid it.
 

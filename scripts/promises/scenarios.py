@@ -391,22 +391,31 @@ def start_degradable_network(harness: Harness) -> None:
     harness.start_mixed_load()
 
 
-def check_degradation(harness: Harness, action: str, faults: list[contextlib.AbstractContextManager[None]]) -> None:
+def time_new_streams(harness: Harness, seconds: float) -> float:
+    deadline, durations = time.time() + seconds, []
+    while time.time() < deadline:
+        end = harness.load.run_stream("client-0", Interface.SOCKS, CANARY).client_end
+        durations.append(end.closed_at - end.opened_at)
+        time.sleep(0.2)
+    return statistics.median(durations)
+
+
+def check_degradation(
+    harness: Harness, action: str, faults: list[contextlib.AbstractContextManager[None]], is_gradual: bool
+) -> None:
     """No stream is lost, keystrokes flow again within the deadline, and new streams are as fast as before."""
+    healthy_seconds = time_new_streams(harness, 0.5)
     with (
-        harness.record_fault(action, "relay", Outcome.RESUMED, ["client-0"], has_report=False),
+        harness.record_fault(action, "relay", Outcome.RESUMED, ["client-0"], has_report=False) as entry,
         contextlib.ExitStack() as active_faults,
     ):
+        entry.is_gradual = is_gradual
         for fault in faults:
             active_faults.enter_context(fault)
         time.sleep(AVOIDANCE_SECONDS)
-        deadline, durations = time.time() + OUTAGE_SECONDS - AVOIDANCE_SECONDS, []
-        while time.time() < deadline:
-            end = harness.load.run_stream("client-0", Interface.SOCKS, CANARY).client_end
-            durations.append(end.closed_at - end.opened_at)
-            time.sleep(0.2)
-        description = f"median seconds of a new stream during {action}"
-        harness.add_bound("slow_path", description, statistics.median(durations), MAX_CANARY_SECONDS)
+        seconds = time_new_streams(harness, OUTAGE_SECONDS - AVOIDANCE_SECONDS)
+        description = f"median seconds of a new stream during {action}, after {healthy_seconds:.3f} before it"
+        harness.add_bound("slow_path", description, seconds, MAX_CANARY_SECONDS)
 
 
 def create_degradation(relay: Node, kind: str) -> contextlib.AbstractContextManager[None]:
@@ -418,7 +427,9 @@ def run_degraded_relays(harness: Harness) -> None:
     cases = list(itertools.product([*DEGRADATIONS, "stutter"], range(3)))
     for kind, hop_index in harness.generator.sample(cases, len(cases)):
         relay = harness.get_hop("client-0", hop_index)
-        check_degradation(harness, f"{kind} at hop {hop_index}", [create_degradation(relay, kind)])
+        check_degradation(
+            harness, f"{kind} at hop {hop_index}", [create_degradation(relay, kind)], kind != "black hole"
+        )
 
 
 def run_cut_connections(harness: Harness) -> None:
@@ -429,7 +440,7 @@ def run_cut_connections(harness: Harness) -> None:
         names = ["client-0", *harness.network.read_path("client-0")][link_index : link_index + 2]
         first, second = (harness.network.nodes[name] for name in names)
         check_degradation(
-            harness, f"cut of connection {rank} of link {link_index}", [cut_connection(first, second, rank)]
+            harness, f"cut of connection {rank} of link {link_index}", [cut_connection(first, second, rank)], False
         )
 
 
@@ -444,7 +455,7 @@ def run_double_degradations(harness: Harness) -> None:
         paths = [network.read_path("client-0", kind) for kind in ("active", "standby")]
         targets = {path[index]: kind for path, index, kind in zip(paths, hop_indices, kinds, strict=True) if path}
         faults = [create_degradation(network.nodes[name], kind) for name, kind in targets.items()]
-        check_degradation(harness, f"{' and '.join(kinds)} at hops {hop_indices}", faults)
+        check_degradation(harness, f"{' and '.join(kinds)} at hops {hop_indices}", faults, set(kinds) != {"black hole"})
 
 
 # They need root, for a network namespace.
