@@ -6,8 +6,10 @@ use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
+use std::time::Instant;
 
 use crate::packet::Header;
+use crate::rules::Rules;
 
 /// The two addresses of a TCP connection, in ascending order.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -21,42 +23,62 @@ pub(crate) struct LoopbackState {
     bypass_device: Arc<File>,
     /// An entry lasts until its addresses are reused, so the ephemeral port range bounds the entries per listener.
     connections: HashMap<Connection, Ownership>,
-    lookup_requests: Sender<Connection>,
+    lookup_requests: Sender<Lookup>,
+    /// Look-ups from before this had other candidates.
+    pub rules_changed_at: Instant,
 }
 
-enum Ownership {
-    Pending(Vec<(Header, Vec<u8>)>),
-    Known(Owners),
+/// A request for the owners of a connection.
+pub(crate) struct Lookup {
+    pub connection: Connection,
+    pub candidates: Vec<u32>,
+    /// A time by which both the sockets and the candidates existed.
+    pub known_at: Instant,
+    pub requested_at: Instant,
+}
+
+struct Ownership {
+    owners: Owners,
+    requested_at: Instant,
+    /// Held until the look-up has ended.
+    packets: Vec<(Header, Vec<u8>)>,
 }
 
 impl LoopbackState {
-    pub fn new(bypass_device: Arc<File>, lookup_requests: Sender<Connection>) -> Self {
-        Self { bypass_device, connections: HashMap::new(), lookup_requests }
+    pub fn new(bypass_device: Arc<File>, lookup_requests: Sender<Lookup>) -> Self {
+        Self { bypass_device, connections: HashMap::new(), lookup_requests, rules_changed_at: Instant::now() }
     }
 
     /// Returns the owners of the source and destination with the packet, or holds it until [`Self::record_owners`].
-    pub fn classify_packet(&mut self, header: Header, bytes: Vec<u8>) -> Option<(Owners, Vec<u8>)> {
+    pub fn classify_packet(&mut self, header: Header, bytes: Vec<u8>, rules: &Rules) -> Option<(Owners, Vec<u8>)> {
         let connection = Connection([header.source.min(header.destination), header.source.max(header.destination)]);
-        match self.connections.get_mut(&connection) {
+        let previous_owners = match self.connections.get_mut(&connection) {
+            Some(entry) if !entry.packets.is_empty() => {
+                entry.packets.push((header, bytes));
+                return None;
+            }
             // After a SYN the same addresses may belong to other processes.
-            Some(Ownership::Known(owners)) if !header.is_initial_syn => {
-                return Some((connection.orient_owners(&header, *owners), bytes));
+            _ if header.is_initial_syn => None,
+            Some(entry) if entry.requested_at > self.rules_changed_at => {
+                return Some((connection.orient_owners(&header, entry.owners), bytes));
             }
-            Some(Ownership::Pending(packets)) => packets.push((header, bytes)),
-            _ => {
-                self.connections.insert(connection, Ownership::Pending(vec![(header, bytes)]));
-                self.lookup_requests.send(connection).expect("the look-up thread outlives the router");
-            }
-        }
+            entry => Some(entry.map(|entry| entry.owners).unwrap_or_default()),
+        };
+        let (requested_at, candidates) = (Instant::now(), rules.list_process_ids());
+        let known_at = previous_owners.map_or(requested_at, |_| self.rules_changed_at);
+        let owners = previous_owners.unwrap_or_default();
+        self.connections.insert(connection, Ownership { owners, requested_at, packets: vec![(header, bytes)] });
+        let lookup = Lookup { connection, candidates, known_at, requested_at };
+        self.lookup_requests.send(lookup).expect("the look-up thread outlives the router");
         None
     }
 
-    /// Returns the packets that were held for `connection`.
-    pub fn record_owners(&mut self, connection: Connection, owners: Owners) -> Vec<(Header, Vec<u8>)> {
-        match self.connections.insert(connection, Ownership::Known(owners)) {
-            Some(Ownership::Pending(packets)) => packets,
-            _ => Vec::new(),
-        }
+    /// Returns the owners of `connection`, and the packets that were held for it. An earlier owner stays, because the
+    /// socket of a process that has exited still sends.
+    pub fn record_owners(&mut self, connection: Connection, owners: Owners) -> (Owners, Vec<(Header, Vec<u8>)>) {
+        let entry = self.connections.get_mut(&connection).expect("a look-up has an entry");
+        entry.owners = [0, 1].map(|index| owners[index].or(entry.owners[index]));
+        (entry.owners, std::mem::take(&mut entry.packets))
     }
 
     /// Delivers a packet and stops the diversion of its connection.

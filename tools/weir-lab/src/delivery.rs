@@ -27,11 +27,13 @@ pub struct RouterStatistics {
     pub unroutable_count: u64,
     /// How long after its scheduled time each packet was delivered. A large value invalidates a latency measurement.
     pub lateness: DelayHistogram,
+    /// How long the first packet of each diverted connection waited for the look-up of its owners.
+    pub lookup_time: DelayHistogram,
 }
 
 impl fmt::Display for RouterStatistics {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { delivered_count, black_hole_drop_count, unroutable_count, lateness } = self;
+        let Self { delivered_count, black_hole_drop_count, unroutable_count, lateness, .. } = self;
         write!(
             formatter,
             "{delivered_count} delivered, {black_hole_drop_count} black-holed, {unroutable_count} unroutable, \

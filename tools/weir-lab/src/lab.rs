@@ -111,11 +111,10 @@ impl Lab {
         self.create_host(name, Namespace::open_machine()?, None)
     }
 
-    /// On loopback and machine hosts, leaves every connection alone unless one of its ends has one of `ports`. The
-    /// owners of the others are looked up from now on as they open, so that a later rule does not delay them.
-    pub fn limit_emulation(&self, ports: &[u16]) -> Result<()> {
+    /// On loopback and machine hosts, keeps later rules from every connection unless one of its ends has one of
+    /// `ports`. That spares the others the look-up of their owners.
+    pub fn limit_emulation(&self, ports: &[u16]) {
         self.lock_registry().emulated_ports = ports.to_vec();
-        self.change_rules(|_| ())
     }
 
     /// Adds a link that carries nothing until [`Self::add_route`] names it.
@@ -140,6 +139,12 @@ impl Lab {
     /// matches, in the order in which the routes were added.
     pub fn add_route(&self, source: impl Into<Selector>, destination: impl Into<Selector>, link: &Link) -> Result<()> {
         self.add_hop(Stage::Path, source.into(), destination.into(), link)
+    }
+
+    /// Later packets no longer cross `link`, and may overtake those that are on it.
+    pub fn remove_routes(&self, link: &Link) -> Result<()> {
+        let link_index = link.index;
+        self.change_rules(move |rules| rules.remove_hops(link_index))
     }
 
     /// Adds the links `NAME.forward` and `NAME.reverse` between two selectors, which should not overlap.
@@ -254,7 +259,7 @@ impl Lab {
     /// the router in the new generation because of the old rules.
     fn change_rules<T: Send + 'static>(&self, change: impl FnOnce(&mut Rules) -> T + Send + 'static) -> Result<T> {
         let mut registry = self.lock_registry();
-        let result = self.router.call(|router| change(&mut router.rules));
+        let result = self.router.call(|router| router.change_rules(change));
         registry.rule_generation += 1;
         for host in registry.hosts.iter().filter(|host| host.is_loopback()) {
             divert_connections(host.get_namespace(), registry.rule_generation, &registry.emulated_ports)?;

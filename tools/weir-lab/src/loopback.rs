@@ -8,16 +8,14 @@
 
 use std::sync::mpsc;
 
-use crate::connections::{Connection, LoopbackState};
+use crate::connections::{Connection, Lookup, LoopbackState};
 use crate::error::Result;
-use crate::namespace::{MTU, Namespace};
+use crate::namespace::{MAX_PACKET_SIZE, MTU, Namespace};
 use crate::router::Attachment;
 use crate::router_thread::RouterHandle;
 use crate::socket_owner::OwnerFinder;
 
 const DIVERT_MARK: u32 = 0x1ab;
-/// A machine's `lo` keeps its large MTU, and TCP ignores a smaller path MTU to a local address.
-const MAX_SEGMENT_SIZE: usize = MTU - 40;
 
 /// Configures `namespace` as a loopback host and returns its index. Nothing is diverted before [`divert_connections`].
 pub(crate) fn attach_loopback_host(namespace: &Namespace, router: &RouterHandle) -> Result<usize> {
@@ -30,6 +28,8 @@ pub(crate) fn attach_loopback_host(namespace: &Namespace, router: &RouterHandle)
         }
     }
     let route = if namespace.is_machine() {
+        // A smaller MTU would lower the path MTU of every connection between the two machines.
+        namespace.run_ip(&format!("link set shaped mtu {MAX_PACKET_SIZE}\nlink set bypass mtu {MAX_PACKET_SIZE}"))?;
         // A process that was killed has left its rules, which do nothing without its devices.
         remove_diversion(namespace);
         namespace.set_sysctl("net.ipv4.ip_forward", "1")?;
@@ -46,17 +46,17 @@ pub(crate) fn attach_loopback_host(namespace: &Namespace, router: &RouterHandle)
          rule add preference 20 lookup local
          rule delete preference 0"
     ))?;
-    let network_inode = namespace.get_network_inode()?;
-    let mut finder = namespace.run(|| OwnerFinder::new(network_inode))?;
+    let mut finder = namespace.run(OwnerFinder::new)?;
     let (lookup_requests, requests) = mpsc::channel();
     let loopback = LoopbackState::new(bypass_device, lookup_requests);
     let host_index = router.attach_host(Attachment { device, nat_index: None, loopback: Some(loopback) })?;
     // A look-up can take milliseconds, which the router thread cannot spare.
     let router = router.downgrade();
     std::thread::spawn(move || {
-        for connection @ Connection([first, second]) in requests {
-            let owners = [finder.find_owner(first, second), finder.find_owner(second, first)];
-            router.post(move |router| router.resolve_connection(host_index, connection, owners));
+        for Lookup { connection, candidates, known_at, requested_at } in requests {
+            let Connection([first, second]) = connection;
+            let owners = [[first, second], [second, first]].map(|ends| finder.find_owner(ends, &candidates, known_at));
+            router.post(move |router| router.resolve_connection(host_index, connection, owners, requested_at));
         }
     });
     Ok(host_index)
@@ -75,7 +75,6 @@ pub(crate) fn divert_connections(namespace: &Namespace, generation: u32, ports: 
     let list = ports.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
     let list = if ports.is_empty() { "0-65535" } else { &list };
     let format_rules = |action: &str| format!("tcp sport {{ {list} }} {action}\ntcp dport {{ {list} }} {action}");
-    let clamp = format_rules(&format!("oif lo tcp flags & syn == syn tcp option maxseg size set {MAX_SEGMENT_SIZE}"));
     let divert = format!("ct mark {generation} accept\n{}", format_rules(&format!("meta mark set {DIVERT_MARK}")));
     namespace.run_nft(&format!(
         "table ip lab_divert
@@ -83,7 +82,6 @@ pub(crate) fn divert_connections(namespace: &Namespace, generation: u32, ports: 
          table ip lab_divert {{
              chain output {{
                  type route hook output priority mangle
-                 {clamp}
                  {divert}
              }}
              chain prerouting {{

@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -17,6 +17,8 @@ use nix::sched::{CloneFlags, setns, unshare};
 use crate::error::{Error, IoContext, Result};
 
 pub(crate) const MTU: usize = 1500;
+/// On a machine host, whose connections keep their segment size unless they open across a link.
+pub(crate) const MAX_PACKET_SIZE: usize = 65_535;
 
 /// Packets that the kernel holds for the router per device. It only has to absorb bursts: links do the dropping.
 const TUN_QUEUE_LENGTH: usize = 20_000;
@@ -170,11 +172,6 @@ impl Namespace {
         let table = self.run(|| fs::read_to_string("/proc/thread-self/net/dev")).with_operation("read net/dev")?;
         let parse = |line: &str| line.split_once(':')?.1.split_whitespace().nth(TRANSMIT_DROP_COLUMN)?.parse().ok();
         Ok(table.lines().filter_map::<u64, _>(parse).sum())
-    }
-
-    /// Returns the inode that `/proc/PID/ns/net` has for processes in this namespace.
-    pub fn get_network_inode(&self) -> Result<u64> {
-        Ok(self.descriptors.network.metadata().with_operation("stat the network namespace")?.ino())
     }
 
     /// Kills every process in the namespace and returns when none is left. Only the first call has an effect.

@@ -65,6 +65,18 @@ pub(crate) fn rewrite_address(packet: &mut [u8], side: Side, address: SocketAddr
     }
 }
 
+/// Lowers the maximum segment size of an IPv4 SYN or SYN-ACK to `limit`. Linux sends that option first.
+pub(crate) fn clamp_segment_size(packet: &mut [u8], limit: u16) {
+    let transport = get_ipv4_header_length(packet);
+    if let Some([2, 4, high, low]) = read_array(packet, transport + 20)
+        && (packet[0] >> 4, packet[9], packet[transport + 13] & 0x02) == (4, TCP, 0x02)
+        && u16::from_be_bytes([high, low]) > limit
+    {
+        let change = replace_words(packet, transport + 22, &limit.to_be_bytes());
+        adjust_checksum(packet, transport + 16, change);
+    }
+}
+
 /// Overwrites 16-bit words and returns the resulting change of the ones' complement sum.
 fn replace_words(packet: &mut [u8], offset: usize, replacement: &[u8]) -> u32 {
     let field = &mut packet[offset..offset + replacement.len()];

@@ -15,13 +15,15 @@ use std::time::Instant;
 use crate::connections::{Connection, LoopbackState, Owners};
 use crate::delivery::{Delivery, DeliveryPool, OrderingKey, RouterStatistics};
 use crate::link::LinkModel;
-use crate::namespace::MTU;
+use crate::namespace::{MAX_PACKET_SIZE, MTU};
 use crate::nat::NatTable;
-use crate::packet::{Header, parse_header};
+use crate::packet::{Header, clamp_segment_size, parse_header};
 use crate::rules::{Endpoint, Rules};
 
 /// Packets read from one device before the other devices get a turn.
 const READ_BUDGET: usize = 16;
+/// `MTU` without the IPv4 and TCP headers.
+const MAX_SEGMENT_SIZE: u16 = MTU as u16 - 40;
 
 #[derive(Default)]
 pub(crate) struct Router {
@@ -34,6 +36,7 @@ pub(crate) struct Router {
     delivery_pool: DeliveryPool,
     events: BinaryHeap<Event>,
     event_count: u64,
+    read_buffer: Vec<u8>,
 }
 
 /// A host as the router sees it.
@@ -71,12 +74,17 @@ enum Action {
 
 impl Router {
     pub fn new(delivery_pool: DeliveryPool) -> Self {
-        Self { delivery_pool, ..Self::default() }
+        Self { delivery_pool, read_buffer: vec![0; MAX_PACKET_SIZE], ..Self::default() }
     }
 
     pub fn collect_statistics(&mut self) -> &mut RouterStatistics {
         self.delivery_pool.collect_statistics(&mut self.statistics);
         &mut self.statistics
+    }
+
+    pub fn change_rules<T>(&mut self, change: impl FnOnce(&mut Rules) -> T) -> T {
+        self.hosts.iter_mut().flat_map(|host| &mut host.loopback).for_each(|it| it.rules_changed_at = Instant::now());
+        change(&mut self.rules)
     }
 
     pub fn get_next_event_time(&self) -> Option<Instant> {
@@ -105,17 +113,18 @@ impl Router {
     }
 
     pub fn read_packets(&mut self, host_index: usize) {
-        let mut buffer = [0; MTU];
         for _ in 0..READ_BUDGET {
-            let Ok(length) = (&*self.hosts[host_index].device).read(&mut buffer) else { return };
-            self.receive_packet(host_index, buffer[..length].to_vec());
+            let Ok(length) = (&*self.hosts[host_index].device).read(&mut self.read_buffer) else { return };
+            self.receive_packet(host_index, self.read_buffer[..length].to_vec());
         }
     }
 
     /// Records the owners of a loopback connection and routes the packets that waited for them.
-    pub fn resolve_connection(&mut self, host_index: usize, connection: Connection, owners: Owners) {
+    pub fn resolve_connection(&mut self, host_index: usize, connection: Connection, owners: Owners, held_at: Instant) {
+        self.statistics.lookup_time.record(held_at.elapsed());
         let loopback = self.hosts[host_index].loopback.as_mut().expect("only loopback hosts look up owners");
-        for (header, bytes) in loopback.record_owners(connection, owners) {
+        let (owners, packets) = loopback.record_owners(connection, owners);
+        for (header, bytes) in packets {
             self.route_loopback_packet(host_index, &header, connection.orient_owners(&header, owners), bytes);
         }
     }
@@ -126,7 +135,7 @@ impl Router {
             return;
         };
         if let Some(loopback) = &mut self.hosts[host_index].loopback {
-            if let Some((owners, bytes)) = loopback.classify_packet(header, bytes) {
+            if let Some((owners, bytes)) = loopback.classify_packet(header, bytes, &self.rules) {
                 self.route_loopback_packet(host_index, &header, owners, bytes);
             }
         } else if let Some(destination) = self.find_destination(host_index, &header, &mut bytes) {
@@ -159,10 +168,11 @@ impl Router {
         Some(Endpoint { host_index, address: header.destination, process_id: None })
     }
 
-    fn route_loopback_packet(&mut self, host_index: usize, header: &Header, owners: Owners, bytes: Vec<u8>) {
+    fn route_loopback_packet(&mut self, host_index: usize, header: &Header, owners: Owners, mut bytes: Vec<u8>) {
         let source = Endpoint { host_index, address: header.source, process_id: owners[0] };
         let destination = Endpoint { host_index, address: header.destination, process_id: owners[1] };
         if self.rules.affects_connection(&source, &destination) {
+            clamp_segment_size(&mut bytes, MAX_SEGMENT_SIZE);
             self.route_packet(source, destination, bytes);
         } else if self.hosts[host_index].loopback.as_ref().is_none_or(|state| state.bypass_router(&bytes).is_err()) {
             self.statistics.unroutable_count += 1;

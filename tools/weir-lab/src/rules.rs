@@ -63,6 +63,15 @@ impl Selector {
         Self(Condition::Hosts(indices.into_iter().collect()))
     }
 
+    fn collect_process_ids(&self, ids: &mut Vec<u32>) {
+        match &self.0 {
+            Condition::Processes(process_ids) => ids.extend(process_ids.iter().map(|id| id.load(Ordering::Relaxed))),
+            Condition::Not(selector) => selector.collect_process_ids(ids),
+            Condition::Or(selectors) => selectors.iter().for_each(|selector| selector.collect_process_ids(ids)),
+            _ => {}
+        }
+    }
+
     fn matches(&self, endpoint: &Endpoint) -> bool {
         match &self.0 {
             Condition::Any => true,
@@ -126,6 +135,10 @@ impl Rules {
         self.hops.insert(index, (stage, filter, link_index));
     }
 
+    pub fn remove_hops(&mut self, link_index: usize) {
+        self.hops.retain(|hop| hop.2 != link_index);
+    }
+
     pub fn add_black_hole(&mut self, filters: Vec<Filter>) -> u64 {
         self.next_black_hole_id += 1;
         self.black_holes.insert(self.next_black_hole_id, filters);
@@ -147,8 +160,22 @@ impl Rules {
 
     /// Returns whether any link or black hole applies between two endpoints, in either direction.
     pub fn affects_connection(&self, first: &Endpoint, second: &Endpoint) -> bool {
-        let mut filters = self.hops.iter().map(|hop| &hop.1).chain(self.black_holes.values().flatten());
-        filters.any(|filter| filter.matches(first, second) || filter.matches(second, first))
+        self.iterate_filters().any(|filter| filter.matches(first, second) || filter.matches(second, first))
+    }
+
+    /// Returns the processes that any rule names. No other process's sockets need an owner.
+    pub fn list_process_ids(&self) -> Vec<u32> {
+        let mut ids = Vec::new();
+        self.iterate_filters()
+            .flat_map(|it| [&it.source, &it.destination])
+            .for_each(|it| it.collect_process_ids(&mut ids));
+        ids.sort_unstable();
+        ids.dedup();
+        ids
+    }
+
+    fn iterate_filters(&self) -> impl Iterator<Item = &Filter> {
+        self.hops.iter().map(|hop| &hop.1).chain(self.black_holes.values().flatten())
     }
 }
 

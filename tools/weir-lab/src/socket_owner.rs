@@ -1,11 +1,11 @@
-//! Finds the process that owns a TCP socket: sock_diag gives the socket's inode, and `/proc/PID/fd` its process.
+//! Finds which of some processes owns a TCP socket: sock_diag gives the socket's inode, and `/proc/PID/fd` its process.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Instant;
 
 use nix::sys::socket::{AddressFamily, SockFlag, SockProtocol, SockType, socket};
 
@@ -15,27 +15,31 @@ const SOCK_DIAG_BY_FAMILY: u16 = 20;
 
 /// How many of each process's highest descriptors are tried before all descriptors are scanned.
 const PROBE_DEPTH: u64 = 16;
-const MAX_CACHED_SOCKETS: usize = 1 << 20;
 
 pub(crate) struct OwnerFinder {
     netlink: File,
-    network_inode: u64,
-    /// The processes in the namespace at the last scan, and this process, whose threads may be in it.
-    process_ids: Vec<u32>,
+    /// The start of the last scan of all candidates.
+    scanned_at: Instant,
     owners_by_inode: HashMap<u32, u32>,
 }
 
 impl OwnerFinder {
-    /// Must be called inside the network namespace that has `network_inode`.
-    pub fn new(network_inode: u64) -> Result<Self> {
+    /// Must be called inside the network namespace of the sockets.
+    pub fn new() -> Result<Self> {
         let netlink =
             socket(AddressFamily::Netlink, SockType::Raw, SockFlag::SOCK_CLOEXEC, SockProtocol::NetlinkSockDiag)
                 .with_operation("open a sock_diag socket")?;
-        Ok(Self { netlink: netlink.into(), network_inode, process_ids: Vec::new(), owners_by_inode: HashMap::new() })
+        Ok(Self { netlink: netlink.into(), scanned_at: Instant::now(), owners_by_inode: HashMap::new() })
     }
 
-    /// Returns the owner of the socket at `local`. Until a connection is accepted, that is the listener's owner.
-    pub fn find_owner(&mut self, local: SocketAddr, remote: SocketAddr) -> Option<u32> {
+    /// Returns the owner of the socket at `local`, if it is one of `candidates`. Until a connection is accepted, that
+    /// is the listener's owner. Neither the socket nor the list is newer than `known_at`.
+    pub fn find_owner(
+        &mut self,
+        [local, remote]: [SocketAddr; 2],
+        candidates: &[u32],
+        known_at: Instant,
+    ) -> Option<u32> {
         let (SocketAddr::V4(local), SocketAddr::V4(remote)) = (local, remote) else { return None };
         // A listener on every address would otherwise seem to own the same port of another machine.
         if !local.ip().is_loopback() && UdpSocket::bind((*local.ip(), 0)).is_err() {
@@ -43,8 +47,9 @@ impl OwnerFinder {
         }
         let no_remote = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
         let inode = self.query_inode(local, remote).or_else(|| self.query_inode(local, no_remote))?;
-        if !self.owners_by_inode.contains_key(&inode) && !self.probe_newest_descriptors(inode) {
-            self.scan_descriptors(inode);
+        let is_settled = self.owners_by_inode.contains_key(&inode) || self.scanned_at > known_at;
+        if !is_settled && !self.probe_newest_descriptors(inode, candidates) {
+            self.scan_descriptors(candidates);
         }
         self.owners_by_inode.get(&inode).copied()
     }
@@ -75,9 +80,9 @@ impl OwnerFinder {
 
     /// The kernel allocates the lowest free descriptor, so while a process accumulates connections its newest is just
     /// below its descriptor count. Since Linux 6.2 that count is the size of `/proc/PID/fd`.
-    fn probe_newest_descriptors(&mut self, inode: u32) -> bool {
+    fn probe_newest_descriptors(&mut self, inode: u32, candidates: &[u32]) -> bool {
         let get_count = |id: u32| fs::metadata(format!("/proc/{id}/fd")).map_or(0, |metadata| metadata.len());
-        let counts: Vec<_> = self.process_ids.iter().map(|&id| (id, get_count(id))).collect();
+        let counts: Vec<_> = candidates.iter().map(|&id| (id, get_count(id))).collect();
         for depth in 1..=PROBE_DEPTH {
             for &(process_id, count) in counts.iter().filter(|(_, count)| *count >= depth) {
                 if read_socket_inode(format!("/proc/{process_id}/fd/{}", count - depth)) == Some(inode) {
@@ -89,41 +94,15 @@ impl OwnerFinder {
         false
     }
 
-    /// Scans one process after another until it has found `inode`. Recent owners come first, since a process that opens
-    /// one connection tends to open more, while others may hold far more descriptors.
-    fn scan_descriptors(&mut self, inode: u32) {
-        let is_member =
-            |id: &u32| fs::metadata(format!("/proc/{id}/ns/net")).is_ok_and(|ns| ns.ino() == self.network_inode);
-        let all_ids = list_directory("/proc").filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-        let mut process_ids: Vec<u32> = all_ids.filter(is_member).chain([std::process::id()]).collect();
-        process_ids.sort_by_key(|id| self.process_ids.iter().position(|known| known == id).unwrap_or(usize::MAX));
-        self.process_ids = process_ids;
-        if self.owners_by_inode.len() > MAX_CACHED_SOCKETS {
-            self.owners_by_inode.clear();
-        }
-        let Some(index) = (0..self.process_ids.len()).find(|&index| self.scan_process(self.process_ids[index], inode))
-        else {
-            return;
-        };
-        self.process_ids[..=index].rotate_right(1);
-        // Between `fork` and `exec`, a child holds this process's descriptors.
-        let read_executable = |id: u32| fs::read_link(format!("/proc/{id}/exe")).ok();
-        if read_executable(self.process_ids[0]) == read_executable(std::process::id()) {
-            self.scan_process(std::process::id(), inode);
+    fn scan_descriptors(&mut self, candidates: &[u32]) {
+        self.scanned_at = Instant::now();
+        self.owners_by_inode.clear();
+        for &process_id in candidates {
+            // Processes exit and descriptors close during a scan, so errors only shorten the list.
+            let entries = fs::read_dir(format!("/proc/{process_id}/fd")).into_iter().flatten().flatten();
+            self.owners_by_inode.extend(entries.filter_map(|it| Some((read_socket_inode(it.path())?, process_id))));
         }
     }
-
-    /// Records the sockets of a process, and returns whether `inode` is known now.
-    fn scan_process(&mut self, process_id: u32, inode: u32) -> bool {
-        let entries = list_directory(format!("/proc/{process_id}/fd"));
-        self.owners_by_inode.extend(entries.filter_map(|entry| Some((read_socket_inode(entry.path())?, process_id))));
-        self.owners_by_inode.contains_key(&inode)
-    }
-}
-
-/// Processes exit and descriptors close during a scan, so errors only shorten the list.
-fn list_directory(path: impl AsRef<Path>) -> impl Iterator<Item = fs::DirEntry> {
-    fs::read_dir(path).into_iter().flatten().flatten()
 }
 
 fn read_socket_inode(path: impl AsRef<Path>) -> Option<u32> {

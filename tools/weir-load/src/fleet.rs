@@ -16,6 +16,20 @@ use crate::generator::{Generator, Shard, get_unix_time};
 use crate::measurements::Measurements;
 use crate::{History, Target, Workload};
 
+/// The options of a [`Workload`] whose defaults differ in a fleet.
+pub const FLEET_DEFAULTS: [(&str, &str); 10] = [
+    ("ramp", "30s"),
+    ("unloaded", "10s"),
+    ("loaded", "60s"),
+    ("ramp_down", "5s"),
+    ("timeout", "30s"),
+    ("threads", "2"),
+    ("circuits", "1"),
+    ("probe_interval", "200ms"),
+    ("rotate_clients", "true"),
+    ("reopen", "true"),
+];
+
 /// Runs the clients in `bundle_directory`, which `weir-load deploy` wrote, and blocks until their streams have ended.
 pub fn run_fleet(
     bundle_directory: &Path,

@@ -15,7 +15,7 @@ use weir_endpoint::ClientConfig;
 use weir_load::check::{NodeLog, ViolationKind, check_history};
 use weir_load::deploy::write_deployment;
 use weir_load::dial::Dialer;
-use weir_load::fleet::run_fleet;
+use weir_load::fleet::{FLEET_DEFAULTS, run_fleet};
 use weir_load::history::read_history;
 use weir_load::measurements::Measurements;
 use weir_load::results::{CollectOptions, ReportOptions, collect_results, report_results};
@@ -86,18 +86,10 @@ struct FleetArguments {
 }
 
 fn set_fleet_default(argument: clap::Arg) -> clap::Arg {
-    let value = match argument.get_id().as_str() {
-        "ramp" | "timeout" => "30s",
-        "unloaded" => "10s",
-        "loaded" => "60s",
-        "ramp_down" => "5s",
-        "threads" => "2",
-        "circuits" => "1",
-        "probe_interval" => "200ms",
-        "rotate_clients" | "reopen" => "true",
-        _ => return argument,
-    };
-    argument.default_value(value)
+    match FLEET_DEFAULTS.iter().find(|(key, _)| argument.get_id() == key) {
+        Some((_, value)) => argument.default_value(value),
+        None => argument,
+    }
 }
 
 #[derive(Args)]

@@ -18,6 +18,7 @@ pub(crate) const PATH_LENGTH: usize = 3;
 pub struct Report {
     /// Headline figures. A figure that cannot be computed is absent.
     pub summary: BTreeMap<String, f64>,
+    pub loaded_started_at: Timestamp,
     pub unloaded: ProbeReport,
     pub loaded: ProbeReport,
     /// Payload verified in each second of the loaded phase.
@@ -43,7 +44,7 @@ impl std::ops::Deref for Report {
 }
 
 impl Report {
-    pub(crate) fn new(measurements: Measurements, nodes: Vec<NodeUsage>) -> Self {
+    pub(crate) fn new(measurements: Measurements, nodes: Vec<NodeUsage>, loaded_started_at: Timestamp) -> Self {
         let mut summary = BTreeMap::new();
         let mut insert_figure = |name: &str, value: Option<f64>| {
             summary.extend(value.filter(|value| value.is_finite()).map(|value| (name.to_owned(), value)));
@@ -88,7 +89,7 @@ impl Report {
         }
         let get_bytes = |index: usize| measurements.seconds.get(index).map(|it| it.bytes).unwrap_or_default();
         let bytes_per_second = measurements.loaded.clone().map(get_bytes).collect();
-        Self { summary, unloaded, loaded, bytes_per_second, nodes, measurements }
+        Self { summary, loaded_started_at, unloaded, loaded, bytes_per_second, nodes, measurements }
     }
 
     /// Returns the number of failed streams plus the number of lost keystrokes.
@@ -101,10 +102,9 @@ impl Report {
             let [round_trip, send_delay] = [&phase.round_trip, &phase.send_delay].map(|it| it.summarize("_ms"));
             json!({"scheduled": phase.scheduled, "round_trip": round_trip, "send_delay": send_delay})
         });
-        let loaded_start = self.start_time.as_micros() as i64 + 1_000_000 * self.measurements.loaded.start as i64;
         json!({
             "summary": self.summary,
-            "loaded_started_at": Timestamp::from_microsecond(loaded_start).ok(),
+            "loaded_started_at": self.loaded_started_at,
             "window_seconds": self.window_seconds,
             "unloaded": unloaded,
             "loaded": loaded,
@@ -145,7 +145,9 @@ mod tests {
             rss_bytes: None,
             peak_rss_bytes: None,
         };
-        let summary = Report::new(measurements, [(0, 0.5), (1, 0.5), (2, 2.0)].map(create_relay).into()).summary;
+        let summary =
+            Report::new(measurements, [(0, 0.5), (1, 0.5), (2, 2.0)].map(create_relay).into(), Timestamp::now())
+                .summary;
         let names = ["goodput_gbit_s", "gbit_per_cpu_s.mean", "gbit_per_cpu_s.busiest", "gbit_per_cpu_s.relay-0"];
         assert_eq!(names.map(|name| summary[name]), [1.0, 2.0, 1.0, 4.0]);
     }

@@ -63,7 +63,7 @@ pub fn run_scenario_on_host(
         let service = Some(Service::start(SERVICE_ADDRESS, 1, history.unwrap()).unwrap());
         // With thousands of descriptors in this process, looking up the owner of each would delay links by seconds.
         let relay_ports: Vec<_> = network.select_nodes("relay").iter().map(|it| it.listen.unwrap().port()).collect();
-        lab.limit_emulation(&relay_ports).unwrap();
+        lab.limit_emulation(&relay_ports);
         test(Scenario { lab: &lab, host: &host, nodes_behind_links: Vec::new(), network, service, load_count: 0 });
     });
 }

@@ -127,6 +127,7 @@ impl Generator {
         let (start, ramp) = *self.ramp.wait();
         let loaded_start = start + ramp + workload.unloaded;
         self.wait_until(loaded_start).await;
+        let loaded_started_at = Timestamp::now();
         self.tasks.spawn_on(self.clone().generate_load(loaded_start), &self.bulk_runtime);
         self.wait_until(loaded_start + workload.warmup).await;
         let meter = UsageMeter::start(&self.target.nodes);
@@ -150,7 +151,7 @@ impl Generator {
         for stream in &mut measurements.streams {
             stream.goodput_mbit_s = stream.window_bytes.count_bits() / 1e6 / measurements.window_seconds.max(1e-9);
         }
-        Ok(Report::new(measurements, nodes))
+        Ok(Report::new(measurements, nodes, loaded_started_at))
     }
 
     /// Starts the clients, opens their probes and idle streams, and returns the Unix time of the ramp's start.

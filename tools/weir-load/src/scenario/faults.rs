@@ -17,6 +17,8 @@ use crate::sampler::Sample;
 
 /// How long before a fault its targets are chosen, so that faults with the same time see the same healthy network.
 const SELECTION_LEAD_TIME: Duration = Duration::from_millis(500);
+/// After a fault, until the packets that it delayed have arrived.
+const LINK_DRAIN_TIME: Duration = Duration::from_secs(1);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(120);
 /// What is left of a node's state after `disk = "empty"`.
 const KEY_FILES: [&str; 3] = ["identity", "network-key", "admin-credential"];
@@ -95,9 +97,15 @@ impl Injector<'_> {
                 Action::Command(script) => self.run_command(name, script, node)?,
             }
             let end = fault.until.map_or(self.loaded[1], |until| self.loaded[0] + until);
-            let Some(next) = fault.every.map(|period| start + period).filter(|&next| next < end) else { return Ok(()) };
+            let Some(next) = fault.every.map(|period| start + period).filter(|&next| next < end) else { break };
             start = next.max(get_unix_time());
         }
+        // The node's connections would otherwise keep loading the emulator.
+        if let Some(lab) = lab.filter(|_| fault.duration.is_some()) {
+            thread::sleep(LINK_DRAIN_TIME);
+            links.iter().try_for_each(|link| lab.remove_routes(link))?;
+        }
+        Ok(())
     }
 
     /// Records the command's duration as a sample of the role `NAME-command`.

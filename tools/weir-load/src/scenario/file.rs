@@ -9,6 +9,7 @@ use serde::Deserialize;
 use toml::{Table, Value};
 
 use crate::deploy::Specification;
+use crate::fleet::FLEET_DEFAULTS;
 use crate::results::Evaluation;
 
 const MAX_BASE_DEPTH: usize = 16;
@@ -291,6 +292,18 @@ impl Scenario {
         duration
             .filter(|it| it.subsec_nanos() == 0)
             .with_context(|| format!("workload.{name} must be whole seconds, such as \"5s\""))
+    }
+
+    /// Returns how long after the loaded phase a fleet can have streams open.
+    pub fn get_drain_time(&self) -> Result<Duration> {
+        let mut longest = Duration::ZERO;
+        for load in self.load.values() {
+            let defaults = FLEET_DEFAULTS.iter().map(|(key, value)| (key.to_string(), Value::from(*value)));
+            let options: Table = defaults.chain(self.workload.clone()).chain(load.options.clone()).collect();
+            let parse_time = |key| humantime::parse_duration(options[key].as_str().unwrap_or_default());
+            longest = longest.max(parse_time("ramp_down")? + parse_time("timeout")?);
+        }
+        Ok(longest)
     }
 
     /// Returns the load's options, with its totals multiplied by `factor` and by the scale.

@@ -144,8 +144,10 @@ pub(super) fn sample_links(lab: &Lab, time: f64, totals: &mut BTreeMap<String, [
         let values = values.iter().map(|&(name, value)| (name.to_owned(), value)).collect();
         Sample { time, node: node.into(), role: node.split('/').next().unwrap_or(node).into(), values }
     };
-    let lateness_ms = lab.get_statistics().lateness.get_quantile(0.99).as_secs_f64() * 1e3;
-    let mut samples = vec![create_sample("lab", &[("lateness_p99_ms", lateness_ms)])];
+    let statistics = lab.get_statistics();
+    let [lateness, lookup] =
+        [statistics.lateness, statistics.lookup_time].map(|it| it.get_quantile(0.99).as_secs_f64() * 1e3);
+    let mut samples = vec![create_sample("lab", &[("lateness_p99_ms", lateness), ("lookup_p99_ms", lookup)])];
     for link in lab.get_links() {
         let (statistics, [bytes, busy_seconds, drops]) =
             (link.get_statistics(), totals.entry(link.get_name().into()).or_default());

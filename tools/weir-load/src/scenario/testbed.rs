@@ -26,6 +26,8 @@ use crate::sampler::{Sample, get_time_to_next_sample};
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(240);
 /// After the loaded phase. It exceeds any load's own timeouts, so it ends only a generator that a fault has paused.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(300);
+/// From the last moment at which a generator closes a stream until its service has seen that.
+const CLOSE_TIME: Duration = Duration::from_secs(2);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Lets the relays learn of each other's links and attachments, which no metric shows for every build.
 const GOSSIP_TIME: Duration = Duration::from_secs(1);
@@ -136,7 +138,7 @@ impl<'a> Testbed<'a> {
             self.evaluation.plain_generators.extend(load.plain.then(|| name.clone()));
         }
         if let Some(lab) = self.lab {
-            lab.limit_emulation(&[network.clone().unwrap_or_default(), plain_ports.clone()].concat())?;
+            lab.limit_emulation(&[network.clone().unwrap_or_default(), plain_ports.clone()].concat());
             add_links(lab, scenario, network.as_ref().map(|_| &self.nodes[..]), &plain_ports)?;
             let regions = (0..launch.rtt_ms.len()).map(|index| select_region(&self.nodes, &format!("region-{index}")));
             add_region_links(lab, &regions.collect::<Result<Vec<_>>>()?, &launch.rtt_ms, &[])?;
@@ -261,7 +263,7 @@ impl<'a> Testbed<'a> {
         if let Some(lab) = self.lab {
             let (ports, relay_count) = (&specification.ports, specification.hosts.iter().map(|host| host.relays).max());
             let relay_ports = (ports.relay..).take(relay_count.unwrap_or(0));
-            lab.limit_emulation(&relay_ports.chain([ports.controller]).chain(ports.forwarder).collect::<Vec<_>>())?;
+            lab.limit_emulation(&relay_ports.chain([ports.controller]).chain(ports.forwarder).collect::<Vec<_>>());
             add_links(lab, scenario, Some(&self.nodes), &[])?;
             if own_address.is_none() {
                 let regions = specification.regions.iter().map(|region| select_region(&self.nodes, region));
@@ -401,7 +403,10 @@ impl<'a> Testbed<'a> {
             node.wait_for_exit((loaded_end + DRAIN_TIMEOUT).saturating_sub(get_unix_time()));
             ensure!(node.get_exit_code() != Some(2), "{} failed: {}", node.name, fs::read_to_string(&node.log)?);
         }
-        sleep_until(get_unix_time().max(loaded_end) + self.scenario.settle);
+        // The generators of other hosts may still need this host's nodes.
+        let has_other_hosts = self.nodes.iter().any(|node| node.remote_host.is_some());
+        let drain_time = if has_other_hosts { self.scenario.get_drain_time()? + CLOSE_TIME } else { Duration::ZERO };
+        sleep_until(get_unix_time().max(loaded_end + drain_time) + self.scenario.settle);
         sleep_until(loaded_end + Duration::from_millis(500));
         Ok(())
     }
