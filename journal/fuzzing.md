@@ -23,3 +23,11 @@ No target crashed. Seeded random frames and messages had already been run agains
 `robustness.rs`, which is the likely reason. That the targets can fail was not checked by planting a bug.
 
 The seeds are generated and not committed, because a stored corpus goes stale with each change of the wire format.
+
+## Plausible signals beside an honest session
+
+Uniformly random signals end a session within a few cells, and in the simulator no service accepted the random peer's
+stream. `endpoints/random_signals.rs` therefore drives a real client or connector without the simulator, draws 99% of
+its signals from the valid ones, splits them across segments and subflows, and checks a second session after every step.
+Over 300 seeds a session lasts about 150 steps at either endpoint. It found no panic and no leak, and it fails when a
+violation ends every session instead of one.
