@@ -24,8 +24,8 @@ pub(crate) struct LoopbackState {
     /// An entry lasts until its addresses are reused, so the ephemeral port range bounds the entries per listener.
     connections: HashMap<Connection, Ownership>,
     lookup_requests: Sender<Lookup>,
-    /// Look-ups from before this had other candidates.
-    pub rules_changed_at: Instant,
+    /// When a rule last named a further process. Earlier look-ups are repeated.
+    pub candidates_changed_at: Instant,
 }
 
 /// A request for the owners of a connection.
@@ -46,7 +46,7 @@ struct Ownership {
 
 impl LoopbackState {
     pub fn new(bypass_device: Arc<File>, lookup_requests: Sender<Lookup>) -> Self {
-        Self { bypass_device, connections: HashMap::new(), lookup_requests, rules_changed_at: Instant::now() }
+        Self { bypass_device, connections: HashMap::new(), lookup_requests, candidates_changed_at: Instant::now() }
     }
 
     /// Returns the owners of the source and destination with the packet, or holds it until [`Self::record_owners`].
@@ -59,13 +59,13 @@ impl LoopbackState {
             }
             // After a SYN the same addresses may belong to other processes.
             _ if header.is_initial_syn => None,
-            Some(entry) if entry.requested_at > self.rules_changed_at => {
+            Some(entry) if entry.requested_at > self.candidates_changed_at => {
                 return Some((connection.orient_owners(&header, entry.owners), bytes));
             }
             entry => Some(entry.map(|entry| entry.owners).unwrap_or_default()),
         };
         let (requested_at, candidates) = (Instant::now(), rules.list_process_ids());
-        let known_at = previous_owners.map_or(requested_at, |_| self.rules_changed_at);
+        let known_at = previous_owners.map_or(requested_at, |_| self.candidates_changed_at);
         let owners = previous_owners.unwrap_or_default();
         self.connections.insert(connection, Ownership { owners, requested_at, packets: vec![(header, bytes)] });
         let lookup = Lookup { connection, candidates, known_at, requested_at };

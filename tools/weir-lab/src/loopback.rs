@@ -8,8 +8,9 @@
 
 use std::sync::mpsc;
 
+use crate::affinity::spawn_priority_thread;
 use crate::connections::{Connection, Lookup, LoopbackState};
-use crate::error::Result;
+use crate::error::{IoContext, Result};
 use crate::namespace::{MAX_PACKET_SIZE, MTU, Namespace};
 use crate::router::Attachment;
 use crate::router_thread::RouterHandle;
@@ -52,13 +53,14 @@ pub(crate) fn attach_loopback_host(namespace: &Namespace, router: &RouterHandle)
     let host_index = router.attach_host(Attachment { device, nat_index: None, loopback: Some(loopback) })?;
     // A look-up can take milliseconds, which the router thread cannot spare.
     let router = router.downgrade();
-    std::thread::spawn(move || {
+    spawn_priority_thread("lab-lookup", None, move || {
         for Lookup { connection, candidates, known_at, requested_at } in requests {
             let Connection([first, second]) = connection;
             let owners = [[first, second], [second, first]].map(|ends| finder.find_owner(ends, &candidates, known_at));
             router.post(move |router| router.resolve_connection(host_index, connection, owners, requested_at));
         }
-    });
+    })
+    .with_operation("start the look-up thread")?;
     Ok(host_index)
 }
 

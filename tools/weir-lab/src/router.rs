@@ -83,8 +83,12 @@ impl Router {
     }
 
     pub fn change_rules<T>(&mut self, change: impl FnOnce(&mut Rules) -> T) -> T {
-        self.hosts.iter_mut().flat_map(|host| &mut host.loopback).for_each(|it| it.rules_changed_at = Instant::now());
-        change(&mut self.rules)
+        let (previous_ids, result) = (self.rules.list_process_ids(), change(&mut self.rules));
+        if self.rules.list_process_ids().iter().any(|id| !previous_ids.contains(id)) {
+            let states = self.hosts.iter_mut().flat_map(|host| &mut host.loopback);
+            states.for_each(|state| state.candidates_changed_at = Instant::now());
+        }
+        result
     }
 
     pub fn get_next_event_time(&self) -> Option<Instant> {
