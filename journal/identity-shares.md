@@ -93,6 +93,12 @@ Cells within the allowance are charged to the account's later turns, so it gets 
 The limiter grants turns to accounts instead of links (`bandwidth-limit.md`), since an account has links in both directions. Its debt
 is at most one burst, because priority has a bucket of its own.
 
+## Not solved: many circuits of tiny writes on a shaped link
+
+On a connector's 50 Mbit/s link, four clients keep 99% of their share beside 100 downloads, but 88% beside 100 circuits of one-byte writes
+and 70 to 72% beside 400 circuits or more (one run, on an overloaded host). Under `bandwidth_limit` the same cases cost them nothing. An untested
+explanation: an account is charged for cells, but not for the packet and the `Credit` frame that a lone cell causes, which only a real link counts.
+
 ## Other limits that a peer could multiply
 
 - A client's links went to workers in turn, and each worker counted its own. Shared counters would have made the limits exact but not the
