@@ -47,6 +47,8 @@ pub(super) struct Connection {
     receive_buffer: ReceiveBuffer,
     has_read_fin: bool,
     has_sent_fin: bool,
+    /// According to the last check.
+    has_unconfirmed_bytes: bool,
     /// The socket has failed, and what it received before that is still being read. `true` if the application had
     /// closed cleanly first, which is the only case in which the EOF at the end is real.
     failure: Option<bool>,
@@ -61,7 +63,7 @@ impl Connection {
         waker: Waker,
         receive_buffer: ReceiveBuffer,
     ) -> Self {
-        let (has_read_fin, has_sent_fin, failure) = Default::default();
+        let (has_read_fin, has_sent_fin, has_unconfirmed_bytes, failure) = Default::default();
         Self {
             socket,
             initial_data,
@@ -71,6 +73,7 @@ impl Connection {
             receive_buffer,
             has_read_fin,
             has_sent_fin,
+            has_unconfirmed_bytes,
             failure,
         }
     }
@@ -99,8 +102,7 @@ impl Connection {
             }
         }
         if self.failure.is_none() && (transfer.written_size > 0 || transfer.has_sent_fin || plan.is_check_due) {
-            let result = self.socket.count_unconfirmed(self.has_sent_fin);
-            transfer.unconfirmed_size = result.inspect_err(|error| self.record_failure(error)).ok();
+            self.check_confirmation(&mut transfer);
         }
         if let (ApplicationSocket::Tcp(socket, _), 1..) = (&self.socket, plan.read_capacity) {
             self.receive_buffer.prepare_read(socket.into());
@@ -109,9 +111,23 @@ impl Connection {
         if let ApplicationSocket::Tcp(socket, _) = &self.socket {
             self.receive_buffer.record_read(socket.into(), transfer.read_size);
         }
+        // A reply acknowledges its request in TCP. Asking now lets the stream's `Ack` share the reply's cell.
+        if self.has_unconfirmed_bytes
+            && transfer.read_size > 0
+            && transfer.unconfirmed_size.is_none()
+            && self.failure.is_none()
+        {
+            self.check_confirmation(&mut transfer);
+        }
         transfer.has_failed = self.failure.is_some();
         transfer.is_aborted = transfer.has_failed && is_drained;
         transfer
+    }
+
+    fn check_confirmation(&mut self, transfer: &mut Transfer) {
+        let result = self.socket.count_unconfirmed(self.has_sent_fin);
+        transfer.unconfirmed_size = result.inspect_err(|error| self.record_failure(error)).ok();
+        self.has_unconfirmed_bytes = transfer.unconfirmed_size.is_some_and(|size| size > 0);
     }
 
     fn write_output(&mut self, mut output: [&[u8]; 2], has_fin: bool, transfer: &mut Transfer) -> Poll<io::Result<()>> {

@@ -35,6 +35,7 @@ fn check_tampering(hop_index: u8, is_forward: bool) {
         scenario.wait_for_streams(0, STREAM_COUNT);
 
         let (client, connector) = (scenario.get_client(0), scenario.get_node("connector-0"));
+        // These streams use the short lane only as they start. The simulator covers it.
         let cases =
             [Lane::Interactive, Lane::Bulk].into_iter().flat_map(|lane| TAMPERINGS.map(|tampering| (lane, tampering)));
         for (index, (lane, tampering)) in cases.enumerate() {
