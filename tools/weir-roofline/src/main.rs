@@ -5,7 +5,6 @@
 //! The alternatives for each term are compared in `journal/{event-loop,tls-records,layer-cipher}.md`.
 
 mod cipher;
-mod loops;
 mod mix;
 mod packet;
 mod tcp;
@@ -61,9 +60,6 @@ fn print_row(name: &str, [best, median, worst]: [f64; 3], precision: usize) {
 fn main() -> Result<()> {
     if cfg!(debug_assertions) {
         eprintln!("warning: this is a debug build; use --release for representative timings");
-    }
-    if std::env::args().nth(1).is_some_and(|argument| argument == "loops") {
-        return loops::compare_loops();
     }
     let tcp_name = format!("Kernel TCP receive and send, 64 KiB calls, {}", tcp::select_congestion_control());
     let tls_name = format!("TLS open and seal, {:?} in place, 16 KiB records", RecordCipher::list_preferred()[0]);

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use crate::packet::{forward_with_epoll, measure_packets};
+use crate::packet::measure_packets;
 
 const RUN_COUNT: usize = 9;
 const RELAY_COUNT: f64 = 8.0;
@@ -31,7 +31,7 @@ pub fn print_roofline(nanos_per_kibibyte: [f64; 3]) -> Result<()> {
     let mut samples = cases.map(|_| Vec::new());
     for _ in 0..RUN_COUNT {
         for ((_, rate, packet_count), samples) in cases.into_iter().zip(&mut samples) {
-            samples.push(measure_packets(forward_with_epoll, rate, packet_count)?.as_secs_f64());
+            samples.push(measure_packets(rate, packet_count)?.as_secs_f64());
         }
     }
     println!("\n| The slice, {RUN_COUNT} runs | Best | Median | Worst |\n|---|---|---|---|");

@@ -16,23 +16,16 @@ use weir_transport::{RECORD_HEADER_SIZE, RECORD_TRAILER_SIZE};
 
 use crate::tcp::{create_connection, get_thread_cpu_time};
 
-pub const PACKET_SIZE: usize = RECORD_HEADER_SIZE + RUN_HEADER_SIZE + CELL_SIZE + RECORD_TRAILER_SIZE;
+const PACKET_SIZE: usize = RECORD_HEADER_SIZE + RUN_HEADER_SIZE + CELL_SIZE + RECORD_TRAILER_SIZE;
 /// Four descriptors each stay within the usual limit of 1,024.
 const PAIR_COUNT: usize = 240;
 /// Without a rate, this many packets are in flight, so that the forwarder always has work.
 const SATURATING_COUNT: usize = 200;
 
-/// An input connection and the output connection that its packets go to.
-pub type Pair = (TcpStream, TcpStream);
-/// Forwards the given number of bytes.
-pub type Forwarder = fn(&[Pair], usize) -> Result<()>;
-
 /// Calls `handle_bytes` with the index of a socket and what it has received, until `byte_count` bytes have come.
-/// `wait` runs before each poll.
-pub fn receive_bytes<'a>(
+fn receive_bytes<'a>(
     sockets: impl Iterator<Item = &'a TcpStream>,
     mut byte_count: usize,
-    mut wait: impl FnMut(),
     mut handle_bytes: impl FnMut(usize, &[u8]) -> Result<()>,
 ) -> Result<()> {
     let (sockets, mut poll, mut events) = (Vec::from_iter(sockets), Poll::new()?, Events::with_capacity(PAIR_COUNT));
@@ -42,7 +35,6 @@ pub fn receive_bytes<'a>(
     }
     let mut buffer = vec![0; 1 << 20];
     while byte_count > 0 {
-        wait();
         poll.poll(&mut events, Some(Duration::from_secs(5)))?;
         ensure!(!events.is_empty(), "{byte_count} bytes did not arrive");
         for Token(index) in events.iter().map(|event| event.token()) {
@@ -55,17 +47,8 @@ pub fn receive_bytes<'a>(
     Ok(())
 }
 
-pub fn forward_with_epoll(pairs: &[Pair], byte_count: usize) -> Result<()> {
-    receive_bytes(
-        pairs.iter().map(|pair| &pair.0),
-        byte_count,
-        || {},
-        |index, bytes| Ok((&pairs[index].1).write_all(bytes)?),
-    )
-}
-
 /// Returns the forwarder's CPU time per packet. Arrivals are Poisson at `packets_per_second`, or else saturating.
-pub fn measure_packets(forward: Forwarder, packets_per_second: Option<f64>, packet_count: usize) -> Result<Duration> {
+pub fn measure_packets(packets_per_second: Option<f64>, packet_count: usize) -> Result<Duration> {
     let (mut pairs, mut sources, mut sinks) = (Vec::new(), Vec::new(), Vec::new());
     for _ in 0..PAIR_COUNT {
         let ((input, source), (output, sink)) = (create_connection()?, create_connection()?);
@@ -98,9 +81,10 @@ pub fn measure_packets(forward: Forwarder, packets_per_second: Option<f64>, pack
     };
     thread::scope(|scope| {
         let source_thread = scope.spawn(generate_load);
-        let sink_thread = scope.spawn(|| receive_bytes(sinks.iter(), byte_count, || {}, verify_bytes));
+        let sink_thread = scope.spawn(|| receive_bytes(sinks.iter(), byte_count, verify_bytes));
         let start = get_thread_cpu_time();
-        forward(&pairs, byte_count)?;
+        let forward_bytes = |index: usize, bytes: &[u8]| Ok((&pairs[index].1).write_all(bytes)?);
+        receive_bytes(pairs.iter().map(|pair| &pair.0), byte_count, forward_bytes)?;
         let cpu_time = get_thread_cpu_time() - start;
         sink_thread.join().expect("the sink thread panicked")?;
         source_thread.join().expect("the source thread panicked")?;
