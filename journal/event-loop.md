@@ -1,7 +1,8 @@
 # Event loop and kernel TCP
 
 **Decision: one tokio `current_thread` runtime per worker, on kernel TCP with CUBIC.** The event loop makes almost no
-difference. The size of each call and the number of wakeups do.
+difference. The size of each call and the number of wakeups do. [packet-cost.md](packet-cost.md) repeats the comparison
+on the target mix.
 
 ## Problem
 

@@ -95,6 +95,10 @@ impl Worker for RelayWorker {
         self.driver.poll_ready(context)
     }
 
+    fn record_recent_load(&mut self, cpu_percent: u8) {
+        self.relay.links().record_cpu_load(cpu_percent);
+    }
+
     fn record_load(&mut self, cpu_percent: u8) {
         self.load.cpu_percent.store(cpu_percent, Relaxed);
         self.load.object_count.store(self.driver.link_count() + self.relay.circuit_count(), Relaxed);

@@ -120,8 +120,8 @@ impl<T: Copy> Link<T> {
             (Item::Frame(Frame::Close(CloseReason::UnsupportedVersion)), _) => {
                 Err(Failure::Remote(CloseReason::Refused(AdmissionError::UnsupportedVersion)))
             }
-            (Item::Frame(Frame::Report { record_counts, delays }), _) => {
-                Ok(self.bulk.handle_report(now, &record_counts, delays).map(|()| None)?)
+            (Item::Frame(Frame::Report { record_counts, delays, is_cpu_saturated }), _) => {
+                Ok(self.bulk.handle_report(now, &record_counts, delays, is_cpu_saturated).map(|()| None)?)
             }
             (Item::Frame(Frame::Retire), Connection::Bulk(_)) => {
                 self.bulk.handle_retire(now, connection, self.is_dialer())?;

@@ -45,7 +45,7 @@ impl<T: Copy> Link<T> {
             }
             return;
         }
-        if let Some(report) = self.bulk.receiver.take_requested_report(connection) {
+        if let Some(report) = self.bulk.receiver.take_requested_report(connection, self.bulk.is_cpu_saturated) {
             writer.write_frame(&report);
         }
         if connection == Connection::Interactive {

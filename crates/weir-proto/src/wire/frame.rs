@@ -140,6 +140,8 @@ pub enum Frame<'a> {
     Report {
         record_counts: Vec<u16>,
         delays: Option<Delays>,
+        /// Asks for fewer and longer bursts.
+        is_cpu_saturated: bool,
     },
     /// Asks the dialer for this many bulk connections.
     ConnectionRequest {

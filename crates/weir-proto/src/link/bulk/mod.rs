@@ -58,6 +58,8 @@ struct Outbound {
 #[derive(Debug)]
 pub(super) struct BulkTransport {
     is_paced: bool,
+    /// Of this node, when the link last wrote a record.
+    pub is_cpu_saturated: bool,
     pub connections: BulkConnections,
     pub receiver: BulkReceiver,
     outbound: Option<Box<Outbound>>,
@@ -74,6 +76,7 @@ impl BulkTransport {
         let (connections, receiver, ping_baseline) = Default::default();
         Self {
             is_paced,
+            is_cpu_saturated: false,
             connections,
             receiver,
             outbound: None,
@@ -233,7 +236,13 @@ impl BulkTransport {
         outbound.map_or(4 * MAX_RECORD_SIZE, |outbound| outbound.controller.get_batch_size())
     }
 
-    pub fn handle_report(&mut self, now: Instant, counts: &[u16], mut delays: Option<Delays>) -> Result<(), Violation> {
+    pub fn handle_report(
+        &mut self,
+        now: Instant,
+        counts: &[u16],
+        mut delays: Option<Delays>,
+        is_peer_saturated: bool,
+    ) -> Result<(), Violation> {
         let outbound = self.outbound.as_deref_mut().ok_or(Violation::UnexpectedFrame)?;
         let Outbound { sender, controller, multipath_until, .. } = outbound;
         let mut byte_count = 0;
@@ -245,8 +254,10 @@ impl BulkTransport {
             has_loss = true;
         }
         let is_alone = self.connections.open.len() <= 1 || now >= *multipath_until;
-        let spike =
-            delays.filter(|_| is_alone).map_or(Duration::ZERO, |delays| Duration::from_micros(delays.max_rise.into()));
+        // A saturated peer reads late, which looks like a retransmission.
+        let spike = delays
+            .filter(|_| is_alone && !is_peer_saturated)
+            .map_or(Duration::ZERO, |delays| Duration::from_micros(delays.max_rise.into()));
         let is_recovery = (rtt * 3 / 4..rtt * 3).contains(&spike) || spike >= MIN_RETRANSMISSION_TIMEOUT;
         if is_recovery
             && spike > MIN_RETRANSMISSION_DELAY
@@ -261,7 +272,10 @@ impl BulkTransport {
         if has_loss {
             *multipath_until = now + LOSS_MEMORY;
         }
-        delays.into_iter().for_each(|delays| controller.seed_baseline(self.ping_baseline, delays));
+        if let Some(delays) = delays {
+            controller.seed_baseline(self.ping_baseline, delays);
+            controller.adapt_burst(self.is_cpu_saturated || is_peer_saturated, delays);
+        }
         controller.handle_report(now, &newest, byte_count, delays);
         self.select_connection(now);
         self.has_window_update = true;

@@ -105,15 +105,18 @@ impl BulkReceiver {
         self.requested_on = self.requested_on.map(|it| if it == connection { Connection::Interactive } else { it });
     }
 
-    pub fn take_requested_report(&mut self, connection: Connection) -> Option<Frame<'static>> {
+    pub fn take_requested_report(&mut self, connection: Connection, is_cpu_saturated: bool) -> Option<Frame<'static>> {
         self.requested_on.take_if(|requested_on| *requested_on == connection)?;
-        Some(Frame::Report { record_counts: self.record_counts.clone(), delays: self.delays.take() })
+        Some(Frame::Report { record_counts: self.record_counts.clone(), delays: self.delays.take(), is_cpu_saturated })
     }
 
     /// A report that precedes a pong tells the peer whether its bulk connections work.
     pub fn take_confirmation(&mut self) -> Option<Frame<'static>> {
-        std::mem::take(&mut self.has_unconfirmed_records)
-            .then(|| Frame::Report { record_counts: self.record_counts.clone(), delays: None })
+        std::mem::take(&mut self.has_unconfirmed_records).then(|| Frame::Report {
+            record_counts: self.record_counts.clone(),
+            delays: None,
+            is_cpu_saturated: false,
+        })
     }
 }
 

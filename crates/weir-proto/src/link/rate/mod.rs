@@ -7,13 +7,14 @@
 //! `journal/congestion-control.md` has the measurements. Times are in seconds and rates in bytes per second.
 
 mod baseline;
+mod coarse_burst;
 mod estimator;
 mod loss_limit;
 
 use std::time::Duration;
 
 pub(super) use self::baseline::PingBaseline;
-use self::{baseline::Baseline, estimator::Estimator, loss_limit::LossLimit};
+use self::{baseline::Baseline, coarse_burst::CoarseBurst, estimator::Estimator, loss_limit::LossLimit};
 use crate::{
     Instant, TokenBucket,
     wire::{Delays, MAX_RECORD_SIZE},
@@ -70,6 +71,7 @@ pub(super) struct RateController {
     baseline: Baseline,
     estimator: Estimator,
     loss_limit: LossLimit,
+    coarse_burst: CoarseBurst,
     pacer: TokenBucket,
     pacing_rate: f64,
     window: f64,
@@ -91,6 +93,7 @@ impl RateController {
             baseline: Baseline::default(),
             estimator: Estimator::new(rtt.as_secs_f64()),
             loss_limit: LossLimit::default(),
+            coarse_burst: CoarseBurst::default(),
             pacer: TokenBucket::new(MIN_RATE, PACKET),
             pacing_rate: MIN_RATE,
             window: INITIAL_WINDOW * PACKET,
@@ -150,11 +153,16 @@ impl RateController {
         let burst = (self.estimator.rate * BURST_TIME / PACKET).floor().max(1.0) * PACKET;
         let train_length =
             if self.estimator.is_probing() { 3.0 } else { 1.0 + f64::from(self.baseline.is_observing()) };
-        (burst.min(MAX_RECORD_SIZE as f64), burst * train_length)
+        let (min_record, min_burst) = self.coarse_burst.get_sizes(self.estimator.rate);
+        (burst.max(min_record).min(MAX_RECORD_SIZE as f64), (burst * train_length).max(min_burst))
+    }
+
+    fn get_bucket_size(&self) -> f64 {
+        self.pacing_rate * (2.0 * BURST_TIME + self.coarse_burst.get_slack())
     }
 
     pub fn get_batch_size(&self) -> usize {
-        (self.get_sizes().1 + 2.0 * self.pacing_rate * BURST_TIME + PACKET) as usize
+        (self.get_sizes().1 + self.get_bucket_size() + PACKET) as usize
     }
 
     fn count_burst_bytes(&self, now: Instant) -> u32 {
@@ -244,6 +252,11 @@ impl RateController {
         }
     }
 
+    /// Called before [`Self::handle_report`], with whether the CPU at either end is saturated.
+    pub fn adapt_burst(&mut self, is_cpu_saturated: bool, delays: Delays) {
+        self.coarse_burst.record_report(is_cpu_saturated, delays);
+    }
+
     pub fn seed_baseline(&mut self, pings: PingBaseline, delays: Delays) {
         self.baseline.seed(pings, delays);
     }
@@ -259,6 +272,7 @@ impl RateController {
         let (rtt, in_flight_bytes) = ((now - record.sent_at).as_secs_f64(), self.count_in_flight_bytes());
         let was_competing = self.baseline.is_competing();
         let delay = self.baseline.record_report(now, record, delays, in_flight_bytes, &self.estimator);
+        let delay = (delay - self.coarse_burst.get_slack()).max(0.0);
         if was_competing != self.baseline.is_competing() {
             self.loss_limit.clear();
         }
@@ -288,11 +302,11 @@ impl RateController {
     /// The window only guards against a sudden drop in capacity.
     fn set_limits(&mut self, now: Instant, pacing_rate: f64) {
         let (estimator, loss_window) = (&self.estimator, self.loss_limit.get_window(now));
-        let queue_delay = estimator.allowance + WINDOW_TARGETS * estimator.get_target();
+        let queue_delay = estimator.allowance + WINDOW_TARGETS * estimator.get_target() + self.coarse_burst.get_slack();
         let feedback_delay = estimator.path_rtt + 1.5 * estimator.get_round() / REPORTS_PER_ROUND;
         self.window =
             (estimator.rate * (feedback_delay + queue_delay)).min(1.5 * loss_window) + PACKET + self.get_sizes().1;
         self.pacing_rate = pacing_rate.min(loss_window / estimator.get_rtt()).max(MIN_RATE);
-        self.pacer.set_rate(now, self.pacing_rate, 2.0 * self.pacing_rate * BURST_TIME);
+        self.pacer.set_rate(now, self.pacing_rate, self.get_bucket_size());
     }
 }

@@ -97,6 +97,9 @@ pub struct LinkTable<T> {
     teardown_quota: RoundQuota,
     timers: TimerQueue<LinkId>,
     silence_suppressed_until: Instant,
+    /// The average of the recent loads.
+    cpu_percent: u8,
+    is_cpu_saturated: bool,
     timers_handled_at: Instant,
     accounts: Accounts,
     gossip_budget: Budget,
@@ -125,6 +128,8 @@ impl<T: Copy> LinkTable<T> {
             teardown_quota: RoundQuota::default(),
             timers: TimerQueue::default(),
             silence_suppressed_until: Instant::ZERO,
+            cpu_percent: 0,
+            is_cpu_saturated: false,
             timers_handled_at: Instant::ZERO,
             accounts,
             gossip_budget,
@@ -153,6 +158,13 @@ impl<T: Copy> LinkTable<T> {
             link.is_transmit_queued = false;
         }
         Some(action)
+    }
+
+    /// The driver reports its load about 20 times a second. Longer bursts lower that load, so saturation ends at a
+    /// much lower one than it starts.
+    pub fn record_cpu_load(&mut self, cpu_percent: u8) {
+        self.cpu_percent = ((3 * u16::from(self.cpu_percent) + u16::from(cpu_percent)) / 4) as u8;
+        self.is_cpu_saturated = self.cpu_percent >= if self.is_cpu_saturated { 50 } else { 80 };
     }
 
     pub fn action_count(&self) -> usize {
@@ -347,6 +359,7 @@ impl<T: Copy> LinkTable<T> {
         source: &mut impl CellSource<T>,
     ) -> usize {
         let Some(link) = self.links.get_mut(id).filter(|link| link.is_connected) else { return 0 };
+        link.bulk.is_cpu_saturated = self.is_cpu_saturated;
         let mut writer = RecordWriter::new(buffer);
         let had_request = link.bulk.connections.is_request_pending;
         link.write_record(now, connection, &mut writer, &mut self.accounts, source);

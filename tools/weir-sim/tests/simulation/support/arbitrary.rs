@@ -88,6 +88,7 @@ pub fn draw_frame(rng: &mut StdRng) -> Vec<u8> {
         13 => Frame::Notice { circuit, notice: Notice::Draining { hop_index: first as u8 } },
         14 => Frame::Paced(RecordHeader { sequence: first as u32, sent_at: second as u32, is_report_requested: flag }),
         17 => Frame::Report {
+            is_cpu_saturated: second % 2 == 0,
             record_counts: vec![first as u16; second as usize % 3],
             delays: flag.then_some(Delays {
                 min: first as u32,
