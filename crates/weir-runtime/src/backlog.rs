@@ -46,3 +46,26 @@ impl Backlog {
         if self.is_client_turn { clients.pop_front() } else { shared.pop_front() }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use weir_proto::link::{Connection, LinkId};
+
+    use super::*;
+
+    #[test]
+    fn a_shared_connection_gets_every_other_turn_among_many_clients() {
+        let mut links = slotmap::SlotMap::<LinkId, ()>::with_key();
+        let mut create_token = || (links.insert(()), Connection::Interactive);
+        let (mut backlog, urgent, shared) = (Backlog::default(), create_token(), create_token());
+        let clients: Vec<_> = (0..100).map(|_| create_token()).collect();
+        clients.iter().for_each(|&token| backlog.push(token, TrafficClass::Client));
+        backlog.push(urgent, TrafficClass::Urgent);
+        assert_eq!([backlog.pop_urgent(), backlog.pop_urgent()], [Some(urgent), None]);
+        for client in clients {
+            backlog.push(shared, TrafficClass::Shared);
+            assert_eq!([backlog.pop_bulk(), backlog.pop_bulk()], [Some(client), Some(shared)]);
+        }
+        assert!(backlog.is_empty());
+    }
+}
