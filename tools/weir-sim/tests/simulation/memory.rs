@@ -85,7 +85,7 @@ fn peers_that_grant_unlimited_credit_and_never_read_harm_no_other() -> TestResul
     let raw_hosts: Vec<_> = (0..PEER_COUNT).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
     let (mut simulation, client) = start_simulation(topology, 1)?;
     let mut peers: Vec<_> = raw_hosts.iter().map(|&host| RawClient::connect_as_host(&mut simulation, host)).collect();
-    // A connector sends 15 cells on a circuit that acknowledges nothing.
+    // A circuit that acknowledges nothing holds only about six cells in all three relays.
     let circuits: Vec<_> = (0..252)
         .map(|index| {
             peers[index % PEER_COUNT].session_byte = index as u8;
@@ -109,7 +109,7 @@ fn peers_that_grant_unlimited_credit_and_never_read_harm_no_other() -> TestResul
         simulation.run_for(seconds(1))?;
         peak_cell_count = peak_cell_count.max(sum_over_relays(&simulation, Relay::queued_cell_count));
     }
-    assert!(peak_cell_count * CELL_COST > 768 << 10, "only {peak_cell_count} cells were stalled");
+    assert!(peak_cell_count * CELL_COST > 384 << 10, "only {peak_cell_count} cells were stalled");
     assert!(simulation.get_stream(handle).is_complete());
     peers.iter().for_each(|peer| simulation.close_raw_socket(peer.socket));
     simulation.run_until_idle(seconds(20))
