@@ -21,7 +21,7 @@ pub(super) struct CopyPolicy {
 
 impl CopyPolicy {
     pub fn is_copying(&self) -> bool {
-        self.credit > 0
+        cfg!(feature = "always-copy") || (self.credit > 0 && !cfg!(feature = "hedge-only"))
     }
 
     pub fn record_reply(&mut self) {

@@ -157,7 +157,11 @@ impl Client {
             }
             self.request_tick();
             // A move ends the copies.
-            routing.copy_delays_ms.truncate(if previous.is_some() { 0 } else { usize::MAX });
+            routing.copy_delays_ms.truncate(if previous.is_some() && !cfg!(feature = "always-copy") {
+                0
+            } else {
+                usize::MAX
+            });
             self.engine.set_routing(now, key, routing);
             return now;
         }
