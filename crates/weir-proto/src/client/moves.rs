@@ -22,6 +22,9 @@ const MAX_EXCESS_DELAY: Duration = Duration::from_millis(500);
 const MAX_SAMPLE_EXCESS: Duration = Duration::from_millis(250);
 /// How long a move counts as recent, and how long the subflow that was left and its relays are avoided.
 const MOVE_MEMORY: Duration = Duration::from_secs(60);
+/// After a late reply on an alternative, late replies and stalls are taken for losses of the access link for this long.
+const SHARED_LOSS_MEMORY: Duration = Duration::from_secs(20);
+const SHARED_LOSS_DAMPING: u32 = 4;
 const MAX_DAMPING_EXPONENT: u32 = 4;
 /// A copy that leaves this much later survives a burst of loss that takes the first ones.
 const COPY_SPACING_MS: u8 = 25;
@@ -39,6 +42,7 @@ enum MoveReason {
 pub(super) struct MoveHistory {
     recent_count: u32,
     moved_at: Instant,
+    shared_loss_until: Instant,
     /// A cumulative sum of how much later the preferred subflow's replies are than the alternative's.
     excess_delay: Duration,
     /// The highest RTT of the preferred subflow since the alternative's last sample, and that sample.
@@ -49,8 +53,17 @@ pub(super) struct MoveHistory {
 }
 
 impl MoveHistory {
+    fn is_loss_shared(&self, now: Instant) -> bool {
+        now < self.shared_loss_until
+    }
+
+    fn count_recent_moves(&self, now: Instant) -> u32 {
+        if now - self.moved_at > MOVE_MEMORY { 0 } else { self.recent_count }
+    }
+
     fn get_damping(&self, now: Instant) -> u32 {
-        if now - self.moved_at > MOVE_MEMORY { 1 } else { 1 << self.recent_count.min(MAX_DAMPING_EXPONENT) }
+        let min_damping = if self.is_loss_shared(now) { SHARED_LOSS_DAMPING } else { 1 };
+        min_damping.max(1 << self.count_recent_moves(now).min(MAX_DAMPING_EXPONENT))
     }
 }
 
@@ -76,13 +89,19 @@ impl Client {
                     if is_masked && state.copies.is_copying() {
                         state.review.request_third(now);
                     }
+                } else if self.circuits.get(circuit).is_some_and(|it| now >= it.avoided_until) {
+                    state.moves.shared_loss_until = now + SHARED_LOSS_MEMORY;
                 }
                 if !is_masked {
                     self.check_all_links(now);
                 }
             }
-            SessionEvent::Stalled(circuit, lane) if Some(circuit) == preferred => state.moves.stalled_lane = Some(lane),
-            SessionEvent::Stalled(..) | SessionEvent::Recovered => {}
+            SessionEvent::Stalled { circuit, lane, is_repeated } => {
+                if Some(circuit) == preferred && (is_repeated || !state.moves.is_loss_shared(now)) {
+                    state.moves.stalled_lane = Some(lane);
+                }
+            }
+            SessionEvent::Recovered => {}
         }
         self.wake_session(key, now);
     }
@@ -138,7 +157,7 @@ impl Client {
             self.circuits[current].is_draining |= matches!(next, Some((_, MoveReason::Stalled(Lane::Bulk))));
             self.entries.invalidate_statuses(&self.sessions[key].route.site);
             let moves = &mut self.sessions[key].moves;
-            moves.recent_count = if moves.get_damping(now) == 1 { 1 } else { moves.recent_count + 1 };
+            moves.recent_count = moves.count_recent_moves(now) + 1;
             moves.moved_at = now;
         }
         let mut routing = self.create_routing(now, key, next.map_or(current, |(circuit, _)| circuit));
@@ -149,19 +168,17 @@ impl Client {
             state.moves = MoveHistory {
                 recent_count: state.moves.recent_count,
                 moved_at: state.moves.moved_at,
+                shared_loss_until: state.moves.shared_loss_until,
                 ..MoveHistory::default()
             };
-            if previous.is_some() {
+            if previous.is_some() && !state.moves.is_loss_shared(now) && !cfg!(feature = "always-copy") {
                 state.copies.record_move();
+                routing.copy_delays_ms.clear();
+            }
+            if previous.is_some() {
                 self.defer_review(now, key);
             }
             self.request_tick();
-            // A move ends the copies.
-            routing.copy_delays_ms.truncate(if previous.is_some() && !cfg!(feature = "always-copy") {
-                0
-            } else {
-                usize::MAX
-            });
             self.engine.set_routing(now, key, routing);
             return now;
         }

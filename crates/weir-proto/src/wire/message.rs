@@ -103,6 +103,7 @@ pub enum Signal {
         subflow: u32,
         lane: Lane,
         offset: u64,
+        is_repeated: bool,
     },
     #[serde(other)]
     Unknown,

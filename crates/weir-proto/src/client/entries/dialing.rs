@@ -124,7 +124,8 @@ impl Client {
             entry.used_at = if link.circuit_count() > 0 { Instant::ZERO } else { entry.used_at };
             let is_unneeded =
                 link.circuit_count() == 0 && (entry.is_retiring || (is_replaced && !kept.contains(&entry.link)));
-            let is_awaited = entry.is_requested && now - entry.used_at < UNUSED_LINK_TIMEOUT + 2 * link.rtt();
+            let is_awaited = entry.is_requested
+                && now - entry.used_at.max(self.overload.ends_at()) < UNUSED_LINK_TIMEOUT + 2 * link.rtt();
             has_surplus |= is_unneeded;
             if self.directory.get_node(entry.name.as_str()).is_none() || (is_unneeded && !is_awaited) {
                 self.links.close(entry.link, CloseReason::Idle);

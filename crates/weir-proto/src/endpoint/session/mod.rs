@@ -64,7 +64,11 @@ pub(crate) enum SessionEvent {
         is_masked: bool,
     },
     /// A paced channel makes no progress on this subflow, although the far end answers.
-    Stalled(CircuitKey, Lane),
+    Stalled {
+        circuit: CircuitKey,
+        lane: Lane,
+        is_repeated: bool,
+    },
     /// The outage has ended, or a suspect subflow has answered.
     Recovered,
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{INTERACTIVE, MAX_SUBFLOW_COUNT, MIN_LOG_SIZE, SessionEvent};
+use super::{INTERACTIVE, MAX_SUBFLOW_COUNT, MIN_LOG_SIZE, SessionEvent, stall::Stall};
 use crate::{
     Instant,
     endpoint::{CircuitKey, Engine, SessionKey, timeouts::get_ack_delay},
@@ -140,8 +140,11 @@ impl Engine {
                     channel.stall.apply_ack(now, received, channel.sender.retained() as u64);
                 }
             }
-            if sample.is_some() && channel.stall.get_stall().is_some_and(|(stalled_at, _)| stalled_at <= answered_at) {
-                events[2] = channel.carrier.map(|circuit| SessionEvent::Stalled(circuit, lane));
+            if let Some(Stall { found_at, is_repeated, .. }) = channel.stall.get_stall()
+                && sample.is_some()
+                && found_at <= answered_at
+            {
+                events[2] = channel.carrier.map(|circuit| SessionEvent::Stalled { circuit, lane, is_repeated });
             }
         }
         let retained = session.count_retained_bytes().saturating_sub(Lane::ALL.len() * MIN_LOG_SIZE);
@@ -166,12 +169,13 @@ impl Engine {
                 session.routing.copy_delays_ms.truncate(MAX_SUBFLOW_COUNT);
                 session.sort_subflows();
             }
-            Signal::Stalled { subflow, lane, offset } if self.is_client => {
+            Signal::Stalled { subflow, lane, offset, is_repeated } if self.is_client => {
                 // Behind a full queue, the data arrives before this signal does.
                 if session.channels[lane as usize].receiver.received() <= offset
                     && let Some(subflow) = session.subflows.iter().find(|it| it.id == subflow)
                 {
-                    self.session_events.push_back((key, SessionEvent::Stalled(subflow.circuit, lane)));
+                    self.session_events
+                        .push_back((key, SessionEvent::Stalled { circuit: subflow.circuit, lane, is_repeated }));
                 }
             }
             Signal::Break(report) => self.handle_break(now, key, &report),

@@ -9,6 +9,8 @@ use crate::{Instant, endpoint::timeouts::get_ack_delay};
 
 /// A channel is stalled this long after a delayed acknowledgement is due, which is 2 RTTs and 300 ms in all.
 const MARGIN: Duration = Duration::from_millis(130);
+/// On a long path, TCP needs this many round trips to repair a lost retransmission.
+const RECOVERY_RTT_COUNT: u32 = 4;
 /// Between two timeouts. A crowded link starves a new circuit for a second.
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(1800);
 const MAX_BACKOFF_EXPONENT: u8 = 4;
@@ -16,6 +18,15 @@ const MAX_BACKOFF_EXPONENT: u8 = 4;
 const MAX_USUAL_INTERVAL: Duration = Duration::from_secs(2);
 /// After this many intervals on one subflow, the first timeout is evidence against it.
 const ESTABLISHED_COUNT: u8 = 4;
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Stall {
+    pub found_at: Instant,
+    /// The receiver should have passed this offset by then.
+    pub offset: u64,
+    /// It has lasted for two timeouts.
+    pub is_repeated: bool,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct StallDetector {
@@ -55,7 +66,8 @@ impl StallDetector {
     }
 
     pub fn get_deadline(&self, rtt: Duration) -> Instant {
-        let timeout = (rtt + get_ack_delay(rtt) + MARGIN).max(5 * self.usual_interval / 2);
+        let timeout =
+            (rtt + get_ack_delay(rtt) + MARGIN).max(RECOVERY_RTT_COUNT * rtt).max(5 * self.usual_interval / 2);
         match self.timeout_count.checked_sub(1) {
             None => self.started_at + timeout,
             Some(count) => {
@@ -72,9 +84,43 @@ impl StallDetector {
         self.timeout_count > 0
     }
 
-    /// Returns when the channel was last found stalled, and the offset that the receiver should have passed by then.
-    pub fn get_stall(&self) -> Option<(Instant, u64)> {
+    pub fn get_stall(&self) -> Option<Stall> {
         let min_count = if self.completed_count >= ESTABLISHED_COUNT { 1 } else { 2 };
-        (self.timeout_count >= min_count).then_some((self.timed_out_at, self.awaited_offset))
+        let stall =
+            Stall { found_at: self.timed_out_at, offset: self.awaited_offset, is_repeated: self.timeout_count > 1 };
+        (self.timeout_count >= min_count).then_some(stall)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RTT: Duration = Duration::from_millis(50);
+
+    fn get_time(milliseconds: u64) -> Instant {
+        Instant::from_micros(milliseconds * 1000)
+    }
+
+    #[test]
+    fn a_trickle_is_a_stall_at_the_first_timeout_of_an_established_transfer() {
+        let mut detector = StallDetector::default();
+        (1..=10).for_each(|index| detector.apply_ack(get_time(50 * index), 100_000 * index, 100_000));
+        (1..=7).for_each(|index| detector.apply_ack(get_time(500 + 50 * index), 1_000_000 + 1000 * index, 100_000));
+        assert_eq!(detector.get_deadline(RTT), get_time(900));
+        detector.record_timeout(get_time(900));
+        assert!(detector.get_stall().is_some_and(|stall| stall.offset == 1_025_000 && !stall.is_repeated));
+    }
+
+    #[test]
+    fn a_new_transfer_needs_two_timeouts_and_later_ones_back_off() {
+        let mut detector = StallDetector::default();
+        let expire_timeout = |_| {
+            let now = detector.get_deadline(RTT);
+            detector.record_timeout(now);
+            ((now - Instant::ZERO).as_millis(), detector.get_stall().is_some())
+        };
+        let expected = [(400, false), (2200, true), (5800, true), (13_000, true)];
+        assert_eq!([(); 4].map(expire_timeout), expected);
     }
 }

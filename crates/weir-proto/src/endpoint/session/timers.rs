@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Channel, INTERACTIVE, Session, SessionEvent, wake_lane};
+use super::{Channel, INTERACTIVE, Session, SessionEvent, stall::Stall, wake_lane};
 use crate::{
     Instant,
     endpoint::{Engine, SessionKey, timeouts::get_ack_delay},
@@ -174,11 +174,11 @@ impl Session {
         channel.stall.record_timeout(now);
         channel.needs_probe = true;
         // While no subflow answers, more signals would only pile up.
-        if let (Some(subflow), Some((_, offset))) = (carrier, channel.stall.get_stall())
+        if let (Some(subflow), Some(Stall { offset, is_repeated, .. })) = (carrier, channel.stall.get_stall())
             && !is_client
             && self.subflows.iter().any(|it| !it.is_suspect())
         {
-            self.push_report(&Signal::Stalled { subflow, lane, offset });
+            self.push_report(&Signal::Stalled { subflow, lane, offset, is_repeated });
             self.urgent_end = self.channels[INTERACTIVE].sender.end();
         }
         let count = self.count_hedged_subflows();

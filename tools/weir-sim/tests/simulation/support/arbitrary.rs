@@ -154,7 +154,12 @@ pub fn draw_signals(rng: &mut StdRng) -> Vec<u8> {
                 let (number, subflow, cause) = (first as u32, second as u32, Teardown::new(reason));
                 Signal::Break(Box::new(Break { number, subflow, stream_limit: stream, cause }))
             }
-            30 => Signal::Stalled { subflow: first as u32, lane: *Lane::ALL.choose(rng).unwrap(), offset: second },
+            30 => Signal::Stalled {
+                subflow: first as u32,
+                lane: *Lane::ALL.choose(rng).unwrap(),
+                offset: second,
+                is_repeated: rng.random(),
+            },
             _ => return encode_with_bytes(&(first | 64), &bytes),
         };
         encode_with_bytes(&signal, &[])
