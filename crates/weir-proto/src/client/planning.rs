@@ -277,7 +277,7 @@ impl Client {
             .review
             .awaited_entry
             .as_ref()
-            .is_some_and(|(name, until)| now < *until && self.is_dialing_relay(name))
+            .is_some_and(|(name, until)| now < *until && self.is_awaiting_welcome(name))
     }
 
     fn await_statuses(&mut self, now: Instant, key: SessionKey, link: LinkId) -> bool {

@@ -141,6 +141,12 @@ impl Client {
             .any(|it| it.name == *name && self.links.get(it.link).is_some_and(|link| !link.is_connected()))
     }
 
+    /// Until then a link has no RTT, and on a long path it looks late.
+    pub(in crate::client) fn is_awaiting_welcome(&self, name: &Name) -> bool {
+        let mut links = self.entries.list.iter().filter(|it| it.name == *name).filter_map(|it| self.links.get(it.link));
+        links.any(|link| !link.is_welcomed())
+    }
+
     fn may_dial(&self, now: Instant, name: &Name) -> bool {
         (cfg!(feature = "one-entry")
             || self.entries.list.iter().all(|entry| entry.name != *name || self.is_link_lost(now, entry.link)))
