@@ -299,6 +299,8 @@ impl Client {
                 2 => self.get_path(subflow.circuit).is_some_and(|path| self.is_useful_third(key, path)),
                 _ => false,
             };
+            // A new subflow may become the preferred one when it first answers.
+            let is_needed = is_needed || (subflow.answered_at == Instant::ZERO && !subflow.is_suspect());
             let is_silent = self.is_link_silent(self.circuits[subflow.circuit].link);
             // A teardown that overtook the `Routing` would look like a break to the connector.
             let is_left = session.is_routing_acknowledged() || subflow.answered_at == Instant::ZERO || is_silent;

@@ -124,12 +124,15 @@ fn streams_resume_within_3600_ms_when_their_standby_starts_at_the_failed_relay()
         simulation.run_for(seconds(16) + PHASE_STEP * seed)?;
         let relay = find_second_entry(&simulation, handles[0]);
         let exposed: Vec<_> = handles.iter().filter(|&&it| simulation.get_path(it).unwrap().contains(&relay)).collect();
+        let paused_at = simulation.now();
         simulation.inject_fault(Fault::Pause(relay))?;
         simulation.run_for(millis(3600))?;
         exposed_count += exposed.len();
         for &handle in exposed {
             let end = simulation.get_stream(handle).client.as_ref().unwrap();
-            assert_eq!(count_reports(end, ReportKind::Resumed), 1, "seed {seed}");
+            let resumptions =
+                end.reports.iter().filter(|(time, it)| *time > paused_at && it.kind == ReportKind::Resumed);
+            assert_eq!(resumptions.count(), 1, "seed {seed}");
         }
     }
     assert!(exposed_count > 0);
