@@ -13,7 +13,7 @@ use crate::{
     Instant,
     endpoint::{
         CircuitKey, SessionKey, Subflow, SubflowState,
-        expiry::{RECONNECT_TIMEOUT, RESUME_TIMEOUT, get_roaming_hold},
+        expiry::{RECONNECT_TIMEOUT, RESUME_TIMEOUT, get_hold_after_silence, get_roaming_hold},
     },
     handshake::CONNECTOR_HOP_INDEX,
     link::{Link, LinkHealth, LinkId},
@@ -102,7 +102,7 @@ impl Client {
 
     fn handle_circuit_silent(&mut self, now: Instant, circuit: CircuitKey, teardown: &Teardown) {
         let Some(key) = self.circuits.get(circuit).map(|state| state.session) else { return };
-        self.engine.report_failure(now, circuit, teardown, RESUME_TIMEOUT);
+        self.engine.report_failure(now, circuit, teardown, get_hold_after_silence(teardown.silence()));
         // The answer to the next query says whether other relays have lost this one too.
         self.entries.invalidate_statuses(&self.sessions[key].route.site);
         self.prepare_recovery(now, key);

@@ -119,9 +119,13 @@ impl Engine {
     }
 
     pub(crate) fn end_outage(&mut self, now: Instant, key: SessionKey) {
-        if self.sessions[key].outage.take().is_some() {
+        if let Some(outage) = self.sessions[key].outage.take() {
             // Those that failed with the first are part of the same break.
-            self.sessions[key].subflows.iter_mut().for_each(|subflow| subflow.is_reported |= subflow.is_suspect());
+            for subflow in &mut self.sessions[key].subflows {
+                let is_unproven =
+                    self.is_client && subflow.is_awaiting_reply() && subflow.answered_at < outage.noticed_at;
+                subflow.is_reported |= subflow.is_suspect() || (is_unproven && subflow.answered_at != Instant::ZERO);
+            }
             self.get_stream_keys(key).into_iter().for_each(|stream| self.resume_stream(now, stream));
             if self.is_client {
                 self.session_events.push_back((key, SessionEvent::Recovered));

@@ -35,6 +35,12 @@ pub(super) fn estimate_failure_time(now: Instant, silence: Duration, answered_at
     (now - silence.clamp(MIN_DETECTION_DELAY, MAX_DETECTION_DELAY)).max(answered_at)
 }
 
+/// Returns the hold for a silence that this end has measured itself. Behind a long queue it is noticed later than
+/// `MAX_DETECTION_DELAY`, which must not postpone the reset.
+pub(crate) fn get_hold_after_silence(silence: Duration) -> Duration {
+    RESUME_TIMEOUT - silence.saturating_sub(MAX_DETECTION_DELAY).min(Duration::from_millis(1100))
+}
+
 impl Outage {
     /// A session that has been held well beyond `hold` gets as long again, up to `RECONNECT_TIMEOUT`, once no path is
     /// expected any more. That lets a client whose network has returned replace all its circuits.
