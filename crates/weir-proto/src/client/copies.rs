@@ -21,7 +21,7 @@ pub(super) struct CopyPolicy {
 
 impl CopyPolicy {
     pub fn is_copying(&self) -> bool {
-        cfg!(feature = "always-copy") || (self.credit > 0 && !cfg!(feature = "hedge-only"))
+        self.credit > 0
     }
 
     pub fn record_reply(&mut self) {

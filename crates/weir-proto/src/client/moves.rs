@@ -171,7 +171,7 @@ impl Client {
                 shared_loss_until: state.moves.shared_loss_until,
                 ..MoveHistory::default()
             };
-            if previous.is_some() && !state.moves.is_loss_shared(now) && !cfg!(feature = "always-copy") {
+            if previous.is_some() && !state.moves.is_loss_shared(now) {
                 state.copies.record_move();
                 routing.copy_delays_ms.clear();
             }

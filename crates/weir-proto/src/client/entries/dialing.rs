@@ -148,8 +148,7 @@ impl Client {
     }
 
     fn may_dial(&self, now: Instant, name: &Name) -> bool {
-        (cfg!(feature = "one-entry")
-            || self.entries.list.iter().all(|entry| entry.name != *name || self.is_link_lost(now, entry.link)))
+        self.entries.list.iter().all(|entry| entry.name != *name || self.is_link_lost(now, entry.link))
             && self
                 .entries
                 .recent_dials
@@ -166,11 +165,7 @@ impl Client {
         rng: &mut impl Rng,
     ) -> Option<(Name, PathCost)> {
         let candidates = self.directory.enrolled_relays().map(|(name, _)| name);
-        let candidates = candidates.filter(|name| {
-            let is_entry = self.entries.contains_relay(name);
-            let needs_entry = cfg!(feature = "one-entry") && !self.entries.list.is_empty();
-            is_entry == needs_entry && self.may_dial(now, name)
-        });
+        let candidates = candidates.filter(|name| !self.entries.contains_relay(name) && self.may_dial(now, name));
         let rank = |(name, cost): &(&Name, PathCost)| {
             let load_percent = self.statuses.get(name.as_str()).map_or(0, |status| status.load_percent);
             (cost.risk, cost.delay + draw_load_cost(load_percent, rng))

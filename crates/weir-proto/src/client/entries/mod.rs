@@ -208,7 +208,6 @@ impl Client {
             (
                 is_doubtful.then_some((entry.is_retiring, entry.is_late, entry.build_failed_at)),
                 self.rate_entry(model, &entry.name),
-                self.links.get(entry.link).filter(|_| cfg!(feature = "one-entry")).map(Link::circuit_count),
             )
         });
         best.map(|entry| entry.link)
