@@ -1,5 +1,10 @@
 # Detecting and dating a failure
 
+**Decision.** Replies on subflows find a failure within about one RTT, and heartbeats only name it (`subflows.md`). Both ends
+give a session up by one function: 4.5 s after the failure, unless something suggests that a path exists. A silence that a
+relay reports counts for at most 3.2 s. The client's own measurement counts further, since on a loaded 700 ms link it noticed
+a black hole after 4.5 s, and the cap moved the reset to 5.8 s. The rest of this file is about the earlier design.
+
 ## Problem
 
 Both ends must reset or resume within 5 s of a failure that they notice only later, so each has to date it. Dating it by

@@ -1,5 +1,11 @@
 # Paths that stay short, and standbys that share a region
 
+**Decision.** A path's cost is an ordered tuple of risks, and then its expected delay, with the impairments that relays
+publish. A session keeps the shortest path, a second that shares no relay with it, and a third if those two share a relay
+or a region, or lose packets. The second is short and not far, because hedges run on it (`subflows.md`). Costs used to be
+durations with invented penalties, whose sums could rank a failed relay above a distant one. The rest of this file is
+about the earlier design, with one standby in another region.
+
 **Result:** a session reviews its path at growing intervals and moves when a clearly shorter one exists. After a
 failover into the region of a silent relay, a new circuit races the standby.
 

@@ -1,5 +1,10 @@
 # Stream resumption
 
+**Decision.** Streams belong to their endpoints, and resume on any subflow of their session (`subflows.md`). A connector
+names each session with a random token, and a client that gets another token resets its streams: a flag that said "new
+session" let a paused client deliver its bytes twice after the connector had forgotten them. The rest of this file is about
+the earlier design, with one standby and an `Activate`.
+
 ## Problem
 
 Tor shows a clean EOF when a relay is killed, and nothing for minutes when one hangs. Weir promises a report at both
