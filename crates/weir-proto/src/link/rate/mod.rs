@@ -10,7 +10,6 @@ mod baseline;
 mod coarse_burst;
 mod estimator;
 mod loss_limit;
-mod window_law;
 
 use std::time::Duration;
 
@@ -73,7 +72,6 @@ pub(super) struct RateController {
     estimator: Estimator,
     loss_limit: LossLimit,
     coarse_burst: CoarseBurst,
-    window_law: window_law::WindowLaw,
     pacer: TokenBucket,
     pacing_rate: f64,
     window: f64,
@@ -96,7 +94,6 @@ impl RateController {
             estimator: Estimator::new(rtt.as_secs_f64()),
             loss_limit: LossLimit::default(),
             coarse_burst: CoarseBurst::default(),
-            window_law: Default::default(),
             pacer: TokenBucket::new(MIN_RATE, PACKET),
             pacing_rate: MIN_RATE,
             window: INITIAL_WINDOW * PACKET,
@@ -154,11 +151,8 @@ impl RateController {
     /// bottleneck's rate.
     fn get_sizes(&self) -> (f64, f64) {
         let burst = (self.estimator.rate * BURST_TIME / PACKET).floor().max(1.0) * PACKET;
-        let train_length = if self.estimator.is_probing() && !window_law::IS_ENABLED {
-            3.0
-        } else {
-            1.0 + f64::from(self.baseline.is_observing())
-        };
+        let train_length =
+            if self.estimator.is_probing() { 3.0 } else { 1.0 + f64::from(self.baseline.is_observing()) };
         let (min_record, min_burst) = self.coarse_burst.get_sizes(self.estimator.rate);
         (burst.max(min_record).min(MAX_RECORD_SIZE as f64), (burst * train_length).max(min_burst))
     }
@@ -211,7 +205,6 @@ impl RateController {
     fn restart(&mut self, now: Instant) {
         self.baseline.restart(now);
         self.estimator.restart();
-        self.window_law = Default::default();
         self.last_sent = SentRecord { sent_at: now, end_offset: self.last_sent.end_offset, ..SentRecord::default() };
         self.limited_at = now;
         self.record_underuse();
@@ -298,17 +291,7 @@ impl RateController {
             was_limited: (record.sent_at - self.limited_at).as_secs_f64() < self.estimator.get_round(),
         };
         self.estimator.record_sample(&sample, self.loss_limit.get_window(now));
-        let Estimator { rate, allowance, path_rtt, queue_delay, .. } = self.estimator;
-        if window_law::IS_ENABLED {
-            let (law, rtt, target) = (&mut self.window_law, self.estimator.get_rtt(), self.estimator.get_target());
-            law.record_report(sample.byte_count, sample.was_limited, path_rtt, queue_delay, target + allowance);
-            law.window = law.window.min(self.loss_limit.get_window(now));
-            let window = law.window;
-            self.estimator.rate = (window / rtt).max(MIN_RATE);
-            self.set_limits(now, self.estimator.rate);
-            self.window = 1.3 * window + PACKET;
-            return;
-        }
+        let Estimator { rate, allowance, .. } = self.estimator;
         let predicted_delay = (delay + in_flight_bytes / rate - rtt).max(0.0);
         let error = self.estimator.get_target() + allowance - predicted_delay;
         let gain = (1.0 + error / (CORRECTION_ROUNDS * self.estimator.get_round())).clamp(MIN_GAIN, MAX_GAIN);
