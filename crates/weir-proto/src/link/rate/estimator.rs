@@ -33,6 +33,8 @@ const MIN_GROWTH: f64 = 0.0065;
 /// A round with an empty queue multiplies the growth by this, and a round at the target divides it by `DECELERATION`.
 const ACCELERATION: f64 = 3.2;
 const DECELERATION: f64 = 170.0;
+/// A longer queue slows it no more than one of this many times the target, so that one late report does not end a start.
+const MAX_EXCESS_TARGETS: f64 = 1.2;
 /// Faster growth than this is checked by trains, and stops at `TRAIN_MARGIN` of the rate that they show.
 const TRAIN_GROWTH: f64 = 0.024;
 const TRAIN_MARGIN: f64 = 0.92;
@@ -156,7 +158,7 @@ impl Estimator {
             self.train_rate = self.train_rate.max((sample.train_bytes / sample.latest_delay).min(MAX_LEAD * self.rate));
         }
         if !is_empty {
-            self.growth /= DECELERATION.powf(round_fraction * excess / target);
+            self.growth /= DECELERATION.powf(round_fraction * (excess / target).min(MAX_EXCESS_TARGETS));
         } else if sample.was_limited && self.rate < MAX_LEAD * self.delivered_rate {
             self.grow_rate(sample.byte_count / round.max(self.get_rtt()), round_fraction);
         }
