@@ -13,15 +13,15 @@ const COMPETING_SCALE: f64 = 1.31;
 const COMPETING_DECREASE: f64 = 0.88;
 
 /// Loss rates are averaged over about this many packets.
-const MEMORY_PACKETS: f64 = 5000.0;
+const MEMORY_PACKETS: f64 = 6000.0;
 /// Losses are unusual beyond this many times the rate of random loss, within these bounds.
-const TOLERANCE_GAIN: f64 = 3.3;
-const MIN_TOLERANCE: f64 = 0.011;
-const MAX_TOLERANCE: f64 = 0.023;
+const TOLERANCE_GAIN: f64 = 3.9;
+const MIN_TOLERANCE: f64 = 0.0095;
+const MAX_TOLERANCE: f64 = 0.04;
 /// This many unusual losses are a cluster. One that directly follows another counts as `WEAK_WEIGHT`, and so does one at
 /// a rate that has been steady.
-const CLUSTER_SIZE: f64 = 2.0;
-const WEAK_WEIGHT: f64 = 0.39;
+const CLUSTER_SIZE: f64 = 2.3;
+const WEAK_WEIGHT: f64 = 0.33;
 const DECREASE: f64 = 0.91;
 /// The time to recover doubles each time that the losses return after `CONFIRMATION` of it.
 const MIN_RECOVERY_TIME: f64 = 2.0;
