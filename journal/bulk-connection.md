@@ -1,4 +1,26 @@
-# One TCP connection per link, or two
+# How many TCP connections a link has
+
+**Decision: one for keystrokes, one for paced records, and up to 15 of those while packets are lost.** On a link of 5 Mbit/s and 80 ms
+with 1% loss, one Reno connection can carry about 35% of the capacity by the square-root law. Several carry 79 to 83% on real sockets, and
+77 to 81% with CUBIC forced on all of them, as on a system that offers no choice. The earlier design needed BBR for its 80%.
+
+## Several connections under one rate
+
+Records are numbered, and the receiver restores their order in memory that link credit has already reserved. That also gives a loss
+signal that needs no system call: a record that is missing after a later one has arrived on another connection.
+
+- The sender follows each kernel's window with Reno's rules and stays within it, so a late record is a lost one. When the windows
+  together are the limit, it asks for twice as many connections.
+- It uses only as many as its window needs, because a connection with one packet in flight recovers only by a timeout.
+- A lossless link keeps one, and copies nothing. Its first loss shows only as a delay of an RTT, which dials three.
+- An idle link retires the others. Without that, a relay's descriptors did not return to their idle count.
+- Bulk connections use Reno, whose slow start pacing does not end early. The interactive one asks for CUBIC: with Reno the median keystroke
+  on the lossy ship took 786 to 810 ms, and with CUBIC 714 to 729, though other things changed between those runs.
+- The eighth and later connections ask for BBR, for paths beyond seven Reno windows. I have not measured what that gains.
+
+The cost is a TLS handshake per connection, and three round trips before it carries anything.
+
+# One connection or two
 
 ## Problem
 
@@ -33,6 +55,6 @@ I had expected the delay and not the lost utilization. On one connection the pin
 
 Without loss they are about equal. Under loss one connection loses most of its goodput, and its short delay on the cellular link only reflects that it never fills the link. Part of that is not inherent: a connection that carries keystrokes stays on Reno, because BBR pauses for 200 ms every 10 s. I did not measure one connection on BBR.
 
-## Decision
+## Decision at the time
 
 Two connections. The switch stays, for a proxy that limits connections per user. The second connection also lets the two use different kernel algorithms: Reno stays on the interactive one, and the bulk one moves to BBR after a loss ([congestion-control.md](congestion-control.md)).

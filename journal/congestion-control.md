@@ -1,4 +1,99 @@
-# Pacing a link by queueing delay
+# Rate control
+
+**Decision: each link estimates its share from the one-way delay of its own records, and asks the kernel nothing.** A
+delay law holds the queue at 1 to 20 ms, a loss limit handles policers and competing TCP, and several plain connections
+carry the rate under loss ([bulk-connection.md](bulk-connection.md)). The simulator runs all of it.
+
+`access-link` on real sockets, 60 s, seeds 21 to 23, 21 trials at a time on 32 otherwise idle vCPUs. Each cell is the
+keystrokes' p99 round trip in ms, then goodput in % of capacity. The first column is the benchmark's own record of `05f4764`
+on other seeds. Its cells were four times as large and it sent no copies, so not all of the gain is the controller's.
+
+| Link | `05f4764` | Window law | Rate law, chosen | Target |
+|---|---|---|---|---|
+| Hotel, down | 92; 80 | 99 to 102; 88 | 94 to 96; 90 | 92; 80 |
+| Hotel, up | 95 to 97; 80 | 99 to 102; 84 to 85 | 96 to 97; 82 to 86 | The same |
+| Policer without a queue, both ways | 803 to 816; 72 to 76 | 85 to 154; 74 to 85 | 84 to 108; 68 to 84 | 120; 78 |
+| Policer with 5 ms of queue | 929 to 2,191; 62 to 75 | 98 to 196; 74 to 81 | 92 to 167; 73 to 80 | The same |
+| Policer with 3 packets of queue | 1,190 to 1,730; 62 to 67 | 94 to 212; 70 to 82 | 186 to 209; 70 to 86 | The same |
+| Queue of 8 packets | 100 to 116; 80 | 215 to 281; 78 to 84 | 119 to 162; 81 to 88 | |
+| AT&T LTE, down; floor 95 | 228 to 324; 67 to 72 | 110 to 120; 75 to 77 | 116 to 118; 75 to 76 | Floor + 120; 75 |
+| AT&T LTE, up | 198 to 221; 58 | 190 to 206; 73 | 170 to 176; 75 | The same |
+| Verizon LTE, both ways; floor 137 to 167 | 314 to 447; 65 to 75 | 263 to 449; 70 to 72 | 266 to 437; 76 to 79 | The same |
+| EV-DO, down; floor 551 to 635 | 688 to 725; 28 to 33 | 662 to 740; 52 to 54 | 671 to 744; 49 to 53 | Floor + 100; 55 |
+| EV-DO, up | 746 to 749; 44 to 46 | 700 to 873; 57 to 59 | 705 to 791; 54 to 56 | The same |
+| Ship, 0.5% loss, both ways: goodput | 53 to 61 | 18 to 62 | 35 to 63 | 70 |
+| Hotel, 1% loss, down | 227 to 235; 80 | 127 to 136; 78 to 83 | 119 to 143; 79 to 83 | |
+| The same, up, with CUBIC forced on every connection | | 143 to 160; 78 | 124 to 138; 77 to 81 | |
+| Typing beside a CUBIC download | 1,085 to 1,132 | 700 to 1,031 | 581 to 994 | 640 |
+| Beside a CUBIC download: goodput, and CUBIC's | 41 to 43 | 24 to 31, 61 to 67 | 28 to 30, 61 to 63 | Half to twice |
+
+On 200 drawn links in the simulator, seeds 5000 to 5199, which no fit has used:
+
+| Percentile of links | 10 | 25 | 50 | 75 | 90 |
+|---|---|---|---|---|---|
+| Added p99 in ms, rate law | 7 | 23 | 95 | 247 | 565 |
+| Window law | 9 | 26 | 113 | 306 | 905 |
+| Goodput in %, rate law | 45 | 64 | 76 | 84 | 87 |
+| Window law | 33 | 59 | 74 | 82 | 86 |
+
+The window law scales a window until the queue is at its target, as FAST TCP does, and is in the commit "Add a
+window-based control law". It shared the rate law's target, loss limit and connections, and its own two rules were not
+fitted, so it is about as good as 30 lines can be and not as good as it could be. It loses on long paths, where it grows by
+target / RTT per round, and in short queues, which its slow start overflows. Both tables precede the last fit of the loss limit.
+
+## Why the second controller was replaced
+
+It had 89 constants, chosen so that three seeds of its own model passed, and it steered the kernel by switching algorithms,
+in code that no model ran. On a policer it erased the kernel's response to loss and had none of its own. Its pings
+overtook whatever the sender's qdisc held, were 29% of a relay's writes, and each lost one held up the keystrokes behind it.
+"The first two controllers" below had rejected timestamps inside the bulk connection, because a retransmission or a full kernel window
+looks like a queue there. Three things remove that objection: the sender stays within a model of the kernel's window, a report
+carries the minimum delay of its records, and the receiver leaves out a record that a later one has overtaken.
+
+## What was tried
+
+Successive versions in `weir-sim load`, with two seeds each. Most steps also had smaller changes. Added p99 in ms, and goodput.
+
+| Change | Before | After |
+|---|---|---|
+| Growth by the bytes reported, and a loss limit that tells clusters from random loss | Policer 292 to 431 ms, 5% of packets dropped | 5 to 6 ms, 0.6 to 0.9% |
+| The limit recovers on a convex curve from the rate at the loss, not along CUBIC's from the mean rate | Policer without a queue 55 to 60% | 79 to 82% |
+| Jitter is the largest rise between two records, not the error of the predicted queue, and the target is half as long | Queue of 8 packets 1,150 ms; relay ports 80 ms at the median | 7 ms; 15 ms |
+| Competition needs records that arrive close together | Verizon LTE 782 and 2,712 ms | 240 ms |
+| The first report is compared with the pings' lowest delay | Beside four earlier CUBIC flows 3 and 10% | 15 and 19%, of their 18 to 20 |
+| A full window may send one record if no report is due | An upload beside others 0.87 to 0.89 of its share | At least 0.9 |
+
+Wrong guesses and failures:
+
+1. **The error of the queue's prediction is not jitter.** It contains the controller's own errors, so a larger target caused larger
+   swings and a still larger target, up to the cap.
+2. **The mean rate between two clusters of loss is a policer's rate only if its bucket never filled between them.** At 90% of the rate
+   a bucket of 100 ms is full in a second. The estimate then fell with every cluster.
+3. **A fade looks like a competitor:** the delay stays high although the link has backed off. Pairs of records tell them apart.
+4. **A report could shrink the window below the bytes in flight while no further report had been requested.** The link then stood
+   until its next ping, up to a second. No measurement of delay showed it; a test of fair shares did.
+5. **A host's scheduling was taken for loss** and dialed connections that stayed. A delay now counts only if it is about an RTT or a timeout.
+6. **At a low rate, 2% random loss confirmed a policer** for a whole run, because confirmation counted seconds and not packets.
+7. **Forty trials at once on a busy machine** added 70 ms to every p99. The generator's own lateness showed it.
+
+The constants come from an evolution strategy with antithetic pairs, on links drawn afresh in each generation: `draw_link`, and families of
+policers, varying rates, competitors and ports. No recorded trace was in a fit, but I watched the traces' results while changing the
+design. The fit kept raising the smooth path's target, directly or through the jitter floor, for goodput on other links, so both are set by hand.
+The controller has 53 named constants and the transport 11, not the 30 that were the aim.
+
+## Open
+
+- **A relay's port has no controller of its own.** With three ports of 40 Mbit/s the simulator's added p99 is 21 to 35 ms for 2 to 30
+  clients, at 93% busy. A keystroke crosses eight links, and each holds its target. A target of 0.5 ms gave 14 to 30 ms, and starved
+  short replies. Reaching 10 ms needs a rate just below the port's, which one limit for all of a relay's links could hold. An early version had
+  a p99 of seconds when 300 clients started at once.
+- **A base delay that is a little too low starves a link slowly,** until two drains agree, 4 to 8 s later. It happens when the capacity
+  falls and a packet's own serialization grows, and to a lightly used link beside busy ones, whose 30 KB replies took up to 13 s.
+- **The ship** loses its first 15 s when a packet is lost early, because growth restarts and each new connection takes three round trips.
+- **Beside CUBIC** the share is 0.35 to 0.95 of one flow's in the simulator. It takes 3 s to recognize the competitor and 25 s to converge.
+- **Verizon LTE's tail** is the window that is in flight when a fade begins.
+
+# The first two controllers
 
 ## Problem
 
@@ -217,7 +312,7 @@ Shortening the competing link's control round to the real RTT made it start fast
 
 The model's tests run seeds 1 to 3, and I chose among near-equal constants so that those pass. Over 12 seeds, the two neighboring settings each missed a test's limit in one to three seeds of seven scenarios.
 
-## Open
+## Open at the time
 
 - The ship takes about 20 s to reach 80% of its rate, which is why it is only 89 to 92% busy over two minutes.
 - The cellular link's goodput is below 85% of plain BBR's, and no sender that fills the link can have half of plain CUBIC's delay.
