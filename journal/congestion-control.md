@@ -81,6 +81,18 @@ policers, varying rates, competitors and ports. No recorded trace was in a fit, 
 design. The fit kept raising the smooth path's target, directly or through the jitter floor, for goodput on other links, so both are set by hand.
 The controller has 53 named constants and the transport 11, not the 30 that were the aim.
 
+The last fit showed that policers and heavy random loss trade against each other. In the simulator, with five to eight seeds:
+
+| Loss limit | Policer with 5 ms of queue, added p99 | Goodput at 3% random loss | The lab's `cellular` link |
+|---|---|---|---|
+| Tolerance at most 2.4%, as in the tables above | 36 to 135 ms | 22 to 77%, median 42 | 45 to 74% |
+| At most 4%, with a longer memory. Chosen | 107 to 246 ms | 19 to 78%, median 76 | 71 to 74% |
+| At most 4%, clusters of 1.9 losses | 35 to 111 ms | 14 to 78%, median 55 | 37 to 77% |
+| At most 5%, clusters of 3.2 losses | 179 to 525 ms | 72 to 78% | 71 to 74% |
+
+Counting losses cannot separate the two better than this. The test that a bucket cannot be empty after the link has stayed below its
+rate has not been built.
+
 ## Open
 
 - **A relay's port has no controller of its own.** With three ports of 40 Mbit/s the simulator's added p99 is 21 to 35 ms for 2 to 30
