@@ -2,7 +2,7 @@
 
 **Decision: a cell has 256 bytes. Relays apply a keystream to whole runs, and the endpoints seal chunks of 1 to 16 cells
 under one AEAD** (`1f04124`). A keystroke takes 336 bytes on the wire instead of 1,103, a transfer's body share is 99.2%
-instead of 93.8%, and one stream is 12 to 20% faster. The price is that only the endpoints detect tampering.
+instead of 93.8%, and one stream was 12 to 20% faster by this change alone. The price is that only the endpoints detect tampering.
 
 ## The second format
 

@@ -89,6 +89,17 @@ Quiet, with all but the last of these, sessions over subflows and a draft of the
 The keystroke p99 of 9 to 15 ms that prompted this work did not appear on the quiet machine. The busy one gave 5 to 11,
 with the generator itself up to 5 ms late.
 
+Bulk streams after all of those changes, against `05f4764` and HAProxy, three alternating runs:
+
+| Downloads | Gbit per relay CPU-second | `05f4764` | HAProxy | Gbit/s | `05f4764` |
+|---|---|---|---|---|---|
+| 16, quiet | 7.24 (6.57-7.36) | 6.86 (6.82-7.75) | 3.76 (3.45-4.08) | 6.0 (5.4-6.3) | 5.8 (5.6-6.5) |
+| 16, busy | 6.91 (5.75-8.16) | 7.06 (6.54-7.07) | 3.36 (3.00-3.57) | 4.8 (3.8-4.9) | 4.3 (3.9-5.4) |
+| One, busy | 7.64 (6.57-8.36) | 7.07 (6.80-7.22) | 3.50 (3.48-3.50) | 5.2 (3.8-5.4) | 5.3 (5.3-5.8) |
+
+The quiet ratios to HAProxy were 2.10, 1.75 and 1.80. What the small cells gained has gone into the sessions and the new
+controller; which of the two was not measured.
+
 ## Open: the packets that remain
 
 Interactive cells per second in the whole slice, scaled from a run at a fifth of its size:

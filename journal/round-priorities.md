@@ -3,7 +3,7 @@
 **Decision: the interactive connections between nodes are served in every round, whatever they hold.** Bulk connections
 between nodes alternate with the clients as a group, and credit for a client's transfer queues with bulk writes. Beside
 3,000 uploaders on half a core, the first two took keystroke p99 from 4,424 to 131 ms at the same goodput. **The targets
-of 20 ms and 2 Gbit/s are missed.**
+of 20 ms and 2 Gbit/s are missed, and under the new rate controller both figures are [worse](#open) than that.**
 
 ## Problem
 
@@ -57,7 +57,17 @@ those arrive within 5 ms. In proportion, up to 20 ms of delay is put down to the
 
 ## Open
 
-On the busy machine the same build still collapsed, to 28 Mbit/s and 7 s.
+On the busy machine the same build still collapsed, to 28 Mbit/s and 7 s. With the finished controller, single busy runs
+at `2d05315` gave:
+
+| Change | Keystroke p99, ms | Goodput, Mbit/s |
+|---|---|---|
+| None | 1,483 | 338 |
+| Whole turns on a contended link, one record per burst, and credit windows for at least 60 ms | 1,106 | 509 |
+| Also, interactive cells to a client with a bulk connection queue with bulk writes | 2,490, and 74 errors | 256 |
+
+The second row is worth taking apart on a quiet machine. **Wrong guess: the uploaders' acknowledgements make the rounds
+long,** or at least deferring them is no cure.
 
 - **Runs are short.** User code is 60 to 66% of the profile, mostly cache misses per run, and a relay with a whole core
   forwards 0.8 Gbit/s. Suspects: the 1 KiB runs while circuits wait for link credit, and floor cells.
