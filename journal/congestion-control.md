@@ -36,8 +36,8 @@ On 200 drawn links in the simulator, seeds 5000 to 5199, which no fit has used:
 | Goodput in %, rate law | 45 | 64 | 76 | 84 | 87 |
 | Window law | 33 | 59 | 74 | 82 | 86 |
 
-The window law scales a window until the queue is at its target, as FAST TCP does, and is in the commit "Add a
-window-based control law". It shared the rate law's target, loss limit and connections, and its own two rules were not
+The window law scales a window until the queue is at its target, as FAST TCP does, and is in `d04c7a7`.
+It shared the rate law's target, loss limit and connections, and its own two rules were not
 fitted, so it is about as good as 30 lines can be and not as good as it could be. It loses on long paths, where it grows by
 target / RTT per round, and in short queues, which its slow start overflows. Both tables precede the last fit of the loss limit.
 
