@@ -100,6 +100,9 @@ Bulk streams after all of those changes, against `05f4764` and HAProxy, three al
 The quiet ratios to HAProxy were 2.10, 1.75 and 1.80. What the small cells gained has gone into the sessions and the new
 controller; which of the two was not measured.
 
+In one busy run each, a relay with 30,000 circuits did 3.04 Gbit per CPU-second against 3.06 at `05f4764`, which is 40%
+and 47% of its figure for 16. Opens on a ready circuit stayed at 5,300 a second, for 306 µs of a connector against 262.
+
 ## Open: the packets that remain
 
 Interactive cells per second in the whole slice, scaled from a run at a fifth of its size:
