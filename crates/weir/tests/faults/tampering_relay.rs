@@ -73,6 +73,11 @@ impl TamperingNode {
             }
             (Tampering::Replay, Some((_, saved))) => *cell = saved,
             (Tampering::Reorder, None) => return self.saved_cell = Some((header, *cell)),
+            // Swapping the cells of two circuits would alter neither.
+            (Tampering::Reorder, Some((saved_header, saved))) if saved_header.circuit != header.circuit => {
+                self.saved_cell = Some((header, *cell));
+                return output.extend(saved_header.encode_runs(&[saved]));
+            }
             (Tampering::Reorder, Some((saved_header, saved))) => late_run = saved_header.encode_runs(&[saved]),
         }
         output.extend([header.encode_runs(&[*cell]), late_run].concat());
