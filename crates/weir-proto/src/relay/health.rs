@@ -188,7 +188,7 @@ impl HealthMonitor {
         let mut candidates: Vec<_> = (self.records.iter_mut())
             .map(|(name, record)| (self.panel.contains(name), name, record))
             .filter(|(is_in_panel, _, record)| match record.impairment.extra_delay_ms {
-                0 => record.is_suspect || (*is_in_panel && suspect_count >= 2),
+                0 => record.is_suspect || *is_in_panel,
                 _ => now - record.probed_at >= DEGRADED_PROBE_INTERVAL,
             })
             .collect();
