@@ -11,8 +11,8 @@ use weir_proto::{
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable},
     relay::{Relay, RelayConfig, RelayShared},
     wire::{
-        CELL_SIZE, CircuitId, CloseReason, Hello, Item, Lane, MIN_RECORD_CAPACITY, Payload, RUN_HEADER_SIZE, RunHeader,
-        read_item,
+        CELL_SIZE, CircuitId, CloseReason, Frame, Hello, Item, Lane, MIN_RECORD_CAPACITY, Payload, RUN_HEADER_SIZE,
+        RunHeader, read_item,
     },
 };
 use weir_runtime::{Clock, LinkDriver, LinkDriverOptions, NodeState, Worker, create_channel, run_worker};
@@ -43,11 +43,21 @@ pub type PendingInstruction = Arc<Mutex<Option<Instruction>>>;
 
 type Circuit = <Relay as Node>::Circuit;
 
+/// A circuit that has sent fewer cells may be a racing build, whose loss interrupts no stream.
+const MIN_SENT_COUNT: usize = 24;
+
+/// One direction of a circuit at this relay.
+struct CircuitSide {
+    id: (LinkId, CircuitId),
+    hop_index: u8,
+    is_forward: bool,
+    sent_count: usize,
+}
+
 struct TamperingNode {
     relay: Relay,
     instruction: PendingInstruction,
-    /// The hop index and the client's side of the newest circuit.
-    position: Option<(u8, LinkId)>,
+    sides: Vec<CircuitSide>,
     /// A cell that is to be replayed or sent late.
     saved_cell: Option<(RunHeader, Payload)>,
 }
@@ -57,9 +67,11 @@ impl TamperingNode {
     /// paces the sender.
     fn rewrite_cell(&mut self, link: LinkId, mut header: RunHeader, cell: &mut Payload, output: &mut Vec<u8>) {
         let mut pending = self.instruction.lock().unwrap();
+        let side = self.sides.iter_mut().rfind(|side| side.id == (link, header.circuit)).unwrap();
+        side.sent_count += 1;
         let is_target = |it: &Instruction| {
-            let is_at = |(hop_index, previous)| hop_index == it.hop_index && it.is_forward == (link != previous);
-            self.position.is_some_and(is_at) && header.lane == it.lane
+            (it.hop_index, it.is_forward, it.lane) == (side.hop_index, side.is_forward, header.lane)
+                && side.sent_count > MIN_SENT_COUNT
         };
         let Some(instruction) = pending.filter(is_target) else { return output.extend(header.encode_runs(&[*cell])) };
         let mut late_run = Vec::new();
@@ -110,7 +122,17 @@ impl Node for TamperingNode {
         let (mut record, mut output) = (&mut buffer[..length], Vec::new());
         while !record.is_empty() {
             match read_item(&mut record).unwrap() {
-                Item::Frame(frame) => output.extend(frame.encode_record()),
+                Item::Frame(frame) => {
+                    if let Frame::Create { circuit, hop_index, .. } = frame {
+                        self.sides.push(CircuitSide {
+                            id: (link, circuit),
+                            hop_index: hop_index - 1,
+                            is_forward: true,
+                            sent_count: 0,
+                        });
+                    }
+                    output.extend(frame.encode_record());
+                }
                 Item::Run(header, cells) => {
                     cells.iter_mut().for_each(|cell| self.rewrite_cell(link, header, cell, &mut output));
                 }
@@ -124,8 +146,8 @@ impl Node for TamperingNode {
     }
 
     fn handle_incoming(&mut self, now: Instant, link: LinkId, item: Incoming<'_, Circuit>) -> Result<(), CloseReason> {
-        if let Incoming::Create { hop_index, .. } = item {
-            self.position = Some((hop_index, link));
+        if let Incoming::Create { id, hop_index, .. } = item {
+            self.sides.push(CircuitSide { id: (link, id), hop_index, is_forward: false, sent_count: 0 });
         }
         self.relay.handle_incoming(now, link, item)
     }
@@ -192,7 +214,8 @@ pub async fn start_tampering_relay(relay: &support::Node, instruction: PendingIn
         dial_runtime: tokio::runtime::Handle::current(),
         reservation: (shared.budget().create_reservation(), 0),
     });
-    let node = TamperingNode { relay: Relay::new(shared, 0, [0; 32]), instruction, position: None, saved_cell: None };
+    let node =
+        TamperingNode { relay: Relay::new(shared, 0, [0; 32]), instruction, sides: Vec::new(), saved_cell: None };
     let (handle, commands) = create_channel();
     tokio::spawn(run_worker(TamperingWorker { node, driver, clock }, commands));
 
