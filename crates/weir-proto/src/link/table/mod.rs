@@ -78,6 +78,10 @@ impl<T: Copy> Link<T> {
             CloseReason::Silent if self.is_silent() => now - self.liveness.estimate_failure_time(),
             // In a one-way cut only the peer hears the silence.
             CloseReason::Silent => self.liveness.estimate_detection_delay(),
+            // A socket can fail just before the heartbeat would have.
+            CloseReason::ConnectionLost if self.is_connected() && self.is_overdue(now) => {
+                now - self.liveness.estimate_failure_time()
+            }
             _ => Duration::ZERO,
         };
         let neighbor = (self.peer.role != Role::Client).then(|| self.peer.name.clone());
