@@ -24,8 +24,9 @@ use weir_endpoint::AUDIT_LOG_TARGET;
 use self::queue::LineQueue;
 use crate::config::LogSettings;
 
-/// The writer pauses this long after each write, so that a busy node's lines share a write and never wake a thread.
-const WRITE_INTERVAL: Duration = Duration::from_millis(20);
+/// Writes are at least this far apart, so that a busy node's lines share a write and a wakeup. It is also the longest
+/// that a line waits for the writer, and so what SIGKILL can lose.
+const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(1);
 /// How long a process that ends waits for an output that is slow but not blocked.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 const PRINT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -46,9 +47,11 @@ pub fn start(settings: &LogSettings) -> Result<()> {
 }
 
 fn run_writer(mut output: impl Write, is_file: bool) {
-    let mut reported_count = 0;
+    let (mut reported_count, mut written_at) = (0, Instant::now());
     loop {
         thread::park();
+        thread::sleep(MIN_WRITE_INTERVAL.saturating_sub(written_at.elapsed()));
+        written_at = Instant::now();
         QUEUE.write_lines(&mut output, |error| {
             if is_file {
                 _ = writeln!(io::stderr(), "cannot write to log.file, and will keep trying: {error}");
@@ -59,7 +62,6 @@ fn run_writer(mut output: impl Write, is_file: bool) {
             reported_count += line_count;
             tracing::error!(target: AUDIT_LOG_TARGET, event = "log_lines_dropped", line_count);
         }
-        thread::sleep(WRITE_INTERVAL);
     }
 }
 
@@ -78,7 +80,7 @@ pub fn collect_metrics() -> Registry {
 pub fn flush() {
     let deadline = Instant::now() + FLUSH_TIMEOUT;
     while !QUEUE.is_empty() && !QUEUE.is_stalled() && Instant::now() < deadline {
-        thread::sleep(WRITE_INTERVAL);
+        thread::sleep(MIN_WRITE_INTERVAL);
     }
 }
 
