@@ -27,10 +27,19 @@ Streams took every descriptor, including each that a lost link freed. Counting t
 in the process. The kernel gives out the lowest free number instead, so a stream's socket is refused if its number is in
 the top quarter of the limit, at most 256.
 
+That reserve ignored what links already hold. A relay with 8 workers has about 100 descriptors before its first client, so
+under a limit of 116 it refused every client for good, with 16 free. The reserve is now also at most one descriptor for
+each stream or client link.
+
 ## The log
 
 The logger made its caller write once 8 MiB were pending, so a full pipe froze the event loop and the exit. Diagnostic
 lines are now dropped above 16 MiB. Audit lines are kept, and bounded by refusing new streams.
+
+The writer once paused for 20 ms after each write, to save wakeups, and a killed connector lost the lines of that time.
+It now writes at once, unless its last write was less than 1 ms ago. That is one wakeup for a lone line, where the pause
+cost two, and at most two a millisecond at any rate. Writing from the event loop would close the window, but a write to a
+file can block, and `RWF_NOWAIT` does not cover buffered writes on every file system.
 
 The log counts as blocked when it takes nothing for 2 s. The age of the oldest line was the first idea, and is wrong: one
 denied client can flood a slow log with refusals, and would have made the connector refuse everyone.

@@ -196,7 +196,7 @@ where
         };
         match accepted {
             Ok((socket, _)) => {
-                let is_reserved = local_socket::is_descriptor_reserved((&socket).into());
+                let is_reserved = is_descriptor_reserved((&socket).into());
                 if socket.set_zero_linger().and_then(|()| socket.set_nodelay(true)).is_ok() {
                     connections.spawn(serve_connection(socket));
                 }
@@ -222,5 +222,10 @@ where
 }
 
 fn has_spare_descriptor() -> bool {
-    TcpSocket::new_v4().is_ok_and(|socket| !local_socket::is_descriptor_reserved((&socket).into()))
+    TcpSocket::new_v4().is_ok_and(|socket| !is_descriptor_reserved((&socket).into()))
+}
+
+/// A client's links are few, so the whole reserve always applies.
+fn is_descriptor_reserved(socket: socket2::SockRef<'_>) -> bool {
+    local_socket::is_descriptor_reserved(socket, usize::MAX)
 }

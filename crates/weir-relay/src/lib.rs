@@ -53,7 +53,7 @@ impl Relay {
         let affordable_handshakes = (config.total_buffer_limit / 16 / PENDING_HANDSHAKE_BYTES).max(1);
         listener.max_pending_handshakes = listener.max_pending_handshakes.min(affordable_handshakes);
         let handshake_bytes = listener.get_max_bytes();
-        let mut listener = Listener::bind(ListenerConfig { reserves_descriptors: true, ..listener }).await?;
+        let mut listener = Listener::bind(listener).await?;
 
         let (clock, identity, worker_count) = (Clock::default(), state.identity.borrow().clone(), config.worker_count);
         let directory = state.directory.borrow().as_deref().cloned();
@@ -67,7 +67,8 @@ impl Relay {
 
         let (pending_handshakes, local_addresses) =
             (listener.pending_handshakes(), listener.local_addresses().to_vec());
-        let busy_shared = shared.clone();
+        let (busy_shared, counting_shared) = (shared.clone(), shared.clone());
+        listener.reserve_descriptors(move || counting_shared.count_client_links());
         listener.set_busy_check(move || busy_shared.has_circuit_backlog());
         let admission = Arc::new(Admission::new(&identity, shared.clone(), workers.clone(), clock));
         state.tasks.spawn(listener.serve(move |incoming, permit| admission.clone().admit_connection(incoming, permit)));

@@ -24,16 +24,20 @@ pub fn configure_socket(socket: SockRef<'_>) -> io::Result<()> {
 
 /// Whether `socket` has one of the highest descriptors, which are kept for links, so that streams cannot leave an
 /// endpoint unable to replace a relay. The kernel gives out the lowest free number, so all below are then in use.
-pub fn is_descriptor_reserved(socket: SockRef<'_>) -> bool {
+///
+/// `holder_count` is the number of streams or client links that compete with links. No more descriptors than that are
+/// reserved, so that a node whose own links take most of its limit still serves some.
+pub fn is_descriptor_reserved(socket: SockRef<'_>, holder_count: usize) -> bool {
     #[cfg(unix)]
     {
         const MAX_RESERVED_COUNT: u64 = 256;
         let descriptor = std::os::fd::AsRawFd::as_raw_fd(&*socket) as u64;
-        platform::get_descriptor_limit().is_ok_and(|limit| descriptor >= limit - (limit / 4).min(MAX_RESERVED_COUNT))
+        let max_count = MAX_RESERVED_COUNT.min(holder_count as u64);
+        platform::get_descriptor_limit().is_ok_and(|limit| descriptor >= limit - (limit / 4).min(max_count))
     }
     #[cfg(not(unix))]
     {
-        let _ = socket;
+        let _ = (socket, holder_count);
         false
     }
 }

@@ -42,7 +42,8 @@ impl From<io::Error> for ConnectError {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
-    Stream,
+    /// With the number of streams that the connector has.
+    Stream(usize),
     /// The caller drops the socket at once, and the service's program never sees the connection.
     Probe,
 }
@@ -100,13 +101,14 @@ async fn race_addresses(addresses: Vec<SocketAddr>, purpose: Purpose) -> Result<
 
 async fn connect_to_address(address: SocketAddr, purpose: Purpose) -> Result<TcpStream, ConnectError> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    if local_socket::is_descriptor_reserved(SockRef::from(&socket)) {
+    let holder_count = if let Purpose::Stream(stream_count) = purpose { stream_count } else { usize::MAX };
+    if local_socket::is_descriptor_reserved(SockRef::from(&socket), holder_count) {
         return Err(ConnectError::Shortage(io::Error::other("the last descriptors are kept for links")));
     }
     // The stream may end before the connect has been seen to finish, and that must not look like EOF to the service.
     local_socket::configure_socket(SockRef::from(&socket))?;
     match purpose {
-        Purpose::Stream => SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?,
+        Purpose::Stream(_) => SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?,
         Purpose::Probe => local_socket::defer_handshake_ack(SockRef::from(&socket))?,
     }
     // An older kernel lacks the option, and connects all the same.

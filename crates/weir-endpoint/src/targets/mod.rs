@@ -103,7 +103,8 @@ impl Targets {
         if self.port_retry_times.get(&service).is_some_and(|&retry_at| now < retry_at) {
             return node.refuse_stream(now, key, Reason::ServiceLimit);
         }
-        let connect = async move { dialer.connect(Purpose::Stream).await.map(ApplicationSocket::from_tcp) };
+        let purpose = Purpose::Stream(node.engine().stream_count());
+        let connect = async move { dialer.connect(purpose).await.map(ApplicationSocket::from_tcp) };
         pump.start_connect(key, service, Box::pin(connect));
     }
 

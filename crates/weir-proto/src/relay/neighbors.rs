@@ -1,6 +1,10 @@
 //! A relay's links: accepting, dialing, choosing among and retiring them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use weir_directory::{AdmissionError, Directory, Name, Role};
 
@@ -125,6 +129,7 @@ impl Relay {
     }
 
     fn register_client_link(&mut self, name: Name, id: LinkId) {
+        self.shared.client_link_count.fetch_add(1, Relaxed);
         let ids = &mut self.client_links.entry(name).or_default().ids;
         make_room_for_link(&mut self.links, ids, self.shared.config.max_links_per_identity);
         ids.reserve_exact(1);
@@ -222,6 +227,7 @@ impl Relay {
         }
         self.link_states.remove(id);
         if let Some(ClientLinks { ids, .. }) = self.client_links.get_mut(name) {
+            self.shared.client_link_count.fetch_sub(usize::from(*role == Role::Client), Relaxed);
             ids.retain(|&other| other != id);
             ids.iter().for_each(|&id| self.links.set_sibling_count(id, ids.len()));
             if ids.is_empty() {

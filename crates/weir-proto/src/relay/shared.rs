@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -45,6 +45,7 @@ pub struct RelayShared {
     impairment: Mutex<Impairment>,
     pub(super) credit_pool: CreditPool,
     pub(super) placements: Mutex<Placements>,
+    pub(super) client_link_count: AtomicUsize,
     directory: RwLock<Option<Arc<Directory>>>,
     /// The last delta of each scope. After a change nearly every peer needs the same one, and each takes a full scan.
     last_updates: Mutex<[Option<Update>; 2]>,
@@ -78,6 +79,7 @@ impl RelayShared {
             identity,
             credit_pool: CreditPool::new(config.total_buffer_limit),
             placements: Mutex::default(),
+            client_link_count: AtomicUsize::new(0),
             config,
             statuses: Mutex::default(),
             impairment: Mutex::default(),
@@ -96,6 +98,10 @@ impl RelayShared {
 
     pub fn budget(&self) -> &Budget {
         self.credit_pool.budget()
+    }
+
+    pub fn count_client_links(&self) -> usize {
+        self.client_link_count.load(Relaxed)
     }
 
     pub fn get_directory(&self) -> Option<Arc<Directory>> {

@@ -45,8 +45,6 @@ pub struct ListenerConfig {
     /// Each holds at most [`PENDING_HANDSHAKE_BYTES`].
     pub max_pending_handshakes: usize,
     pub handshake_timeout: Duration,
-    /// Refuses clients the last descriptors, so that they cannot leave a relay unable to link to its neighbors.
-    pub reserves_descriptors: bool,
     /// See [`platform::configure_link_socket`].
     pub congestion_control: Option<String>,
     /// The PEM certificate chain for WebSocket and HTTPS. The default is a self-signed certificate.
@@ -61,7 +59,6 @@ impl ListenerConfig {
             addresses: addresses.into_iter().collect(),
             max_pending_handshakes: 512,
             handshake_timeout: Duration::from_secs(15),
-            reserves_descriptors: false,
             congestion_control: None,
             certificate_file: None,
             key_file: None,
@@ -132,7 +129,10 @@ pub struct Listener {
     acceptor: TlsAcceptor,
     config: ListenerConfig,
     is_busy: Box<dyn Fn() -> bool + Send + Sync>,
+    count_clients: Option<Arc<ClientCounter>>,
 }
+
+type ClientCounter = dyn Fn() -> usize + Send + Sync;
 
 impl Listener {
     /// Binds every address and registers the sockets with the current runtime.
@@ -144,12 +144,26 @@ impl Listener {
         let bind = |&address| bind_socket(address, &config).map_err(|error| ListenError::Bind { address, error });
         let (sockets, local_addresses) = config.addresses.iter().map(bind).collect::<Result<_, _>>()?;
         let pending = PendingHandshakes::new(config.max_pending_handshakes);
-        Ok(Self { sockets, local_addresses, pending, acceptor, config, is_busy: Box::new(|| false) })
+        Ok(Self {
+            sockets,
+            local_addresses,
+            pending,
+            acceptor,
+            config,
+            is_busy: Box::new(|| false),
+            count_clients: None,
+        })
     }
 
     /// While `is_busy` returns true, new handshakes start slowly, so that admitted connections finish their work first.
     pub fn set_busy_check(&mut self, is_busy: impl Fn() -> bool + Send + Sync + 'static) {
         self.is_busy = Box::new(is_busy);
+    }
+
+    /// Refuses clients the last descriptors, so that they cannot leave a relay unable to link to its neighbors.
+    /// `count_clients` returns the number of established client links.
+    pub fn reserve_descriptors(&mut self, count_clients: impl Fn() -> usize + Send + Sync + 'static) {
+        self.count_clients = Some(Arc::new(count_clients));
     }
 
     /// The bound addresses, in the order of the configuration.
@@ -188,7 +202,7 @@ impl Listener {
         Https: Future<Output = ()> + Send + 'static,
     {
         let shared = Arc::new((self.acceptor.clone(), handle_link, handle_https));
-        let ListenerConfig { handshake_timeout: timeout, reserves_descriptors, .. } = self.config;
+        let timeout = self.config.handshake_timeout;
         let spawn_handler = move |greeted, queue_delay, permit: HandshakePermit| {
             let (shared, supervisor) = (shared.clone(), permit.clone());
             // The box keeps `supervise` from holding a second copy of this large future.
@@ -205,6 +219,7 @@ impl Listener {
         let (spawn_handler, arrival) = (Arc::new(spawn_handler), Arc::new(Notify::new()));
         let spawn_reader = |stream, permit: HandshakePermit| {
             let (spawn_handler, arrival, pending) = (spawn_handler.clone(), arrival.clone(), self.pending.clone());
+            let count_clients = self.count_clients.clone();
             tokio::spawn(permit.clone().supervise(timeout, async move {
                 match read_client_hello(stream).await {
                     Ok(greeted) if greeted.priority == Some(Priority::Infrastructure) => {
@@ -214,7 +229,7 @@ impl Listener {
                     }
                     Ok(greeted) => {
                         permit.release();
-                        queue_connection(&pending, greeted, reserves_descriptors);
+                        queue_connection(&pending, greeted, count_clients.as_deref());
                         arrival.notify_one();
                     }
                     Err(error) => tracing::trace!(%error, "an incoming connection sent no valid ClientHello"),
@@ -277,14 +292,17 @@ impl Listener {
     }
 }
 
-fn queue_connection(pending: &PendingHandshakes, greeted: Greeted, reserves_descriptors: bool) {
+fn queue_connection(pending: &PendingHandshakes, greeted: Greeted, count_clients: Option<&ClientCounter>) {
     let class = match greeted.priority {
         None => Class::OuterTls,
         Some(Priority::Background) => Class::Background,
         Some(_) => Class::Urgent,
     };
     let size = greeted.received.capacity();
-    let is_reserved = reserves_descriptors && is_descriptor_reserved(SockRef::from(&greeted.stream));
+    let is_reserved = count_clients.is_some_and(|count_clients| {
+        let holder_count = count_clients() + pending.count() + pending.count_waiting();
+        is_descriptor_reserved(SockRef::from(&greeted.stream), holder_count)
+    });
     let mut backlog = pending.lock_backlog();
     let result = if is_reserved { Err(greeted) } else { backlog.push(Instant::now(), class, greeted, size) };
     if let Err(greeted) = result {

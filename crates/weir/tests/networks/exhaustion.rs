@@ -27,7 +27,8 @@ fn list_descriptors(node: &Node) -> impl Iterator<Item = usize> {
 
 /// Returns the new limit.
 fn lower_descriptor_limit(node: &Node) -> usize {
-    let limit = list_descriptors(node).max().unwrap() + SPARE_DESCRIPTOR_COUNT;
+    // The highest number would not do: it may be that of a descriptor that the test's own parent has leaked.
+    let limit = list_descriptors(node).count() + SPARE_DESCRIPTOR_COUNT;
     let limits = Rlimit { current: Some(limit as u64), maximum: Some(limit as u64) };
     prlimit(Pid::from_raw(node.pid.try_into().unwrap()), Resource::Nofile, limits).unwrap();
     limit
@@ -76,7 +77,20 @@ fn get_listen_address(relay: &HostedNode) -> SocketAddr {
 #[test]
 fn relays_without_descriptors_keep_their_streams() {
     require_lab!();
-    let deployment = start_deployment(3);
+    assert_relays_survive_exhaustion(&start_deployment(3));
+}
+
+/// Their event loops and links to other nodes hold more than three quarters of the lowered limit.
+#[test]
+fn relays_whose_workers_hold_most_descriptors_still_admit_clients() {
+    require_lab!();
+    let options = DeploymentOptions { relay_count: 3, services: &[("echo", ECHO_PORT)], settings: "relay.workers = 8" };
+    let deployment = Deployment::start(options);
+    deployment.connector.host.run(|| EchoService::start_on_port(ECHO_PORT));
+    assert_relays_survive_exhaustion(&deployment);
+}
+
+fn assert_relays_survive_exhaustion(deployment: &Deployment) {
     let (client, source) = (deployment.start_client("laptop"), deployment.lab.add_host("source").unwrap());
     let mut stream = open_echo_stream(&client);
     let mut connections = Vec::new();
