@@ -31,6 +31,8 @@ pub struct Risk {
     pub remaining_penalty: Duration,
     /// Relays that all of the session's other paths cross.
     pub common_relay_count: u8,
+    /// Another path of the session starts at the same relay, so one lost packet of the client's link would delay both.
+    pub shared_entry_count: u8,
     /// Relays in the region of one that has just failed, when there is time for only one build.
     pub failed_region_count: u8,
     /// Relays of a path that the client has left for being slow.
@@ -52,6 +54,7 @@ impl Add for Risk {
             failed_count: self.failed_count + other.failed_count,
             remaining_penalty: self.remaining_penalty + other.remaining_penalty,
             common_relay_count: self.common_relay_count + other.common_relay_count,
+            shared_entry_count: self.shared_entry_count + other.shared_entry_count,
             failed_region_count: self.failed_region_count + other.failed_region_count,
             suspect_count: self.suspect_count + other.suspect_count,
             new_link_count: self.new_link_count + other.new_link_count,
@@ -150,8 +153,13 @@ impl<'a> PathModel<'a> {
     /// Rates `relay` as the start of a path, without the way to it.
     pub fn rate_entry(&self, relay: &Name) -> PathCost {
         let Hop { region, mut cost, .. } = self.create_hop(relay);
+        cost.risk.shared_entry_count = self.count_shared_entries(relay);
         cost.risk.common_region_count = region.is_some_and(|region| self.common_regions.contains(&region)).into();
         cost
+    }
+
+    fn count_shared_entries(&self, entry: &Name) -> u8 {
+        self.others.iter().any(|path| path.relays[0] == *entry).into()
     }
 
     pub fn rate_path(&self, path: &Path) -> PathCost {
@@ -160,7 +168,8 @@ impl<'a> PathModel<'a> {
     }
 
     fn rate_hops(&self, hops: [&Hop; 3], connector: &Name, rtt: Duration) -> PathCost {
-        let mut cost = PathCost { risk: Risk::default(), delay: rtt };
+        let risk = Risk { shared_entry_count: self.count_shared_entries(hops[0].name), ..Risk::default() };
+        let mut cost = PathCost { risk, delay: rtt };
         let next_names = [hops[1].name, hops[2].name, connector];
         for (hop, next) in hops.into_iter().zip(next_names) {
             cost.risk = cost.risk + hop.cost.risk;
