@@ -56,6 +56,7 @@ impl Client {
         // A busy relay refuses standbys first. Leaving it as an entry for that would cause more handshakes still.
         if !matches!(teardown.reason, Reason::Busy | Reason::IdentityLimit) || is_urgent {
             self.assign_blame(now, state.path.as_ref(), teardown);
+            self.entries.invalidate_statuses(&self.sessions[key].route.site);
         }
         if let (Reason::Refused(error), Some(link)) = (teardown.reason, self.links.get(state.link)) {
             let is_from_connector =
@@ -65,7 +66,6 @@ impl Client {
         if teardown.reason == Reason::IdentityLimit {
             self.remove_idle_sessions(now, key);
         }
-        self.entries.invalidate_statuses(&self.sessions[key].route.site);
         self.wake_session(key, now);
         if state.is_ready() {
             self.prepare_recovery(now, key);

@@ -39,6 +39,8 @@ use crate::{
 };
 
 const SETTLED_TICK_INTERVAL: Duration = Duration::from_secs(5);
+/// Answers wake whatever waits for a spare link, statuses or a build that is not urgent. This finds their timeouts.
+const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone)]
 pub struct ClientConfig {
@@ -187,12 +189,15 @@ impl Client {
         self.statuses.remove_expired(crate::relay::get_uptime(now));
         self.suspects.retain(|_, until| now < *until);
         self.update_heartbeats(now);
-        let is_settled = self.maintain_entries(now) & self.maintain_requests(now) & self.maintain_pings(now);
+        self.record_session_use(now);
+        let entries_due_at = self.maintain_entries(now);
+        let is_settled = self.maintain_requests(now) & self.maintain_pings(now);
         self.tick_at = match is_settled {
             false => self.poll_timer.get_next_time(now),
             true if now < self.overload.ends_at() => self.overload.ends_at().min(now + SETTLED_TICK_INTERVAL),
             true => now + SETTLED_TICK_INTERVAL,
-        };
+        }
+        .min(entries_due_at);
     }
 
     /// Something that any session may be waiting for has changed.

@@ -24,6 +24,8 @@ const MAX_SAMPLE_EXCESS: Duration = Duration::from_millis(250);
 const MOVE_MEMORY: Duration = Duration::from_secs(60);
 /// After a late reply on an alternative, late replies and stalls are taken for losses of the access link for this long.
 const SHARED_LOSS_MEMORY: Duration = Duration::from_secs(20);
+/// A session that works moves only to a subflow that has answered this recently.
+const MAX_ANSWER_AGE: Duration = Duration::from_secs(1);
 const SHARED_LOSS_DAMPING: u32 = 4;
 const MAX_DAMPING_EXPONENT: u32 = 4;
 /// A copy that leaves this much later survives a burst of loss that takes the first ones.
@@ -84,7 +86,9 @@ impl Client {
                 }
             }
             SessionEvent::Timeout { circuit, is_masked } => {
-                if Some(circuit) == preferred {
+                if !session.is_in_use(now) {
+                    // Nothing was waiting for the reply, and idle sessions ask for one only in the burst after a failure.
+                } else if Some(circuit) == preferred {
                     state.copies.record_timeout(is_masked);
                     if is_masked && state.copies.is_copying() {
                         state.review.request_third(now);
@@ -150,7 +154,10 @@ impl Client {
         let Some(current) = self.engine.sessions[key].preferred().map(|it| it.circuit) else { return Instant::NEVER };
         let (next, wake_at) = self.find_successor(now, key);
         if let Some((_, MoveReason::Unanswered | MoveReason::Slower | MoveReason::Stalled(_))) = next {
-            let relays = self.get_path(current).map(|path| path.relays.clone()).into_iter().flatten();
+            // Every session would replace its alternatives through the other two relays.
+            let is_explained = self.is_link_silent(self.circuits[current].link);
+            let relays = self.get_path(current).filter(|_| !is_explained).map(|path| path.relays.clone());
+            let relays = relays.into_iter().flatten();
             relays.for_each(|relay| _ = self.suspects.insert(relay, now + MOVE_MEMORY));
             self.circuits[current].avoided_until = now + MOVE_MEMORY;
             // What it still holds would compete with the repetition of the same data.
@@ -245,7 +252,17 @@ impl Client {
                 && !is_clearly_lower(state.delay, other.delay);
             self.is_draining(preferred.circuit) || (is_proven && (is_shorter || is_relief))
         };
-        (alternatives.find(is_better).map(|it| (it.circuit, MoveReason::Planned)), Instant::NEVER)
+        match alternatives
+            .find(is_better)
+            .map(|it| (it.circuit, now - it.answered_at <= MAX_ANSWER_AGE + it.get_timeout()))
+        {
+            // Nothing watches the entry link of an idle alternative.
+            Some((circuit, false)) if !self.is_draining(preferred.circuit) => {
+                self.engine.probe_subflow(now, circuit);
+                (None, now + MAX_ANSWER_AGE)
+            }
+            next => (next.map(|(circuit, _)| (circuit, MoveReason::Planned)), Instant::NEVER),
+        }
     }
 
     /// Puts the alternative first that shares the fewest relays with `preferred`, and among those the shortest.
@@ -309,7 +326,12 @@ impl Client {
                 && is_left
         };
         if let Some((index, subflow)) = session.subflows.iter().enumerate().skip(1).find(is_surplus) {
-            self.remove_circuit(now, subflow.circuit, Reason::Finished);
+            let circuit = subflow.circuit;
+            // The teardown cannot cross a silent link, and the connector would count on the subflow in its next outage.
+            if self.is_link_silent(self.circuits[circuit].link) {
+                self.engine.schedule_flush(now, key, now);
+            }
+            self.remove_circuit(now, circuit, Reason::Finished);
             if index == 1 {
                 self.defer_review(now, key);
             }

@@ -9,7 +9,7 @@ use weir_directory::{
     path::{Path, PathCost, PathModel, Risk, find_common_points, is_clearly_lower},
 };
 
-use super::{Client, builder::STATUS_MAX_AGE};
+use super::{Client, TIMEOUT_CHECK_INTERVAL, builder::STATUS_MAX_AGE};
 use crate::{
     Instant,
     endpoint::{SessionKey, Subflow, SubflowState},
@@ -17,7 +17,7 @@ use crate::{
     wire::{Reason, Teardown},
 };
 
-/// The interval between reviews doubles from the first to the longest, and a move or a loss starts it again.
+/// The interval between reviews grows fourfold from the first to the longest, and a move or a loss starts it again.
 const FIRST_REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 /// A review costs a status query of a few kilobytes, which a metered link pays for.
 const LONGEST_REVIEW_INTERVAL: Duration = Duration::from_secs(15 * 60);
@@ -28,6 +28,9 @@ const REBUILD_HOLD: Duration = Duration::from_millis(500);
 const ENTRY_WAIT: Duration = Duration::from_secs(2);
 /// All subflows must have been suspect for this long before a build is started to bypass them.
 const MIN_BYPASS_DELAY: Duration = Duration::from_millis(200);
+const IDLE_BYPASS_DELAY: Duration = Duration::from_secs(1);
+/// After a failure, this many reviews of an idle session, which take half a minute, only restore its hedge.
+const ESSENTIAL_REVIEW_COUNT: u32 = 3;
 /// How often the statuses of a site without connectors are requested while streams wait for it.
 const OFFLINE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_URGENT_BUILD_COUNT: usize = 2;
@@ -40,6 +43,7 @@ pub(super) struct Review {
     /// The index of the subflow that is considered next.
     role: usize,
     completed_count: u32,
+    follows_failure: bool,
     /// The relay that was dialed for this role, and until when it is waited for.
     awaited_entry: Option<(Name, Instant)>,
     /// Copies have masked losses, and a third subflow would mask more.
@@ -56,26 +60,25 @@ impl Review {
 
 impl Client {
     pub(super) fn defer_review(&mut self, now: Instant, key: SessionKey) {
-        let session = &self.engine.sessions[key];
-        let is_in_use = session.has_undelivered_data()
-            || session.subflows.iter().any(|it| now - it.answered_at < FIRST_REVIEW_INTERVAL);
+        let is_in_use = self.engine.sessions[key].is_in_use(now);
         let due_at = now + REBUILD_HOLD.mul_f64(self.rng.random_range(1.0..5.0)) * if is_in_use { 1 } else { 4 };
         let review = &mut self.sessions[key].review;
         // A review that is already waiting after a failure is not postponed by the next.
         let due_at =
             if review.completed_count == 0 && now < review.due_at { review.due_at.min(due_at) } else { due_at };
-        *review = Review { due_at, needs_third: review.needs_third, ..Review::default() };
+        *review = Review { due_at, needs_third: review.needs_third, follows_failure: true, ..Review::default() };
         self.wake_session(key, due_at);
     }
 
     /// Returns since when the session has needed a new circuit at once, because none of its subflows can carry it.
     pub(super) fn get_urgent_time(&self, now: Instant, key: SessionKey) -> Instant {
+        let delay = if self.engine.sessions[key].is_in_use(now) { MIN_BYPASS_DELAY } else { IDLE_BYPASS_DELAY };
         let get_time = |subflow: &Subflow| match subflow.state {
             _ if self.is_draining(subflow.circuit) => self.circuits[subflow.circuit].move_at,
             _ if subflow.is_reported() || self.is_link_failing(now, self.circuits[subflow.circuit].link) => {
                 Instant::ZERO
             }
-            SubflowState::Suspect(since) => since + subflow.rtt().max(MIN_BYPASS_DELAY),
+            SubflowState::Suspect(since) => since + subflow.rtt().max(delay),
             SubflowState::Ready => Instant::NEVER,
         };
         self.engine.sessions[key].subflows.iter().map(get_time).max().unwrap_or(Instant::ZERO)
@@ -108,13 +111,19 @@ impl Client {
             (review.role, review.awaited_entry) = (review.role + 1, None);
             if review.role == ROLE_COUNT {
                 let interval =
-                    (FIRST_REVIEW_INTERVAL * (1 << review.completed_count.min(16))).min(LONGEST_REVIEW_INTERVAL);
+                    (FIRST_REVIEW_INTERVAL * 4u32.pow(review.completed_count.min(8))).min(LONGEST_REVIEW_INTERVAL);
                 (review.role, review.completed_count) = (0, review.completed_count + 1);
                 review.due_at = now + interval.mul_f64(self.rng.random_range(0.5..1.0));
                 review.needs_third &= state.copies.is_copying();
             }
         }
-        self.poll_timer.get_next_time(now)
+        urgent_at.min(now + TIMEOUT_CHECK_INTERVAL)
+    }
+
+    /// An entry relay has sent its welcome or statuses.
+    pub(super) fn continue_reviews(&mut self, now: Instant) {
+        let waiting = self.sessions.iter().filter(|(_, state)| state.review.due_at <= now && state.builds.is_empty());
+        waiting.map(|(key, _)| key).collect::<Vec<_>>().into_iter().for_each(|key| self.wake_session(key, now));
     }
 
     fn start_urgent_build(&mut self, now: Instant, key: SessionKey, urgent_at: Instant) {
@@ -203,8 +212,10 @@ impl Client {
     /// Builds a circuit if one would be clearly better than the subflow at the review's role. Returns `false` while it
     /// waits for a link or for statuses.
     fn review_role(&mut self, now: Instant, key: SessionKey) -> bool {
-        let role = self.sessions[key].review.role;
-        if !self.is_role_needed(key, role) {
+        let Review { role, follows_failure, completed_count, .. } = self.sessions[key].review;
+        let may_improve =
+            !follows_failure || completed_count >= ESSENTIAL_REVIEW_COUNT || self.engine.sessions[key].is_in_use(now);
+        if !(may_improve || role == 1) || !self.is_role_needed(key, role) {
             return true;
         }
         let (mut rng, session) = (self.fork_rng(), &self.engine.sessions[key]);
@@ -222,6 +233,9 @@ impl Client {
             .filter_map(|it| Some((it.circuit, rate_path(self.get_path(it.circuit)?).delay)))
             .collect();
         let existing_cost = existing.and_then(|circuit| self.get_path(circuit)).map(rate_path);
+        if !may_improve && existing_cost.is_some_and(|cost| cost.risk.common_relay_count == 0) {
+            return true;
+        }
         // An alternative that is independent and about as short as the preferred path is not worth a query.
         let is_good = existing_cost.is_some_and(|cost| {
             role > 0 && cost.risk == Risk::default() && (role == 2 || !is_clearly_lower(delays[0].1, cost.delay))
@@ -235,7 +249,8 @@ impl Client {
         if is_good && better_entry.is_none() && !has_nearer_entry {
             return true;
         }
-        let path = self.find_path(&model, link, &connector, &mut rng);
+        let has_statuses = self.entries.has_statuses(now, link, &self.sessions[key].route.site, STATUS_MAX_AGE);
+        let path = has_statuses.then(|| self.find_path(&model, link, &connector, &mut rng)).flatten();
         let cost = path.as_ref().map(rate_path);
         drop(model);
         delays.iter().for_each(|&(circuit, delay)| self.circuits[circuit].delay = delay);

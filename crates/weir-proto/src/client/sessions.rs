@@ -16,9 +16,6 @@ use crate::{
     wire::Reason,
 };
 
-/// A session that has streams is looked at this often, to notice when they have all ended.
-const USE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-
 pub(super) struct SessionState {
     pub route: Route,
     pub excluded_connectors: Vec<Name>,
@@ -112,6 +109,11 @@ impl Client {
         idle.into_iter().for_each(|(_, key)| self.remove_session(now, key, Reason::Finished));
     }
 
+    pub(super) fn record_session_use(&mut self, now: Instant) {
+        let used = self.sessions.iter_mut().filter(|(key, _)| !self.engine.sessions[*key].streams.is_empty());
+        used.for_each(|(_, state)| state.last_used_at = now);
+    }
+
     pub(super) fn wake_session(&mut self, key: SessionKey, time: Instant) {
         if let Some(state) = self.sessions.get_mut(key) {
             self.session_timers.schedule(key, &mut state.queued_deadline, time);
@@ -151,19 +153,18 @@ impl Client {
             self.remove_session(now, key, Reason::Timeout);
             return Instant::NEVER;
         }
-        let Some(outage) = &mut session.outage else {
-            return idle_at.min(if session.streams.is_empty() { Instant::NEVER } else { now + USE_CHECK_INTERVAL });
-        };
+        let Some(outage) = &mut session.outage else { return idle_at };
         if is_path_expected {
             outage.path_expected_at = self.poll_timer.get_next_time(now);
         }
         let (expires_at, reason) = (outage.get_expiry_time(self.config.roaming_timeout), outage.cause.reason);
+        let deadline = outage.failed_at + outage.hold;
         if session.subflows.is_empty() && self.refusal() == Some(AdmissionError::Revoked) {
             self.abandon_session(now, key, Reason::Refused(AdmissionError::Revoked));
         } else if now >= expires_at {
             self.abandon_session(now, key, reason);
         }
-        expires_at.min(self.poll_timer.get_next_time(now))
+        expires_at.min(self.poll_timer.get_next_time(now).max(deadline))
     }
 
     /// Whether a subflow may yet answer, or the outage is one of this client's own network.

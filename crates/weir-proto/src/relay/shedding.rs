@@ -18,6 +18,8 @@ const SPARE_LOAD_PERCENT: u8 = 70;
 /// One in this many of the busier circuits is asked each second.
 const SHED_DIVISOR: usize = 10;
 const MAX_SHED_COUNT: usize = 100;
+/// The burst after a neighbor's failure delays pongs by less at every relay. Moving all circuits would prolong it.
+const EVACUATION_DELAY: Duration = Duration::from_millis(100);
 /// A client that has not moved its circuit has no better path, and is not asked again for this long.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -33,10 +35,10 @@ impl Relay {
     /// Runs once a second.
     pub(super) fn shed_circuits(&mut self, now: Instant) {
         let impairment = self.shared.get_impairment();
-        if impairment.is_degraded() && impairment.saturated_kbit_s.is_none() {
+        if impairment.estimate_delay() >= EVACUATION_DELAY && impairment.saturated_kbit_s.is_none() {
             return self.evacuate_circuits(now);
         }
-        let is_hot = (self.shared.get_load_percent() >= SHEDDING_LOAD_PERCENT || impairment.saturated_kbit_s.is_some())
+        let is_hot = (self.shared.get_load_percent() >= SHEDDING_LOAD_PERCENT || impairment.is_degraded())
             && self.circuit_counts.len() >= MIN_CONTENDING_COUNT
             && self.directory.as_ref().is_some_and(|directory| self.has_spare_relay(directory));
         // The first hot sweep only starts the counts, which also lets a short peak pass.

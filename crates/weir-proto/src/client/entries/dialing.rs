@@ -14,7 +14,7 @@ use weir_directory::{
 use super::{ACTIVE_HEARTBEAT, Entry, IDLE_HEARTBEAT};
 use crate::{
     Instant,
-    client::Client,
+    client::{Client, TIMEOUT_CHECK_INTERVAL},
     endpoint::{expiry::RESUME_TIMEOUT, timeouts::DIAL_TIMEOUT},
     link::{Dial, LinkHealth, LinkId, LinkOptions, credit::CreditPolicy},
     relay::MAX_GOSSIP_SIZE,
@@ -35,8 +35,8 @@ const MAX_ENTRY_COUNT: usize = 8;
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Client {
-    /// Keeps one link, or two while there are sessions. Returns whether nothing is in progress.
-    pub(in crate::client) fn maintain_entries(&mut self, now: Instant) -> bool {
+    /// Keeps one link, or two while there are sessions. Returns when to check again.
+    pub(in crate::client) fn maintain_entries(&mut self, now: Instant) -> Instant {
         let kept_count = if self.sessions.is_empty() { 1 } else { 2 };
         let has_surplus = self.close_unused_links(now, kept_count);
         let needed_count = if now < self.overload.ends_at() { 1 } else { kept_count };
@@ -74,7 +74,12 @@ impl Client {
                 );
                 name.into_iter().for_each(|name| self.request_entry(now, &name));
             }
-            return is_settled;
+            let is_late = self.links.iter().any(|(_, link)| link.get_health(now) == LinkHealth::Late);
+            return match is_settled {
+                true => Instant::NEVER,
+                false if is_late => self.poll_timer.get_next_time(now),
+                false => now + TIMEOUT_CHECK_INTERVAL,
+            };
         }
         // A dial that began during an outage waits out doubled timeouts, and a new one does not. A small network
         // has no relay left to dial before `MAX_CONCURRENT_DIALS` is reached.
@@ -84,7 +89,7 @@ impl Client {
             if let Some(entry) = dials.iter().find(is_stale).filter(|_| !self.entries.last_rtt.is_zero()) {
                 self.links.close(entry.link, CloseReason::Idle);
             }
-            return false;
+            return self.poll_timer.get_next_time(now);
         }
         let is_deferred = !good_rtts.is_empty()
             && now < self.entries.replace_at
@@ -101,7 +106,7 @@ impl Client {
             drop(model);
             lost_relay.into_iter().chain(other_relay).for_each(|name| self.dial_entry(now, name, good_rtts.is_empty()));
         }
-        false
+        self.poll_timer.get_next_time(now)
     }
 
     /// How long a dial may take before it is late. TCP and TLS take two round trips.

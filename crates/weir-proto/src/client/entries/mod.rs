@@ -303,6 +303,7 @@ impl Client {
             self.entries.refusals.record_admission(now, &name);
         }
         self.entries.failed_dial_count = 0;
+        self.continue_reviews(now);
     }
 
     pub(super) fn handle_entry_closed(

@@ -17,10 +17,14 @@ const MAX_SITES_PER_QUERY: usize = 8;
 const UNREACHABLE_PENALTY: Duration = Duration::from_secs(5);
 
 impl Entries {
+    pub fn has_statuses(&self, now: Instant, link: LinkId, site: &Name, max_age: Duration) -> bool {
+        self.find(link).and_then(|entry| entry.answered_sites.get(site)).is_some_and(|&time| now - time <= max_age)
+    }
+
     /// Asks the entry relay for the statuses of `site`, unless its last answer is at most `max_age` old.
     pub fn request_statuses(&mut self, now: Instant, link: LinkId, site: &Name, max_age: Duration) {
-        if let Some(entry) = self.find_mut(link)
-            && entry.answered_sites.get(site).is_none_or(|&answered_at| now - answered_at > max_age)
+        if !self.has_statuses(now, link, site, max_age)
+            && let Some(entry) = self.find_mut(link)
             && entry.sent_query.as_ref().is_none_or(|(sites, _)| !sites.contains(site))
         {
             entry.next_query.get_or_insert_default().insert(site.clone());
@@ -87,5 +91,6 @@ impl Client {
             self.resolve_streams(now, sent_at);
         }
         self.continue_waiting_builds(now, id);
+        self.continue_reviews(now);
     }
 }

@@ -56,13 +56,18 @@ impl Engine {
             let report = Break { number: session.last_break.0, subflow: id, stream_limit, cause: cause.clone() };
             session.push_report(&Signal::Break(Box::new(report)));
         }
-        let delay =
-            if session.has_undelivered_data() { Duration::ZERO } else { self.get_idle_delay(now, key, failed_at) };
-        let session = &mut self.sessions[key];
-        session.flush_at = session.flush_at.min(now + delay);
         if needs_report {
             self.report_streams(now, key, 0..stream_limit, cause, has_path);
         }
+        self.schedule_flush(now, key, failed_at);
+    }
+
+    /// Has the interactive channel sent: at once if an application waits, and otherwise after the idle delay.
+    pub(crate) fn schedule_flush(&mut self, now: Instant, key: SessionKey, failed_at: Instant) {
+        let is_urgent = self.sessions[key].has_undelivered_data();
+        let delay = if is_urgent { Duration::ZERO } else { self.get_idle_delay(now, key, failed_at) };
+        let session = &mut self.sessions[key];
+        session.flush_at = session.flush_at.min(now + delay);
         self.schedule_session(now, key);
     }
 

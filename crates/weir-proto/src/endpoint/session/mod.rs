@@ -44,6 +44,7 @@ const INTERACTIVE_RATE: f64 = 65_536.0;
 const MIN_LOG_SIZE: usize = 1 << 10;
 /// The most unacknowledged interactive data that is copied or hedged on suspicion alone.
 const MAX_COPY_SIZE: usize = 2 << 10;
+const IDLE_DELAY: Duration = Duration::from_secs(2);
 const MAX_REFUSAL_SIZE: usize = 32;
 const INTERACTIVE: usize = Lane::Interactive as usize;
 /// The preferred subflow, two alternatives, and those that are being replaced.
@@ -111,6 +112,8 @@ pub(crate) struct Session {
     urgent_end: u64,
     /// The end of its last signal that an application waits for and that is itself a reply.
     answer_end: u64,
+    /// The end of its last urgent signal from a stream.
+    stream_end: u64,
     is_routing_pending: bool,
     /// The end of the last `Routing` in the interactive channel.
     routing_end: u64,
@@ -132,6 +135,8 @@ pub(crate) struct Session {
     flush_at: Instant,
     /// When a `Progress` that needs a reply last left on the preferred subflow.
     requested_at: Instant,
+    /// When a stream last had anything to send.
+    used_at: Instant,
     trim_at: Instant,
     pub(super) queued_deadline: Instant,
 }
@@ -159,6 +164,13 @@ impl Session {
         self.urgent_end > interactive.sender.acknowledged()
             || !self.interactive_queue.is_empty()
             || paced.iter().any(|channel| channel.sender.retained() > 0 || !channel.scheduler.is_empty())
+    }
+
+    /// Whether an application would notice a delay. Most sessions of a failed relay are idle, and can wait for the others.
+    pub fn is_in_use(&self, now: Instant) -> bool {
+        now - self.used_at < IDLE_DELAY + self.rtt()
+            || self.channels[1..].iter().any(|it| it.sender.retained() > 0)
+            || !self.is_acknowledged((Lane::Interactive, self.stream_end))
     }
 
     pub fn is_routing_acknowledged(&self) -> bool {
@@ -266,6 +278,7 @@ impl Engine {
             interactive_queue: VecDeque::new(),
             urgent_end: 0,
             answer_end: 0,
+            stream_end: 0,
             is_routing_pending: false,
             routing_end: 0,
             is_ack_requested: false,
@@ -278,6 +291,7 @@ impl Engine {
             ack_at: Instant::NEVER,
             flush_at: Instant::NEVER,
             requested_at: Instant::ZERO,
+            used_at: Instant::ZERO,
             trim_at: Instant::NEVER,
             queued_deadline: Instant::NEVER,
         })))

@@ -141,6 +141,7 @@ impl Engine {
             let is_urgent =
                 stream.write_control(now, rtt, sender) | stream.write_data(Lane::Interactive, sender, max_end);
             if is_urgent {
+                session.stream_end = sender.end();
                 *(if is_answer { &mut session.answer_end } else { &mut session.urgent_end }) = sender.end();
             }
             stream.is_queued[INTERACTIVE] = false;
@@ -245,6 +246,7 @@ impl Engine {
             }
         }
         if has_changed {
+            session.used_at = now;
             self.schedule_session(now, session_key);
         }
     }
