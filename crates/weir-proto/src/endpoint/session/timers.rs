@@ -6,7 +6,7 @@ use super::{Channel, INTERACTIVE, Session, SessionEvent, stall::Stall, wake_lane
 use crate::{
     Instant,
     endpoint::{Engine, SessionKey, timeouts::get_ack_delay},
-    wire::{Lane, Signal},
+    wire::{Lane, Reason, Signal},
 };
 
 /// A subflow that carries only acknowledgements asks for a reply this often, to measure its RTT.
@@ -35,6 +35,10 @@ impl Session {
     /// Returns the subflow for a paced channel. Bulk data stays on the preferred one until the client moves it.
     fn select_carrier(&self, lane: Lane) -> Option<usize> {
         let preferred = self.preferred()?;
+        // A client that is silent on one link is probably away, and repeated data would only fill other relays' queues.
+        if self.outage.as_ref().is_some_and(|outage| outage.cause.reason == Reason::ClientLinkSilent) {
+            return self.channels[lane as usize].carrier.and_then(|circuit| self.find_index(circuit));
+        }
         let answered_after = match preferred.state {
             _ if lane == Lane::Bulk => Instant::NEVER,
             super::SubflowState::Suspect(since) => since,
