@@ -236,9 +236,14 @@ impl Simulation {
 
     /// Returns the three relays and the connector of the circuit that carries the stream now.
     pub fn get_path(&self, handle: StreamHandle) -> Option<[HostId; 4]> {
+        self.get_subflow_path(handle, 0)
+    }
+
+    /// The same for any subflow. Index 0 is the preferred one.
+    pub fn get_subflow_path(&self, handle: StreamHandle, index: usize) -> Option<[HostId; 4]> {
         let end = self.streams[handle.0].client.as_ref()?;
         let Machine::Client(client) = &self.workers[end.worker].machine else { return None };
-        let path = *client.get_stream_paths(end.key).first()?;
+        let path = *client.get_stream_paths(end.key).get(index)?;
         let [entry, middle, last] = &path.relays;
         let hosts = [entry, middle, last, &path.connector].map(|name| self.topology.find_host(name));
         Some([hosts[0]?, hosts[1]?, hosts[2]?, hosts[3]?])

@@ -81,6 +81,7 @@ impl Client {
         let entry = self.links.get(link).ok_or(Reason::NetworkUnavailable)?.peer().name.clone();
         let (initiator, request) = self.start_handshake(0, &entry, &[])?;
         let is_urgent = path.is_none();
+        tracing::debug!(event = "circuit_started", %entry, is_urgent);
         let key = self.engine.circuits.try_insert_with_key(|key| {
             self.links.create_circuit(link, key, self.account, 0, is_urgent, &request).map(Circuit::new)
         })?;
@@ -162,6 +163,7 @@ impl Client {
             // Bytes that the connector may have delivered before it forgot the session are never sent again.
             return self.abandon_session(now, key, Reason::StreamUnknown);
         }
+        tracing::debug!(event = "circuit_built", relays = ?path.relays, ?rtt);
         self.entries.refusals.record_admission(now, &path.relays[0]);
         session.builds.retain(|&build| build != circuit);
         (session.backoff, self.timeout_exponent) = (Default::default(), self.timeout_exponent.saturating_sub(1));

@@ -33,6 +33,10 @@ const IDLE_BYPASS_DELAY: Duration = Duration::from_secs(1);
 const ESSENTIAL_REVIEW_COUNT: u32 = 3;
 /// How often the statuses of a site without connectors are requested while streams wait for it.
 const OFFLINE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const BYPASS_MEMORY: Duration = Duration::from_secs(10);
+/// A session that a failure has put on a longer path looks this often for the short one, for about ten minutes.
+const DETOUR_REVIEW_INTERVAL: Duration = Duration::from_secs(12);
+const DETOUR_REVIEW_COUNT: u32 = 64;
 const MAX_URGENT_BUILD_COUNT: usize = 2;
 const ROLE_COUNT: usize = 3;
 
@@ -44,6 +48,8 @@ pub(super) struct Review {
     role: usize,
     completed_count: u32,
     follows_failure: bool,
+    /// The lowest expected RTT that the preferred subflow has had at the end of a review.
+    lowest_delay: Option<Duration>,
     /// The relay that was dialed for this role, and until when it is waited for.
     awaited_entry: Option<(Name, Instant)>,
     /// Copies have masked losses, and a third subflow would mask more.
@@ -66,7 +72,13 @@ impl Client {
         // A review that is already waiting after a failure is not postponed by the next.
         let due_at =
             if review.completed_count == 0 && now < review.due_at { review.due_at.min(due_at) } else { due_at };
-        *review = Review { due_at, needs_third: review.needs_third, follows_failure: true, ..Review::default() };
+        *review = Review {
+            due_at,
+            needs_third: review.needs_third,
+            follows_failure: true,
+            lowest_delay: review.lowest_delay,
+            ..Review::default()
+        };
         self.wake_session(key, due_at);
     }
 
@@ -112,6 +124,12 @@ impl Client {
             if review.role == ROLE_COUNT {
                 let interval =
                     (FIRST_REVIEW_INTERVAL * 4u32.pow(review.completed_count.min(8))).min(LONGEST_REVIEW_INTERVAL);
+                let session = &self.engine.sessions[key];
+                let delay = session.preferred().map_or(Duration::ZERO, |it| self.circuits[it.circuit].delay);
+                let lowest_delay = review.lowest_delay.filter(|_| review.completed_count < DETOUR_REVIEW_COUNT);
+                let lowest_delay = *review.lowest_delay.insert(lowest_delay.map_or(delay, |it| it.min(delay)));
+                let is_detour = is_clearly_lower(lowest_delay, delay) && !session.streams.is_empty();
+                let interval = if is_detour { interval.min(DETOUR_REVIEW_INTERVAL) } else { interval };
                 (review.role, review.completed_count) = (0, review.completed_count + 1);
                 review.due_at = now + interval.mul_f64(self.rng.random_range(0.5..1.0));
                 review.needs_third &= state.copies.is_copying();
@@ -152,8 +170,26 @@ impl Client {
         if self.is_site_offline(now, key) {
             return self.poll_offline_site(now, key, link);
         }
+        self.record_bypass(now, key);
         if let Err(reason) = self.start_build(now, key, link, None) {
             self.record_build_failure(now, key, &Teardown::new(reason));
+        }
+    }
+
+    fn record_bypass(&mut self, now: Instant, key: SessionKey) {
+        let session = &self.engine.sessions[key];
+        if !session.is_in_use(now) || !session.subflows.iter().any(Subflow::is_suspect) {
+            return;
+        }
+        // An alternative that answers now and then must not displace the new circuit.
+        for subflow in session.subflows[1..].iter().filter(|it| it.is_suspect()) {
+            let state = &mut self.circuits[subflow.circuit];
+            state.avoided_until = state.avoided_until.max(now + BYPASS_MEMORY);
+        }
+        // The last bypass has not helped, so the entry relays may be the cause.
+        if now < std::mem::replace(&mut self.sessions[key].bypass_expires_at, now + BYPASS_MEMORY) {
+            self.entries.third_needed_until = now + BYPASS_MEMORY;
+            self.request_tick();
         }
     }
 

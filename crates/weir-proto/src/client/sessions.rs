@@ -28,6 +28,8 @@ pub(super) struct SessionState {
     pub next_subflow_id: u32,
     /// Spaces builds after failed ones.
     pub backoff: Backoff,
+    /// Until when the last build around suspect subflows counts as recent.
+    pub bypass_expires_at: Instant,
     pub review: Review,
     pub moves: MoveHistory,
     pub copies: CopyPolicy,
@@ -55,6 +57,7 @@ impl Client {
             builds: Vec::new(),
             next_subflow_id: 0,
             backoff: Backoff::default(),
+            bypass_expires_at: Instant::ZERO,
             review: Review::default(),
             moves: MoveHistory::default(),
             copies: CopyPolicy::default(),

@@ -44,6 +44,11 @@ impl<T: Copy> Link<T> {
         }
     }
 
+    /// How much longer than the lowest RTT the last ping took, or the present one has taken.
+    pub fn get_excess_delay(&self, now: Instant) -> Option<Duration> {
+        Some(self.liveness.latest_rtt.max(self.get_ping_age(now)).saturating_sub(self.liveness.min_rtt.get()?))
+    }
+
     /// How long a ping has been unanswered.
     pub fn get_ping_age(&self, now: Instant) -> Duration {
         self.liveness.unanswered_ping.map_or(Duration::ZERO, |ping| now - ping.queued_at)

@@ -38,8 +38,8 @@ impl Relay {
         if impairment.estimate_delay() >= EVACUATION_DELAY && impairment.saturated_kbit_s.is_none() {
             return self.evacuate_circuits(now);
         }
-        let is_hot = (self.shared.get_load_percent() >= SHEDDING_LOAD_PERCENT || impairment.is_degraded())
-            && self.circuit_counts.len() >= MIN_CONTENDING_COUNT
+        let is_busy = self.shared.get_load_percent() >= SHEDDING_LOAD_PERCENT || impairment.saturated_kbit_s.is_some();
+        let is_hot = if is_busy { self.circuit_counts.len() >= MIN_CONTENDING_COUNT } else { impairment.is_degraded() }
             && self.directory.as_ref().is_some_and(|directory| self.has_spare_relay(directory));
         // The first hot sweep only starts the counts, which also lets a short peak pass.
         let was_hot = std::mem::replace(&mut self.is_hot, is_hot);

@@ -34,6 +34,7 @@ const ACTIVE_HEARTBEAT: Duration = Duration::from_secs(1);
 const IDLE_HEARTBEAT: Duration = Duration::from_secs(25);
 /// A late link is replaced only after this much silence, because cellular links often stall for less.
 const MIN_REPLACEMENT_SILENCE: Duration = Duration::from_secs(1);
+const SLOW_LINK_MARGIN: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Entries {
@@ -44,6 +45,7 @@ pub(super) struct Entries {
     recent_dials: Vec<(Name, Instant)>,
     /// See [`Client::defer_replacement`].
     pub replace_at: Instant,
+    pub third_needed_until: Instant,
     /// Spaces the dials for a nearer entry relay, since the new link may turn out to be no better.
     improvement_backoff: Backoff,
     /// The RTT of the last link that worked.
@@ -202,9 +204,13 @@ impl Client {
     pub(super) fn select_entry(&self, now: Instant, model: &PathModel<'_>) -> Option<LinkId> {
         let is_usable =
             |entry: &&Entry| matches!(self.get_health(now, entry.link), LinkHealth::Responsive | LinkHealth::Late);
+        let get_excess_delay = |entry: &Entry| self.links.get(entry.link)?.get_excess_delay(now);
+        // The access link's queue delays all links alike.
+        let lowest_excess = self.entries.list.iter().filter(is_usable).filter_map(get_excess_delay).min();
+        let max_excess = lowest_excess.map(|excess| 2 * excess + SLOW_LINK_MARGIN);
         let best = self.entries.list.iter().filter(is_usable).min_by_key(|entry| {
             // Doubtful entries take turns, because the nearest may be one from which no path exists.
-            let is_doubtful = !self.is_good(now, entry) || entry.is_late;
+            let is_doubtful = !self.is_good(now, entry) || entry.is_late || get_excess_delay(entry) > max_excess;
             (
                 is_doubtful.then_some((entry.is_retiring, entry.is_late, entry.build_failed_at)),
                 self.rate_entry(model, &entry.name),

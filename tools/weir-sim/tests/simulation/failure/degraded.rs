@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use weir_directory::Role;
 use weir_proto::link::Connection;
 use weir_sim::{AccessLink, Degradation, Direction, Failure, Fault, HostId, Simulation, StreamHandle, StreamPlan};
@@ -19,6 +20,7 @@ const SETTLING_TIME: Duration = seconds(3);
 #[derive(Debug, Clone, Copy)]
 enum Workload {
     Keystrokes,
+    KeystrokesBesideTransfers,
     Requests,
     Download,
     Upload,
@@ -42,7 +44,7 @@ fn run_workload(
     let (client, started_at) = (simulation.get_stream(handle).plan.client_host, simulation.now());
     let mut worst = Duration::ZERO;
     match workload {
-        Workload::Keystrokes => {
+        Workload::Keystrokes | Workload::KeystrokesBesideTransfers => {
             simulation.reset_latencies(handle);
             simulation.run_for(duration)?;
             worst = Duration::from_micros(simulation.get_stream(handle).latency_micros.max());
@@ -81,7 +83,7 @@ fn run_workload(
 fn measure_delays(
     workload: Workload,
     seed: u64,
-    create_faults: impl Fn(&[HostId]) -> Vec<Fault>,
+    create_faults: impl Fn(&[[HostId; 4]]) -> Vec<Fault>,
 ) -> Result<Delays, Failure> {
     let mut topology = create_topology(9);
     let client = topology.select_hosts(Role::Client)[0];
@@ -89,17 +91,25 @@ fn measure_delays(
     let (mut simulation, _) = start_simulation(topology, seed)?;
     simulation.steps_per_conservation_check = 1000;
     let handle = simulation.add_stream(match workload {
-        Workload::Keystrokes => StreamPlan::keystrokes(client, 0, KEYSTROKE_INTERVAL, 1 << 30),
+        Workload::Keystrokes | Workload::KeystrokesBesideTransfers => {
+            StreamPlan::keystrokes(client, 0, KEYSTROKE_INTERVAL, 1 << 30)
+        }
         Workload::Requests => StreamPlan::keystrokes(client, 0, seconds(1000), 2),
         Workload::Download => StreamPlan::download(client, 0, 1 << 40),
         Workload::Upload => StreamPlan::upload(client, 0, 1 << 40),
     });
+    if matches!(workload, Workload::KeystrokesBesideTransfers) {
+        simulation.add_stream(StreamPlan::download(client, 0, 1 << 40));
+        simulation.add_stream(StreamPlan::upload(client, 0, 1 << 40));
+    }
     simulation.run_for(seconds(4) + millis(seed * 37 % 1000))?;
     let healthy = run_workload(&mut simulation, (workload, handle), seconds(2))?;
     let path = simulation.get_path(handle).unwrap();
     let hops = [client].into_iter().chain(path.iter().copied()).zip(path.iter().copied());
     let path_rtt = hops.map(|(near, far)| simulation.topology().get_rtt(near, far)).sum();
-    create_faults(&path).into_iter().try_for_each(|fault| simulation.inject_fault(fault))?;
+    create_faults(&[path, simulation.get_subflow_path(handle, 1).unwrap()])
+        .into_iter()
+        .try_for_each(|fault| simulation.inject_fault(fault))?;
     let early = run_workload(&mut simulation, (workload, handle), SETTLING_TIME)?;
     let settled = run_workload(&mut simulation, (workload, handle), EVACUATION_TIME - SETTLING_TIME)?;
     let late = run_workload(&mut simulation, (workload, handle), seconds(2))?;
@@ -121,15 +131,20 @@ const FAULTS: [fn(HostId) -> Fault; 11] = [
     |host| Fault::Degrade(host, Degradation::ConnectionLoss(Connection::Bulk(0))),
 ];
 
+fn get_first_seed() -> u64 {
+    std::env::var("WEIR_SIM_SEED").map_or(0, |seed| seed.parse().unwrap())
+}
+
 /// Tries each fault in each position, and in two at once.
 fn check_each_fault(workload: Workload, is_acceptable: impl Fn(&Delays) -> bool) -> TestResult {
-    let first_seed: u64 = std::env::var("WEIR_SIM_SEED").map_or(0, |seed| seed.parse().unwrap());
+    let first_seed = get_first_seed();
     let mut failures = Vec::new();
     for (index, create_fault) in FAULTS.into_iter().enumerate() {
         for positions in [[0].as_slice(), &[1], &[2], &[0, 2]] {
             let seed = first_seed + (index * 4 + positions.iter().sum::<usize>()) as u64;
-            let delays =
-                measure_delays(workload, seed, |path| positions.iter().map(|&it| create_fault(path[it])).collect())?;
+            let delays = measure_delays(workload, seed, |paths| {
+                positions.iter().map(|&it| create_fault(paths[0][it])).collect()
+            })?;
             let fault = create_fault(create_topology(0).select_hosts(Role::Client)[0]);
             let line = format!("{fault:?} in {positions:?}, seed {seed}: {delays:.1?}");
             println!("{line}");
@@ -145,6 +160,39 @@ fn a_keystroke_waits_at_most_two_round_trips_and_100_ms_more() -> TestResult {
     check_each_fault(Workload::Keystrokes, |it| {
         it.early <= it.healthy + 2 * it.path_rtt + millis(100) && it.settled.max(it.late) <= it.healthy + millis(25)
     })
+}
+
+/// Draws a fault for a relay of the preferred path, and one for a relay of the hedge. Only a new circuit avoids both.
+fn check_fault_pairs(workload: Workload, count: u64, is_acceptable: impl Fn(&Delays) -> bool) -> TestResult {
+    let mut failures = Vec::new();
+    for seed in get_first_seed()..get_first_seed() + count {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let faults = [(); 2].map(|()| (FAULTS[rng.random_range(0..FAULTS.len())], rng.random_range(0..3)));
+        let delays = measure_delays(workload, seed, |paths| {
+            faults.iter().zip(paths).map(|(&(create_fault, position), path)| create_fault(path[position])).collect()
+        })?;
+        let host = create_topology(0).select_hosts(Role::Client)[0];
+        let line =
+            format!("{:?}, seed {seed}: {delays:.1?}", faults.map(|(create, position)| (create(host), position)));
+        println!("{line}");
+        failures.extend((!is_acceptable(&delays)).then_some(line));
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}
+
+fn has_become_healthy(delays: &Delays) -> bool {
+    delays.early.max(delays.settled) <= seconds(5) && delays.late <= delays.healthy + millis(25)
+}
+
+#[test]
+fn keystrokes_leave_two_degraded_paths() -> TestResult {
+    check_fault_pairs(Workload::Keystrokes, 60, has_become_healthy)
+}
+
+#[test]
+fn keystrokes_beside_transfers_leave_two_degraded_paths() -> TestResult {
+    check_fault_pairs(Workload::KeystrokesBesideTransfers, 20, has_become_healthy)
 }
 
 fn has_recovered_quickly(delays: &Delays) -> bool {
