@@ -276,8 +276,16 @@ impl Client {
         let Some(link) = self.links.get(id) else { return };
         let (name, others) = (&link.peer().name, self.entries.list.iter().filter(|entry| entry.link != id));
         self.entries.closed_links.retain(|(_, closed_at)| now - *closed_at < RESUME_TIMEOUT);
-        let is_reconnection = self.entries.closed_links.iter().any(|(closed, _)| closed == name)
-            || others.clone().any(|entry| entry.name == *name && self.get_health(now, entry.link) >= LinkHealth::Late);
+        // If another link has worked all along, the relay has probably restarted.
+        let has_surviving_link = |closed_at: Instant| {
+            let mut links = others.clone().filter_map(|entry| self.links.get(entry.link));
+            links.any(|it| it.created_at() < closed_at && it.last_received_at() > closed_at + it.rtt() / 2)
+        };
+        let is_reconnection =
+            self.entries.closed_links.iter().any(|(closed, time)| closed == name && !has_surviving_link(*time))
+                || others
+                    .clone()
+                    .any(|entry| entry.name == *name && self.get_health(now, entry.link) >= LinkHealth::Late);
         let was_offline = others.clone().all(|entry| self.get_health(now, entry.link) != LinkHealth::Responsive)
             && (now - link.created_at() > self.get_dial_time() + Duration::from_millis(500)
                 || self.have_dials_failed());
