@@ -3,6 +3,7 @@
 //! A stream belongs to a session, and a session to its two endpoints. The session keeps what it sends until the far end
 //! has it, and uses whichever of its circuits work, so a stream outlives any of them.
 
+mod block_queue;
 mod circuit;
 mod memory;
 mod receive_half;
@@ -178,11 +179,4 @@ pub struct EngineStatistics {
     /// Sessions whose bulk window is full.
     pub window_blocked_count: usize,
     pub buffered_bytes: usize,
-}
-
-/// Grows in steps of a quarter, so that a buffer's capacity stays close to what the budget counts.
-fn reserve_buffer(buffer: &mut VecDeque<u8>, additional: usize) {
-    if buffer.capacity() - buffer.len() < additional {
-        buffer.reserve_exact(additional.max(buffer.len() / 4));
-    }
 }

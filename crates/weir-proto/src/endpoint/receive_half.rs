@@ -91,7 +91,12 @@ impl ReceiveHalf {
         }
         let data = &data[(start - offset) as usize..];
         let growth = end.saturating_sub(self.end()) as usize;
-        super::reserve_buffer(&mut self.buffer, growth);
+        if self.buffer.capacity() < self.buffer.len() + growth {
+            // The budget counts the unused credit, so the capacity may grow into it.
+            self.buffer.reserve_exact(
+                growth.max(self.buffer.len().min(self.count_unused_credit())).max(self.buffer.len() / 4),
+            );
+        }
         if start == self.end() {
             self.buffer.extend(data);
         } else {

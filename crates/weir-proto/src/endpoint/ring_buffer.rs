@@ -24,17 +24,12 @@ impl RingBuffer {
     /// close to what the budget counts.
     pub fn stage(&mut self, data: &[u8]) {
         if self.bytes.len() - self.length < data.len() {
-            self.reallocate(self.length + data.len().max(self.length / 4));
+            return self.reallocate(self.length + data.len().max(self.length / 4), data);
         }
         let free_space = self.get_free_space();
         let (first, second) = data.split_at(data.len().min(free_space.len()));
         free_space[..first.len()].copy_from_slice(first);
         self.bytes[..second.len()].copy_from_slice(second);
-    }
-
-    pub fn extend(&mut self, data: &[u8]) {
-        self.stage(data);
-        self.length += data.len();
     }
 
     pub fn commit(&mut self, byte_count: usize) {
@@ -50,13 +45,6 @@ impl RingBuffer {
         [&after_offset[..first_size], &self.bytes[..size - first_size]]
     }
 
-    /// Fills `output` with the bytes from `offset` on.
-    pub fn copy_range(&self, offset: usize, output: &mut [u8]) {
-        let [first, second] = self.get_range(offset, output.len());
-        output[..first.len()].copy_from_slice(first);
-        output[first.len()..].copy_from_slice(second);
-    }
-
     pub fn remove_front(&mut self, byte_count: usize) {
         self.length -= byte_count;
         self.start = if self.length == 0 { 0 } else { self.wrap_index(byte_count) };
@@ -65,7 +53,7 @@ impl RingBuffer {
     /// Frees the capacity beyond twice the length.
     pub fn trim(&mut self) {
         if self.bytes.len() > 2 * self.length {
-            self.reallocate(2 * self.length);
+            self.reallocate(2 * self.length, &[]);
         }
     }
 
@@ -74,10 +62,12 @@ impl RingBuffer {
         index.checked_sub(self.bytes.len()).unwrap_or(index)
     }
 
-    fn reallocate(&mut self, capacity: usize) {
-        let mut bytes = vec![0; capacity].into_boxed_slice();
-        self.copy_range(0, &mut bytes[..self.length]);
-        (self.bytes, self.start) = (bytes, 0);
+    /// The free space starts with `staged_data`.
+    fn reallocate(&mut self, capacity: usize, staged_data: &[u8]) {
+        let mut bytes = Vec::with_capacity(capacity);
+        self.get_range(0, self.length).into_iter().chain([staged_data]).for_each(|part| bytes.extend_from_slice(part));
+        bytes.resize(capacity, 0);
+        (self.bytes, self.start) = (bytes.into(), 0);
     }
 }
 
@@ -115,8 +105,7 @@ mod tests {
                     }
                 }
                 for offset in [0, offset.min(expected.len())] {
-                    let mut actual = vec![0; buffer.len() - offset];
-                    buffer.copy_range(offset, &mut actual);
+                    let actual = buffer.get_range(offset, buffer.len() - offset).concat();
                     prop_assert_eq!(&actual, &expected[offset..]);
                 }
             }

@@ -5,7 +5,7 @@
 //! copies: it drops what it has, and appends the rest.
 
 use crate::{
-    endpoint::ring_buffer::RingBuffer,
+    endpoint::block_queue::BlockQueue,
     wire::{BodyWriter, Signal, Violation, encode_item, get_item_size},
 };
 
@@ -17,7 +17,7 @@ const MAX_DATA_HEADER_SIZE: usize = 23;
 #[derive(Debug, Default)]
 pub(crate) struct ChannelSender {
     /// The bytes from `acknowledged` on.
-    log: RingBuffer,
+    log: BlockQueue,
     acknowledged: u64,
 }
 
