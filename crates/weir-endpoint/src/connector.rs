@@ -250,6 +250,7 @@ impl Worker for ConnectorWorker {
 
     fn record_recent_load(&mut self, cpu_percent: u8) {
         self.endpoint.pump.record_loop_load(cpu_percent);
+        weir_proto::Node::links(&mut self.endpoint.node).record_cpu_load(cpu_percent);
     }
 
     /// This is also the connector's once-a-second housekeeping.

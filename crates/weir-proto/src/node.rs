@@ -3,7 +3,7 @@
 use crate::{
     Instant,
     link::{Connection, Fill, Incoming, LinkEvent, LinkId, LinkTable},
-    wire::{CloseReason, Lane, Payload},
+    wire::{CloseReason, CpuLoad, Lane, Payload},
 };
 
 /// A driver repeats these steps:
@@ -66,4 +66,9 @@ pub trait Node {
 pub(crate) trait CellSource<T> {
     /// Fills the start of `cells`, which is not empty. The link asks again if it has room left.
     fn write_cells(&mut self, now: Instant, circuit: T, lane: Lane, cells: &mut [Payload]) -> Fill;
+
+    /// Returns the mark on the latest cells that a relay has received for this side of the circuit.
+    fn get_upstream_load(&self, _circuit: T) -> CpuLoad {
+        CpuLoad::Normal
+    }
 }

@@ -20,12 +20,23 @@ pub(crate) struct Scheduler<K> {
     backlogged_spent: u8,
     /// Cells of bursts since the last backlogged turn. Bursts take at most every other quantum.
     burst_spent: u8,
+    /// How many further quanta a backlogged turn has, and how many of those the current one has started.
+    extra_quantum_count: u8,
+    extra_spent: u8,
 }
 
 impl<K> Default for Scheduler<K> {
     fn default() -> Self {
         let (sparse, backlogged) = Default::default();
-        Self { sparse, backlogged, sparse_spent: 0, backlogged_spent: 0, burst_spent: 0 }
+        Self {
+            sparse,
+            backlogged,
+            sparse_spent: 0,
+            backlogged_spent: 0,
+            burst_spent: 0,
+            extra_quantum_count: 0,
+            extra_spent: 0,
+        }
     }
 }
 
@@ -37,6 +48,15 @@ impl<K: Copy> Scheduler<K> {
     /// For a flow that was waiting for credit. It was not idle, so it has not earned priority.
     pub fn push_backlogged(&mut self, key: K) {
         self.backlogged.push_back(key);
+    }
+
+    /// Lengthens the turns of backlogged flows to at most `cell_count`, in whole quanta. Sparse flows still preempt them.
+    pub fn set_backlogged_quantum(&mut self, cell_count: usize) {
+        self.extra_quantum_count = (cell_count / usize::from(QUANTUM)).saturating_sub(1).try_into().unwrap_or(u8::MAX);
+    }
+
+    pub fn has_long_turns(&self) -> bool {
+        self.extra_quantum_count > 0
     }
 
     fn is_sparse_turn(&self) -> bool {
@@ -62,7 +82,9 @@ impl<K: Copy> Scheduler<K> {
         let is_sparse_turn = self.is_sparse_turn();
         let spent = if is_sparse_turn { &mut self.sparse_spent } else { &mut self.backlogged_spent };
         *spent += cell_count;
-        if *spent >= QUANTUM {
+        if *spent >= QUANTUM && !is_sparse_turn && self.extra_spent < self.extra_quantum_count {
+            (self.backlogged_spent, self.burst_spent, self.extra_spent) = (0, 0, self.extra_spent + 1);
+        } else if *spent >= QUANTUM {
             let key = self.remove_current();
             let stays_sparse = is_in_burst && self.sparse.len() < MAX_BURST_COUNT;
             let queue = if stays_sparse { &mut self.sparse } else { &mut self.backlogged };
@@ -89,7 +111,7 @@ impl<K: Copy> Scheduler<K> {
             self.sparse_spent = 0;
             self.sparse.pop_front()
         } else {
-            (self.backlogged_spent, self.burst_spent) = (0, 0);
+            (self.backlogged_spent, self.burst_spent, self.extra_spent) = (0, 0, 0);
             self.backlogged.pop_front()
         }
     }

@@ -9,6 +9,8 @@ use crate::Instant;
 const GAIN: f64 = 4.0;
 /// Epochs per halving of a window that is larger than needed.
 const DECAY_EPOCHS: u32 = 8;
+pub(crate) const SATURATED_MIN_RTT: Duration = Duration::from_millis(40);
+const SATURATED_EPOCH: Duration = Duration::from_millis(200);
 
 /// Estimates `GAIN` × drain rate × RTT, in the caller's units. It rises at once and decays over several round trips.
 #[derive(Debug, Clone, Default)]
@@ -29,6 +31,17 @@ impl WindowEstimator {
         }
         self.window = self.window.max(needed as u32);
         self.window.into()
+    }
+
+    /// Replaces [`Self::update`] behind a saturated CPU. Data then arrives in large turns, each of which would look like
+    /// a high rate, and waits longer than a ping does.
+    pub fn update_saturated(&mut self, now: Instant, drained: u64, rtt: Duration) -> u64 {
+        let epoch = rtt.max(SATURATED_EPOCH);
+        (self.update(now, drained, epoch) as f64 * rtt.max(SATURATED_MIN_RTT).div_duration_f64(epoch)) as u64
+    }
+
+    pub fn restart(&mut self, now: Instant, drained: u64) {
+        *self = Self { epoch_started_at: now, drained_at_epoch_start: drained, window: 0 };
     }
 
     /// Starts a new epoch if the current one is over. Unlike [`Self::update`], it is cheap enough to call per cell.

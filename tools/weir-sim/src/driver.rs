@@ -6,7 +6,7 @@ use weir_directory::VerifyingKey;
 use weir_proto::{
     Instant, Node,
     link::{Action, Connection, Dial, LinkId},
-    wire::{CloseReason, Frame, Hello, Item, MAX_RECORD_SIZE, MIN_RECORD_CAPACITY, read_item},
+    wire::{CloseReason, CpuLoad, Frame, Hello, Item, MAX_RECORD_SIZE, MIN_RECORD_CAPACITY, read_item},
 };
 
 use crate::{
@@ -45,6 +45,15 @@ impl Simulation {
             Machine::Relay(relay) => relay.shared().set_unix_time(unix_time),
             Machine::Connector(connector) => connector.set_unix_time(unix_time),
             _ => {}
+        }
+        if let Some(&load) = self.cpu_loads.get(&host) {
+            let (percent, delay) = match load {
+                CpuLoad::Normal => (0, Duration::ZERO),
+                CpuLoad::Saturated => (88, Duration::ZERO),
+                CpuLoad::Overloaded => (100, Duration::from_millis(50)),
+            };
+            with_node!(self.workers[worker].machine, node => node.links().record_cpu_load(percent));
+            with_node!(self.workers[worker].machine, node => node.links().record_round(now, delay, delay));
         }
         for _ in 0..MAX_ITERATION_COUNT {
             while let Some(task) = self.workers[worker].tasks.pop_front() {

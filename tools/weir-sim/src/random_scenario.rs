@@ -12,7 +12,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use weir_directory::Role;
-use weir_proto::{Instant, connector::ServiceLimits, endpoint::ReportKind, link::Connection};
+use weir_proto::{Instant, connector::ServiceLimits, endpoint::ReportKind, link::Connection, wire::CpuLoad};
 
 use crate::{
     AccessLink, Application, Degradation, Direction, Expectation, Failure, Fault, HostId, Simulation, Source,
@@ -71,6 +71,11 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     tracing::info!(?expectation, ?topology);
     let mut simulation = Simulation::new(topology, seed);
     simulation.expectation = expectation;
+    if seed % 8 >= 6 {
+        let servers = [Role::Relay, Role::Connector].map(|role| simulation.topology.select_hosts(role)).concat();
+        let load = if seed % 16 < 8 { CpuLoad::Saturated } else { CpuLoad::Overloaded };
+        simulation.cpu_loads.insert(servers[(seed / 16) as usize % servers.len()], load);
+    }
     if simulation.topology.has_controller {
         simulation.run_for(Duration::from_secs(1))?;
     } else {

@@ -60,6 +60,8 @@ pub struct Simulation {
     pub has_forged_cells: bool,
     /// Credit and memory are checked after every step by default. The check visits all links of the node that ran.
     pub steps_per_conservation_check: u64,
+    /// The load that each of these hosts reports. It does not slow the host.
+    pub cpu_loads: BTreeMap<HostId, weir_proto::wire::CpuLoad>,
     pub(crate) topology: Topology,
     pub(crate) enrollment: Enrollment,
     pub(crate) rng: StdRng,
@@ -91,6 +93,7 @@ impl Simulation {
             interceptor: None,
             has_forged_cells: false,
             steps_per_conservation_check: 1,
+            cpu_loads: BTreeMap::new(),
             network: Network::new(&topology, seed, started_at),
             processes: topology.hosts.iter().map(create_process).collect(),
             topology,

@@ -44,8 +44,8 @@ impl CopyPolicy {
         }
     }
 
-    /// The session has left the subflow whose replies were late.
-    pub fn record_move(&mut self) {
+    /// The session has left the subflow whose replies were late, or all are overloaded.
+    pub fn stop_copying(&mut self) {
         self.credit = 0;
     }
 }

@@ -306,7 +306,8 @@ impl Node for Client {
     ) -> Result<(), CloseReason> {
         let mut failure = None;
         match incoming {
-            Incoming::Cells { circuit, lane, payloads } => {
+            Incoming::Cells { circuit, lane, load, payloads } => {
+                self.engine.record_path_load(now, circuit, load);
                 failure = self.handle_cells(now, circuit, lane, payloads).err().map(|reason| (circuit, reason));
             }
             Incoming::Created { circuit, handshake } => {

@@ -78,9 +78,13 @@ impl Client {
                 if Some(circuit) == preferred {
                     state.copies.record_reply();
                 }
+                let is_overloaded = now < session.get_overload_end();
+                if is_overloaded {
+                    state.copies.stop_copying();
+                }
                 // The reply may be the one that a subflow's removal waits for.
                 let has_leaving = session.subflows.iter().any(|it| self.circuits[it.circuit].is_draining);
-                let needs_review = self.record_sample(now, key, circuit, rtt) || has_leaving;
+                let needs_review = (!is_overloaded && self.record_sample(now, key, circuit, rtt)) || has_leaving;
                 if !needs_review && self.sessions[key].copies.is_copying() == was_copying {
                     return;
                 }
@@ -88,6 +92,9 @@ impl Client {
             SessionEvent::Timeout { circuit, is_masked } => {
                 if !session.is_in_use(now) {
                     // Nothing was waiting for the reply, and idle sessions ask for one only in the burst after a failure.
+                } else if session.is_path_overloaded(now) {
+                    // Neither a copy nor a ping would pass the queue at that node.
+                    return self.wake_session(key, now);
                 } else if Some(circuit) == preferred {
                     state.copies.record_timeout(is_masked);
                     if is_masked && state.copies.is_copying() {
@@ -179,7 +186,7 @@ impl Client {
                 ..MoveHistory::default()
             };
             if previous.is_some() && !state.moves.is_loss_shared(now) {
-                state.copies.record_move();
+                state.copies.stop_copying();
                 routing.copy_delays_ms.clear();
             }
             if previous.is_some() {

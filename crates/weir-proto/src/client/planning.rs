@@ -85,12 +85,13 @@ impl Client {
     /// Returns since when the session has needed a new circuit at once, because none of its subflows can carry it.
     pub(super) fn get_urgent_time(&self, now: Instant, key: SessionKey) -> Instant {
         let delay = if self.engine.sessions[key].is_in_use(now) { MIN_BYPASS_DELAY } else { IDLE_BYPASS_DELAY };
+        let overload_end = self.engine.sessions[key].get_overload_end();
         let get_time = |subflow: &Subflow| match subflow.state {
             _ if self.is_draining(subflow.circuit) => self.circuits[subflow.circuit].move_at,
             _ if subflow.is_reported() || self.is_link_failing(now, self.circuits[subflow.circuit].link) => {
                 Instant::ZERO
             }
-            SubflowState::Suspect(since) => since + subflow.rtt().max(delay),
+            SubflowState::Suspect(since) => (since + subflow.rtt().max(delay)).max(overload_end),
             SubflowState::Ready => Instant::NEVER,
         };
         self.engine.sessions[key].subflows.iter().map(get_time).max().unwrap_or(Instant::ZERO)

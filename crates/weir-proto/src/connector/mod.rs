@@ -231,7 +231,8 @@ impl Node for Connector {
         incoming: Incoming<'_, CircuitKey>,
     ) -> Result<(), CloseReason> {
         match incoming {
-            Incoming::Cells { circuit, lane, payloads } => {
+            Incoming::Cells { circuit, lane, load, payloads } => {
+                self.engine.record_path_load(now, circuit, load.max(self.links.get_cpu_load(now)));
                 if let Err(reason) = self.handle_cells(now, circuit, lane, payloads) {
                     self.fail_circuit(now, circuit, reason);
                 }

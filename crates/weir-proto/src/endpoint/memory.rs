@@ -130,6 +130,14 @@ impl Holding {
         if self.has_spare_memory() { INITIAL_WINDOW } else { MIN_WINDOW }
     }
 
+    /// The least window of a transfer behind a saturated CPU, where each `Ack` takes time from the data. It falls with
+    /// the last third of the budget.
+    pub fn get_saturated_window(&self) -> usize {
+        let budget = self.total.budget();
+        let spare_fraction = budget.available().saturating_sub(budget.limit() / 12) as f64 / budget.limit() as f64;
+        (INITIAL_WINDOW as f64 * (4.0 * spare_fraction).min(1.0)) as usize
+    }
+
     /// The window that an idle stream keeps. Reclaiming costs a message each way, so it waits for pressure.
     pub fn get_idle_window(&self) -> usize {
         let budget = self.total.budget();

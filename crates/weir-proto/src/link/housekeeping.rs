@@ -1,20 +1,26 @@
 //! A link's periodic work.
 
+use std::time::Duration;
+
 use super::{
     BURST_SIZE, CircuitControl, Class, Link, Slot,
     credit::{Permit, Urgency},
 };
 use crate::{Instant, wire::Lane};
 
+/// Behind a saturated CPU, thousands of lanes wait a second for their credit, and each probe would cost it a read.
+const SATURATED_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+
 impl<T: Copy> Link<T> {
     /// Runs about once a second: adjusts link credit, probes for lost credit, and drops stale queue entries.
     pub(super) fn do_housekeeping(&mut self, now: Instant) {
+        self.control.link_credit |= self.receiver.end_unneeded_turns(now);
         self.control.link_credit |= self.receiver.refill(now, self.liveness.rtt());
         self.control.reclaim = self.receiver.get_reclaim_target();
         // A sender cannot return a grant that it never heard of.
         self.control.link_credit |= self.control.reclaim.is_some();
         if self.has_active_lanes {
-            self.review_lanes();
+            self.review_lanes(now);
         }
         if std::mem::take(&mut self.receiver.has_overdue_reports) {
             self.queue_overdue_reports();
@@ -43,6 +49,7 @@ impl<T: Copy> Link<T> {
         let circuits = &self.circuits;
         let is_live = |slot: &Slot| circuits.get(slot.index as usize).is_some_and(|circuit| circuit.id == slot.id);
         self.circuit_control.retain(|(slot, _)| is_live(slot));
+        self.held_reports.retain(|(slot, _)| is_live(slot));
         self.parked.iter_mut().for_each(|parked| parked.retain(is_live));
         self.shares.remove_stale_keys(is_live);
         if self.circuits.is_empty() && self.circuits.capacity() > 4 {
@@ -51,9 +58,12 @@ impl<T: Copy> Link<T> {
         }
     }
 
-    fn review_lanes(&mut self) {
+    fn review_lanes(&mut self, now: Instant) {
+        let is_probe_due = !self.receiver.is_saturated || now - self.probed_at >= SATURATED_PROBE_INTERVAL;
         // Probes are skipped while earlier control is unsent, which bounds the queue when the peer does not read.
-        if self.circuit_control.iter().all(|(_, control)| matches!(control, CircuitControl::Credit(_))) {
+        if is_probe_due && self.circuit_control.iter().all(|(_, control)| matches!(control, CircuitControl::Credit(_)))
+        {
+            self.probed_at = now;
             self.probe_blocked_lanes();
         }
         self.has_active_lanes = false;
@@ -72,6 +82,9 @@ impl<T: Copy> Link<T> {
     }
 
     fn probe_blocked_lanes(&mut self) {
+        let is_paused = self.is_paused_for_credit();
+        self.control.link_blocked |= is_paused;
+        self.control.returned |= is_paused && self.sender.returned() > 0;
         for (index, circuit) in &mut self.circuits {
             let slot = Slot { index: index as u32, id: circuit.id };
             for (lane, state) in Lane::ALL.into_iter().zip(&mut circuit.lanes) {
@@ -84,7 +97,7 @@ impl<T: Copy> Link<T> {
                 }
                 let sent_count = state.sender.sent() as u16;
                 // Before the first `LinkCredit` the account's window is 0 too, so the circuit is not parked.
-                self.control.link_blocked |= circuit.is_parked[class] || !self.sender.has_credit();
+                self.control.link_blocked |= circuit.is_parked[class] || !self.sender.has_credit(lane);
                 // A receiver that has missed a return takes that credit for outstanding, and grants no more.
                 self.control.returned |= circuit.is_parked[class] && self.sender.returned() > 0;
                 if std::mem::replace(&mut state.checked_sent_count, sent_count) == sent_count {

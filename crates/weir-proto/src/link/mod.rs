@@ -6,6 +6,7 @@
 
 mod accounts;
 mod bulk;
+mod cpu_load;
 pub mod credit;
 mod gossip_buffer;
 mod housekeeping;
@@ -23,6 +24,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use slab::Slab;
 use weir_directory::{Name, Role, SignedCredential};
 
+pub(crate) use self::cpu_load::SATURATED_MARK_LIFETIME;
 use self::{
     accounts::{Accounts, ShareKey, Shares},
     bulk::{BulkLimit, BulkTransport},
@@ -44,7 +46,7 @@ pub use self::{
 use crate::{
     Instant,
     budget::Budget,
-    wire::{AccountId, CELL_SIZE, CircuitId, Frame, Lane, MAX_RECORD_SIZE, Notice, Purpose, Teardown},
+    wire::{AccountId, CELL_SIZE, CircuitId, CpuLoad, Frame, Lane, MAX_RECORD_SIZE, Notice, Purpose, Teardown},
 };
 
 /// How many cells a circuit whose paced lanes have been quiet sends ahead of backlogged ones. It covers a 100 KB reply.
@@ -228,6 +230,8 @@ pub struct Link<T> {
     parked: [VecDeque<Slot>; Class::COUNT],
     /// False only if no lane has cells or has sent any recently. Periodic work then leaves the circuits uncached.
     has_active_lanes: bool,
+    /// Of this node, when the link last wrote a record.
+    cpu_load: CpuLoad,
     bulk_limit: BulkLimit,
     bulk: BulkTransport,
     liveness: Liveness,
@@ -236,6 +240,8 @@ pub struct Link<T> {
 
     control: PendingControl,
     circuit_control: VecDeque<(Slot, CircuitControl)>,
+    /// Paced lanes whose `Credit` waits for the link's turn. Until then it would only bring one more cell on the floor.
+    held_reports: Vec<(Slot, Lane)>,
     /// Runs of circuits that end for the same reason.
     destroyed: VecDeque<(Teardown, Vec<CircuitId>)>,
     destroyed_count: usize,
@@ -244,6 +250,8 @@ pub struct Link<T> {
     incoming_gossip: GossipBuffer,
 
     housekeeping_at: Instant,
+    /// When blocked lanes were last probed.
+    probed_at: Instant,
     queued_deadline: Instant,
     is_transmit_queued: bool,
 }
@@ -272,6 +280,7 @@ impl<T: Copy> Link<T> {
             has_removed_circuits: false,
             parked: Default::default(),
             has_active_lanes: false,
+            cpu_load: CpuLoad::Normal,
             bulk_limit: BulkLimit::None,
             bulk: BulkTransport::new(options.tuning.pacing),
             liveness: Liveness::new(now, options.heartbeat_interval, is_client_link),
@@ -279,11 +288,13 @@ impl<T: Copy> Link<T> {
             pings: PingTracker::default(),
             control: PendingControl::default(),
             circuit_control: VecDeque::new(),
+            held_reports: Vec::new(),
             destroyed: VecDeque::new(),
             destroyed_count: 0,
             outgoing_gossip: None,
             incoming_gossip: GossipBuffer::new(options.max_gossip_size, budget),
             housekeeping_at: now,
+            probed_at: now,
             queued_deadline: Instant::NEVER,
             is_transmit_queued: false,
         }
@@ -485,12 +496,16 @@ impl<T: Copy> Link<T> {
     }
 
     fn queue_report(&mut self, slot: Slot, lane: Lane, urgency: Urgency) {
-        self.control.circuit_credit |= urgency == Urgency::Immediate;
+        let is_held = lane != Lane::Interactive && self.receiver.is_awaiting_turn();
+        self.control.circuit_credit |= urgency == Urgency::Immediate && !is_held;
         self.control.circuit_frames |= urgency == Urgency::Immediate && lane == Lane::Interactive;
         if let Some(circuit) = get_circuit(&mut self.circuits, slot)
             && !std::mem::replace(&mut circuit.lanes[lane as usize].is_report_queued, true)
         {
-            self.circuit_control.push_back((slot, CircuitControl::Credit(lane)));
+            match is_held {
+                true => self.held_reports.push((slot, lane)),
+                false => self.circuit_control.push_back((slot, CircuitControl::Credit(lane))),
+            }
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_directory::AdmissionError;
+use weir_directory::{AdmissionError, Role};
 
 use super::{
     Class, Connection, Link, Slot,
@@ -14,8 +14,8 @@ use crate::{
     Instant,
     handshake::{MAX_REPLY_SIZE, MAX_REQUEST_SIZE},
     wire::{
-        AccountId, CircuitId, CloseReason, Frame, Gossip, Item, Lane, Notice, Payload, RunHeader, Teardown, Violation,
-        decode_prefix, read_item,
+        AccountId, CircuitId, CloseReason, CpuLoad, Frame, Gossip, Item, Lane, Notice, Payload, RunHeader, Teardown,
+        Violation, decode_prefix, read_item,
     },
 };
 
@@ -32,6 +32,7 @@ pub enum Incoming<'a, T> {
     Cells {
         circuit: T,
         lane: Lane,
+        load: CpuLoad,
         payloads: &'a mut [Payload],
     },
     /// The node must answer with `accept_circuit` or `refuse_circuit`.
@@ -137,7 +138,7 @@ impl<T: Copy> Link<T> {
         &mut self,
         now: Instant,
         connection: Connection,
-        RunHeader { circuit: id, lane, uses_floor }: RunHeader,
+        RunHeader { circuit: id, lane, uses_floor, load }: RunHeader,
         payloads: &'a mut [Payload],
     ) -> Result<Option<Incoming<'a, T>>, Violation> {
         let (is_paced, cell_count) = (lane != Lane::Interactive, payloads.len() as u64);
@@ -147,15 +148,19 @@ impl<T: Copy> Link<T> {
         if !uses_floor {
             self.receiver.count_cells(cell_count)?;
         }
+        let load = if self.peer.role == Role::Client { CpuLoad::Normal } else { load };
         let incoming = self.find_slot(id).and_then(|slot| get_circuit(&mut self.circuits, slot)).map(|circuit| {
             let receiver = &mut circuit.lanes[lane as usize].receiver;
             receiver.skip_idle_time(now, self.liveness.rtt());
             match receiver.accept_cells(&mut self.receiver, lane, uses_floor, cell_count) {
-                Ok(()) => Incoming::Cells { circuit: circuit.owner, lane, payloads },
+                Ok(()) => Incoming::Cells { circuit: circuit.owner, lane, load, payloads },
                 Err(violation) => Incoming::Violated { circuit: circuit.owner, violation },
             }
         });
         if self.receiver.is_refill_due() {
+            if is_paced {
+                self.receiver.start_turns_if_saturated();
+            }
             let _ = self.receiver.refill(now, self.liveness.rtt());
         }
         self.control.link_credit |= self.receiver.get_report_urgency() == Some(Urgency::Immediate);
@@ -188,8 +193,8 @@ impl<T: Copy> Link<T> {
                     return Err(Failure::Local(CloseReason::ConnectionLost));
                 }
             }
-            Frame::LinkCredit { limit, initial_window, account_window } => {
-                self.sender.apply_credit(LinkReport { limit, initial_window, account_window });
+            Frame::LinkCredit { limit, initial_window, account_window, interactive_reserve } => {
+                self.sender.apply_credit(LinkReport { limit, initial_window, account_window, interactive_reserve });
             }
             Frame::Reclaim { keep } => {
                 self.sender.return_credit(keep);
@@ -206,7 +211,7 @@ impl<T: Copy> Link<T> {
             }
             Frame::Blocked(None) => {
                 let _ = self.receiver.refill(now, self.liveness.rtt());
-                self.control.link_credit = true;
+                self.control.link_credit |= !self.receiver.is_awaiting_turn();
             }
             Frame::Blocked(Some((circuit, lane))) => {
                 if let Some(slot) = self.find_slot(circuit) {
@@ -268,7 +273,7 @@ impl<T: Copy> Link<T> {
         if handshake.len() > MAX_REQUEST_SIZE {
             return Err(Violation::MalformedFrame);
         }
-        let max_backlog = MAX_DESTROY_BACKLOG * if self.peer.role == weir_directory::Role::Client { 1 } else { 64 };
+        let max_backlog = MAX_DESTROY_BACKLOG * if self.peer.role == Role::Client { 1 } else { 64 };
         if self.destroyed_count > max_backlog {
             return Err(Violation::ReplyBacklog);
         }

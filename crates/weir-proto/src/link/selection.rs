@@ -23,6 +23,9 @@ const MAX_DEBT_CELLS: u32 = ((32 << 10) / CELL_SIZE) as u32;
 const MAX_PREPAID_CELLS: usize = (64 << 10) / CELL_SIZE;
 /// The longest run while other circuits wait for link credit.
 const CONTENDED_RUN_LENGTH: usize = (1 << 10) / CELL_SIZE;
+/// While a CPU is saturated, a backlogged account's turn is this part of the link's rate, up to the size.
+const SATURATED_TURNS_PER_SECOND: u64 = 50;
+const MAX_SATURATED_QUANTUM_SIZE: usize = 120 << 10;
 
 /// The lanes that share a circuit's turns.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -127,6 +130,13 @@ impl<T: Copy> Link<T> {
         cell_count
     }
 
+    /// Each turn costs every later hop its cache misses, and the receiver an acknowledgement, whatever its length.
+    pub(super) fn adapt_quantum(&mut self, now: Instant) {
+        let rate = if self.receiver.is_saturated { self.get_estimate(now).delivered_bytes_per_second } else { 0 };
+        let size = ((rate / SATURATED_TURNS_PER_SECOND) as usize).min(MAX_SATURATED_QUANTUM_SIZE);
+        self.shares.schedulers[Class::Paced as usize].set_backlogged_quantum(size / CELL_SIZE);
+    }
+
     /// Returns the number of cells written, which is 0 if the circuit had none after all.
     fn write_run(
         &mut self,
@@ -144,6 +154,7 @@ impl<T: Copy> Link<T> {
         // Parked circuits rejoin one per selection, and must not wait longer because this one sends a long run.
         let turn_count = usize::from(scheduler.count_turn_cells());
         let fair_count = if self.parked[class as usize].is_empty() { usize::MAX } else { CONTENDED_RUN_LENGTH };
+        let header = RunHeader { load: header.load.max(source.get_upstream_load(circuit.owner)), ..header };
         let space = writer.get_cell_space(header);
         let run_limit = space.len().min(max_count).min(turn_count).min(fair_count).min(permit_count as usize);
         let mut run_length = 0;
@@ -175,6 +186,9 @@ impl<T: Copy> Link<T> {
 
     /// Each step removes an entry or a debt that some earlier event added, so the cost per cell is constant on average.
     pub(super) fn select_turn(&mut self, now: Instant, class: Class, accounts: &mut Accounts) -> Option<Turn> {
+        if class == Class::Paced && self.is_paused_for_credit() {
+            return None;
+        }
         self.unpark_circuit(class);
         loop {
             let key = self.shares.schedulers[class as usize].current()?;
@@ -202,8 +216,7 @@ impl<T: Copy> Link<T> {
                 accounts.return_grant(share);
             } else if share.debt_count >= QUANTUM.into() && !share.is_in_burst(class) {
                 share.debt_count -= u32::from(QUANTUM);
-                scheduler.remove_current();
-                scheduler.push_backlogged(key);
+                scheduler.charge_current(QUANTUM.into(), false);
             } else if let max_count @ 1.. = accounts.count_bandwidth_cells(now, share) {
                 let circuit = circuit.filter(|_| !share.is_demoted || share.has_just_prepaid);
                 return Some(Turn { share: key, circuit, max_count });
@@ -215,9 +228,14 @@ impl<T: Copy> Link<T> {
         }
     }
 
+    /// Otherwise each of a thousand accounts would send one cell on its floor, and get an acknowledgement for it.
+    pub(super) fn is_paused_for_credit(&self) -> bool {
+        self.sender.is_credit_in_transit() && self.shares.entries.len() > 1
+    }
+
     /// Circuits that waited for link credit rejoin one per run, so a grant does not cost a pass over all of them.
     fn unpark_circuit(&mut self, class: Class) {
-        while self.sender.has_credit()
+        while self.sender.has_credit(class.get_lanes()[0])
             && let Some(slot) = self.parked[class as usize].pop_front()
         {
             let Some(circuit) = get_circuit(&mut self.circuits, slot) else { continue };
@@ -248,7 +266,8 @@ impl<T: Copy> Link<T> {
             let mut needs_link_credit = false;
             for (lane, permit) in circuit.list_permits(class, &self.sender, &share.credit) {
                 if let Permit::LinkCredit | Permit::Floor = permit {
-                    return Some((slot, RunHeader { circuit: slot.id, lane, uses_floor: permit == Permit::Floor }));
+                    let (uses_floor, load) = (permit == Permit::Floor, self.cpu_load);
+                    return Some((slot, RunHeader { circuit: slot.id, lane, uses_floor, load }));
                 }
                 needs_link_credit |= permit == Permit::WaitForLinkCredit;
             }
@@ -299,7 +318,12 @@ mod tests {
             let id = table.accept(now, peer, options, (0, 1));
             let first = table.accept_circuit(id, CircuitId(1), 0, AccountId(0)).unwrap();
             let second = table.accept_circuit(id, CircuitId(3), 1, second_account).unwrap();
-            let credit = Frame::LinkCredit { limit: u64::MAX, initial_window: u32::MAX, account_window: u32::MAX };
+            let credit = Frame::LinkCredit {
+                limit: u64::MAX,
+                initial_window: u32::MAX,
+                account_window: u32::MAX,
+                interactive_reserve: 0,
+            };
             table.read_incoming(now, id, Connection::Interactive, &mut credit.encode_record().as_mut_slice());
             for (attachment, lane) in [(first, Lane::Bulk), (second, Lane::Bulk), (first, Lane::Short)] {
                 table.wake_lane(attachment, lane);

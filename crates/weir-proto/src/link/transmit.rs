@@ -82,7 +82,8 @@ impl<T: Copy> Link<T> {
     fn write_control(&mut self, now: Instant, writer: &mut RecordWriter<'_>, accounts: &Accounts) {
         // The writer starts with `MIN_RECORD_CAPACITY` bytes, so these fixed-size frames fit.
         let control = &mut self.control;
-        let (LinkReport { limit, initial_window, account_window }, is_new) = self.receiver.create_report();
+        let (LinkReport { limit, initial_window, account_window, interactive_reserve }, is_new) =
+            self.receiver.create_report();
         control.link_credit |= is_new;
         let connections = &mut self.bulk.connections;
         let frames = [
@@ -96,6 +97,7 @@ impl<T: Copy> Link<T> {
                 limit,
                 initial_window,
                 account_window,
+                interactive_reserve,
             }),
             std::mem::take(&mut control.link_blocked).then_some(Frame::Blocked(None)),
             std::mem::take(&mut control.returned).then_some(Frame::Returned { total: self.sender.returned() }),
@@ -203,6 +205,7 @@ impl<T: Copy> Link<T> {
             self.bulk_limit = BulkLimit::Pacing;
             return self.bulk.select_connection(now);
         };
+        self.adapt_quantum(now);
         let start = writer.len();
         writer.write_frame(&Frame::Paced(header));
         let max_count = (size.saturating_sub(writer.len() + RUN_HEADER_SIZE) / CELL_SIZE).max(1);

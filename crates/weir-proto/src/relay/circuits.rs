@@ -15,7 +15,9 @@ use crate::{
     },
     onion::Layer,
     time::to_u32,
-    wire::{AccountId, CircuitId, CloseReason, Lane, Message, Notice, Reason, Teardown, Violation, read_message},
+    wire::{
+        AccountId, CircuitId, CloseReason, CpuLoad, Lane, Message, Notice, Reason, Teardown, Violation, read_message,
+    },
 };
 
 const STARTING_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -36,6 +38,8 @@ pub(super) struct Circuit {
     /// Cells by the side that they leave through, then by lane.
     pub queues: [[CellQueue; Lane::ALL.len()]; 2],
     pub has_grown_queue: bool,
+    /// The mark on the latest cells for each side.
+    pub upstream_loads: [CpuLoad; 2],
     pub activity: Activity,
     /// When `ClientSilent` passed, or `NEVER` if a cell has come from the client since.
     pub client_silent_at: Instant,
@@ -133,6 +137,7 @@ impl Relay {
                 layer: None,
                 queues: Default::default(),
                 has_grown_queue: false,
+                upstream_loads: Default::default(),
                 activity: Activity::default(),
                 client_silent_at: Instant::NEVER,
                 reply: None,

@@ -8,7 +8,7 @@ use crate::{
     link::{Attachment, Connection, Fill, LinkId, LinkTable},
     node::CellSource,
     onion::{Layer, Recipient},
-    wire::{Lane, Payload, Reason, Violation},
+    wire::{CpuLoad, Lane, Payload, Reason, Violation},
 };
 
 #[derive(Default)]
@@ -99,6 +99,10 @@ impl CellSource<CircuitSide> for Source<'_> {
         }
         Fill { cell_count, has_more: !queue.is_empty() }
     }
+
+    fn get_upstream_load(&self, CircuitSide { key, side }: CircuitSide) -> CpuLoad {
+        self.circuits.get(key).map_or(CpuLoad::Normal, |circuit| circuit.upstream_loads[side as usize])
+    }
 }
 
 impl Relay {
@@ -107,7 +111,7 @@ impl Relay {
         &mut self,
         now: Instant,
         CircuitSide { key, side }: CircuitSide,
-        lane: Lane,
+        (lane, load): (Lane, CpuLoad),
         mut payloads: &mut [Payload],
     ) -> Result<(), Reason> {
         // A message for this relay may end the circuit.
@@ -122,6 +126,7 @@ impl Relay {
             if side == Side::Previous {
                 circuit.client_silent_at = Instant::NEVER;
             }
+            circuit.upstream_loads[side.opposite() as usize] = load;
             if passing_count > 0 {
                 // Without a next hop, this is a cell for this relay whose marker was altered.
                 let destination = circuit.get_attachment(side.opposite()).filter(|_| circuit.is_extended);

@@ -88,6 +88,8 @@ pub enum Frame<'a> {
         limit: u64,
         initial_window: u32,
         account_window: u32,
+        /// Paced cells leave this much of `limit` unspent.
+        interactive_reserve: u32,
     },
     Reclaim {
         keep: u32,

@@ -27,7 +27,7 @@ pub use message::{
 };
 pub use paced::{Delays, MAX_BULK_CONNECTION_COUNT, RecordHeader};
 pub use reason::{CloseReason, Outcome, Reason, Teardown, Violation};
-pub use run::{MAX_RUN_LENGTH, RUN_HEADER_SIZE, RunHeader};
+pub use run::{CpuLoad, MAX_RUN_LENGTH, RUN_HEADER_SIZE, RunHeader};
 
 pub const PROTOCOL_VERSION: u8 = 2;
 

@@ -11,18 +11,38 @@ pub(super) const RUN_BIT: u8 = 0x80;
 const FLOOR_CODE: u8 = 0xc0;
 const _: () = assert!(MAX_RUN_LENGTH < 64);
 
+const LANE_MASK: u8 = 0x0f;
+const LOAD_MASK: u8 = 0x70;
+
+/// How busy a node's CPU is. The values are bits of a run's first byte, and any two differ in two bits.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CpuLoad {
+    #[default]
+    Normal = 0,
+    /// Paced cells wait for it.
+    Saturated = 0x30,
+    /// Interactive cells do too.
+    Overloaded = 0x50,
+}
+
+impl CpuLoad {
+    pub const ALL: [Self; 3] = [Self::Normal, Self::Saturated, Self::Overloaded];
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct RunHeader {
     pub circuit: CircuitId,
     pub lane: Lane,
     /// The run is one cell, which occupies its lane's reserved floor instead of spending link credit.
     pub uses_floor: bool,
+    /// The highest load among the relays and the connector that the circuit's latest cells have passed.
+    pub load: CpuLoad,
 }
 
 impl RunHeader {
     pub(super) fn encode(self, cell_count: usize) -> [u8; RUN_HEADER_SIZE] {
         debug_assert!((1..=if self.uses_floor { 1 } else { MAX_RUN_LENGTH }).contains(&cell_count));
-        let mut bytes = [RUN_BIT | self.lane as u8; _];
+        let mut bytes = [RUN_BIT | self.load as u8 | self.lane as u8; _];
         bytes[1] = if self.uses_floor { FLOOR_CODE } else { cell_count as u8 };
         bytes[2..].copy_from_slice(&self.circuit.0.to_be_bytes());
         bytes
@@ -32,8 +52,9 @@ impl RunHeader {
     pub(super) fn decode([first, code, id @ ..]: [u8; RUN_HEADER_SIZE]) -> Option<(Self, usize)> {
         let uses_floor = code == FLOOR_CODE;
         let cell_count = if uses_floor { 1 } else { usize::from(code) };
-        let lane = *Lane::ALL.get(usize::from(first & !RUN_BIT))?;
-        let header = Self { circuit: CircuitId(u32::from_be_bytes(id)), lane, uses_floor };
+        let lane = *Lane::ALL.get(usize::from(first & LANE_MASK))?;
+        let load = CpuLoad::ALL.into_iter().find(|&load| load as u8 == first & LOAD_MASK)?;
+        let header = Self { circuit: CircuitId(u32::from_be_bytes(id)), lane, uses_floor, load };
         (1..=MAX_RUN_LENGTH).contains(&cell_count).then_some((header, cell_count))
     }
 

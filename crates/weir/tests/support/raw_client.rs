@@ -38,7 +38,11 @@ pub fn create_dialer() -> Dialer {
 /// Returns a record with the interactive cells of `body` for the innermost of `layers`.
 pub fn encode_cells(circuit: CircuitId, layers: &mut LayerStack, uses_floor: bool, body: &[u8]) -> Vec<u8> {
     let lane = Lane::Interactive;
-    RunHeader { circuit, lane, uses_floor }.encode_runs(&layers.seal_body(layers.len() - 1, lane, body))
+    RunHeader { circuit, lane, uses_floor, load: Default::default() }.encode_runs(&layers.seal_body(
+        layers.len() - 1,
+        lane,
+        body,
+    ))
 }
 
 impl RawClient {
@@ -57,7 +61,13 @@ impl RawClient {
         client.send_record(hello);
         client.read_reply()?;
         client.send_record(
-            &Frame::LinkCredit { limit: u64::MAX, initial_window: u32::MAX, account_window: u32::MAX }.encode_record(),
+            &Frame::LinkCredit {
+                limit: u64::MAX,
+                initial_window: u32::MAX,
+                account_window: u32::MAX,
+                interactive_reserve: 0,
+            }
+            .encode_record(),
         );
         Ok(client)
     }

@@ -36,7 +36,8 @@ fn the_checks_find_an_unexplained_interruption_and_excess_credit() -> TestResult
         simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(50), 100));
         simulation.run_for(seconds(1))?;
         let forged_credit =
-            Frame::LinkCredit { limit: 1 << 40, initial_window: 1, account_window: u32::MAX }.encode_record();
+            Frame::LinkCredit { limit: 1 << 40, initial_window: 1, account_window: u32::MAX, interactive_reserve: 0 }
+                .encode_record();
         let mut replacement = Some(forged_credit.repeat(copy_count));
         simulation.interceptor = Some(create_cell_interceptor(move |_, _, cell| replacement.take().unwrap_or(cell)));
         let failure = simulation.run_until_closed(seconds(30)).expect_err("the simulator was not told of this fault");

@@ -7,6 +7,7 @@
 mod breaks;
 mod channel;
 pub(crate) mod expiry;
+mod path_load;
 mod receive;
 mod stall;
 mod subflow;
@@ -22,7 +23,7 @@ use std::{
 use weir_directory::Name;
 
 pub(super) use self::channel::ChannelSender;
-use self::{channel::ChannelReceiver, expiry::Outage, stall::StallDetector, window::Window};
+use self::{channel::ChannelReceiver, expiry::Outage, path_load::AckHold, stall::StallDetector, window::Window};
 pub(crate) use self::{
     receive::SignalHandler,
     subflow::{Subflow, SubflowState},
@@ -131,6 +132,7 @@ pub(crate) struct Session {
     bulk_received_at: Option<Instant>,
     /// When paced data must be acknowledged, or a download checked.
     ack_at: Instant,
+    ack_hold: AckHold,
     /// When the interactive channel is sent although none of it is urgent.
     flush_at: Instant,
     /// When a `Progress` that needs a reply last left on the preferred subflow.
@@ -289,6 +291,7 @@ impl Engine {
             owes_ack: false,
             bulk_received_at: None,
             ack_at: Instant::NEVER,
+            ack_hold: AckHold::default(),
             flush_at: Instant::NEVER,
             requested_at: Instant::ZERO,
             used_at: Instant::ZERO,

@@ -65,7 +65,7 @@ pub(crate) trait SignalHandler {
                 return Err(Violation::UnexpectedMessage);
             }
             if let Some(signal) = self.intercept_signal(now, key, signal) {
-                self.get_engine().handle_signal(now, key, signal, data)?;
+                self.get_engine().handle_signal(now, key, lane, signal, data)?;
             }
         }
         Ok(())
@@ -85,11 +85,12 @@ impl Engine {
         let session = &mut self.sessions[key];
         let receiver = &mut session.channels[lane as usize].receiver;
         let (previous_end, signals) = (receiver.received(), receiver.insert(offset, bytes)?);
-        if lane == Lane::Bulk && self.is_client {
-            session.bulk_received_at = Some(now);
+        if lane == Lane::Bulk {
+            session.record_bulk_arrival(now);
+            session.bulk_received_at = self.is_client.then_some(now);
         }
         if lane == Lane::Interactive {
-            if receiver.received() > previous_end {
+            if session.channels[INTERACTIVE].receiver.received() > previous_end {
                 session.has_hedge_won = session.find_index(circuit) != Some(0);
             }
         } else if needs_ack || !session.owes_ack {
@@ -98,7 +99,10 @@ impl Engine {
             session.ack_at = session.ack_at.min(now + get_ack_delay(session.rtt()) + ACK_MARGIN);
             if needs_ack {
                 session.is_ack_requested = true;
-                session.request_progress(false);
+                match session.get_ack_hold_end() {
+                    ends_at if now < ends_at => session.ack_at = session.ack_at.min(ends_at + ACK_MARGIN),
+                    _ => session.request_progress(false),
+                }
             }
             self.schedule_session(now, key);
         }
@@ -131,12 +135,13 @@ impl Engine {
         session.has_hedge_won &= progress.is_hedging;
         let (rtt, mut events) = (session.rtt(), [sample.map(|it| SessionEvent::Sample(circuit, it)), None, None]);
         events[1] = has_recovered.then_some(SessionEvent::Recovered);
+        let is_saturated = session.is_path_saturated(now);
         for (lane, channel) in Lane::ALL.into_iter().zip(&mut session.channels) {
             let received = progress.received[lane as usize];
             if channel.sender.apply_ack(received)? {
                 channel.is_blocked = false;
                 if lane != Lane::Interactive {
-                    channel.window.apply_ack(now, received, rtt);
+                    channel.window.apply_ack(now, received, rtt, is_saturated);
                     channel.stall.apply_ack(now, received, channel.sender.retained() as u64);
                 }
             }
@@ -159,7 +164,14 @@ impl Engine {
         Ok(())
     }
 
-    fn handle_signal(&mut self, now: Instant, key: SessionKey, signal: Signal, data: &[u8]) -> Result<(), Violation> {
+    fn handle_signal(
+        &mut self,
+        now: Instant,
+        key: SessionKey,
+        lane: Lane,
+        signal: Signal,
+        data: &[u8],
+    ) -> Result<(), Violation> {
         let session = &mut self.sessions[key];
         match signal {
             Signal::Routing(routing)
@@ -180,7 +192,7 @@ impl Engine {
             }
             Signal::Break(report) => self.handle_break(now, key, &report),
             Signal::Unknown => {}
-            signal => return self.handle_stream_signal(now, key, signal, data),
+            signal => return self.handle_stream_signal(now, key, lane, signal, data),
         }
         Ok(())
     }

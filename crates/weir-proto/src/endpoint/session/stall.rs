@@ -18,6 +18,8 @@ const MAX_BACKOFF_EXPONENT: u8 = 4;
 const MAX_USUAL_INTERVAL: Duration = Duration::from_secs(2);
 /// After this many intervals on one subflow, the first timeout is evidence against it.
 const ESTABLISHED_COUNT: u8 = 4;
+/// Behind a saturated CPU a transfer waits seconds for its turn, and only this many timeouts are evidence.
+const SATURATED_TIMEOUT_COUNT: u8 = 3;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Stall {
@@ -39,6 +41,8 @@ pub(super) struct StallDetector {
     /// How often the timeout has expired in this interval, and when it last did.
     timeout_count: u8,
     timed_out_at: Instant,
+    /// A CPU on the path was saturated then.
+    was_saturated: bool,
 }
 
 impl StallDetector {
@@ -76,7 +80,8 @@ impl StallDetector {
         }
     }
 
-    pub fn record_timeout(&mut self, now: Instant) {
+    pub fn record_timeout(&mut self, now: Instant, is_saturated: bool) {
+        self.was_saturated = is_saturated;
         (self.timeout_count, self.timed_out_at) = (self.timeout_count.saturating_add(1), now);
     }
 
@@ -85,7 +90,11 @@ impl StallDetector {
     }
 
     pub fn get_stall(&self) -> Option<Stall> {
-        let min_count = if self.completed_count >= ESTABLISHED_COUNT { 1 } else { 2 };
+        let min_count = match self.completed_count {
+            _ if self.was_saturated => SATURATED_TIMEOUT_COUNT,
+            ESTABLISHED_COUNT.. => 1,
+            _ => 2,
+        };
         let stall =
             Stall { found_at: self.timed_out_at, offset: self.awaited_offset, is_repeated: self.timeout_count > 1 };
         (self.timeout_count >= min_count).then_some(stall)
@@ -108,7 +117,7 @@ mod tests {
         (1..=10).for_each(|index| detector.apply_ack(get_time(50 * index), 100_000 * index, 100_000));
         (1..=7).for_each(|index| detector.apply_ack(get_time(500 + 50 * index), 1_000_000 + 1000 * index, 100_000));
         assert_eq!(detector.get_deadline(RTT), get_time(900));
-        detector.record_timeout(get_time(900));
+        detector.record_timeout(get_time(900), false);
         assert!(detector.get_stall().is_some_and(|stall| stall.offset == 1_025_000 && !stall.is_repeated));
     }
 
@@ -117,7 +126,7 @@ mod tests {
         let mut detector = StallDetector::default();
         let expire_timeout = |_| {
             let now = detector.get_deadline(RTT);
-            detector.record_timeout(now);
+            detector.record_timeout(now, false);
             ((now - Instant::ZERO).as_millis(), detector.get_stall().is_some())
         };
         let expected = [(400, false), (2200, true), (5800, true), (13_000, true)];

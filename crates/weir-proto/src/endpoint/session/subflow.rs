@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use super::path_load::PathLoad;
 use crate::{
     Instant,
     endpoint::CircuitKey,
@@ -56,6 +57,7 @@ pub(crate) struct Subflow {
     /// The session left this subflow at this time and stream count, and has had no reply on it since. Its loss is then
     /// still a break for those streams.
     pub(super) unreleased: Option<(Instant, u64)>,
+    pub(super) load: PathLoad,
     rtt: RttEstimator,
     unanswered: VecDeque<Sent>,
     /// The number of `Progress` messages before those in `unanswered`.
@@ -87,6 +89,7 @@ impl Subflow {
             cursors: Default::default(),
             answered_at: Instant::ZERO,
             unreleased: None,
+            load: PathLoad::default(),
             rtt: RttEstimator { smoothed: rtt.min(MAX_INITIAL_RTT), deviation: rtt.min(MAX_INITIAL_RTT) / 4 },
             unanswered: VecDeque::new(),
             answered_count: 0,

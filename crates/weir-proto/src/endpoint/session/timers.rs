@@ -64,10 +64,10 @@ impl Session {
 
     fn get_next_deadline(&self) -> Instant {
         let stall_times = self.channels[1..].iter().map(|channel| channel.get_stall_time(self.rtt()));
-        let subflow_times = self
-            .subflows
-            .iter()
-            .map(|it| it.get_suspect_time().min(it.get_probe_time()).min(it.reply_at).min(it.copy_at));
+        let overload_end = self.get_overload_end();
+        let subflow_times = self.subflows.iter().map(|it| {
+            it.get_suspect_time().max(overload_end).min(it.get_probe_time()).min(it.reply_at).min(it.copy_at)
+        });
         stall_times.chain(subflow_times).fold(self.ack_at.min(self.flush_at).min(self.trim_at), Instant::min)
     }
 
@@ -120,6 +120,7 @@ impl Engine {
     pub(in crate::endpoint) fn handle_session_timeout(&mut self, now: Instant, key: SessionKey) {
         let session = &mut self.sessions[key];
         session.queued_deadline = Instant::NEVER;
+        let overload_end = session.get_overload_end();
         for index in 0..session.subflows.len() {
             let subflow = &mut session.subflows[index];
             if now >= subflow.reply_at {
@@ -129,7 +130,7 @@ impl Engine {
             if now >= subflow.get_probe_time() {
                 subflow.due_progress = Some(true);
             }
-            if now >= subflow.get_suspect_time() {
+            if now >= subflow.get_suspect_time().max(overload_end) {
                 let (circuit, segment_end) = (subflow.circuit, subflow.mark_suspect(now));
                 let is_masked = (1..=session.channels[INTERACTIVE].sender.acknowledged()).contains(&segment_end);
                 // The hedge asks for a reply even if it has no data, so that the far end learns of the suspicion.
@@ -174,8 +175,8 @@ impl Session {
     /// if it is the sender, and from `Stalled` if it is the receiver.
     fn handle_stall(&mut self, now: Instant, lane: Lane, is_client: bool) {
         let carrier = self.channels[lane as usize].carrier.and_then(|it| self.find_subflow(it)).map(|it| it.id);
-        let channel = &mut self.channels[lane as usize];
-        channel.stall.record_timeout(now);
+        let (is_saturated, channel) = (self.is_path_saturated(now), &mut self.channels[lane as usize]);
+        channel.stall.record_timeout(now, is_saturated);
         channel.needs_probe = true;
         // While no subflow answers, more signals would only pile up.
         if let (Some(subflow), Some(Stall { offset, is_repeated, .. })) = (carrier, channel.stall.get_stall())

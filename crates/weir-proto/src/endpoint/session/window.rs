@@ -71,13 +71,15 @@ impl Window {
     }
 
     /// Scales the bytes that were in flight at a request by the target delay over the delay that they caused.
-    pub fn apply_ack(&mut self, now: Instant, offset: u64, rtt: Duration) {
+    pub fn apply_ack(&mut self, now: Instant, offset: u64, rtt: Duration, is_saturated: bool) {
         while let Some(request) = self.requests.pop_front_if(|request| request.offset <= offset) {
             let gain = get_target_delay(rtt).div_duration_f64((now - request.sent_at).max(Duration::from_millis(1)));
             let size = (request.in_flight as f64 * gain) as u64;
             if gain < 1.0 {
                 // A pacer that is starting takes up to twice the target delay for the initial window on any path.
-                let min_size = if gain < 0.5 || self.size < INITIAL_SIZE { MIN_SIZE } else { INITIAL_SIZE };
+                // Behind a saturated CPU, the acknowledgements of smaller windows would take the time that is left.
+                let may_shrink = (gain < 0.5 || self.size < INITIAL_SIZE) && !is_saturated;
+                let min_size = if may_shrink { MIN_SIZE } else { INITIAL_SIZE };
                 (self.size, self.limited_at) = (size.max(min_size), now);
             } else {
                 // A sender with little to send says nothing against a larger window.
@@ -119,7 +121,7 @@ mod tests {
             }
             let Some((offset, sent_at, arrives_at)) = acks.pop_front() else { return (sent / SEGMENT_SIZE, delay) };
             (*now, delay, acknowledged) = (arrives_at, arrives_at - sent_at, offset);
-            window.apply_ack(*now, offset, rtt);
+            window.apply_ack(*now, offset, rtt, false);
         }
     }
 
@@ -163,7 +165,7 @@ mod tests {
                     }
                 }
                 (now, acknowledged) = (now + Duration::from_millis(delay_ms), requested);
-                window.apply_ack(now, acknowledged, rtt);
+                window.apply_ack(now, acknowledged, rtt, false);
                 prop_assert!(!window.is_full(sent - acknowledged) && window.size >= MIN_SIZE);
             }
         }

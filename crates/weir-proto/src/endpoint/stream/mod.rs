@@ -10,7 +10,7 @@ use weir_directory::Name;
 
 use super::{
     Engine, MemoryAccount, SessionKey, StreamEvent, StreamId, StreamKey,
-    memory::{Holding, MIN_WINDOW},
+    memory::{Holding, INITIAL_WINDOW, MIN_WINDOW},
     receive_half::ReceiveHalf,
     send_half::SendHalf,
 };
@@ -83,6 +83,10 @@ pub(crate) struct Stream {
     read_capacity: usize,
     window: usize,
     estimator: WindowEstimator,
+    /// The latest data came on a paced lane and has crossed a saturated CPU.
+    is_path_saturated: bool,
+    /// Interactive output waits for the rest of a turn of bulk data.
+    held_until: Option<Instant>,
     interactive_allowance: TokenBucket,
     /// The `confirmed` of the last `Ack`.
     acknowledged: u64,
@@ -139,7 +143,11 @@ impl Stream {
     /// Raises the receive limit as far as the drain rate justifies and the budget allows. Returns the total granted.
     fn grant_credit(&mut self, now: Instant, rtt: Duration) -> u64 {
         let delivered = self.receive.delivered();
-        let estimate = self.estimator.update(now, delivered, rtt.max(MIN_RTT)) as usize;
+        let estimate = if self.is_path_saturated && delivered >= MIN_WINDOW as u64 {
+            (self.estimator.update_saturated(now, delivered, rtt) as usize).max(self.memory.get_saturated_window())
+        } else {
+            self.estimator.update(now, delivered, rtt.max(MIN_RTT)) as usize
+        };
         self.window = estimate.max(self.memory.get_initial_window()).min(self.memory.get_max_window(delivered));
         if self.receive.has_final_offset() || !self.memory.try_resize(self.get_needed_bytes(self.window, 0)) {
             self.window = MIN_WINDOW;
@@ -151,7 +159,11 @@ impl Stream {
     /// Whether enough of the window has drained to be worth an `Ack`.
     fn needs_credit(&self) -> bool {
         // A window is this small only for lack of memory, where the cost of each `Ack` matters more than a full pipe.
-        let threshold = if self.window <= 4 * MIN_WINDOW { self.window / 2 } else { (self.window / 4).min(1 << 20) };
+        let threshold = if self.window <= if self.is_path_saturated { INITIAL_WINDOW } else { 4 * MIN_WINDOW } {
+            self.window / 2
+        } else {
+            (self.window / 4).min(1 << 20)
+        };
         self.window.saturating_sub(self.receive.count_committed()) >= threshold && !self.receive.has_final_offset()
     }
 
@@ -203,6 +215,8 @@ impl Engine {
             read_capacity: 0,
             window: MIN_WINDOW,
             estimator: WindowEstimator::default(),
+            is_path_saturated: false,
+            held_until: None,
             interactive_allowance: TokenBucket::new(INTERACTIVE_RATE, INTERACTIVE_BURST as f64),
             acknowledged: 0,
             is_queued: Default::default(),

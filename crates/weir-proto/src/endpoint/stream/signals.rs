@@ -11,6 +11,9 @@ use crate::{
 
 impl Stream {
     pub(in crate::endpoint) fn has_output(&self, lane: Lane) -> bool {
+        if lane == Lane::Interactive && self.held_until.is_some() && self.phase == Phase::Open {
+            return false;
+        }
         let pending = &self.pending;
         let has_ack = (pending.ack || pending.urgent_ack || pending.flush || pending.reclaim.is_some())
             && self.phase == Phase::Open;
@@ -85,6 +88,7 @@ impl Engine {
         &mut self,
         now: Instant,
         session: SessionKey,
+        lane: Lane,
         signal: Signal,
         data: &[u8],
     ) -> Result<(), Violation> {
@@ -113,7 +117,13 @@ impl Engine {
             Signal::Data { .. } | Signal::Fin { .. } if stream.is_aborting => {}
             Signal::Data { offset, .. } => {
                 stream.receive.insert(offset, data)?;
-                stream.pending.ack |= self.sessions[session].take_ack_request();
+                let session = &mut self.sessions[session];
+                stream.pending.ack |= session.take_ack_request();
+                stream.is_path_saturated = lane != Lane::Interactive && session.is_path_saturated(now);
+                if lane == Lane::Bulk && now < session.get_ack_hold_end() && stream.held_until.is_none() {
+                    stream.held_until = Some(session.get_ack_hold_end());
+                    self.schedule_stream(now, key);
+                }
                 // The driver's response to the event schedules the stream, once for a whole batch of cells.
                 self.signal_ready(key);
             }

@@ -31,6 +31,7 @@ impl Engine {
         {
             return self.end_stream(now, key, Outcome::Reset(reason));
         }
+        stream.held_until.take_if(|until| now >= *until);
         let mut needs_check = false;
         if now >= stream.ack_at {
             // The socket is asked first, so that the `Ack` is current.
@@ -69,7 +70,11 @@ impl Stream {
     }
 
     fn next_deadline(&self) -> Instant {
-        self.deadline.map_or(Instant::NEVER, |(deadline, _)| deadline).min(self.ack_at).min(self.check_at)
+        self.deadline
+            .map_or(Instant::NEVER, |(deadline, _)| deadline)
+            .min(self.ack_at)
+            .min(self.check_at)
+            .min(self.held_until.unwrap_or(Instant::NEVER))
     }
 
     /// Trims the buffers and reclaims the credit of each direction that has not moved since the last call. Returns

@@ -7,17 +7,19 @@
 
 mod pool;
 mod share;
+mod turns;
 
 use std::time::Duration;
 
 pub use self::pool::{CreditPool, Pressure};
-pub(super) use self::share::ShareCredit;
-use self::{pool::PoolUsage, share::get_share_window};
+use self::{pool::PoolUsage, share::get_share_window, turns::TURN_CELLS};
+pub(super) use self::{share::ShareCredit, turns::TurnQueue};
 use crate::{
     Instant,
     budget::Reservation,
+    link::LinkId,
     scheduler::QUANTUM,
-    window::WindowEstimator,
+    window::{SATURATED_MIN_RTT, WindowEstimator},
     wire::{CELL_SIZE, Lane, RunHeader, Violation},
 };
 
@@ -33,6 +35,8 @@ const INITIAL_INTERACTIVE_WINDOW: u64 = count_cells(64 << 10);
 const MIN_EARNED_WINDOW: u64 = QUANTUM as u64;
 /// Windows are sized for at least this RTT, which covers batching and scheduling delay on a fast link.
 const MIN_RTT: Duration = Duration::from_millis(4);
+/// A link stops taking turns this long after its last one.
+const TURN_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 const fn count_cells(byte_count: usize) -> u64 {
     (byte_count / CELL_SIZE) as u64
@@ -137,6 +141,7 @@ pub(super) struct LinkReport {
     pub limit: u64,
     pub initial_window: u32,
     pub account_window: u32,
+    pub interactive_reserve: u32,
 }
 
 /// The sending side of one lane.
@@ -161,7 +166,7 @@ impl LaneSender {
     /// Link credit is preferred, because a cell on the floor is reported at once and that costs a packet.
     pub fn get_permit(&self, link: &LinkSender, share: &ShareCredit, lane: Lane) -> Permit {
         let has_lane_credit = self.count_lane_credit(link, share, lane) > 0;
-        if has_lane_credit && link.has_credit() {
+        if has_lane_credit && link.has_credit(lane) {
             Permit::LinkCredit
         } else if self.freed >= self.floor_end {
             Permit::Floor
@@ -181,7 +186,7 @@ impl LaneSender {
 
     /// Returns how many cells in a row would get [`Permit::LinkCredit`].
     pub fn count_link_permits(&self, link: &LinkSender, share: &ShareCredit, lane: Lane) -> u64 {
-        self.count_lane_credit(link, share, lane).min(link.limit - link.spent)
+        self.count_lane_credit(link, share, lane).min(link.count_credit(lane))
     }
 
     /// `cell_count` is 1 on the floor.
@@ -227,17 +232,28 @@ pub(super) struct LinkSender {
     returned: u64,
     initial_window: u64,
     account_window: u64,
+    interactive_reserve: u64,
 }
 
 impl LinkSender {
-    pub fn has_credit(&self) -> bool {
-        self.spent < self.limit
+    fn count_credit(&self, lane: Lane) -> u64 {
+        (self.limit - self.spent).saturating_sub(if lane == Lane::Interactive { 0 } else { self.interactive_reserve })
     }
 
-    pub fn apply_credit(&mut self, LinkReport { limit, initial_window, account_window }: LinkReport) {
-        if limit >= self.limit {
-            (self.limit, self.initial_window, self.account_window) =
-                (limit, initial_window.into(), account_window.into());
+    pub fn has_credit(&self, lane: Lane) -> bool {
+        self.count_credit(lane) > 0
+    }
+
+    /// Whether paced cells lack link credit although the receiver has memory, so that more is on its way.
+    pub fn is_credit_in_transit(&self) -> bool {
+        !self.has_credit(Lane::Bulk) && self.initial_window > 0
+    }
+
+    pub fn apply_credit(&mut self, report: LinkReport) {
+        if report.limit >= self.limit {
+            self.limit = report.limit;
+            [self.initial_window, self.account_window, self.interactive_reserve] =
+                [report.initial_window, report.account_window, report.interactive_reserve].map(u64::from);
         }
     }
 
@@ -403,6 +419,13 @@ pub(super) struct LinkReceiver {
     /// Some lane may have [`LaneReceiver::is_report_overdue`].
     pub has_overdue_reports: bool,
     last_report: LinkReport,
+    interactive_reserve: u64,
+    /// The CPU of this node or of one behind it is saturated.
+    pub is_saturated: bool,
+    /// While paced cells get link credit only in [turns](turns): the timeout of its last one, or `ZERO`.
+    turn_timeout_at: Option<Instant>,
+    /// The link is in the [`TurnQueue`].
+    is_awaiting_turn: bool,
 }
 
 impl LinkReceiver {
@@ -432,6 +455,10 @@ impl LinkReceiver {
             sibling_count: 1,
             has_overdue_reports: false,
             last_report: LinkReport::default(),
+            interactive_reserve: 0,
+            is_saturated: false,
+            turn_timeout_at: None,
+            is_awaiting_turn: false,
         }
     }
 
@@ -504,29 +531,49 @@ impl LinkReceiver {
         Ok(())
     }
 
+    /// The part of the window that is refilled without waiting for a turn.
+    fn get_prompt_window(&self) -> u64 {
+        if self.turn_timeout_at.is_some() { self.interactive_reserve } else { self.window }
+    }
+
     pub fn is_refill_due(&self) -> bool {
-        self.outstanding() * 4 <= self.window * 3
+        self.outstanding() * 4 <= self.get_prompt_window() * 3
     }
 
     /// Grants what the link needs and memory allows. Returns whether the peer must be told.
     #[must_use]
     pub fn refill(&mut self, now: Instant, rtt: Duration) -> bool {
+        self.grant_credit(now, rtt, 0)
+    }
+
+    /// `turn_count` is the number of cells that a turn adds, or 0.
+    fn grant_credit(&mut self, now: Instant, rtt: Duration, turn_count: u64) -> bool {
         self.release_surplus();
         let policy = &self.policy;
         let grants = policy.pool.compute_grants();
         self.account_window = grants.account_window;
         let idle_window = policy.idle_link_window / grants.idle_credit_divisor;
-        self.window = self.estimator.update(now, self.received, rtt.max(MIN_RTT)).max(idle_window);
         let mut allowed = grants.link_window;
         if policy.is_capped {
             let share_windows = Lane::ALL.map(|lane| get_share_window(self.account_window, self.sibling_count, lane));
             allowed = allowed.min(share_windows.iter().sum::<u64>().saturating_sub(self.held));
         }
+        let rtt = rtt.max(if self.is_saturated && !policy.is_capped { SATURATED_MIN_RTT } else { MIN_RTT });
+        let target = if self.turn_timeout_at.is_some() {
+            let needed = self.estimator.update_saturated(now, self.received, rtt);
+            self.interactive_reserve = idle_window.min(allowed / 4);
+            self.window = self.interactive_reserve + needed.max(TURN_CELLS);
+            self.outstanding().max(self.interactive_reserve) + turn_count
+        } else {
+            self.window = self.estimator.update(now, self.received, rtt).max(idle_window);
+            self.interactive_reserve = if policy.is_capped { 0 } else { self.window.min(allowed) / 8 };
+            self.window
+        };
         let initial_window = grants.initial_window.min(policy.initial_window);
-        let growth = self.window.min(allowed).saturating_sub(self.outstanding());
+        let growth = target.min(allowed).saturating_sub(self.outstanding());
         let headroom = policy.pool.get_transport_headroom();
         // Small grants are skipped while plenty is outstanding, or a short budget would cost a frame per cell.
-        let has_grown = growth > self.outstanding() / 4
+        let has_grown = growth > (self.outstanding() / 4).min(TURN_CELLS - 1)
             && self.reservation.try_resize(self.committed_bytes() + growth as usize * CELL_COST, headroom);
         if has_grown {
             self.limit += growth;
@@ -535,11 +582,56 @@ impl LinkReceiver {
         std::mem::replace(&mut self.initial_window, initial_window) != initial_window || has_grown
     }
 
+    /// Called for each run of paced cells, before the refill.
+    pub fn start_turns_if_saturated(&mut self) {
+        if self.is_saturated && self.policy.is_capped && self.turn_timeout_at.is_none() {
+            self.turn_timeout_at = Some(Instant::ZERO);
+        }
+    }
+
+    /// Called about once a second, before the refill. Returns whether the link has stopped taking turns.
+    pub fn end_unneeded_turns(&mut self, now: Instant) -> bool {
+        let is_unneeded = |at: &mut Instant| !self.is_saturated || now - *at > TURN_IDLE_TIMEOUT;
+        let has_ended = !self.is_awaiting_turn && self.turn_timeout_at.take_if(is_unneeded).is_some();
+        if has_ended {
+            self.estimator.restart(now, self.received);
+        }
+        has_ended
+    }
+
+    pub fn is_awaiting_turn(&self) -> bool {
+        self.is_awaiting_turn
+    }
+
+    /// Queues the link for a turn if it has used half of the last one.
+    pub fn request_turn(&mut self, now: Instant, id: LinkId, turns: &mut TurnQueue) {
+        let window = self.window.max(self.interactive_reserve + TURN_CELLS);
+        if let Some(timeout_at) = self.turn_timeout_at
+            && self.outstanding() + TURN_CELLS / 2 <= window
+            && !std::mem::replace(&mut self.is_awaiting_turn, true)
+        {
+            turns.push_link(now, id, timeout_at);
+        }
+    }
+
+    /// Returns whether the peer must be told.
+    #[must_use]
+    pub fn take_turn(&mut self, now: Instant, rtt: Duration, id: LinkId, turns: &mut TurnQueue) -> bool {
+        (self.turn_timeout_at, self.is_awaiting_turn) = (Some(turns.start_turn(now, id, rtt)), false);
+        let limit = self.limit;
+        let has_changed = self.grant_credit(now, rtt, TURN_CELLS);
+        // A fast link needs several turns in flight.
+        if self.limit > limit {
+            self.request_turn(now, id, turns);
+        }
+        has_changed
+    }
+
     /// Returns the urgency of a `LinkCredit` frame, if the peer does not have the current values.
     pub fn get_report_urgency(&self) -> Option<Urgency> {
         let LinkReport { limit, initial_window, .. } = self.last_report;
         let has_window_changed = u64::from(initial_window) != self.initial_window;
-        let is_sender_short = limit.saturating_sub(self.received + self.returned) * 2 <= self.window;
+        let is_sender_short = limit.saturating_sub(self.received + self.returned) * 2 <= self.get_prompt_window();
         let urgency = if has_window_changed || is_sender_short { Urgency::Immediate } else { Urgency::NextWrite };
         (has_window_changed || limit < self.limit).then_some(urgency)
     }
@@ -548,7 +640,8 @@ impl LinkReceiver {
     /// causes no write, since a link that it concerns has other frames to send.
     pub fn create_report(&mut self) -> (LinkReport, bool) {
         let (initial_window, account_window) = (self.initial_window as u32, self.account_window as u32);
-        let report = LinkReport { limit: self.limit, initial_window, account_window };
+        let interactive_reserve = self.interactive_reserve as u32;
+        let report = LinkReport { limit: self.limit, initial_window, account_window, interactive_reserve };
         (report, std::mem::replace(&mut self.last_report, report) != report)
     }
 

@@ -7,11 +7,15 @@
 use super::PACKET;
 use crate::wire::Delays;
 
-const MAX_BURST_SIZE: f64 = 32.0 * 1024.0;
+/// One turn of link credit, with its headers.
+const MAX_BURST_SIZE: f64 = 132.0 * 1024.0;
 /// A burst is at most this much of the rate, so that a flow never looks idle.
-const MAX_BURST_TIME: f64 = 0.4;
-/// A burst that takes longer than this to arrive is halved.
-const MAX_DISPERSION_MICROS: u32 = 5000;
+const MAX_BURST_TIME: f64 = 0.8;
+/// A burst that takes longer than this to arrive is shortened.
+const MAX_DISPERSION_MICROS: f64 = 5000.0;
+/// A burst beyond this size gains less, and may take less time.
+const SHORT_BURST_SIZE: f64 = 32.0 * 1024.0;
+const MAX_LONG_DISPERSION_MICROS: f64 = 1000.0;
 /// A saturated worker serves a link about this late.
 const MAX_SLACK: f64 = 0.02;
 
@@ -23,13 +27,15 @@ pub(super) struct CoarseBurst {
 
 impl CoarseBurst {
     pub fn record_report(&mut self, is_cpu_saturated: bool, delays: Delays) {
-        let factor = if delays.latest_above_min > MAX_DISPERSION_MICROS { 0.5 } else { 2.0 };
-        self.size = if is_cpu_saturated { (self.size * factor).clamp(PACKET, MAX_BURST_SIZE) } else { 0.0 };
+        // The size at which a burst would take `micros` to arrive.
+        let scale_size = |micros: f64| self.size * (micros / f64::from(delays.latest_above_min)).clamp(0.5, 4.0);
+        let size = scale_size(MAX_DISPERSION_MICROS).min(SHORT_BURST_SIZE).max(scale_size(MAX_LONG_DISPERSION_MICROS));
+        self.size = if is_cpu_saturated { size.clamp(PACKET, MAX_BURST_SIZE) } else { 0.0 };
     }
 
     /// Returns the delay that is put down to the CPU and not to the path. It is small on a path that limits bursts.
     pub fn get_slack(&self) -> f64 {
-        MAX_SLACK * self.size / MAX_BURST_SIZE
+        MAX_SLACK * (self.size / SHORT_BURST_SIZE).min(1.0)
     }
 
     /// Returns the least size of a record and of a burst. A burst has several records, so that it has a spacing.
@@ -58,7 +64,7 @@ mod tests {
     #[test]
     fn bursts_grow_only_under_saturation_and_only_as_far_as_the_path_and_the_rate_allow() {
         assert_eq!(find_burst_size(false, 1e6, 1e9), 0.0);
-        assert!(find_burst_size(true, 1e5, 1e9) > MAX_BURST_SIZE - PACKET);
+        assert!(find_burst_size(true, 2e5, 1e9) > MAX_BURST_SIZE - PACKET);
         assert!(find_burst_size(true, 1e4, 1e9) <= 1e4 * MAX_BURST_TIME);
         for bottleneck_rate in [250e3, 625e3, 2.5e6] {
             let queue_delay = find_burst_size(true, 0.9 * bottleneck_rate, bottleneck_rate) / bottleneck_rate;

@@ -102,7 +102,9 @@ impl<T: Copy> LinkTable<T> {
         let Some(link) = self.links.get_mut(id) else { return };
         let Some(circuit) = get_circuit(&mut link.circuits, slot) else { return };
         let class = Class::from(lane);
-        let was_idle = !circuit.has_cells(class);
+        // A sparse turn would split a transfer's long one in two.
+        let needs_long_turn = lane == Lane::Bulk && link.shares.schedulers[class as usize].has_long_turns();
+        let was_idle = !circuit.has_cells(class) && !needs_long_turn;
         if std::mem::replace(&mut circuit.lanes[lane as usize].has_cells, true) {
             return;
         }
@@ -123,9 +125,14 @@ impl<T: Copy> LinkTable<T> {
         if lane != Lane::Interactive {
             self.accounts.record_bulk_cells(share, cell_count as usize);
         }
-        if let Some(urgency) = receiver.free_cells(&mut link.receiver, &mut share.credit, lane, cell_count) {
+        let urgency = receiver.free_cells(&mut link.receiver, &mut share.credit, lane, cell_count);
+        if lane != Lane::Interactive {
+            // A client whose cells wait here has no use for more link credit until they leave.
+            link.receiver.request_turn(self.timers_handled_at, id, &mut self.turns);
+        }
+        if let Some(urgency) = urgency {
             link.queue_report(slot, lane, urgency);
-            if urgency == Urgency::Immediate {
+            if urgency == Urgency::Immediate && link.control.circuit_credit {
                 queue_transmit(&mut self.actions, id, link);
             }
         }

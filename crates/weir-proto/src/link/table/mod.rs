@@ -1,6 +1,7 @@
 //! All links of one node or worker, and the actions that the driver owes them.
 
 mod circuits;
+mod load;
 mod timers;
 
 use std::{collections::VecDeque, time::Duration};
@@ -10,7 +11,8 @@ use weir_directory::{Directory, Name, Role, VerifyingKey};
 
 use self::timers::COARSE_TIMER_STEP;
 use super::{
-    BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, Peer, WaitCounts, accounts::Accounts, receive::Failure,
+    BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, Peer, WaitCounts, accounts::Accounts,
+    cpu_load::CpuMonitor, credit::TurnQueue, receive::Failure,
 };
 use crate::{
     Instant,
@@ -19,7 +21,7 @@ use crate::{
     node::CellSource,
     round_quota::RoundQuota,
     time::{TimerQueue, to_u32},
-    wire::{CloseReason, Frame, Gossip, MAX_BULK_CONNECTION_COUNT, Purpose, Reason, RecordWriter, Teardown},
+    wire::{CloseReason, CpuLoad, Frame, Gossip, MAX_BULK_CONNECTION_COUNT, Purpose, Reason, RecordWriter, Teardown},
 };
 
 /// For the incomplete gossip of all of an endpoint's links. One of them may take 7/16 of it.
@@ -101,9 +103,8 @@ pub struct LinkTable<T> {
     teardown_quota: RoundQuota,
     timers: TimerQueue<LinkId>,
     silence_suppressed_until: Instant,
-    /// The average of the recent loads.
-    cpu_percent: u8,
-    is_cpu_saturated: bool,
+    cpu: CpuMonitor,
+    turns: TurnQueue,
     timers_handled_at: Instant,
     accounts: Accounts,
     gossip_budget: Budget,
@@ -132,8 +133,8 @@ impl<T: Copy> LinkTable<T> {
             teardown_quota: RoundQuota::default(),
             timers: TimerQueue::default(),
             silence_suppressed_until: Instant::ZERO,
-            cpu_percent: 0,
-            is_cpu_saturated: false,
+            cpu: CpuMonitor::default(),
+            turns: TurnQueue::default(),
             timers_handled_at: Instant::ZERO,
             accounts,
             gossip_budget,
@@ -162,13 +163,6 @@ impl<T: Copy> LinkTable<T> {
             link.is_transmit_queued = false;
         }
         Some(action)
-    }
-
-    /// The driver reports its load about 20 times a second. Longer bursts lower that load, so saturation ends at a
-    /// much lower one than it starts.
-    pub fn record_cpu_load(&mut self, cpu_percent: u8) {
-        self.cpu_percent = ((3 * u16::from(self.cpu_percent) + u16::from(cpu_percent)) / 4) as u8;
-        self.is_cpu_saturated = self.cpu_percent >= if self.is_cpu_saturated { 50 } else { 80 };
     }
 
     pub fn action_count(&self) -> usize {
@@ -324,7 +318,12 @@ impl<T: Copy> LinkTable<T> {
     ) -> Option<Incoming<'a, T>> {
         while !record.is_empty() {
             let link = self.links.get_mut(id)?;
-            match link.read_item(now, connection, record, &mut self.accounts) {
+            link.receiver.is_saturated = self.cpu.is_any_saturated(now);
+            let result = link.read_item(now, connection, record, &mut self.accounts);
+            if let Ok(Some(Incoming::Cells { load: CpuLoad::Saturated | CpuLoad::Overloaded, .. })) = result {
+                self.cpu.record_mark(now);
+            }
+            match result {
                 Ok(None) => {}
                 Ok(incoming) => return incoming,
                 Err(Failure::Local(reason)) => self.remove_link(id, reason, false),
@@ -363,7 +362,11 @@ impl<T: Copy> LinkTable<T> {
         source: &mut impl CellSource<T>,
     ) -> usize {
         let Some(link) = self.links.get_mut(id).filter(|link| link.is_connected) else { return 0 };
-        link.bulk.is_cpu_saturated = self.is_cpu_saturated;
+        link.cpu_load = self.cpu.get_load(now);
+        // Long bursts lengthen the queue of a full port, and a link between servers has long writes without them.
+        link.bulk.is_cpu_saturated =
+            if link.peer.role == Role::Client { link.cpu_load > CpuLoad::Normal } else { self.cpu.is_full() };
+        link.receiver.is_saturated = self.cpu.is_any_saturated(now);
         let mut writer = RecordWriter::new(buffer);
         let had_request = link.bulk.connections.is_request_pending;
         link.write_record(now, connection, &mut writer, &mut self.accounts, source);

@@ -31,7 +31,7 @@ impl<T: Copy> LinkTable<T> {
         if !self.pending_teardowns.is_empty() {
             return Instant::ZERO;
         }
-        self.timers.next_deadline().min(self.accounts.next_deadline())
+        self.timers.next_deadline().min(self.accounts.next_deadline()).min(self.turns.next_deadline())
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Instant) {
@@ -47,6 +47,7 @@ impl<T: Copy> LinkTable<T> {
             }
         }
         self.grant_bandwidth(now);
+        self.grant_credit_turns(now);
         self.release_teardowns(now);
     }
 
@@ -80,6 +81,7 @@ impl<T: Copy> LinkTable<T> {
             return self.remove_link(id, CloseReason::Silent, false);
         }
         if now >= link.housekeeping_at {
+            link.receiver.is_saturated = self.cpu.is_any_saturated(now);
             link.do_housekeeping(now);
             link.bulk.do_housekeeping(now);
             // Only a pong shows whether the bulk connections still work.

@@ -70,7 +70,12 @@ pub fn draw_frame(rng: &mut StdRng) -> Vec<u8> {
         1 => Frame::Close(CloseReason::Unavailable { retry_after_ms: first as u32 }),
         2 => Frame::Ping { sent_at: first, heartbeat_ms: second as u32 },
         3 => Frame::Pong { sent_at: first, received_at: second },
-        4 => Frame::LinkCredit { limit: first, initial_window: second as u32, account_window: first as u32 },
+        4 => Frame::LinkCredit {
+            limit: first,
+            initial_window: second as u32,
+            account_window: first as u32,
+            interactive_reserve: second as u32 / 2,
+        },
         5 => Frame::Reclaim { keep: first as u32 },
         6 => Frame::Returned { total: first },
         7 => Frame::Credit { circuit, lane, freed: first, limit: second, part_count: first as u32 },

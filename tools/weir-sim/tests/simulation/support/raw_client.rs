@@ -48,7 +48,12 @@ impl RawClient {
         let mut client = Self { socket, identity, close_reason: None, cell_count: 0, session_byte: 0, circuits, rng };
         client.send_frame(
             simulation,
-            &Frame::LinkCredit { limit: u64::MAX, initial_window: u32::MAX, account_window: u32::MAX },
+            &Frame::LinkCredit {
+                limit: u64::MAX,
+                initial_window: u32::MAX,
+                account_window: u32::MAX,
+                interactive_reserve: 0,
+            },
         );
         client.await_replies(simulation);
         client
@@ -116,7 +121,7 @@ impl RawClient {
 
     /// Sends each cell on the lane's floor, and waits until the floor is free again.
     pub fn send_body(&mut self, simulation: &mut Simulation, circuit: CircuitId, hop: usize, lane: Lane, body: &[u8]) {
-        let runs = self.seal_cell(RunHeader { circuit, lane, uses_floor: true }, hop, body);
+        let runs = self.seal_cell(RunHeader { circuit, lane, uses_floor: true, load: Default::default() }, hop, body);
         for run in runs.chunks(RUN_HEADER_SIZE + CELL_SIZE) {
             simulation.write_raw_record(self.socket, run.to_vec());
             self.await_replies(simulation);

@@ -90,7 +90,12 @@ impl ScriptedClients {
             Action::Dial(link, connection, _) if self.link.is_none() => {
                 self.connector.links().handle_connected(self.now, link, connection);
                 self.link = Some(link);
-                let credit = Frame::LinkCredit { limit: 1 << 30, initial_window: 1 << 30, account_window: u32::MAX };
+                let credit = Frame::LinkCredit {
+                    limit: 1 << 30,
+                    initial_window: 1 << 30,
+                    account_window: u32::MAX,
+                    interactive_reserve: 0,
+                };
                 let frames = [Frame::Welcome { token: 0, worker_index: 0, worker_count: 1 }, credit];
                 self.replies.extend(frames.iter().map(Frame::encode_record));
             }

@@ -113,8 +113,13 @@ impl ScriptedPath {
                 self.link = Some((link, dial.relay));
                 self.replies.push_back(Frame::Welcome { token: 0, worker_index: 0, worker_count: 1 }.encode_record());
                 self.replies.push_back(
-                    Frame::LinkCredit { limit: 1 << 20, initial_window: 1 << 20, account_window: u32::MAX }
-                        .encode_record(),
+                    Frame::LinkCredit {
+                        limit: 1 << 20,
+                        initial_window: 1 << 20,
+                        account_window: u32::MAX,
+                        interactive_reserve: 0,
+                    }
+                    .encode_record(),
                 );
             }
             Action::Transmit(link) => {

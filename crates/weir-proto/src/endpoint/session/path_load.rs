@@ -1,0 +1,80 @@
+//! What the marks on arriving cells say about the CPUs on a subflow's path.
+//!
+//! A full CPU delays every session that crosses it. If each took that for a fault of its path, their hedges, moves and
+//! builds would take the CPU's remaining time. `journal/overload-control.md` has the measurements.
+
+use std::time::Duration;
+
+use super::Session;
+use crate::{
+    Instant,
+    endpoint::{CircuitKey, Engine},
+    link::SATURATED_MARK_LIFETIME,
+    wire::CpuLoad,
+};
+
+/// A relay that fails while it is overloaded is suspected at most this much later.
+const OVERLOADED_MARK_LIFETIME: Duration = Duration::from_millis(1500);
+/// Bulk data that follows a gap of this length has waited for a turn. Its answers wait for a part of that gap.
+const MIN_TURN_GAP: Duration = Duration::from_millis(80);
+const ACK_HOLD_DIVISOR: u32 = 8;
+const MAX_ACK_HOLD: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Default)]
+pub(super) struct PathLoad {
+    saturated_until: Instant,
+    overloaded_until: Instant,
+}
+
+impl PathLoad {
+    fn record_mark(&mut self, now: Instant, load: CpuLoad) {
+        let get_end = |level, lifetime| if load >= level { now + lifetime } else { Instant::ZERO };
+        self.saturated_until = get_end(CpuLoad::Saturated, SATURATED_MARK_LIFETIME);
+        self.overloaded_until = get_end(CpuLoad::Overloaded, OVERLOADED_MARK_LIFETIME);
+    }
+}
+
+/// Has one turn of bulk data answered in one cell, however many reads it takes and however often its application replies.
+#[derive(Debug, Default)]
+pub(super) struct AckHold {
+    received_at: Instant,
+    ends_at: Instant,
+}
+
+impl Session {
+    pub(super) fn record_bulk_arrival(&mut self, now: Instant) {
+        let gap = now - std::mem::replace(&mut self.ack_hold.received_at, now);
+        if (MIN_TURN_GAP..SATURATED_MARK_LIFETIME).contains(&gap) && self.is_path_saturated(now) {
+            self.ack_hold.ends_at = now + (gap / ACK_HOLD_DIVISOR).min(MAX_ACK_HOLD);
+        }
+    }
+
+    /// Until this time, the answers to bulk data wait for the rest of its turn.
+    pub(in crate::endpoint) fn get_ack_hold_end(&self) -> Instant {
+        self.ack_hold.ends_at
+    }
+
+    /// Whether a CPU on the preferred subflow's path is saturated.
+    pub fn is_path_saturated(&self, now: Instant) -> bool {
+        self.preferred().is_some_and(|subflow| now < subflow.load.saturated_until)
+    }
+
+    pub fn is_path_overloaded(&self, now: Instant) -> bool {
+        self.preferred().is_some_and(|subflow| now < subflow.load.overloaded_until)
+    }
+
+    /// Until this time every subflow crosses an overloaded node, so a late reply is no evidence against any of them.
+    pub fn get_overload_end(&self) -> Instant {
+        self.subflows.iter().map(|subflow| subflow.load.overloaded_until).min().unwrap_or(Instant::ZERO)
+    }
+}
+
+impl Engine {
+    pub(crate) fn record_path_load(&mut self, now: Instant, circuit: CircuitKey, load: CpuLoad) {
+        let Some(key) = self.circuits.get(circuit).and_then(|circuit| circuit.session) else { return };
+        let mut subflows = self.sessions[key].subflows.iter_mut();
+        if let Some(subflow) = subflows.find(|subflow| subflow.circuit == circuit) {
+            subflow.load.record_mark(now, load);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! What the links do when a CPU is saturated.
+
+use std::time::Duration;
+
+use super::{LinkTable, queue_transmit};
+use crate::{Instant, link::CircuitControl, wire::CpuLoad};
+
+impl<T: Copy> LinkTable<T> {
+    /// The driver reports its load about 20 times a second.
+    pub fn record_cpu_load(&mut self, cpu_percent: u8) {
+        self.cpu.record_percent(cpu_percent);
+    }
+
+    /// The driver reports the `duration` of each round, and how long a client's connection has waited to be read.
+    pub fn record_round(&mut self, now: Instant, duration: Duration, client_read_delay: Duration) {
+        self.cpu.record_round(now, duration);
+        self.turns.record_read_delay(now, client_read_delay);
+    }
+
+    pub fn get_cpu_load(&self, now: Instant) -> CpuLoad {
+        self.cpu.get_load(now)
+    }
+
+    pub(super) fn grant_credit_turns(&mut self, now: Instant) {
+        while let Some(id) = self.turns.pop_link(now) {
+            let Some(link) = self.links.get_mut(id) else { continue };
+            link.control.link_credit |= link.receiver.take_turn(now, link.liveness.rtt(), id, &mut self.turns);
+            let reports = std::mem::take(&mut link.held_reports).into_iter();
+            link.circuit_control.extend(reports.map(|(slot, lane)| (slot, CircuitControl::Credit(lane))));
+            link.control.circuit_credit |= !link.circuit_control.is_empty();
+            queue_transmit(&mut self.actions, id, link);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! What nodes do while a CPU is full. The simulator has no CPU model, so a host only reports the load that a test sets.
+
+use std::{cell::RefCell, rc::Rc};
+
+use weir_directory::Role;
+use weir_proto::wire::{CELL_SIZE, CpuLoad, Item, Lane, RunHeader, read_item};
+use weir_sim::{AccessLink, Fault, HostId, Simulation, StreamPlan};
+
+use crate::{credit::count_read_bytes, support::*};
+
+/// The sender, the receiver, the header and the cell count of each run.
+type Runs = Rc<RefCell<Vec<(HostId, HostId, RunHeader, usize)>>>;
+
+fn record_runs(simulation: &mut Simulation) -> Runs {
+    let runs = Runs::default();
+    let output = runs.clone();
+    simulation.interceptor = Some(Box::new(move |route, mut record| {
+        let mut rest = record.as_mut_slice();
+        while let Ok(item) = read_item(&mut rest) {
+            if let Item::Run(header, cells) = item {
+                output.borrow_mut().push((route.source, route.destination, header, cells.len()));
+            }
+        }
+        vec![record]
+    }));
+    runs
+}
+
+#[test]
+fn both_ends_learn_the_load_of_any_relay_of_their_circuit_and_its_end() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+    let stream = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(50), 1 << 30));
+    simulation.run_for(seconds(1))?;
+    let [relays @ .., connector] = simulation.get_path(stream).unwrap();
+    for (relay, load) in relays.into_iter().flat_map(|relay| CpuLoad::ALL.map(|load| (relay, load))).rev() {
+        simulation.cpu_loads.insert(relay, load);
+        simulation.run_for(seconds(2))?;
+        let runs = record_runs(&mut simulation);
+        simulation.run_for(millis(200))?;
+        for end in [client, connector] {
+            let loads: Vec<_> = runs.borrow().iter().filter(|run| run.1 == end).map(|run| run.2.load).collect();
+            assert!(!loads.is_empty() && loads.iter().all(|&it| it == load), "{loads:?} with {load:?} at {relay:?}");
+        }
+    }
+    Ok(())
+}
+
+/// Returns the bytes uploaded for each interactive cell that the connector sends, and the least and the mean per client.
+fn measure_uploads(load: CpuLoad) -> Result<[u64; 3], weir_sim::Failure> {
+    let mut topology = create_topology(3);
+    let connector = topology.select_hosts(Role::Connector)[0];
+    topology.set_access_link(connector, AccessLink::new(200_000_000, millis(1)));
+    let clients: Vec<_> = (0..100).map(|_| topology.add_client(0, AccessLink::new(1_000_000_000, millis(1)))).collect();
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    simulation.steps_per_conservation_check = 1000;
+    simulation.cpu_loads.insert(connector, load);
+    let uploads: Vec<_> = clients.iter().map(|&it| simulation.add_stream(StreamPlan::upload(it, 0, 1 << 40))).collect();
+    simulation.run_for(seconds(3))?;
+    let read_counts = |it: &Simulation| uploads.iter().map(|&handle| count_read_bytes(it, &[handle])).collect();
+    let (start_counts, runs): (Vec<_>, _) = (read_counts(&simulation), record_runs(&mut simulation));
+    simulation.run_for(seconds(3))?;
+    let counts: Vec<_> = read_counts(&simulation).iter().zip(start_counts).map(|(end, start)| end - start).collect();
+    let runs = runs.borrow();
+    let ack_count = runs.iter().filter(|run| run.0 == connector && run.2.lane == Lane::Interactive).count() as u64;
+    let total = counts.iter().sum::<u64>();
+    assert_eq!(count_interruptions(&simulation), 0);
+    Ok([total / ack_count, *counts.iter().min().unwrap(), total / counts.len() as u64])
+}
+
+#[test]
+fn uploads_behind_a_saturated_cpu_need_fewer_acknowledgements_and_all_progress() -> TestResult {
+    let [normal, saturated] = [measure_uploads(CpuLoad::Normal)?, measure_uploads(CpuLoad::Saturated)?];
+    println!("bytes per acknowledgement, least and mean: {normal:?} and {saturated:?}");
+    let [bytes_per_ack, least, mean] = saturated;
+    assert!(bytes_per_ack > 2 * normal[0] && bytes_per_ack > 200 * CELL_SIZE as u64);
+    assert!(mean > normal[2] * 9 / 10 && least > mean / 3);
+    Ok(())
+}
+
+/// Pauses a relay that every circuit crosses, and returns the runs that the client then sends on other circuits than its
+/// preferred one.
+fn count_hedges(load: CpuLoad) -> Result<usize, weir_sim::Failure> {
+    let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+    let stream = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(50), 1 << 30));
+    simulation.run_for(seconds(5))?;
+    let [entry, middle, ..] = simulation.get_path(stream).unwrap();
+    simulation.cpu_loads.insert(middle, load);
+    let runs = record_runs(&mut simulation);
+    for _ in 0..20 {
+        simulation.run_for(millis(100))?;
+        simulation.inject_fault(Fault::Pause(middle))?;
+        simulation.run_for(millis(300))?;
+        simulation.inject_fault(Fault::Recover(middle))?;
+    }
+    Ok(runs.borrow().iter().filter(|run| run.0 == client && run.1 != entry).count())
+}
+
+#[test]
+fn a_session_rarely_hedges_while_all_its_paths_are_overloaded() -> TestResult {
+    let [normal, overloaded] = [count_hedges(CpuLoad::Normal)?, count_hedges(CpuLoad::Overloaded)?];
+    assert!(3 * overloaded < normal, "{overloaded} runs against {normal}");
+    Ok(())
+}
