@@ -28,11 +28,11 @@ use crate::{
 /// A client's interactive connection that has half of this waiting is served with the bulk ones.
 const CLIENT_READ_SIZE: usize = 32 << 10;
 const MAX_READ_SIZE: usize = SCRATCH_SIZE - MAX_RECORD_SIZE;
-/// What bulk reads may cost in a round: as much as the interactive connections have cost, within these bounds. The
-/// lower one is about 0.1 ms, and as much again to send.
-const MIN_BULK_COST: u64 = 192 << 10;
-const MAX_BULK_COST: u64 = 1 << 20;
-/// What a system call costs, in bytes, so that many small transfers end a round too.
+/// A round starts no bulk read after this long, or after a part of the time that its interactive work took if that is
+/// longer. Bulk writes get twice as long, and send at least as much, so that queues drain.
+const MIN_BULK_READ_TIME: Duration = Duration::from_micros(150);
+const INTERACTIVE_TIME_DIVISOR: u32 = 8;
+/// What a system call costs, in bytes, so that the classes share time and not bytes.
 const SYSTEM_CALL_COST: u64 = 16 << 10;
 const BUDGET_RETRY_DELAY: Duration = Duration::from_millis(10);
 
@@ -86,9 +86,10 @@ pub struct LinkDriver {
     writes: Backlog,
     /// The running total of the bytes and system calls of all I/O, in bytes.
     cost: u64,
-    /// Its value when the last round's bulk writes ended.
-    cost_at_round_start: u64,
-    bulk_budget: u64,
+    round_started_at: Instant,
+    /// How long this round's bulk reads were allowed to take, and what they have cost.
+    bulk_read_time: Duration,
+    bulk_read_cost: u64,
     /// Connections that were left unread because the budget could not cover a partial record.
     deferred_reads: Vec<Token>,
     deferred_until: Instant,
@@ -107,8 +108,9 @@ impl LinkDriver {
             reads: Backlog::default(),
             writes: Backlog::default(),
             cost: 0,
-            cost_at_round_start: 0,
-            bulk_budget: MIN_BULK_COST,
+            round_started_at: Instant::ZERO,
+            bulk_read_time: MIN_BULK_READ_TIME,
+            bulk_read_cost: 0,
             deferred_reads: Vec::new(),
             deferred_until: Instant::NEVER,
             statistics: LinkStatistics::default(),
@@ -198,9 +200,12 @@ impl LinkDriver {
 
     /// Reads the interactive connections that have data, and queues the other sockets that have become ready.
     pub fn receive_interactive(&mut self, node: &mut impl Node, clock: &Clock) {
-        if self.deferred_until != Instant::NEVER && clock.now() >= self.deferred_until {
+        self.round_started_at = clock.now();
+        if self.round_started_at >= self.deferred_until {
             self.deferred_until = Instant::NEVER;
-            self.deferred_reads.drain(..).for_each(|token| self.reads.push(token, classify_connection(node, token)));
+            self.deferred_reads
+                .drain(..)
+                .for_each(|token| self.reads.push(self.round_started_at, token, classify_connection(node, token)));
         }
         for _ in 0..self.reads.count_urgent() {
             self.reads.pop_urgent().into_iter().for_each(|token| self.take_read_turn(node, clock, token));
@@ -230,12 +235,20 @@ impl LinkDriver {
 
     /// Reads a bounded amount from the bulk connections, in turn.
     pub fn receive_bulk(&mut self, node: &mut impl Node, clock: &Clock) {
-        self.bulk_budget = (self.cost - self.cost_at_round_start).clamp(MIN_BULK_COST, MAX_BULK_COST);
-        let max_cost = self.cost + self.bulk_budget;
-        while self.cost < max_cost
+        (self.bulk_read_time, self.bulk_read_cost) = (MIN_BULK_READ_TIME, 0);
+        if self.reads.is_empty() && self.writes.is_empty() {
+            return;
+        }
+        let (started_at, mut elapsed) = (clock.now(), Duration::ZERO);
+        self.bulk_read_time = MIN_BULK_READ_TIME.max((started_at - self.round_started_at) / INTERACTIVE_TIME_DIVISOR);
+        while elapsed < self.bulk_read_time
             && let Some(token) = self.reads.pop_bulk()
         {
+            let cost = self.cost;
             self.take_read_turn(node, clock, token);
+            self.reads.charge_turn(self.cost - cost);
+            self.bulk_read_cost += self.cost - cost;
+            elapsed = clock.now() - started_at;
         }
     }
 
@@ -249,13 +262,13 @@ impl LinkDriver {
 
     fn queue_read(&mut self, node: &mut impl Node, token: Token) {
         if self.get_io(token).is_some_and(|io| !std::mem::replace(&mut io.is_read_queued, true)) {
-            self.reads.push(token, classify_connection(node, token));
+            self.reads.push(self.round_started_at, token, classify_connection(node, token));
         }
     }
 
     fn queue_write(&mut self, node: &mut impl Node, token: Token) {
         if self.get_io(token).is_some_and(|io| !std::mem::replace(&mut io.is_write_queued, true)) {
-            self.writes.push(token, classify_connection(node, token));
+            self.writes.push(self.round_started_at, token, classify_connection(node, token));
         }
     }
 
@@ -339,15 +352,18 @@ impl LinkDriver {
 
     /// Sends a bounded amount on the connections that have more, in turn. Returns whether any I/O is left over.
     pub fn transmit_bulk(&mut self, node: &mut impl Node, clock: &Clock) -> bool {
-        // Twice the read budget, so that queues drain.
-        let max_cost = self.cost + 2 * self.bulk_budget;
-        while self.cost < max_cost
+        let mut now = clock.now();
+        let (deadline, min_cost) = (now + 2 * self.bulk_read_time, self.cost + self.bulk_read_cost);
+        while (now < deadline || self.cost < min_cost)
             && let Some(token) = self.writes.pop_bulk()
         {
+            let cost = self.cost;
             self.take_write_turn(node, clock, token);
+            self.writes.charge_turn(self.cost - cost);
+            now = clock.now();
         }
         self.transmit_interactive(node, clock);
-        self.cost_at_round_start = self.cost;
+        node.links().record_round(now, now - self.round_started_at, self.reads.get_client_delay(now));
         !self.reads.is_empty() || !self.writes.is_empty()
     }
 
