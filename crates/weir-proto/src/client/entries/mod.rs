@@ -276,18 +276,14 @@ impl Client {
         let Some(link) = self.links.get(id) else { return };
         let (name, others) = (&link.peer().name, self.entries.list.iter().filter(|entry| entry.link != id));
         self.entries.closed_links.retain(|(_, closed_at)| now - *closed_at < RESUME_TIMEOUT);
-        // If another link has worked all along, the relay has probably restarted.
-        let has_surviving_link = |closed_at: Instant| {
-            let mut links = others.clone().filter_map(|entry| self.links.get(entry.link));
-            links.any(|it| it.created_at() < closed_at && it.last_received_at() > closed_at + it.rtt() / 2)
-        };
-        let is_reconnection =
-            self.entries.closed_links.iter().any(|(closed, time)| closed == name && !has_surviving_link(*time))
-                || others
-                    .clone()
-                    .any(|entry| entry.name == *name && self.get_health(now, entry.link) >= LinkHealth::Late);
+        let is_late = |entry: &&Entry| self.get_health(now, entry.link) >= LinkHealth::Late;
+        let late_links = others.clone().filter(is_late).filter_map(|entry| self.links.get(entry.link));
+        let closed_times = self.entries.closed_links.iter().filter(|(closed, _)| closed == name).map(|it| it.1);
+        let late_times = late_links.clone().filter(|it| it.peer().name == *name).map(|it| now - it.get_ping_age(now));
+        let is_reconnection = closed_times.chain(late_times).any(|time| !self.has_surviving_link(now, id, time));
         let was_offline = others.clone().all(|entry| self.get_health(now, entry.link) != LinkHealth::Responsive)
             && (now - link.created_at() > self.get_dial_time() + Duration::from_millis(500)
+                || late_links.clone().any(|it| it.get_ping_age(now) > RESUME_TIMEOUT)
                 || self.have_dials_failed());
         if is_reconnection || was_offline {
             self.entries.offline_at = now;
@@ -297,9 +293,21 @@ impl Client {
         self.entries.find_mut(id).into_iter().for_each(|entry| entry.used_at = now);
     }
 
+    /// Whether a link other than `id` was open at `failed_at` and still works, so that the fault was a relay's.
+    fn has_surviving_link(&self, now: Instant, id: LinkId, failed_at: Instant) -> bool {
+        self.links.iter().any(|(other, link)| {
+            other != id
+                && link.get_health(now) == LinkHealth::Responsive
+                && link.created_at() < failed_at
+                && link.last_received_at() > failed_at + link.rtt() / 2
+        })
+    }
+
     /// The link may have been silent because this client's own network was down.
     pub(super) fn handle_entry_revived(&mut self, now: Instant, id: LinkId) {
-        self.entries.offline_at = now;
+        if self.links.iter().all(|(other, link)| other == id || link.get_health(now) != LinkHealth::Responsive) {
+            self.entries.offline_at = now;
+        }
         let circuits: Vec<_> = self.links.get(id).into_iter().flat_map(Link::circuits).collect();
         for circuit in circuits {
             let session = self.circuits.get(circuit).and_then(|state| self.engine.sessions.get(state.session));
