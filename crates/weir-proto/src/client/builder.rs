@@ -38,7 +38,7 @@ pub(super) struct CircuitState {
     pub path: Option<Path>,
     stage: Stage,
     /// When the current stage began.
-    stage_started_at: Instant,
+    pub stage_started_at: Instant,
     /// The expected RTT of the whole path, as last estimated.
     pub delay: Duration,
     /// The subflow that this circuit makes unnecessary.

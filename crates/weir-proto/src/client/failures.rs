@@ -116,7 +116,10 @@ impl Client {
         let move_at = now + self.engine.get_idle_delay(now, key, now);
         match notice {
             Notice::ClientSilent => {
-                self.handle_circuit_silent(now, circuit, &Teardown::new(Reason::ClientLinkSilent));
+                let teardown = Teardown::new(Reason::ClientLinkSilent);
+                self.handle_circuit_silent(now, circuit, &teardown);
+                // The connector has the same notice, and holds the session as long.
+                self.engine.report_failure(now, circuit, &teardown, get_roaming_hold(self.config.roaming_timeout));
                 self.engine.probe_subflow(now, circuit);
             }
             Notice::Draining { hop_index: CONNECTOR_HOP_INDEX.. } => self.stop_accepting(now, key),

@@ -9,12 +9,15 @@ use super::{Client, Route, copies::CopyPolicy, moves::MoveHistory, planning::Rev
 use crate::{
     Instant,
     endpoint::{
-        CircuitKey, SessionKey,
+        CircuitKey, SessionKey, Subflow,
         expiry::{RECONNECT_TIMEOUT, RESUME_TIMEOUT},
     },
     time::Backoff,
     wire::Reason,
 };
+
+/// What `RESUME_TIMEOUT` and the poll interval leave of the promised 5 s.
+const JOIN_MARGIN: Duration = Duration::from_millis(450);
 
 pub(super) struct SessionState {
     pub route: Route,
@@ -175,7 +178,14 @@ impl Client {
         let session = &self.engine.sessions[key];
         let Some(outage) = &session.outage else { return true };
         let offline_at = self.get_offline_time(now);
-        session.subflows.iter().any(|subflow| !self.is_link_failing(now, self.circuits[subflow.circuit].link))
+        // The first cell of a circuit that was built at the deadline has probably missed the connector's.
+        let joined_at = outage.failed_at + outage.hold + JOIN_MARGIN;
+        let may_answer = |subflow: &Subflow| {
+            let state = &self.circuits[subflow.circuit];
+            let is_late = now >= joined_at && (outage.noticed_at..joined_at).contains(&state.stage_started_at);
+            !is_late && !self.is_link_failing(now, state.link)
+        };
+        session.subflows.iter().any(may_answer)
             || (offline_at >= outage.failed_at && now < offline_at + RECONNECT_TIMEOUT)
     }
 }

@@ -95,11 +95,14 @@ impl Client {
         let is_deferred = !good_rtts.is_empty()
             && now < self.entries.replace_at
             && self.sessions.keys().all(|key| now < self.get_urgent_time(now, key));
-        if !is_deferred && (dials.is_empty() || now >= self.entries.next_dial_at) {
-            // Whether the same relay answers on a new connection tells its failure from one of this client's network.
-            let is_lost = |entry: &&Entry| self.is_link_lost(now, entry.link) && self.may_dial(now, &entry.name);
-            let lost_relay =
-                self.entries.list.iter().filter(is_lost).min_by_key(|it| it.redialed_at).map(|it| it.name.clone());
+        // Whether the same relay answers on a new connection tells its failure from one of this client's network.
+        let lost = self.entries.list.iter().filter(|entry| self.is_link_lost(now, entry.link));
+        let is_first_redial = lost.clone().all(|entry| now - entry.redialed_at > DIAL_TIMEOUT);
+        let lost_relay = lost.filter(|it| self.may_dial(now, &it.name)).min_by_key(|it| it.redialed_at);
+        let lost_relay = lost_relay.map(|it| it.name.clone());
+        if !is_deferred
+            && (dials.is_empty() || now >= self.entries.next_dial_at || (is_first_redial && lost_relay.is_some()))
+        {
             let mut rng = self.fork_rng();
             let paths = self.sessions.keys().take(1).filter_map(|key| self.get_subflow_path(key, 0)).collect();
             let model = self.create_model(now, paths, false, good_rtts.is_empty());
