@@ -47,7 +47,8 @@ pub(super) struct Review {
     /// The index of the subflow that is considered next.
     role: usize,
     completed_count: u32,
-    follows_failure: bool,
+    /// Whether the session was in use at the failure that this review follows, if any.
+    was_in_use: Option<bool>,
     /// The lowest expected RTT that the preferred subflow has had at the end of a review.
     lowest_delay: Option<Duration>,
     /// The relay that was dialed for this role, and until when it is waited for.
@@ -57,6 +58,12 @@ pub(super) struct Review {
 }
 
 impl Review {
+    fn may_improve(&self, is_in_use: bool) -> bool {
+        self.was_in_use.is_none_or(|was_in_use| was_in_use && is_in_use)
+            || self.needs_third
+            || self.completed_count >= ESSENTIAL_REVIEW_COUNT
+    }
+
     pub fn request_third(&mut self, now: Instant) {
         if !std::mem::replace(&mut self.needs_third, true) {
             self.due_at = self.due_at.min(now);
@@ -75,7 +82,7 @@ impl Client {
         *review = Review {
             due_at,
             needs_third: review.needs_third,
-            follows_failure: true,
+            was_in_use: Some(is_in_use),
             lowest_delay: review.lowest_delay,
             ..Review::default()
         };
@@ -249,9 +256,8 @@ impl Client {
     /// Builds a circuit if one would be clearly better than the subflow at the review's role. Returns `false` while it
     /// waits for a link or for statuses.
     fn review_role(&mut self, now: Instant, key: SessionKey) -> bool {
-        let Review { role, follows_failure, completed_count, .. } = self.sessions[key].review;
-        let may_improve =
-            !follows_failure || completed_count >= ESSENTIAL_REVIEW_COUNT || self.engine.sessions[key].is_in_use(now);
+        let review = &self.sessions[key].review;
+        let (role, may_improve) = (review.role, review.may_improve(self.engine.sessions[key].is_in_use(now)));
         if !(may_improve || role == 1) || !self.is_role_needed(key, role) {
             return true;
         }
@@ -289,6 +295,12 @@ impl Client {
         let has_statuses = self.entries.has_statuses(now, link, &self.sessions[key].route.site, STATUS_MAX_AGE);
         let path = has_statuses.then(|| self.find_path(&model, link, &connector, &mut rng)).flatten();
         let cost = path.as_ref().map(rate_path);
+        // In a small network, the path would only cross the relay that the new entry avoids at another hop.
+        let has_better_path = |name: &Name| {
+            let better_cost = model.select_path(name, &connector, &[], &mut rng).as_ref().map(rate_path);
+            better_cost.is_some_and(|better| cost.is_none_or(|cost| better.is_clearly_lower(&cost)))
+        };
+        let better_entry = better_entry.filter(|_| has_statuses).filter(has_better_path);
         drop(model);
         delays.iter().for_each(|&(circuit, delay)| self.circuits[circuit].delay = delay);
         if self.await_entry(now, key, better_entry) || self.await_statuses(now, key, link) {
@@ -310,6 +322,7 @@ impl Client {
                 let is_relief = is_shed && cost.risk < old.risk && !is_clearly_lower(old.delay, cost.delay);
                 cost.risk <= old.risk && !has_equal && (is_clearly_lower(cost.delay, old.delay) || is_relief)
             }
+            Some(old) if !may_improve => cost.risk.common_relay_count < old.risk.common_relay_count,
             Some(old) => cost.is_clearly_lower(&old),
         };
         if is_better && let Ok(circuit) = self.start_build(now, key, link, Some(path)) {

@@ -293,12 +293,12 @@ impl Client {
         self.entries.find_mut(id).into_iter().for_each(|entry| entry.used_at = now);
     }
 
-    /// Whether a link other than `id` was open at `failed_at` and still works, so that the fault was a relay's.
+    /// Whether a link other than `id` was open well before `failed_at` and still works, so that the fault was a relay's.
     fn has_surviving_link(&self, now: Instant, id: LinkId, failed_at: Instant) -> bool {
         self.links.iter().any(|(other, link)| {
             other != id
                 && link.get_health(now) == LinkHealth::Responsive
-                && link.created_at() < failed_at
+                && link.created_at() + 2 * link.rtt() + ACTIVE_HEARTBEAT < failed_at
                 && link.last_received_at() > failed_at + link.rtt() / 2
         })
     }
