@@ -96,7 +96,12 @@ impl Engine {
             session.last_break = (report.number, report.stream_limit.max(first_index));
             // A client whose uplink is down still hears this, so only a reply ends its outage.
             let has_path = session.outage.is_none() || !self.is_client;
-            session.flush_at = session.flush_at.min(if has_path { Instant::NEVER } else { now });
+            session.flush_at = match has_path {
+                false => now,
+                true if self.is_client => session.flush_at,
+                // The client knows of the break, which is all that the flush would tell it.
+                true => Instant::NEVER,
+            };
             if report.stream_limit > first_index && session.break_allowance.refill(now) > 0 {
                 session.break_allowance.spend(1);
                 self.report_streams(now, key, first_index..report.stream_limit, &report.cause, has_path);

@@ -329,7 +329,7 @@ impl Engine {
         let has_moved = previous.order.first() != session.routing.order.first();
         let stream_limit = session.next_stream_index;
         if let Some(left) = session.subflows.iter_mut().find(|it| has_moved && Some(&it.id) == previous.order.first()) {
-            (left.unreleased, left.due_progress) = (Some((now, stream_limit)), Some(true));
+            (left.unreleased, left.due_progress) = ((!left.is_reported).then_some((now, stream_limit)), Some(true));
         }
         session.is_routing_pending = true;
         session.sort_subflows();
