@@ -9,10 +9,10 @@ use weir_directory::{
     path::{Path, PathCost, PathModel, Risk, find_common_points, is_clearly_lower},
 };
 
-use super::{Client, TIMEOUT_CHECK_INTERVAL, builder::STATUS_MAX_AGE};
+use super::{Client, TIMEOUT_CHECK_INTERVAL, blame::FAILURE_PENALTY, builder::STATUS_MAX_AGE};
 use crate::{
     Instant,
-    endpoint::{SessionKey, Subflow, SubflowState},
+    endpoint::{SessionKey, Subflow, SubflowState, expiry::RESUME_TIMEOUT},
     link::LinkId,
     wire::{Reason, Teardown},
 };
@@ -93,11 +93,20 @@ impl Client {
     pub(super) fn get_urgent_time(&self, now: Instant, key: SessionKey) -> Instant {
         let delay = if self.engine.sessions[key].is_in_use(now) { MIN_BYPASS_DELAY } else { IDLE_BYPASS_DELAY };
         let overload_end = self.engine.sessions[key].get_overload_end();
+        let is_interrupted = self.engine.sessions[key].outage.is_some();
+        let crosses_failed_relay = |subflow: &Subflow| {
+            let worked_at = self.circuits[subflow.circuit].stage_started_at.max(subflow.answered_at);
+            // Only a penalty that began after that lasts until this time.
+            let time = worked_at.max(now - RESUME_TIMEOUT) + FAILURE_PENALTY;
+            let mut relays = self.get_path(subflow.circuit).into_iter().flat_map(|path| &path.relays);
+            relays.any(|relay| self.is_penalized(time, relay))
+        };
         let get_time = |subflow: &Subflow| match subflow.state {
             _ if self.is_draining(subflow.circuit) => self.circuits[subflow.circuit].move_at,
             _ if subflow.is_reported() || self.is_link_failing(now, self.circuits[subflow.circuit].link) => {
                 Instant::ZERO
             }
+            _ if is_interrupted && crosses_failed_relay(subflow) => Instant::ZERO,
             SubflowState::Suspect(since) => (since + subflow.rtt().max(delay)).max(overload_end),
             SubflowState::Ready => Instant::NEVER,
         };

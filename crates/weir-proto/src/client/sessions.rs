@@ -149,7 +149,8 @@ impl Client {
     fn check_expiry(&mut self, now: Instant, key: SessionKey) -> Instant {
         let is_path_expected = self.is_path_expected(now, key);
         let (session, state) = (&mut self.engine.sessions[key], &mut self.sessions[key]);
-        if !session.streams.is_empty() {
+        // The connector may still wait for the `End` of the last stream.
+        if !session.streams.is_empty() || session.is_in_use(now) {
             state.last_used_at = now;
         }
         // A session that is not working keeps trying only while something waits for it.

@@ -141,7 +141,7 @@ impl Engine {
             let is_urgent =
                 stream.write_control(now, rtt, sender) | stream.write_data(Lane::Interactive, sender, max_end);
             if is_urgent {
-                session.stream_end = sender.end();
+                session.stream_end = if is_answer { session.stream_end } else { sender.end() };
                 *(if is_answer { &mut session.answer_end } else { &mut session.urgent_end }) = sender.end();
             }
             stream.is_queued[INTERACTIVE] = false;
