@@ -3,7 +3,6 @@
 
 use rand::{SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
-use weir_proto::endpoint::EndpointNode;
 use weir_sim::get_service_name;
 
 use crate::{

@@ -43,7 +43,8 @@ class Harness:
         self.finished = threading.Event()
 
     def start_network(self, options: str) -> None:
-        self.network = Network(self.binary, self.directory, self.load.service_address, options.split())
+        arguments = ["--set", "connector.workers=4", *options.split()]
+        self.network = Network(self.binary, self.directory, self.load.service_address, arguments)
         self.cleanup.callback(self.network.stop_nodes)
         self.load.ports = self.network.wait_for_nodes()
         for node in self.network.select_nodes("relay", "connector", "client"):

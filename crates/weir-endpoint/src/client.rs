@@ -13,7 +13,7 @@ use weir_directory::{
 use weir_proto::{
     Instant, Node,
     client::{ClientConfig, ClientSnapshot, PingResult},
-    endpoint::{EndpointNode, ReportKind, StreamReport},
+    endpoint::{ReportKind, StreamReport},
     wire::Reason,
 };
 use weir_runtime::{Clock, Handle, NodeState, StartError, Worker, create_channel, metrics::Snapshot, run_worker};
@@ -22,7 +22,7 @@ use weir_transport::{DialError, Dialer, DialerConfig, Mode};
 use crate::{
     Event, InputFilter, Stream, StreamError,
     endpoint::{Endpoint, flush_resets},
-    pump::{ApplicationSocket, Attachment, Owner},
+    pump::{ApplicationSocket, Attachment, Owner, PumpContext},
     regions::measure_regions,
     stream::Reports,
 };
@@ -139,7 +139,7 @@ impl Client {
         let node = weir_proto::client::Client::new(state.identity.borrow().clone(), directory, config, rand::random());
         let mut worker = ClientWorker {
             saved_mode: dialer.get_mode(),
-            endpoint: Endpoint::new(node, Clock::default(), state, dialer, 0),
+            endpoint: Endpoint::new(node, state, dialer),
             state_directory,
             pings: HashMap::new(),
             next_ping_id: 0,
@@ -148,7 +148,7 @@ impl Client {
             renewal_requested_at: Instant::ZERO,
             unconnected_since: None,
         };
-        worker.unconnected_since = Some(worker.endpoint.clock.now());
+        worker.unconnected_since = Some(worker.endpoint.context.clock.now());
         worker.start_measurement();
         let (directory, dialer) = (worker.endpoint.state.directory.subscribe(), worker.endpoint.dialer.clone());
         let (handle, commands) = create_channel();
@@ -234,7 +234,7 @@ impl Client {
     /// Starts to build the circuit that a stream to `service` would take, so that its open needs one round trip.
     pub fn prepare_circuit(&self, service: Name, isolation_key: u64) {
         self.handle.send(move |worker| {
-            worker.endpoint.node.prepare_circuit(worker.endpoint.clock.now(), &service, isolation_key);
+            worker.endpoint.node.prepare_circuit(worker.endpoint.context.clock.now(), &service, isolation_key);
         });
     }
 
@@ -245,7 +245,7 @@ impl Client {
 
     /// Pings the entry relays and asks for the newest directory, so that the status one round trip later is current.
     pub fn refresh(&self) {
-        self.handle.send(|worker| worker.endpoint.node.refresh(worker.endpoint.clock.now()));
+        self.handle.send(|worker| worker.endpoint.node.refresh(worker.endpoint.context.clock.now()));
     }
 
     /// Measures the round trip to each hop of the path to `service`. The service itself is not contacted.
@@ -253,7 +253,7 @@ impl Client {
         let (service, (sender, receiver)) = (service.clone(), oneshot::channel());
         self.handle.send(move |worker| {
             worker.next_ping_id += 1;
-            match worker.endpoint.node.start_ping(worker.endpoint.clock.now(), worker.next_ping_id, &service) {
+            match worker.endpoint.node.start_ping(worker.endpoint.context.clock.now(), worker.next_ping_id, &service) {
                 Ok(()) => drop(worker.pings.insert(worker.next_ping_id, sender)),
                 Err(reason) => drop(sender.send(Err(reason))),
             }
@@ -263,14 +263,14 @@ impl Client {
 
     /// Follows the interruptions, resumptions, resets and refusals of all streams, starting with the most recent ones.
     pub async fn subscribe(&self) -> mpsc::Receiver<Event> {
-        self.call(|worker| worker.endpoint.pump.reporter.subscribe()).await
+        self.call(|worker| worker.endpoint.context.reporter.subscribe()).await
     }
 
     pub async fn collect_metrics(&self) -> Registry {
         self.call(|worker| {
-            let (mut metrics, directory) = (Snapshot::new("weir_client"), worker.endpoint.node.directory().clone());
+            let mut metrics = Snapshot::new("weir_client");
             metrics.add_gauge("online", "1 while a relay can be heard", worker.endpoint.node.is_online());
-            worker.endpoint.add_metrics(&mut metrics, Some(&directory));
+            worker.endpoint.add_metrics(&mut metrics);
             metrics.into_registry()
         })
         .await
@@ -278,12 +278,17 @@ impl Client {
 
     /// Resets every stream, and waits briefly for the connectors to acknowledge that.
     pub async fn shutdown(&self) {
-        flush_resets(&self.handle, |worker| &mut worker.endpoint).await;
+        let reset_streams = |worker: &mut ClientWorker| {
+            let Endpoint { node, context, .. } = &mut worker.endpoint;
+            node.engine().reset_all_streams(context.clock.now(), Reason::Draining);
+            node.engine().stream_count()
+        };
+        flush_resets(|| async { self.handle.call(reset_streams).await.unwrap_or(0) }).await;
     }
 }
 
 struct ClientWorker {
-    endpoint: Endpoint<weir_proto::client::Client>,
+    endpoint: Endpoint,
     state_directory: Option<StateDirectory>,
     saved_mode: Option<Mode>,
     pings: HashMap<u64, oneshot::Sender<PingResult>>,
@@ -297,16 +302,16 @@ struct ClientWorker {
 
 impl ClientWorker {
     fn open_stream(&mut self, service: Name, isolation_key: u64, attachment: Attachment) {
-        let Endpoint { node, pump, clock, .. } = &mut self.endpoint;
-        match node.open_stream(clock.now(), service.clone(), isolation_key) {
-            Ok(key) => pump.attach(key, attachment),
-            Err(reason) => pump.refuse(service, reason, attachment),
+        let Endpoint { node, pump, context, .. } = &mut self.endpoint;
+        match node.open_stream(context.clock.now(), service.clone(), isolation_key) {
+            Ok(key) => pump.attach(context, key, attachment, 0),
+            Err(reason) => context.refuse_stream(service, reason, attachment),
         }
     }
 
     fn get_status(&mut self) -> ClientStatus {
-        let Endpoint { node, pump, clock, driver, state, dialer, .. } = &mut self.endpoint;
-        let now = clock.now();
+        let Endpoint { node, pump, context, driver, state, dialer, .. } = &mut self.endpoint;
+        let now = context.clock.now();
         let mut streams: Vec<_> =
             pump.keys().filter_map(|key| Some(*node.engine().describe_stream(now, key)?)).collect();
         streams.sort_by_key(|report| report.stream_id);
@@ -321,7 +326,7 @@ impl ClientWorker {
     }
 
     fn start_measurement(&mut self) {
-        self.measured_at = self.endpoint.clock.now();
+        self.measured_at = self.endpoint.context.clock.now();
         let (dialer, directory) = (self.endpoint.dialer.clone(), self.endpoint.node.directory().clone());
         let report = self.endpoint.create_rtt_reporter();
         while self.endpoint.state.tasks.try_join_next().is_some() {}
@@ -330,7 +335,7 @@ impl ClientWorker {
 
     /// Passes on what the background tasks and the protocol have learned.
     fn synchronize_state(&mut self) {
-        let Endpoint { node, state, clock, dialer, .. } = &mut self.endpoint;
+        let Endpoint { node, state, context: PumpContext { clock, .. }, dialer, .. } = &mut self.endpoint;
         if clock.detect_sleep() {
             node.check_all_links(clock.now());
         }
@@ -374,17 +379,14 @@ impl ClientWorker {
 
 impl Worker for ClientWorker {
     fn clock(&self) -> &Clock {
-        &self.endpoint.clock
+        &self.endpoint.context.clock
     }
 
     fn run_round(&mut self) -> bool {
         if let Some(rtts) = self.endpoint.take_region_rtts() {
             self.endpoint.node.set_region_rtts(rtts);
         }
-        let has_more = self.endpoint.run_round(|node, pump, clock| {
-            let event = node.poll_stream_event();
-            event.map(|event| pump.handle_event(node.engine(), clock, event)).is_some()
-        });
+        let has_more = self.endpoint.run_round();
         while let Some((id, result)) = self.endpoint.node.poll_ping() {
             self.pings.remove(&id).into_iter().for_each(|sender| drop(sender.send(result.clone())));
         }

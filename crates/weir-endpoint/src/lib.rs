@@ -21,6 +21,7 @@ mod client;
 mod connector;
 mod endpoint;
 mod events;
+mod metrics;
 mod pump;
 mod regions;
 mod stream;
@@ -30,7 +31,7 @@ pub use background::BackgroundRuntime;
 pub use client::{AttachError, AttachRequest, Attached, Client, ClientOptions, ClientStatus};
 pub use connector::{Connector, ConnectorOptions};
 pub use events::{AUDIT_LOG_TARGET, Event};
-pub use pump::{InputFilter, Verdict, get_default_socket_thread_count};
+pub use pump::{InputFilter, Verdict};
 pub use stream::{Stream, StreamError};
 pub use targets::Target;
 pub use weir_proto::{

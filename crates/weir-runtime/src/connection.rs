@@ -75,6 +75,14 @@ impl ConnectionIo {
         tunnel_cost + unsent_cost + if self.has_partial_record() { MAX_RECORD_SIZE } else { 0 }
     }
 
+    /// A tunnel stays where it was dialed.
+    pub fn move_to_current_runtime(&mut self) {
+        if let Socket::Tcp(stream) = &mut self.socket {
+            weir_transport::local_socket::move_to_current_runtime(stream);
+            self.waker.wake();
+        }
+    }
+
     pub fn has_partial_record(&self) -> bool {
         !self.partial_record.is_empty()
     }

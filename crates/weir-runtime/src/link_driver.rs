@@ -142,6 +142,15 @@ impl LinkDriver {
         LinkStatistics { kernel_bytes, buffer_bytes: self.buffers.reserved(), ..self.statistics }
     }
 
+    /// For a driver that another thread has taken over.
+    pub fn move_to_current_runtime(&mut self) {
+        for slot in self.links.values_mut().flatten().flatten() {
+            if let Slot::Open(io, _) = slot {
+                io.move_to_current_runtime();
+            }
+        }
+    }
+
     /// Takes over an established connection. On an error the caller reports the failure to its node.
     pub fn attach_connection(
         &mut self,

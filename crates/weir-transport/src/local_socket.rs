@@ -42,6 +42,17 @@ pub fn is_descriptor_reserved(socket: SockRef<'_>, holder_count: usize) -> bool 
     }
 }
 
+/// Registers `socket` with the current runtime instead of its own, after which the caller polls it again. Without a spare
+/// descriptor it stays, which costs a wakeup of the other runtime for each event.
+pub fn move_to_current_runtime(socket: &mut TcpStream) {
+    let duplicate =
+        SockRef::from(&*socket).try_clone().ok().filter(|it| !is_descriptor_reserved(it.into(), usize::MAX));
+    if let Some(Ok(moved)) = duplicate.map(|it| it.set_nonblocking(true).and_then(|()| TcpStream::from_std(it.into())))
+    {
+        *socket = moved;
+    }
+}
+
 /// Makes a `connect` hold back its last ACK for up to 200 ms, so that a reset within that time ends the connection
 /// before the service can accept it. Only Linux can.
 pub fn defer_handshake_ack(socket: SockRef<'_>) -> io::Result<()> {

@@ -61,7 +61,7 @@ pub async fn run_connector(config: Config) -> Result<()> {
         config: config.connector.to_connector_config(),
         targets: config.connector.to_targets(),
         drain_timeout: config.connector.drain_timeout,
-        socket_thread_count: config.connector.socket_threads,
+        shares_threads: config.connector.share_threads,
     })
     .await?;
     connector.watch_audit_log(logging::is_audit_blocked);

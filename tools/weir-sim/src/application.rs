@@ -122,6 +122,7 @@ pub struct StreamEnd {
     pub is_aborted: bool,
     pub reports: Vec<(Instant, StreamReport)>,
     pub(crate) worker: usize,
+    pub(crate) session_number: u64,
     pub(crate) key: StreamKey,
     pub(crate) wake_at: Instant,
     application: Application,
@@ -130,7 +131,13 @@ pub struct StreamEnd {
 }
 
 impl StreamEnd {
-    pub(crate) fn new(now: Instant, host: HostId, worker: usize, key: StreamKey, application: &Application) -> Self {
+    pub(crate) fn new(
+        now: Instant,
+        host: HostId,
+        worker: usize,
+        (session_number, key): crate::process::StreamAddress,
+        application: &Application,
+    ) -> Self {
         let create_allowance = |rate| TokenBucket::new(rate as f64, 2.0 * READ_SIZE as f64);
         Self {
             host,
@@ -147,6 +154,7 @@ impl StreamEnd {
             is_aborted: false,
             reports: Vec::new(),
             worker,
+            session_number,
             key,
             wake_at: Instant::NEVER,
             application: application.clone(),

@@ -46,8 +46,14 @@ impl Simulation {
 
     fn check_memory(&mut self, worker: usize) -> Result<(), String> {
         let host = self.workers[worker].host;
-        if let Some(engine) = self.workers[worker].machine.get_engine() {
-            let (buffered_bytes, budget) = (engine.collect_statistics().buffered_bytes, engine.budget());
+        let statistics = match &mut self.workers[worker].machine {
+            Machine::Client(client) => Some(client.engine().collect_statistics()),
+            Machine::Connector(connector) => Some(connector.shared().collect_statistics()),
+            _ => None,
+        };
+        if let Some((buffered_bytes, budget)) =
+            statistics.map(|it| it.buffered_bytes).zip(self.get_endpoint_budget(host))
+        {
             ensure!(buffered_bytes <= budget.reserved(), "{buffered_bytes} bytes are buffered against {budget:?}");
             ensure!(budget.reserved() <= budget.limit(), "{budget:?} is over its limit");
             return Ok(());
@@ -120,7 +126,16 @@ impl Simulation {
         if let Machine::Relay(relay) = machine {
             let (circuit_count, cell_count) = (relay.circuit_count(), relay.queued_cell_count());
             ensure!(circuit_count + cell_count == 0, "it has {circuit_count} circuits and {cell_count} cells");
-        } else if let Some(engine) = machine.get_engine() {
+        } else if let Machine::Connector(connector) = machine {
+            let shared = connector.shared();
+            let counts = (
+                shared.count_streams() + shared.count_open_streams(),
+                shared.count_circuits(),
+                shared.budget().reserved(),
+            );
+            ensure!(counts == (0, 0, 0), "its streams, circuits and reserved bytes are {counts:?}");
+        } else if let Machine::Client(client) = machine {
+            let engine = client.engine();
             let counts = (engine.stream_count(), engine.circuit_count(), engine.budget().reserved());
             ensure!(counts == (0, 0, 0), "its streams, circuits and reserved bytes are {counts:?}");
         }

@@ -1,6 +1,9 @@
 //! A worker's event loop, in the steps that [`Node`] documents.
 
-use std::time::Duration;
+use std::{
+    task::{Context, Waker},
+    time::Duration,
+};
 
 use weir_directory::VerifyingKey;
 use weir_proto::{
@@ -22,6 +25,8 @@ const SPIN_INTERVAL: Duration = Duration::from_micros(2);
 /// From one worker to one relay, within `DIAL_WINDOW`.
 const MAX_DIAL_COUNT: usize = 25;
 const DIAL_WINDOW: Duration = Duration::from_secs(10);
+/// Between a connector's workers. Other events can come first, as they can between threads.
+const MESSAGE_DELAY: Duration = Duration::from_micros(100);
 const LAST_HANDSHAKE_FLIGHT: u8 = 3;
 
 impl Simulation {
@@ -43,7 +48,7 @@ impl Simulation {
             (now.as_micros() / 1_000_000).saturating_add_signed(self.topology.hosts[host.0].clock_offset_seconds);
         match &mut self.workers[worker].machine {
             Machine::Relay(relay) => relay.shared().set_unix_time(unix_time),
-            Machine::Connector(connector) => connector.set_unix_time(unix_time),
+            Machine::Connector(connector) => connector.shared().set_unix_time(unix_time),
             _ => {}
         }
         if let Some(&load) = self.cpu_loads.get(&host) {
@@ -74,10 +79,21 @@ impl Simulation {
                     break;
                 }
                 self.set_timer(worker, deadline);
+                self.wake_message_recipients(host);
                 return self.check_conservation(worker);
             }
         }
         Err(self.create_failure(format!("{} is in a busy loop", self.topology.get_name(host))))
+    }
+
+    fn wake_message_recipients(&mut self, host: HostId) {
+        for worker in self.processes[host.0].workers.clone() {
+            if let Machine::Connector(connector) = &self.workers[worker].machine
+                && connector.poll_inbox(&Context::from_waker(Waker::noop()))
+            {
+                self.set_timer(worker, self.clock.now + MESSAGE_DELAY);
+            }
+        }
     }
 
     fn run_task(&mut self, worker: usize, task: Task) -> Result<(), Failure> {
@@ -91,7 +107,7 @@ impl Simulation {
             }
             Task::OpenStream(handle) => self.open_stream(worker, handle)?,
             Task::FinishConnect(handle, key) => self.finish_connect(worker, handle, key)?,
-            Task::RunApplication(handle, side) => self.run_application(handle, side)?,
+            Task::RunApplication(handle, side) => self.run_application(worker, handle, side)?,
         }
         Ok(())
     }

@@ -67,7 +67,7 @@ impl Simulation {
                 for worker in self.processes[host.0].workers.clone() {
                     match &mut self.workers[worker].machine {
                         Machine::Relay(relay) => relay.shared().start_draining(),
-                        Machine::Connector(connector) => connector.start_draining(),
+                        Machine::Connector(connector) => connector.shared().start_draining(),
                         _ => {}
                     }
                     self.run_worker(worker)?;

@@ -30,6 +30,7 @@ pub use fault::{Direction, Fault};
 pub use growth::{GrowthOptions, measure_growth};
 pub use load_trial::{Bottleneck, LoadResult, LoadTrial};
 pub use network::{LinkLocation, PortStatistics, SocketId, TcpAlgorithm};
+pub use process::{take_connector_events, use_session};
 pub use promises::Expectation;
 pub use random_scenario::{Summary, explore_seeds, run_seed};
 pub use simulation::{Failure, Interceptor, Route, Simulation};

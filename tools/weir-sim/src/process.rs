@@ -11,8 +11,8 @@ use weir_directory::{Directory, Role, VerifyingKey};
 use weir_proto::{
     Instant,
     client::Client,
-    connector::Connector,
-    endpoint::{EndpointNode, Engine, StreamEvent, StreamKey, StreamReport},
+    connector::{Connector, ConnectorShared, Session},
+    endpoint::{Engine, StreamEvent, StreamKey, StreamReport},
     link::{Connection, LinkId},
     relay::{Relay, RelayShared},
     wire::Purpose,
@@ -40,22 +40,47 @@ macro_rules! with_node {
 }
 pub(crate) use with_node;
 
+/// The number of a connector's session, or 0 at a client, and the stream's key in that engine.
+pub(crate) type StreamAddress = (u64, StreamKey);
+
 impl Machine {
-    pub fn get_engine(&mut self) -> Option<&mut Engine> {
+    /// Returns `None` if a connector's session has ended.
+    pub fn use_engine<R>(&mut self, session_number: u64, operation: impl FnOnce(&mut Engine) -> R) -> Option<R> {
         match self {
-            Self::Client(client) => Some(client.engine()),
-            Self::Connector(connector) => Some(connector.engine()),
+            Self::Client(client) => Some(operation(client.engine())),
+            Self::Connector(connector) => use_session(connector, session_number, |it| operation(it.engine())),
             _ => None,
         }
     }
 
-    pub fn poll_stream_event(&mut self) -> Option<StreamEvent> {
+    pub fn describe_stream(&mut self, now: Instant, (session_number, key): StreamAddress) -> Option<Box<StreamReport>> {
+        self.use_engine(session_number, |engine| engine.describe_stream(now, key))?
+    }
+
+    /// Returns the next events, each with its session number.
+    pub fn take_stream_events(&mut self) -> Vec<(u64, StreamEvent)> {
         match self {
-            Self::Client(client) => client.poll_stream_event(),
-            Self::Connector(connector) => connector.poll_stream_event(),
-            _ => None,
+            Self::Client(client) => client.poll_stream_event().map(|event| (0, event)).into_iter().collect(),
+            Self::Connector(connector) => take_connector_events(connector),
+            _ => Vec::new(),
         }
     }
+}
+
+/// Returns `None` if the session has ended.
+pub fn use_session<R>(connector: &mut Connector, number: u64, operation: impl FnOnce(&mut Session) -> R) -> Option<R> {
+    connector.shared().find_session(number).map(|handle| connector.use_session(&handle, operation))
+}
+
+/// Returns the events that this worker must handle, each with its session number.
+pub fn take_connector_events(connector: &mut Connector) -> Vec<(u64, StreamEvent)> {
+    let mut events = Vec::new();
+    while let Some(handle) = connector.poll_session() {
+        connector.use_session(&handle, |it| {
+            events.extend(std::iter::from_fn(|| Some((it.number(), it.poll_stream_event()?))))
+        });
+    }
+    events
 }
 
 /// Work that waits for a worker, for as long as its process is paused.
@@ -65,7 +90,7 @@ pub(crate) enum Task {
     Write(SocketId),
     ExpireDial(SocketId),
     OpenStream(StreamHandle),
-    FinishConnect(StreamHandle, StreamKey),
+    FinishConnect(StreamHandle, StreamAddress),
     RunApplication(StreamHandle, Side),
 }
 
@@ -83,11 +108,12 @@ pub(crate) struct Worker {
     pub machine: Machine,
     pub tasks: VecDeque<Task>,
     pub sockets: BTreeMap<(LinkId, Connection), SocketId>,
-    pub streams: BTreeMap<StreamKey, StreamHandle>,
+    /// The first worker has those of its whole process, and so the early reports.
+    pub streams: BTreeMap<StreamAddress, StreamHandle>,
     /// A client's streams that may still change their id, by moving to another session.
     pub unopened_streams: BTreeSet<StreamKey>,
     /// A connector's reports about streams that the service has not accepted yet.
-    pub early_reports: BTreeMap<StreamKey, Vec<(Instant, StreamReport)>>,
+    pub early_reports: BTreeMap<StreamAddress, Vec<(Instant, StreamReport)>>,
     pub timer_at: Instant,
     pub spin_count: usize,
     /// The time and relay of each recent dial.
@@ -129,12 +155,14 @@ impl Simulation {
                 if let Some(site) = self.topology.hosts[host.0].site {
                     config.services.entry(get_service_name(site)).or_default();
                 }
-                let mut connector = Connector::new(now, identity, Some(directory), config, self.rng.random());
-                connector.set_region_rtts(self.topology.measure_region_rtts(host));
+                let worker_indexes = 0..config.worker_count;
+                let shared = ConnectorShared::new(now, identity, Some(directory), config);
+                shared.set_region_rtts(self.topology.measure_region_rtts(host));
                 if has_controller {
-                    connector.mark_synchronized();
+                    shared.mark_synchronized();
                 }
-                vec![Machine::Connector(Box::new(connector))]
+                let create_worker = |index| Connector::new(shared.clone(), index, self.rng.random());
+                worker_indexes.map(create_worker).map(Box::new).map(Machine::Connector).collect()
             }
         };
         for machine in machines {
@@ -163,7 +191,7 @@ impl Simulation {
             let (directory, side) = match std::mem::replace(&mut worker.machine, Machine::Killed) {
                 Machine::Relay(relay) => (relay.shared().get_directory(), Side::Service),
                 Machine::Client(client) => (Some(client.directory().clone()), Side::Client),
-                Machine::Connector(connector) => (connector.directory().cloned(), Side::Service),
+                Machine::Connector(connector) => (connector.shared().get_directory(), Side::Service),
                 Machine::Killed => continue,
             };
             process.cached_directory = directory.expect("every node starts with a directory");

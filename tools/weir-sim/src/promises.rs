@@ -65,7 +65,7 @@ impl Simulation {
         let Machine::Client(client) = &state.machine else { return };
         for (index, disturbance) in self.disturbances.iter().enumerate() {
             if disturbance.kind == DisturbanceKind::Drain && now <= disturbance.ended_at {
-                for (&key, &handle) in &state.streams {
+                for (&(_, key), &handle) in &state.streams {
                     let paths = client.get_stream_paths(key);
                     if paths.first().is_some_and(|it| it.relays.contains(self.topology.get_name(disturbance.host))) {
                         self.streams[handle.0].draining_relay = Some((disturbance.host, now));
@@ -79,7 +79,7 @@ impl Simulation {
                 continue;
             }
             let has_relay = |path: &Path| path.relays.contains(self.topology.get_name(disturbance.host));
-            for (&key, &handle) in &state.streams {
+            for (&(_, key), &handle) in &state.streams {
                 let (stream, paths) = (&mut self.streams[handle.0], client.get_stream_paths(key));
                 // A session that has just left a draining relay may still have had data on it.
                 let has_just_left = stream.draining_relay.is_some_and(|(host, time)| {

@@ -167,6 +167,7 @@ impl Generator {
         let roaming_timeout = Duration::from_secs(self.choose(&[15, 15, 15, 60]));
         topology.relay_config.client_link_timeout = roaming_timeout;
         topology.client_config.roaming_timeout = roaming_timeout;
+        topology.connector_config.worker_count = 1 + topology.hosts.len() as u8 % 4;
         topology.connector_config.roaming_timeout = roaming_timeout;
         topology.client_config.idle_circuit_timeout = Duration::from_secs(self.choose(&[2, 6, 20]));
         if self.is_harsh {

@@ -10,9 +10,10 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use weir_directory::VerifyingKey;
 use weir_proto::{
     Instant,
+    budget::Budget,
     client::Client,
-    connector::Connector,
-    endpoint::{Engine, StreamId, StreamReport},
+    connector::ConnectorShared,
+    endpoint::{StreamId, StreamReport},
     link::Connection,
     relay::Relay,
     wire::{MAX_RECORD_SIZE, TAG_SIZE},
@@ -269,20 +270,34 @@ impl Simulation {
         self.select_machines(host).find_map(|it| if let Machine::Client(client) = it { Some(&**client) } else { None })
     }
 
-    pub fn get_connector(&self, host: HostId) -> Option<&Connector> {
-        self.select_machines(host).find_map(|it| if let Machine::Connector(node) = it { Some(&**node) } else { None })
+    pub fn get_connector(&self, host: HostId) -> Option<&ConnectorShared> {
+        self.select_machines(host)
+            .find_map(|it| if let Machine::Connector(node) = it { Some(&**node.shared()) } else { None })
     }
 
-    /// Returns the stream engine of a running client or connector.
-    pub fn get_engine(&mut self, host: HostId) -> Option<&Engine> {
-        let worker = self.processes[host.0].workers.clone().next()?;
-        self.workers[worker].machine.get_engine().map(|engine| &*engine)
+    /// Returns how many links and circuits each worker of a connector has.
+    pub fn count_connector_links(&mut self, host: HostId) -> Vec<(usize, usize)> {
+        let count_links = |worker: &mut Worker| {
+            let Machine::Connector(connector) = &mut worker.machine else { return None };
+            let links = weir_proto::Node::links(&mut **connector);
+            Some((links.iter().count(), links.iter().map(|(_, link)| link.circuit_count()).sum()))
+        };
+        self.workers[self.processes[host.0].workers.clone()].iter_mut().filter_map(count_links).collect()
+    }
+
+    /// Returns the budget of a running client or connector.
+    pub fn get_endpoint_budget(&mut self, host: HostId) -> Option<&Budget> {
+        match &mut self.workers[self.processes[host.0].workers.clone().next()?].machine {
+            Machine::Client(client) => Some(client.engine().budget()),
+            Machine::Connector(connector) => Some(connector.shared().budget()),
+            _ => None,
+        }
     }
 
     /// Returns what the endpoint at `side` would report about the stream now.
     pub fn describe_stream(&mut self, handle: StreamHandle, side: Side) -> Option<Box<StreamReport>> {
         let end = self.streams[handle.0].get_end(side)?;
-        self.workers[end.worker].machine.get_engine()?.describe_stream(self.clock.now, end.key)
+        self.workers[end.worker].machine.describe_stream(self.clock.now, (end.session_number, end.key))
     }
 
     /// Opens a connection whose records the caller reads and writes, starting with the `Hello`.

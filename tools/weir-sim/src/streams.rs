@@ -1,15 +1,12 @@
 //! Joins the applications to the stream engines of their client and connector.
 
-use weir_proto::{
-    endpoint::{StreamEvent, StreamKey},
-    wire::Reason,
-};
+use weir_proto::{endpoint::StreamEvent, wire::Reason};
 
 use crate::{
     Failure, Side, Simulation, StreamEnd, StreamHandle,
     clock::Event,
     get_service_name,
-    process::{Machine, Task},
+    process::{Machine, StreamAddress, Task, use_session},
 };
 
 impl Simulation {
@@ -26,61 +23,71 @@ impl Simulation {
             Ok(key) => key,
             Err(reason) => return self.check_loss(handle, reason),
         };
-        let end = stream.client.insert(StreamEnd::new(now, state.host, worker, key, &stream.plan.client));
+        let end = stream.client.insert(StreamEnd::new(now, state.host, worker, (0, key), &stream.plan.client));
         if stream.plan.is_optimistic {
             end.start_writing(now);
         }
-        state.streams.insert(key, handle);
+        state.streams.insert((0, key), handle);
         state.unopened_streams.insert(key);
-        self.run_application(handle, Side::Client)
+        self.run_application(worker, handle, Side::Client)
     }
 
     /// Runs before a client transmits, so that each `Open` that reaches a connector has a known id.
     pub(crate) fn observe_client_streams(&mut self, worker: usize) {
         let state = &mut self.workers[worker];
-        let Some(engine) = state.machine.get_engine() else { return };
+        let Machine::Client(client) = &mut state.machine else { return };
         for &key in &state.unopened_streams {
-            let id = engine.describe_stream(self.clock.now, key).map(|report| report.stream_id);
-            self.handles_by_id.extend(id.map(|id| (id, state.streams[&key])));
+            let id = client.engine().describe_stream(self.clock.now, key).map(|report| report.stream_id);
+            self.handles_by_id.extend(id.map(|id| (id, state.streams[&(0, key)])));
         }
         self.record_exposures(worker);
+    }
+
+    fn get_first_worker(&self, worker: usize) -> usize {
+        self.processes[self.workers[worker].host.0].workers.start
     }
 
     pub(crate) fn finish_connect(
         &mut self,
         worker: usize,
         handle: StreamHandle,
-        key: StreamKey,
+        address @ (session_number, key): StreamAddress,
     ) -> Result<(), Failure> {
-        let (now, stream, state) = (self.clock.now, &mut self.streams[handle.0], &mut self.workers[worker]);
-        if state.machine.get_engine().and_then(|engine| engine.describe_stream(now, key)).is_none() {
+        let first_worker = self.get_first_worker(worker);
+        let (now, stream, machine) = (self.clock.now, &mut self.streams[handle.0], &mut self.workers[worker].machine);
+        if machine.describe_stream(now, address).is_none() {
             return Ok(());
         }
-        let Machine::Connector(connector) = &mut state.machine else { unreachable!("only connectors connect") };
+        let Machine::Connector(connector) = machine else { unreachable!("only connectors connect") };
         if stream.refused_count < stream.plan.refusal_count {
             stream.refused_count += 1;
-            connector.refuse_stream(now, key, Reason::ServiceDown);
+            use_session(connector, session_number, |session| session.refuse_stream(now, key, Reason::ServiceDown));
             return Ok(());
         }
         if stream.service.is_some() {
             return Err(self.create_stream_failure(handle, "the service was connected a second time"));
         }
-        connector.accept_stream(now, key);
-        let end = stream.service.insert(StreamEnd::new(now, state.host, worker, key, &stream.plan.service));
+        use_session(connector, session_number, |session| session.accept_stream(now, key));
+        let state = &mut self.workers[first_worker];
+        let end = stream.service.insert(StreamEnd::new(now, state.host, worker, address, &stream.plan.service));
         end.opened_at = Some(now);
         end.start_writing(now);
-        end.reports.extend(state.early_reports.remove(&key).into_iter().flatten());
-        state.streams.insert(key, handle);
-        self.run_application(handle, Side::Service)
+        end.reports.extend(state.early_reports.remove(&address).into_iter().flatten());
+        state.streams.insert(address, handle);
+        self.run_application(worker, handle, Side::Service)
     }
 
-    pub(crate) fn run_application(&mut self, handle: StreamHandle, side: Side) -> Result<(), Failure> {
+    /// Any `worker` of the stream's process may do this.
+    pub(crate) fn run_application(&mut self, worker: usize, handle: StreamHandle, side: Side) -> Result<(), Failure> {
         let (now, stream) = (self.clock.now, &mut self.streams[handle.0]);
-        let worker = stream.split_ends(side).0.worker;
-        let engine = self.workers[worker].machine.get_engine().expect("a stream's worker is an endpoint");
-        let wake_at = match stream.run_application(now, side, engine) {
-            Ok(wake_at) => wake_at,
-            Err(message) => return Err(self.create_stream_failure(handle, &format!("{side:?}: {message}"))),
+        let session_number = stream.split_ends(side).0.session_number;
+        let result =
+            self.workers[worker].machine.use_engine(session_number, |it| stream.run_application(now, side, it));
+        let wake_at = match result {
+            // The stream's last event is on its way.
+            None => return Ok(()),
+            Some(Ok(wake_at)) => wake_at,
+            Some(Err(message)) => return Err(self.create_stream_failure(handle, &format!("{side:?}: {message}"))),
         };
         let (end, _) = stream.split_ends(side);
         if (wake_at < end.wake_at || end.wake_at <= now)
@@ -95,50 +102,54 @@ impl Simulation {
     /// Returns whether there were any.
     pub(crate) fn handle_stream_events(&mut self, worker: usize) -> Result<bool, Failure> {
         let mut has_had_events = false;
-        while let Some(event) = self.workers[worker].machine.poll_stream_event() {
+        while let events = self.workers[worker].machine.take_stream_events()
+            && !events.is_empty()
+        {
             has_had_events = true;
-            self.handle_stream_event(worker, event)?;
+            events.into_iter().try_for_each(|(number, event)| self.handle_stream_event(worker, number, event))?;
         }
         Ok(has_had_events)
     }
 
-    fn handle_stream_event(&mut self, worker: usize, event: StreamEvent) -> Result<(), Failure> {
-        let (now, state) = (self.clock.now, &mut self.workers[worker]);
+    fn handle_stream_event(&mut self, worker: usize, session_number: u64, event: StreamEvent) -> Result<(), Failure> {
+        let first_worker = self.get_first_worker(worker);
+        let (now, state) = (self.clock.now, &mut self.workers[first_worker]);
         let side = if matches!(state.machine, Machine::Client(_)) { Side::Client } else { Side::Service };
         match event {
             StreamEvent::Connect(key, _) => {
-                let report = state.machine.get_engine().and_then(|engine| engine.describe_stream(now, key));
+                let report = self.workers[worker].machine.describe_stream(now, (session_number, key));
                 // A stream that no planned application opened gets no answer from the service.
                 if let Some(&handle) = report.and_then(|report| self.handles_by_id.get(&report.stream_id)) {
                     let finish_at = now + self.streams[handle.0].plan.accept_delay;
-                    self.clock.schedule(finish_at, Event::Task(worker, Task::FinishConnect(handle, key)));
+                    self.clock
+                        .schedule(finish_at, Event::Task(worker, Task::FinishConnect(handle, (session_number, key))));
                 }
             }
             StreamEvent::Opened(key) => {
                 state.unopened_streams.remove(&key);
-                let handle = state.streams[&key];
+                let handle = state.streams[&(session_number, key)];
                 let (end, _) = self.streams[handle.0].split_ends(side);
                 end.opened_at = Some(now);
                 end.start_writing(now);
-                self.run_application(handle, side)?;
+                self.run_application(worker, handle, side)?;
             }
             StreamEvent::Ready(key) | StreamEvent::Check(key) => {
-                if let Some(&handle) = state.streams.get(&key) {
-                    self.run_application(handle, side)?;
+                if let Some(&handle) = state.streams.get(&(session_number, key)) {
+                    self.run_application(worker, handle, side)?;
                 }
             }
-            StreamEvent::Report(key, report) => match state.streams.get(&key) {
+            StreamEvent::Report(key, report) => match state.streams.get(&(session_number, key)) {
                 Some(&handle) => self.record_report(handle, side, *report, None)?,
                 None => {
                     let exposure = self.handles_by_id.get(&report.stream_id).copied().zip(report.cause.clone());
-                    state.early_reports.entry(key).or_default().push((now, *report));
+                    state.early_reports.entry((session_number, key)).or_default().push((now, *report));
                     exposure.into_iter().for_each(|(handle, cause)| self.record_late_exposure(handle, &cause));
                 }
             },
             StreamEvent::Closed(key, outcome, report) => {
                 state.unopened_streams.remove(&key);
-                state.early_reports.remove(&key);
-                if let Some(handle) = state.streams.remove(&key) {
+                state.early_reports.remove(&(session_number, key));
+                if let Some(handle) = state.streams.remove(&(session_number, key)) {
                     self.record_report(handle, side, *report, Some(outcome))?;
                 }
             }

@@ -1,5 +1,7 @@
 //! The engine's side of a transfer: what it allows beforehand, and what it is told afterwards.
 
+use std::sync::Arc;
+
 use weir_directory::Name;
 use weir_proto::{
     Instant,
@@ -9,13 +11,13 @@ use weir_runtime::{TokenWaker, with_scratch};
 
 use super::{
     Attachment, Owner,
-    jobs::Job,
+    rate_limit::Turn,
     receive_buffer::ReceiveBuffer,
     transfer::{Connection, Plan, Transfer},
 };
 use crate::events::Addresses;
 
-/// A value for each direction, indexed by [`super::rate_limit::Direction`].
+/// A value for the direction from the application, and one for the direction to it.
 pub(super) type PerDirection<T> = [T; 2];
 
 /// How one transfer ended in one direction.
@@ -27,46 +29,52 @@ pub(super) struct Progress {
 }
 
 pub(super) struct Application {
-    /// `None` while a job has it.
-    pub connection: Option<Box<Connection>>,
+    pub connection: Connection,
+    /// The thread whose runtime watches the socket.
+    pub thread_index: u8,
     pub owner: Owner,
     pub addresses: Option<Addresses>,
     pub rate_limited_service: Option<Name>,
     pub waker: TokenWaker<StreamKey>,
     pub is_aborted: bool,
     pub is_check_due: bool,
-    /// The stream is in the interactive queue, or goes there when its job has finished.
-    pub needs_service: bool,
+    pub is_interactive_queued: bool,
     pub is_bulk_queued: bool,
-    pub is_rate_waiting: PerDirection<bool>,
+    pub rate_turns: PerDirection<Option<Arc<Turn>>>,
 }
 
 impl Application {
-    pub fn new(attachment: Attachment, waker: TokenWaker<StreamKey>, receive_buffer: ReceiveBuffer) -> Self {
+    pub fn new(
+        attachment: Attachment,
+        waker: TokenWaker<StreamKey>,
+        receive_buffer: ReceiveBuffer,
+        thread_index: u8,
+    ) -> Self {
         let Attachment { socket, initial_data, success_reply, input_filter, owner, rate_limited_service } = attachment;
         let (addresses, socket_waker) = (socket.get_addresses(), waker.context().waker().clone());
         Self {
-            connection: Some(Box::new(Connection::new(
+            connection: Connection::new(
                 socket,
                 initial_data,
                 success_reply,
                 input_filter,
                 socket_waker,
                 receive_buffer,
-            ))),
+            ),
+            thread_index,
             owner,
             addresses,
             rate_limited_service,
             waker,
             is_aborted: false,
             is_check_due: false,
-            needs_service: false,
+            is_interactive_queued: false,
             is_bulk_queued: false,
-            is_rate_waiting: [false; 2],
+            rate_turns: Default::default(),
         }
     }
 
-    /// Copies up to `limits` bytes on this thread, straight from and into the engine's buffers.
+    /// Copies up to `limits` bytes, straight from and into the engine's buffers.
     pub fn transfer(
         &mut self,
         engine: &mut Engine,
@@ -74,37 +82,28 @@ impl Application {
         key: StreamKey,
         limits: PerDirection<usize>,
     ) -> PerDirection<Progress> {
-        let Some(mut connection) = self.connection.take() else { return Default::default() };
         with_scratch(|scratch| {
-            let (plan, output, free_space) = self.plan_transfer(&connection, engine, key, limits);
+            let (plan, output, free_space) = self.plan_transfer(engine, key, limits);
             // The send buffer grows only for bytes that have been read, so its free space may be too small.
             let is_in_place = free_space.len() >= plan.read_capacity;
-            let transfer = connection.transfer(plan, output, if is_in_place { free_space } else { scratch });
+            let transfer = self.connection.transfer(plan, output, if is_in_place { free_space } else { scratch });
             let input = (!is_in_place).then(|| &scratch[..transfer.read_size]);
-            self.finish_transfer(connection, engine, now, key, (plan, transfer), input)
+            self.finish_transfer(engine, now, key, (plan, transfer), input)
         })
-    }
-
-    /// Like [`Self::transfer`], for another thread. Its result goes to [`Self::finish_transfer`].
-    pub fn create_job(&mut self, engine: &mut Engine, key: StreamKey, limits: PerDirection<usize>) -> Option<Job> {
-        let connection = self.connection.take()?;
-        let (plan, output, _) = self.plan_transfer(&connection, engine, key, limits);
-        Some(Job::Transfer { key, connection, plan, output: output.concat() })
     }
 
     /// Returns the plan, the output, and the free space of the send buffer.
     fn plan_transfer<'a>(
         &mut self,
-        connection: &Connection,
         engine: &'a mut Engine,
         key: StreamKey,
         [read_limit, write_limit]: PerDirection<usize>,
     ) -> (Plan, [&'a [u8]; 2], &'a mut [u8]) {
-        let send_capacity = if connection.has_read_fin() { 0 } else { engine.reserve_send_capacity(key) };
+        let send_capacity = if self.connection.has_read_fin() { 0 } else { engine.reserve_send_capacity(key) };
         let is_open = self.owner.is_open;
         let has_fin = engine.has_stream_fin(key);
         let (output, free_space) = engine.borrow_buffers(key);
-        let [first, second] = if is_open && connection.can_write() { output } else { [&[][..]; 2] };
+        let [first, second] = if is_open && self.connection.can_write() { output } else { [&[][..]; 2] };
         let plan = Plan {
             is_open,
             has_fin: first.len() + second.len() <= write_limit && has_fin,
@@ -116,9 +115,8 @@ impl Application {
     }
 
     /// `input` is `None` if it was read into the send buffer.
-    pub fn finish_transfer(
+    fn finish_transfer(
         &mut self,
-        connection: Box<Connection>,
         engine: &mut Engine,
         now: Instant,
         key: StreamKey,
@@ -146,17 +144,16 @@ impl Application {
         } else if transfer.has_failed {
             engine.start_flush(now, key);
         }
-        let mut can_read = !connection.has_read_fin() && transfer.read_size == plan.read_capacity;
+        let mut can_read = !self.connection.has_read_fin() && transfer.read_size == plan.read_capacity;
         if can_read {
             // With no capacity left, this also asks the engine for a `Ready` event.
             can_read = engine.reserve_send_capacity(key) > 0;
             engine.write_stream(now, key, &[]);
         }
         let can_write = plan.is_open
-            && connection.can_write()
+            && self.connection.can_write()
             && !transfer.is_write_blocked
             && !engine.peek_stream(key)[0].is_empty();
-        self.connection = Some(connection);
         [
             Progress { byte_count: transfer.read_size, has_more: can_read },
             Progress { byte_count: transfer.written_size, has_more: can_write },

@@ -48,6 +48,12 @@ impl ApplicationSocket {
         if let Self::Tcp(_, addresses) = self { *addresses } else { None }
     }
 
+    pub fn move_to_current_runtime(&mut self) {
+        if let Self::Tcp(socket, _) = self {
+            local_socket::move_to_current_runtime(socket);
+        }
+    }
+
     pub fn poll_read(&mut self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
         let mut buffer = ReadBuf::new(buffer);
         match self {

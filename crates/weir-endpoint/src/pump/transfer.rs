@@ -1,4 +1,4 @@
-//! The system calls of one stream. Nothing here uses the engine, so any thread can make them.
+//! The system calls of one stream.
 
 use std::{
     io,

@@ -11,11 +11,11 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::{Mutex, RwLock};
 use weir_directory::{Name, ServiceHealth};
 use weir_proto::{
     Instant,
-    connector::{Connector, ServiceLimits},
-    endpoint::{EndpointNode, ReportKind, StreamKey},
+    connector::{ConnectorShared, ServiceLimits},
     wire::Reason,
 };
 use weir_transport::Resolver;
@@ -27,7 +27,7 @@ use self::{
 };
 use crate::{
     BackgroundRuntime,
-    pump::{ApplicationSocket, Attachment, ConnectResult, Owner, StreamPump},
+    pump::{ApplicationSocket, ConnectFuture},
 };
 
 /// With no local port left, each `connect` searches them all, which takes milliseconds. It is tried this often.
@@ -53,97 +53,89 @@ impl Target {
     }
 }
 
+/// All workers share it.
 pub(crate) struct Targets {
-    dialers: BTreeMap<Name, Arc<TargetDialer>>,
-    /// When each service that had no local port left may be dialed again.
-    port_retry_times: BTreeMap<Name, Instant>,
+    connector: Arc<ConnectorShared>,
+    table: RwLock<TargetTable>,
     resolver: Arc<Resolver>,
-    monitor: HealthMonitor,
     /// The services that have been reported as having no target.
-    unconfigured_services: BTreeSet<Name>,
+    unconfigured_services: Mutex<BTreeSet<Name>>,
     /// For lookups and probes.
     runtime: BackgroundRuntime,
 }
 
+/// What a reload replaces.
+struct TargetTable {
+    dialers: BTreeMap<Name, Arc<TargetDialer>>,
+    /// When each service that had no local port left may be dialed again.
+    port_retry_times: BTreeMap<Name, Instant>,
+    monitor: HealthMonitor,
+}
+
+impl TargetTable {
+    fn new(runtime: &BackgroundRuntime, dialers: BTreeMap<Name, Arc<TargetDialer>>) -> Self {
+        Self { monitor: HealthMonitor::start(runtime.handle(), &dialers), dialers, port_retry_times: BTreeMap::new() }
+    }
+}
+
 impl Targets {
-    pub fn new() -> io::Result<Self> {
+    pub fn new(connector: Arc<ConnectorShared>) -> io::Result<Self> {
         let runtime = BackgroundRuntime::start("targets")?;
-        let (handle, dialers) = (runtime.handle().clone(), BTreeMap::new());
-        Ok(Self {
-            monitor: HealthMonitor::start(&handle, &dialers),
-            dialers,
-            port_retry_times: BTreeMap::new(),
-            resolver: Resolver::new(move |name| lookup::look_up_name(&handle, name)),
-            unconfigured_services: BTreeSet::new(),
-            runtime,
-        })
+        let (handle, table) = (runtime.handle().clone(), RwLock::new(TargetTable::new(&runtime, BTreeMap::new())));
+        let resolver = Resolver::new(move |name| lookup::look_up_name(&handle, name));
+        Ok(Self { connector, table, resolver, unconfigured_services: Mutex::default(), runtime })
     }
 
-    pub fn replace(&mut self, node: &mut Connector, pump: &mut StreamPump, targets: BTreeMap<Name, Target>) {
-        node.set_services(targets.iter().map(|(name, target)| (name.clone(), target.limits)).collect());
-        pump.set_rate_limits(targets.iter().filter_map(|(name, target)| Some((name.clone(), target.rate_limit?))));
-        self.port_retry_times.clear();
+    pub fn replace(&self, targets: BTreeMap<Name, Target>) {
+        let limits = targets.iter().map(|(name, target)| (name.clone(), target.limits)).collect();
         self.resolver.expire_answers();
         let create_dialer = |target| Arc::new(TargetDialer::new(target, self.resolver.clone()));
-        self.dialers = targets.into_iter().map(|(name, target)| (name, create_dialer(target))).collect();
-        self.monitor = HealthMonitor::start(self.runtime.handle(), &self.dialers);
+        let dialers = targets.into_iter().map(|(name, target)| (name, create_dialer(target))).collect();
+        *self.table.write() = TargetTable::new(&self.runtime, dialers);
+        self.connector.set_services(limits);
     }
 
-    pub fn start_connect(
-        &mut self,
-        node: &mut Connector,
-        pump: &mut StreamPump,
-        now: Instant,
-        key: StreamKey,
-        service: Name,
-    ) {
-        let Some(dialer) = self.dialers.get(&service).cloned() else {
-            return node.refuse_stream(now, key, Reason::ServiceNotConfigured);
-        };
-        if self.port_retry_times.get(&service).is_some_and(|&retry_at| now < retry_at) {
-            return node.refuse_stream(now, key, Reason::ServiceLimit);
+    /// Returns the reason if the stream must be refused.
+    pub fn create_connect(&self, now: Instant, service: &Name) -> Result<ConnectFuture, Reason> {
+        let table = self.table.read();
+        let dialer = table.dialers.get(service).cloned().ok_or(Reason::ServiceNotConfigured)?;
+        if table.port_retry_times.get(service).is_some_and(|&retry_at| now < retry_at) {
+            return Err(Reason::ServiceLimit);
         }
-        let purpose = Purpose::Stream(node.engine().stream_count());
-        let connect = async move { dialer.connect(purpose).await.map(ApplicationSocket::from_tcp) };
-        pump.start_connect(key, service, Box::pin(connect));
+        let purpose = Purpose::Stream(self.connector.count_open_streams());
+        Ok(Box::pin(async move { dialer.connect(purpose).await.map(ApplicationSocket::from_tcp) }))
     }
 
-    pub fn finish_connect(&mut self, node: &mut Connector, pump: &mut StreamPump, now: Instant, result: ConnectResult) {
-        let ConnectResult { key, service, socket } = result;
-        if let Ok(_) | Err(ConnectError::Service(_)) = socket {
-            self.monitor.discard_result(&service);
-            node.set_service_health(&service, socket.is_ok());
-        }
-        match socket {
-            Ok(socket) => {
-                node.accept_stream(now, key);
-                let Some(mut report) = node.engine().describe_stream(now, key) else { return };
-                let attachment = Attachment::new(socket, Owner { is_open: true, ..Owner::default() });
-                pump.attach(key, Attachment { rate_limited_service: Some(service), ..attachment });
-                (report.kind, report.cause) = (ReportKind::Active, None);
-                pump.publish_report(key, &report);
+    pub fn record_health(&self, service: &Name, is_healthy: bool) {
+        self.table.read().monitor.discard_result(service);
+        self.connector.set_service_health(service, is_healthy);
+    }
+
+    /// Returns the reason with which to refuse the stream.
+    pub fn record_failure(&self, now: Instant, service: Name, error: &ConnectError) -> Reason {
+        tracing::warn!(event = "service_connect_failed", %service, %error);
+        match error {
+            ConnectError::Service(_) => self.record_health(&service, false),
+            ConnectError::NoPort => {
+                self.table.write().port_retry_times.insert(service, now + PORT_RETRY_INTERVAL);
             }
-            Err(error) => {
-                tracing::warn!(event = "service_connect_failed", %service, %error);
-                if let ConnectError::NoPort = error {
-                    self.port_retry_times.insert(service, now + PORT_RETRY_INTERVAL);
-                }
-                let is_down = matches!(error, ConnectError::Service(_));
-                node.refuse_stream(now, key, if is_down { Reason::ServiceDown } else { Reason::ServiceLimit });
-            }
+            ConnectError::Shortage(_) => {}
         }
+        if let ConnectError::Service(_) = error { Reason::ServiceDown } else { Reason::ServiceLimit }
     }
 
     /// Called about once a second.
-    pub fn update_health(&mut self, node: &mut Connector) {
-        for (service, is_healthy) in self.monitor.take_results() {
-            node.set_service_health(&service, is_healthy);
+    pub fn update_health(&self) {
+        for (service, is_healthy) in self.table.read().monitor.take_results() {
+            self.connector.set_service_health(&service, is_healthy);
         }
-        let unconfigured = node.list_service_health().filter(|(_, health)| *health == ServiceHealth::NotConfigured);
-        let unconfigured: BTreeSet<_> = unconfigured.map(|(service, _)| service.clone()).collect();
-        for service in unconfigured.difference(&self.unconfigured_services) {
+        let services = self.connector.list_service_health().into_iter();
+        let unconfigured = services.filter(|(_, health)| *health == ServiceHealth::NotConfigured);
+        let unconfigured: BTreeSet<_> = unconfigured.map(|(service, _)| service).collect();
+        let mut reported = self.unconfigured_services.lock();
+        for service in unconfigured.difference(&reported) {
             tracing::warn!(event = "service_not_configured", %service);
         }
-        self.unconfigured_services = unconfigured;
+        *reported = unconfigured;
     }
 }

@@ -31,7 +31,8 @@ use self::{
 };
 use crate::{
     Instant, Node,
-    endpoint::{CircuitKey, EndpointNode, Engine, MemoryAccount, SessionKey, SignalHandler, StreamEvent, StreamKey},
+    budget::Budget,
+    endpoint::{CircuitKey, Engine, MemoryAccount, SessionKey, SignalHandler, StreamEvent, StreamKey},
     handshake::StaticKey,
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
     time::TimerQueue,
@@ -111,7 +112,7 @@ pub struct Client {
 impl Client {
     pub fn new(identity: Arc<Identity>, directory: Arc<Directory>, config: ClientConfig, seed: [u8; 32]) -> Self {
         let mut rng = StdRng::from_seed(seed);
-        let engine = Engine::new(config.buffer_limit, true);
+        let engine = Engine::new(Budget::new(config.buffer_limit), true);
         Self {
             account: AccountId(rng.random()),
             static_key: StaticKey::new(identity.keys.agreement),
@@ -353,12 +354,12 @@ impl Node for Client {
     }
 }
 
-impl EndpointNode for Client {
-    fn engine(&mut self) -> &mut Engine {
+impl Client {
+    pub fn engine(&mut self) -> &mut Engine {
         &mut self.engine
     }
 
-    fn poll_stream_event(&mut self) -> Option<StreamEvent> {
+    pub fn poll_stream_event(&mut self) -> Option<StreamEvent> {
         let event = self.engine.poll_event()?;
         if let StreamEvent::Opened(key) | StreamEvent::Closed(key, ..) = event {
             self.requests.remove(key);

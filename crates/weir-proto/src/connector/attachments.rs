@@ -1,17 +1,15 @@
-//! The connector's links: which relays it attaches to, with one link per relay worker.
+//! The connector's links: which relays it attaches to, with one link per relay worker, and which of its own workers
+//! has each link. Any worker may decide, and only the owner of a link dials, closes or writes to it.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use rand::RngExt;
+use rand::{RngExt, rngs::StdRng};
 use weir_directory::{ConnectorStatus, Directory, DirectoryError, Name, SignedStatus, Status, StatusBody};
 
-use super::Connector;
+use super::{Connector, ConnectorShared, LinkCircuitKey};
 use crate::{
     Instant,
-    endpoint::{
-        CircuitKey,
-        timeouts::{DIAL_TIMEOUT, UNKNOWN_RTT},
-    },
+    endpoint::timeouts::{DIAL_TIMEOUT, UNKNOWN_RTT},
     link::{Dial, Link, LinkId, LinkOptions, credit::CreditPolicy},
     relay::{ACTIVE_HEARTBEAT, MAX_GOSSIP_SIZE, STATUS_REFRESH_INTERVAL},
     time::Backoff,
@@ -35,8 +33,8 @@ pub(super) struct Attachments {
 }
 
 struct RelayState {
-    /// By worker index.
-    links: Vec<Option<LinkId>>,
+    /// By the index of the relay's worker.
+    links: Vec<Option<LinkState>>,
     backoff: Backoff,
     is_draining: bool,
     /// Spreads the connectors of a region over its relays.
@@ -45,67 +43,115 @@ struct RelayState {
     sent_sequence: u64,
 }
 
-impl Connector {
-    pub fn set_region_rtts(&mut self, region_rtts: BTreeMap<Name, Duration>) {
-        self.attachments.region_rtts = region_rtts;
+struct LinkState {
+    /// The connector's worker that owns the link.
+    worker_index: u8,
+    /// `None` until that worker has dialed.
+    id: Option<LinkId>,
+    created_at: Instant,
+    is_welcomed: bool,
+    has_circuits: bool,
+    must_close: bool,
+}
+
+impl RelayState {
+    fn is_attached(&self) -> bool {
+        self.links.iter().all(|link| link.as_ref().is_some_and(|link| link.is_welcomed && !link.must_close))
+    }
+
+    fn find_index(&self, worker_index: u8, id: LinkId) -> Option<usize> {
+        let is_match = |link: &LinkState| (link.worker_index, link.id) == (worker_index, Some(id));
+        self.links.iter().position(|link| link.as_ref().is_some_and(is_match))
+    }
+
+    fn find_link(&mut self, worker_index: u8, id: LinkId) -> Option<&mut LinkState> {
+        self.find_index(worker_index, id).and_then(|index| self.links[index].as_mut())
+    }
+
+    fn count_links(&self, worker_index: u8) -> usize {
+        self.links.iter().flatten().filter(|link| link.worker_index == worker_index).count()
+    }
+}
+
+impl ConnectorShared {
+    pub fn set_region_rtts(&self, region_rtts: BTreeMap<Name, Duration>) {
+        self.attachments.lock().region_rtts = region_rtts;
+    }
+
+    pub fn has_region_rtts(&self) -> bool {
+        !self.attachments.lock().region_rtts.is_empty()
     }
 
     /// The relays that have admitted this connector on all their workers.
     pub fn get_attached_relays(&self) -> Vec<Name> {
-        self.attachments
-            .relays
-            .iter()
-            .filter(|(_, relay)| self.is_attached(relay))
-            .map(|(name, _)| name.clone())
-            .collect()
+        let attachments = self.attachments.lock();
+        attachments.relays.iter().filter(|(_, relay)| relay.is_attached()).map(|(name, _)| name.clone()).collect()
     }
 
     /// Why a relay last refused this connector's credential.
-    pub fn take_refusal(&mut self) -> Option<CloseReason> {
-        self.attachments.last_refusal.take()
+    pub fn take_refusal(&self) -> Option<CloseReason> {
+        self.attachments.lock().last_refusal.take()
     }
+}
 
-    fn is_attached(&self, relay: &RelayState) -> bool {
-        relay.links.iter().all(|link| link.and_then(|id| self.links.get(id)).is_some_and(Link::is_welcomed))
-    }
-
-    pub(super) fn maintain_attachments(&mut self, now: Instant) {
-        let Some(directory) = self.directory.clone().filter(|_| now >= self.attachments.check_at) else { return };
-        let selected = self.select_relays(now, &directory);
-        let is_settled = selected.iter().all(|name| self.is_attached(&self.attachments.relays[name]));
-        let is_complete = is_settled && selected.len() >= self.config.relay_count.min(self.attachments.relays.len());
-        self.attachments.check_at = if is_complete { now + SETTLED_CHECK_INTERVAL } else { now };
+impl Attachments {
+    /// Returns whether a link must be dialed or closed.
+    fn plan_links(&mut self, now: Instant, shared: &ConnectorShared, rng: &mut StdRng) -> bool {
+        let Some(directory) = shared.get_directory() else { return false };
+        let selected = self.select_relays(now, &directory, shared.config.relay_count, rng);
+        let is_settled = selected.iter().all(|name| self.relays[name].is_attached());
+        let is_complete = is_settled && selected.len() >= shared.config.relay_count.min(self.relays.len());
+        self.check_at = if is_complete { now + SETTLED_CHECK_INTERVAL } else { now };
+        let mut has_changed = false;
         for name in &selected {
-            self.dial_missing_links(now, name);
+            has_changed |= self.assign_missing_links(now, name, shared.config.worker_count);
         }
-        for (name, relay) in &self.attachments.relays {
-            let ids = || relay.links.iter().flatten().copied();
-            let is_unused = ids().all(|id| self.links.get(id).is_none_or(|link| link.circuit_count() == 0));
+        self.relays.retain(|name, relay| {
+            let is_unused = relay.links.iter().flatten().all(|link| !link.has_circuits);
             let is_listed = directory.get_node(name.as_str()).is_some();
-            if !is_listed || (is_settled && is_unused && !selected.contains(name) && self.is_attached(relay)) {
-                ids().for_each(|id| self.links.close(id, CloseReason::Idle));
+            if !is_listed || (is_settled && is_unused && !selected.contains(name) && relay.is_attached()) {
+                for link in relay.links.iter_mut().flatten() {
+                    has_changed |= !std::mem::replace(&mut link.must_close, true);
+                }
             }
+            is_listed || relay.links.iter().any(Option::is_some)
+        });
+        has_changed
+    }
+
+    /// The nearest relays carry the most, so each relay's own links are spread first. Returns whether any was missing.
+    fn assign_missing_links(&mut self, now: Instant, name: &Name, worker_count: u8) -> bool {
+        let mut has_assigned = false;
+        while let Some(relay) = self.relays.get(name).filter(|relay| relay.backoff.is_due(now))
+            && let Some(index) = relay.links.iter().position(Option::is_none)
+        {
+            let count_all = |worker_index| self.relays.values().map(|it| it.count_links(worker_index)).sum::<usize>();
+            let worker_index = (0..worker_count).min_by_key(|&it| (relay.count_links(it), count_all(it))).unwrap_or(0);
+            let (id, is_welcomed, has_circuits, must_close) = Default::default();
+            let link = LinkState { worker_index, id, created_at: now, is_welcomed, has_circuits, must_close };
+            self.relays.get_mut(name).expect("it was found above").links[index] = Some(link);
+            has_assigned = true;
         }
-        self.attachments.relays.retain(|name, _| directory.get_node(name.as_str()).is_some());
+        has_assigned
     }
 
     /// Chooses the nearest usable relays, with a third of them outside the nearest region if there is another.
-    fn select_relays(&mut self, now: Instant, directory: &Directory) -> Vec<Name> {
+    fn select_relays(&mut self, now: Instant, directory: &Directory, count: usize, rng: &mut StdRng) -> Vec<Name> {
         let mut candidates = Vec::new();
         for (name, entry) in directory.enrolled_relays() {
-            let relay = self.attachments.relays.entry(name.clone()).or_insert_with(|| RelayState {
+            let relay = self.relays.entry(name.clone()).or_insert_with(|| RelayState {
                 links: vec![None],
                 backoff: Backoff::default(),
                 is_draining: false,
-                random_cost: Duration::from_micros(self.rng.random_range(0..1000)),
+                random_cost: Duration::from_micros(rng.random_range(0..1000)),
                 sent_sequence: 0,
             });
-            let first_link = relay.links.iter().flatten().find_map(|&id| self.links.get(id));
-            let rtt = self.attachments.region_rtts.get(&entry.region).copied().unwrap_or(UNKNOWN_RTT);
+            let first_link = relay.links.iter().flatten().next();
+            let rtt = self.region_rtts.get(&entry.region).copied().unwrap_or(UNKNOWN_RTT);
             // A relay in use gets a margin, so that noise in the measurements moves nothing.
             let cost = match first_link {
                 _ if relay.is_draining => continue,
-                Some(link) if link.is_welcomed() || now - link.created_at() < SLOW_DIAL + 4 * rtt.min(SLOW_DIAL) => {
+                Some(link) if link.is_welcomed || now - link.created_at < SLOW_DIAL + 4 * rtt.min(SLOW_DIAL) => {
                     rtt * 4 / 5
                 }
                 None if relay.backoff.is_due(now) => rtt + Duration::from_millis(2),
@@ -114,7 +160,6 @@ impl Connector {
             candidates.push((cost + relay.random_cost, name, &entry.region));
         }
         candidates.sort_unstable();
-        let count = self.config.relay_count;
         let nearest_region = candidates.first().map(|(.., region)| *region);
         let (near, mut far): (Vec<_>, Vec<_>) =
             candidates.into_iter().partition(|(.., region)| Some(*region) == nearest_region);
@@ -125,43 +170,71 @@ impl Connector {
         let near_count = count - far.len().min(count.div_ceil(3)).min(count.saturating_sub(1));
         near.into_iter().take(near_count).chain(far).take(count).map(|(_, name, _)| name.clone()).collect()
     }
+}
 
-    fn dial_missing_links(&mut self, now: Instant, name: &Name) {
-        let (Some(directory), Some(relay)) = (&self.directory, self.attachments.relays.get_mut(name)) else { return };
-        for (worker_index, link) in relay.links.iter_mut().enumerate() {
-            if link.is_none()
-                && relay.backoff.is_due(now)
-                && let Some(dial) = Dial::new(directory, name, Some(worker_index as u8), DIAL_TIMEOUT)
-            {
-                let options = LinkOptions {
-                    credit: CreditPolicy::for_endpoint(),
-                    heartbeat_interval: ACTIVE_HEARTBEAT,
-                    silence_grace: Duration::ZERO,
-                    max_gossip_size: MAX_GOSSIP_SIZE,
-                    tuning: self.config.tuning,
-                };
-                *link = Some(self.links.dial(now, dial, options));
+impl Connector {
+    pub(super) fn maintain_attachments(&mut self, now: Instant) {
+        let shared = self.shared.clone();
+        let attachments = &mut *shared.attachments.lock();
+        if now >= attachments.check_at && attachments.plan_links(now, &shared, &mut self.rng) {
+            shared.wake_workers();
+        }
+        for (name, relay) in &mut attachments.relays {
+            for (relay_worker_index, slot) in relay.links.iter_mut().enumerate() {
+                let Some(link) = slot.as_mut().filter(|link| link.worker_index == self.worker_index) else { continue };
+                link.id = link.id.or_else(|| self.dial_link(now, name, relay_worker_index as u8));
+                match link.id {
+                    Some(id) if link.must_close => self.links.close(id, CloseReason::Idle),
+                    Some(id) => link.has_circuits = self.links.get(id).is_some_and(|it| it.circuit_count() > 0),
+                    None => *slot = None,
+                }
             }
+        }
+        self.publish_status(now, attachments);
+    }
+
+    fn dial_link(&mut self, now: Instant, name: &Name, relay_worker_index: u8) -> Option<LinkId> {
+        let dial = Dial::new(&*self.shared.get_directory()?, name, Some(relay_worker_index), DIAL_TIMEOUT)?;
+        let options = LinkOptions {
+            credit: CreditPolicy::for_endpoint(),
+            heartbeat_interval: ACTIVE_HEARTBEAT,
+            silence_grace: Duration::ZERO,
+            max_gossip_size: MAX_GOSSIP_SIZE,
+            tuning: self.shared.config.tuning,
+        };
+        Some(self.links.dial(now, dial, options))
+    }
+
+    /// Keeps other workers from retiring the link as unused.
+    pub(super) fn note_circuit_added(&mut self, id: LinkId) {
+        if let Some(link) = self.links.get(id).filter(|link| link.circuit_count() == 1)
+            && let Some(relay) = self.shared.attachments.lock().relays.get_mut(&link.peer().name)
+            && let Some(state) = relay.find_link(self.worker_index, id)
+        {
+            state.has_circuits = true;
         }
     }
 
     pub(super) fn handle_welcome(&mut self, now: Instant, id: LinkId, worker_count: u8) {
-        let Some(name) = self.links.get(id).map(|link| link.peer().name.clone()) else { return };
-        let Some(relay) = self.attachments.relays.get_mut(&name).filter(|relay| relay.links[0] == Some(id)) else {
+        let Some(name) = self.links.get(id).map(|link| &link.peer().name) else { return };
+        let mut attachments = self.shared.attachments.lock();
+        let Some(relay) = attachments.relays.get_mut(name) else { return };
+        relay.find_link(self.worker_index, id).into_iter().for_each(|link| link.is_welcomed = true);
+        if relay.find_index(self.worker_index, id) != Some(0) {
             return;
-        };
+        }
         tracing::info!(event = "relay_attached", relay = %name, worker_count);
-        relay.links.resize(usize::from(worker_count.max(1)), None);
+        relay.links.resize_with(usize::from(worker_count.max(1)), || None);
         (relay.backoff, relay.sent_sequence) = (Backoff::default(), 0);
-        self.dial_missing_links(now, &name);
-        self.publish_status(now);
+        attachments.assign_missing_links(now, name, self.shared.config.worker_count);
+        self.shared.wake_workers();
     }
 
     pub(super) fn handle_link_closed(
         &mut self,
         now: Instant,
         id: LinkId,
-        link: &Link<CircuitKey>,
+        link: &Link<LinkCircuitKey>,
         reason: CloseReason,
         is_remote: bool,
     ) {
@@ -169,9 +242,10 @@ impl Connector {
         if link.is_connected() && reason != CloseReason::Idle {
             tracing::warn!(event = "link_closed", peer = %name, %reason, is_remote, circuits = link.circuit_count());
         }
-        self.attachments.check_at = now;
-        let Some(relay) = self.attachments.relays.get_mut(name) else { return };
-        relay.links.iter_mut().filter(|slot| **slot == Some(id)).for_each(|slot| *slot = None);
+        let mut attachments = self.shared.attachments.lock();
+        attachments.check_at = now;
+        let Some(relay) = attachments.relays.get_mut(name) else { return };
+        relay.find_index(self.worker_index, id).into_iter().for_each(|index| relay.links[index] = None);
         if relay.links.iter().all(Option::is_none) {
             (relay.links, relay.is_draining) = (vec![None], false);
         }
@@ -184,7 +258,11 @@ impl Connector {
             _ => relay.backoff.record_failure(now, Duration::from_millis(100), Duration::from_secs(4), &mut self.rng),
         }
         if let CloseReason::Refused(_) = reason {
-            self.attachments.last_refusal = Some(reason);
+            attachments.last_refusal = Some(reason);
+        }
+        let mut links = attachments.relays.values().flat_map(|relay| relay.links.iter().flatten());
+        if link.is_welcomed() && links.all(|other| !other.is_welcomed) {
+            self.shared.outages.lock().recovering_until.get_or_insert(now);
         }
     }
 
@@ -194,41 +272,43 @@ impl Connector {
             None | Some(Ok(()) | Err(DirectoryError::NotNewer { .. })) => {}
             Some(Err(error)) => tracing::warn!(event = "directory_refused", peer = %name, %error),
         }
-        self.synchronization.record_gossip(&gossip, self.directory.as_deref(), &self.identity.chain);
-        if let Some(relay) = self.attachments.relays.get_mut(&name) {
+        let directory = self.shared.get_directory();
+        self.shared.synchronization.lock().record_gossip(&gossip, directory.as_deref(), &self.shared.identity.chain);
+        let mut attachments = self.shared.attachments.lock();
+        if let Some(relay) = attachments.relays.get_mut(&name) {
             relay.is_draining |= gossip.is_draining;
-            self.attachments.check_at = now;
+            attachments.check_at = now;
         }
     }
 
-    pub(super) fn get_load_percent(&self) -> u8 {
-        // Up to half the budget goes to initial windows that idle streams do not use, and that is no load.
-        self.cpu_percent.max(self.engine.budget().used_percent().saturating_sub(50) * 2)
-    }
-
-    /// Signs a new status when something has changed, and sends the newest to each relay that lacks it.
-    pub(super) fn publish_status(&mut self, now: Instant) {
-        let unhealthy_services = self.services.unhealthy.iter().take(MAX_LISTED_SERVICES).cloned().collect();
+    /// Signs a new status when something has changed, and sends the newest to each relay that lacks it and whose first
+    /// link is this worker's.
+    fn publish_status(&mut self, now: Instant, attachments: &mut Attachments) {
+        let shared = &self.shared;
+        let unhealthy_services = shared.services.lock().unhealthy.iter().take(MAX_LISTED_SERVICES).cloned().collect();
         let body = StatusBody::Connector(ConnectorStatus { unhealthy_services, ..ConnectorStatus::default() });
-        let load_percent = self.get_load_percent();
-        let is_current = self.attachments.published.as_ref().is_some_and(|(published_at, signed)| {
+        let load_percent = shared.get_load_percent();
+        let is_current = attachments.published.as_ref().is_some_and(|(published_at, signed)| {
             let (last, age) = (&signed.status, now - *published_at);
             let has_load_changed = age >= LOAD_CHANGE_INTERVAL && last.load_percent.abs_diff(load_percent) >= 15;
             age < STATUS_REFRESH_INTERVAL
                 && !has_load_changed
                 && last.body == body
-                && last.is_draining != self.is_accepting_streams()
+                && last.is_draining != shared.is_accepting_streams()
         });
         if !is_current {
-            let (name, is_draining) = (self.identity.name().clone(), !self.is_accepting_streams());
-            let status = Status { name, sequence: now.as_micros(), load_percent, is_draining, body };
-            self.attachments.published = Some((now, Arc::new(SignedStatus::new(&self.identity, status))));
+            let (name, is_draining) = (shared.identity.name().clone(), !shared.is_accepting_streams());
+            // Another worker may have read the clock later and signed sooner.
+            let last_sequence = attachments.published.as_ref().map_or(0, |(_, signed)| signed.status.sequence);
+            let sequence = now.as_micros().max(last_sequence + 1);
+            let status = Status { name, sequence, load_percent, is_draining, body };
+            attachments.published = Some((now, Arc::new(SignedStatus::new(&shared.identity, status))));
         }
-        let Some((published_at, signed)) = &self.attachments.published else { return };
-        let directory_version = self.directory.as_ref().map_or(0, |directory| directory.version());
-        for relay in self.attachments.relays.values_mut().filter(|relay| relay.sent_sequence != signed.status.sequence)
-        {
-            if let Some(id) = relay.links[0]
+        let Some((published_at, signed)) = &attachments.published else { return };
+        let directory_version = shared.get_directory().map_or(0, |directory| directory.version());
+        for relay in attachments.relays.values_mut().filter(|relay| relay.sent_sequence != signed.status.sequence) {
+            if let Some(LinkState { worker_index, id: Some(id), .. }) = relay.links[0]
+                && worker_index == self.worker_index
                 && self.links.get(id).is_some_and(|link| link.is_welcomed() && !link.is_sending_gossip())
             {
                 let statuses = vec![(signed.clone(), (now - *published_at).as_millis() as u32)];

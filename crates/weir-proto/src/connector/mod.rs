@@ -1,41 +1,52 @@
 //! The connector: the last hop of every circuit, and the endpoint that faces the services.
+//!
+//! Each worker owns some of the links. A session's subflows arrive on the links of several workers, so it has a lock,
+//! which any of them takes to deliver or fetch cells. Nearly all of its traffic is on the preferred subflow, whose
+//! worker also serves its sockets, so that lock is rarely contended. See `journal/connector-workers.md`.
 
 mod attachments;
+mod dispatcher;
+mod handshakes;
+mod inbox;
 mod outages;
 mod renewal;
 mod report;
 mod services;
-mod sessions;
+mod session;
+mod shared;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
+    collections::{BTreeMap, VecDeque},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    task::Context,
     time::Duration,
 };
 
 use rand::{SeedableRng, rngs::StdRng};
-use slotmap::SecondaryMap;
-use weir_directory::{Directory, DirectoryError, Identity, Name, Scope, UnixSeconds, Update};
+use slotmap::SlotMap;
+use weir_directory::{DirectoryError, Name, Update};
 
-pub use self::services::ServiceLimits;
 use self::{
-    attachments::Attachments,
+    dispatcher::Dispatcher,
+    inbox::{LinkCommand, Message},
     outages::LostCircuits,
-    services::Services,
-    sessions::{CircuitState, ClientState, SessionState},
+};
+pub use self::{
+    services::ServiceLimits,
+    session::{Session, SessionHandle},
+    shared::ConnectorShared,
 };
 use crate::{
     Instant, Node,
-    endpoint::{CircuitKey, EndpointNode, Engine, SessionKey, StreamEvent},
-    handshake::{CONNECTOR_HOP_INDEX, StaticKey},
+    budget::Reservation,
+    endpoint::CircuitKey,
+    handshake::CONNECTOR_HOP_INDEX,
     handshake_queue::{HandshakeQueue, HandshakeRequest},
-    link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
-    relay::Synchronization,
-    wire::{CloseReason, Notice, Reason, Teardown},
+    link::{Attachment, Connection, Fill, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
+    node::CellSource,
+    wire::{CloseReason, Lane, Notice, Payload, Reason, Teardown},
 };
 
-/// Thousands of streams and sessions have timers, and a wakeup for each would cost more than their work.
-const ENGINE_TIMER_STEP: Duration = Duration::from_millis(4);
 const HANDSHAKE_COST: Duration = Duration::from_micros(250);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
@@ -43,6 +54,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 #[derive(Debug, Clone)]
 pub struct ConnectorConfig {
     pub buffer_limit: usize,
+    /// At least 1. Every limit is for all workers together.
+    pub worker_count: u8,
     /// How many relays to attach to.
     pub relay_count: usize,
     /// How long streams are held while their client's own network is down.
@@ -58,6 +71,7 @@ impl Default for ConnectorConfig {
     fn default() -> Self {
         Self {
             buffer_limit: 1 << 30,
+            worker_count: 1,
             relay_count: 6,
             roaming_timeout: Duration::from_secs(60),
             max_streams_per_identity: 4096,
@@ -68,145 +82,195 @@ impl Default for ConnectorConfig {
     }
 }
 
-pub struct Connector {
-    config: ConnectorConfig,
-    identity: Arc<Identity>,
-    static_key: StaticKey,
-    rng: StdRng,
-    directory: Option<Arc<Directory>>,
-    synchronization: Synchronization,
-    pending_renewal: Option<renewal::PendingRenewal>,
-    is_draining: bool,
-    unix_time: UnixSeconds,
-    cpu_percent: u8,
+slotmap::new_key_type! {
+    /// Names a circuit at the worker that has its link.
+    pub struct LinkCircuitKey;
+}
 
-    links: LinkTable<CircuitKey>,
-    engine: Engine,
-    attachments: Attachments,
-    services: Services,
-    circuits: SecondaryMap<CircuitKey, CircuitState>,
-    sessions: SecondaryMap<SessionKey, SessionState>,
-    /// Established circuits in order of creation, from the oldest that has not joined its session.
-    unjoined_circuits: VecDeque<(Instant, CircuitKey)>,
-    clients: BTreeMap<Name, ClientState>,
-    handshakes: HandshakeQueue<CircuitKey>,
+struct LinkCircuit {
+    attachment: Attachment,
+    state: CircuitState,
+    /// One of `ConnectorShared::circuit_count`.
+    _counted: Reservation,
+}
+
+enum CircuitState {
+    /// The first handshake message, and whether streams wait for the circuit.
+    Queued(Box<[u8]>, bool),
+    Established(SessionHandle, CircuitKey),
+}
+
+/// One worker. Besides the steps of [`Node`], its driver serves each session from [`Self::poll_session`], and wakes for
+/// [`Self::poll_inbox`].
+pub struct Connector {
+    shared: Arc<ConnectorShared>,
+    worker_index: u8,
+    rng: StdRng,
+    pending_renewal: Option<renewal::PendingRenewal>,
+    has_announced_drain: bool,
+    links: LinkTable<LinkCircuitKey>,
+    circuits: SlotMap<LinkCircuitKey, LinkCircuit>,
+    dispatcher: Dispatcher,
+    /// Empty between calls.
+    messages: Vec<Message>,
+    handshakes: HandshakeQueue<LinkCircuitKey>,
     lost_circuits: VecDeque<LostCircuits>,
-    /// Sessions that have an outage.
-    held_sessions: BTreeSet<SessionKey>,
-    /// `Some` after the loss of all links, as when every relay restarts, for as long as sessions are held. Until that
-    /// time their clients are known to be returning, so that a path is expected for the rest.
-    recovering_until: Option<Instant>,
     tick_at: Instant,
     sweep_at: Instant,
 }
 
 impl Connector {
-    pub fn new(
-        now: Instant,
-        identity: Arc<Identity>,
-        directory: Option<Arc<Directory>>,
-        config: ConnectorConfig,
-        seed: [u8; 32],
-    ) -> Self {
+    pub fn new(shared: Arc<ConnectorShared>, worker_index: u8, seed: [u8; 32]) -> Self {
         Self {
-            static_key: StaticKey::new(identity.keys.agreement),
-            identity,
+            worker_index,
             rng: StdRng::from_seed(seed),
-            directory,
-            synchronization: Synchronization::new(now, None),
             pending_renewal: None,
-            is_draining: false,
-            unix_time: now.as_micros() / 1_000_000,
-            cpu_percent: 0,
+            has_announced_drain: false,
             links: LinkTable::for_connector(),
-            engine: Engine::new(config.buffer_limit, false),
-            attachments: Attachments::default(),
-            services: Services::default(),
-            circuits: SecondaryMap::new(),
-            sessions: SecondaryMap::new(),
-            unjoined_circuits: VecDeque::new(),
-            clients: BTreeMap::new(),
+            circuits: SlotMap::with_key(),
+            dispatcher: Dispatcher::new(worker_index),
+            messages: Vec::new(),
             handshakes: HandshakeQueue::new(HANDSHAKE_COST),
             lost_circuits: VecDeque::new(),
-            held_sessions: BTreeSet::new(),
-            recovering_until: None,
-            tick_at: now,
-            sweep_at: now,
-            config,
+            tick_at: Instant::ZERO,
+            sweep_at: Instant::ZERO,
+            shared,
         }
     }
 
-    pub fn directory(&self) -> Option<&Arc<Directory>> {
-        self.directory.as_ref()
+    pub fn shared(&self) -> &Arc<ConnectorShared> {
+        &self.shared
     }
 
-    /// Adopts a newer directory, and cuts the streams that it no longer allows.
+    pub fn worker_index(&self) -> u8 {
+        self.worker_index
+    }
+
+    pub fn set_cpu_percent(&self, percent: u8) {
+        self.shared.cpu_percents[usize::from(self.worker_index)].store(percent, Relaxed);
+    }
+
+    /// Adopts a newer directory for all workers, and cuts the streams that it no longer allows.
     pub fn apply_update(&mut self, now: Instant, update: Update) -> Result<(), DirectoryError> {
-        let directory = Directory::apply_update(self.directory.as_deref(), &self.identity.chain, Scope::Full, update)?;
-        tracing::info!(event = "directory_updated", version = directory.version());
-        self.directory = Some(Arc::new(directory));
-        self.enforce_directory(now);
-        self.tick_at = now;
+        self.shared.replace_directory(update)?;
+        self.use_all_sessions(|session| session.enforce_directory(now));
         Ok(())
     }
 
-    /// The controller has confirmed that this connector's directory is current.
-    pub fn mark_synchronized(&mut self) {
-        self.synchronization.record_controller(self.directory.as_deref());
+    /// Runs `operation` under the session's lock.
+    pub fn use_session<R>(&mut self, handle: &SessionHandle, operation: impl FnOnce(&mut Session) -> R) -> R {
+        self.dispatcher.use_session(handle, operation)
     }
 
-    pub fn is_synchronized(&self) -> bool {
-        self.synchronization.is_synchronized()
+    /// Does the same for the sessions of all workers, one at a time.
+    pub fn use_all_sessions(&mut self, mut operation: impl FnMut(&mut Session)) {
+        self.shared.list_sessions().iter().for_each(|handle| self.use_session(handle, &mut operation));
     }
 
-    pub fn session_count(&self) -> usize {
-        self.sessions.len()
+    /// Returns a session that has stream events or has been woken.
+    pub fn poll_session(&mut self) -> Option<SessionHandle> {
+        self.dispatcher.ready_sessions.pop_front()
     }
 
-    pub fn set_unix_time(&mut self, unix_time: UnixSeconds) {
-        self.unix_time = unix_time;
+    pub fn has_ready_sessions(&self) -> bool {
+        !self.dispatcher.ready_sessions.is_empty()
     }
 
-    pub fn set_cpu_percent(&mut self, percent: u8) {
-        self.cpu_percent = percent;
+    /// Returns whether [`Self::receive_messages`] has work, and otherwise arranges for the task to be woken when it has.
+    pub fn poll_inbox(&self, context: &Context<'_>) -> bool {
+        self.shared.inboxes[usize::from(self.worker_index)].poll_ready(context)
     }
 
-    /// Sends new streams to other replicas. Open streams cannot move, because their sockets are in this process.
-    pub fn start_draining(&mut self) {
-        self.is_draining = true;
-        for circuit in self.engine.circuits.values() {
-            self.links.send_notice(circuit.attachment, Notice::Draining { hop_index: CONNECTOR_HOP_INDEX });
+    /// Handles what other workers and the sessions' wakers have asked for. [`Node::advance`] includes this.
+    pub fn receive_messages(&mut self) {
+        let mut messages = std::mem::take(&mut self.messages);
+        self.shared.inboxes[usize::from(self.worker_index)].take_messages(&mut messages);
+        for message in messages.drain(..) {
+            match message {
+                Message::Link(command) => self.run_link_command(command),
+                Message::Serve(session) => self.dispatcher.ready_sessions.extend(session.upgrade().map(SessionHandle)),
+                Message::Connect(session, key) => {
+                    let Some(handle) = session.upgrade().map(SessionHandle) else { continue };
+                    self.use_session(&handle, |session| session.start_connect(key));
+                }
+                Message::Tick => self.tick_at = Instant::ZERO,
+            }
+        }
+        self.messages = messages;
+    }
+
+    fn run_link_command(&mut self, command: LinkCommand) {
+        match command {
+            LinkCommand::WakeLane(attachment, lane) => self.links.wake_lane(attachment, lane),
+            LinkCommand::Destroy(key, teardown) => {
+                self.circuits
+                    .remove(key)
+                    .into_iter()
+                    .for_each(|it| self.links.destroy_circuit(it.attachment, &teardown));
+            }
         }
     }
 
-    fn create_teardown(&self, reason: Reason) -> Teardown {
-        Teardown::reported_by(reason, self.identity.name())
+    fn flush_link_commands(&mut self) {
+        if !self.dispatcher.link_commands.is_empty() {
+            let mut commands = std::mem::take(&mut self.dispatcher.link_commands);
+            commands.drain(..).for_each(|command| self.run_link_command(command));
+            self.dispatcher.link_commands = commands;
+        }
+    }
+
+    fn run_tick(&mut self, now: Instant) {
+        if self.shared.is_draining() && !std::mem::replace(&mut self.has_announced_drain, true) {
+            for circuit in self.circuits.values() {
+                self.links.send_notice(circuit.attachment, Notice::Draining { hop_index: CONNECTOR_HOP_INDEX });
+            }
+        }
+        if self.worker_index == 0 {
+            self.maintain_shared_state(now);
+        }
+        self.maintain_attachments(now);
+        self.send_renewal();
+    }
+
+    fn maintain_shared_state(&mut self, now: Instant) {
+        let directory = self.shared.get_directory();
+        self.shared.synchronization.lock().update(now, directory.as_deref());
+        self.expire_sessions(now);
+        if now >= self.sweep_at {
+            self.sweep_at = now + SWEEP_INTERVAL;
+            let is_directory_expired = directory.is_some_and(|it| self.shared.get_unix_time() >= it.head().expires_at);
+            self.expire_unjoined_circuits(now);
+            self.use_all_sessions(|session| session.enforce_expiry(now, is_directory_expired));
+            self.shared.registry.lock().clients.retain(|_, client| !client.sessions.is_empty());
+        }
+    }
+}
+
+impl Drop for Connector {
+    /// Sessions refer to the shared state that lists them. Workers end together, so any of them breaks that cycle.
+    fn drop(&mut self) {
+        let registry = &mut *self.shared.registry.lock();
+        (registry.clients, registry.sessions) = Default::default();
     }
 }
 
 impl Node for Connector {
-    type Circuit = CircuitKey;
+    type Circuit = LinkCircuitKey;
 
-    fn links(&mut self) -> &mut LinkTable<CircuitKey> {
-        self.engine.flush_wakes(&mut self.links);
+    fn links(&mut self) -> &mut LinkTable<LinkCircuitKey> {
+        self.flush_link_commands();
         &mut self.links
     }
 
     fn advance(&mut self, now: Instant) -> bool {
+        self.receive_messages();
         self.links.handle_timeout(now);
         self.process_link_events(now);
-        self.engine.handle_timeout(now);
+        self.dispatcher.handle_timeout(now);
         if now >= self.tick_at {
-            self.tick_at = now + TICK_INTERVAL;
-            self.synchronization.update(now, self.directory.as_deref());
-            self.expire_sessions(now);
-            self.maintain_attachments(now);
-            self.publish_status(now);
-            self.send_renewal();
-        }
-        if now >= self.sweep_at {
-            self.sweep_at = now + SWEEP_INTERVAL;
-            self.sweep_sessions(now);
+            // Workers that share a thread also share this wakeup.
+            self.tick_at = (now + Duration::from_micros(1)).round_up(TICK_INTERVAL);
+            self.run_tick(now);
         }
         let has_more_handshakes = self.run_handshakes(now);
         self.process_link_events(now);
@@ -215,36 +279,47 @@ impl Node for Connector {
 
     fn next_deadline(&self) -> Instant {
         let own_deadline = if self.lost_circuits.is_empty() { self.tick_at } else { Instant::ZERO };
-        own_deadline.min(self.links.next_deadline()).min(self.engine.next_deadline().round_up(ENGINE_TIMER_STEP))
+        own_deadline.min(self.links.next_deadline()).min(self.dispatcher.next_deadline())
     }
 
     fn poll_transmit(&mut self, now: Instant, link: LinkId, connection: Connection, buffer: &mut [u8]) -> usize {
         self.handshakes.record_time(now);
-        self.engine.flush_wakes(&mut self.links);
-        self.links.poll_transmit(now, link, connection, buffer, &mut self.engine)
+        self.flush_link_commands();
+        let mut source = SessionCells { circuits: &self.circuits, dispatcher: &mut self.dispatcher };
+        self.links.poll_transmit(now, link, connection, buffer, &mut source)
     }
 
     fn handle_incoming(
         &mut self,
         now: Instant,
         link: LinkId,
-        incoming: Incoming<'_, CircuitKey>,
+        incoming: Incoming<'_, LinkCircuitKey>,
     ) -> Result<(), CloseReason> {
         match incoming {
-            Incoming::Cells { circuit, lane, load, payloads } => {
-                self.engine.record_path_load(now, circuit, load.max(self.links.get_cpu_load(now)));
-                if let Err(reason) = self.handle_cells(now, circuit, lane, payloads) {
-                    self.fail_circuit(now, circuit, reason);
+            Incoming::Cells { circuit, lane, load, payloads } => match find_session(&self.circuits, circuit) {
+                Some((handle, key)) => self.dispatcher.use_session(handle, |session| {
+                    session.engine.record_path_load(now, key, load.max(self.links.get_cpu_load(now)));
+                    if let Err(reason) = session.handle_cells(now, &mut self.links, key, lane, payloads) {
+                        session.fail_circuit(now, key, reason);
+                    }
+                }),
+                // No key exists yet that could have sealed them.
+                None => {
+                    self.destroy_circuit(now, circuit, &self.shared.record_circuit_failure(Reason::IntegrityFailure))
                 }
-            }
+            },
             Incoming::Create { id, hop_index, is_urgent, handshake, account } => {
                 self.handle_create(now, link, id, HandshakeRequest { account, hop_index, is_urgent }, handshake)?;
             }
-            Incoming::Destroyed { circuits, teardown } => {
-                self.lost_circuits.push_back(LostCircuits { keys: circuits, teardown, lost_at: now });
+            Incoming::Destroyed { circuits, teardown } => self.queue_lost_circuits(now, circuits, teardown),
+            Incoming::Violated { circuit, violation } => {
+                self.destroy_circuit(now, circuit, &self.shared.record_circuit_failure(violation.into()));
             }
-            Incoming::Violated { circuit, violation } => self.fail_circuit(now, circuit, violation.into()),
-            Incoming::Notice { circuit, notice: Notice::ClientSilent } => self.handle_silent_client(now, circuit),
+            Incoming::Notice { circuit, notice: Notice::ClientSilent } => {
+                if let Some((handle, key)) = find_session(&self.circuits, circuit) {
+                    self.dispatcher.use_session(handle, |session| session.handle_silent_client(now, key));
+                }
+            }
             Incoming::Welcome { worker_count } => self.handle_welcome(now, link, worker_count),
             Incoming::Gossip(gossip) => self.handle_gossip(now, link, *gossip),
             Incoming::Notice { .. } | Incoming::Created { .. } | Incoming::Heartbeat(_) => {}
@@ -252,29 +327,36 @@ impl Node for Connector {
         Ok(())
     }
 
-    fn handle_link_event(&mut self, now: Instant, id: LinkId, event: LinkEvent<CircuitKey>) {
+    fn handle_link_event(&mut self, now: Instant, id: LinkId, event: LinkEvent<LinkCircuitKey>) {
         if let LinkEvent::Closed { link, reason, is_remote } = event {
-            self.handle_link_closed(now, id, &link, reason, is_remote);
             let teardown = link.create_teardown(now, Reason::ConnectorLinkLost, reason);
-            let teardown = Teardown { reporter: Some(self.identity.name().clone()), ..teardown };
-            self.lost_circuits.push_back(LostCircuits { keys: link.circuits().collect(), teardown, lost_at: now });
-            if link.is_welcomed() && self.links.iter().all(|(_, other)| !other.is_welcomed()) {
-                self.recovering_until.get_or_insert(now);
-            }
+            let teardown = Teardown { reporter: Some(self.shared.identity.name().clone()), ..teardown };
+            // In this order, the first worker cannot take a recovery for finished before it has begun.
+            self.queue_lost_circuits(now, link.circuits().collect(), teardown);
+            self.handle_link_closed(now, id, &link, reason, is_remote);
         }
     }
 }
 
-impl EndpointNode for Connector {
-    fn engine(&mut self) -> &mut Engine {
-        &mut self.engine
+fn find_session(
+    circuits: &SlotMap<LinkCircuitKey, LinkCircuit>,
+    link_key: LinkCircuitKey,
+) -> Option<(&SessionHandle, CircuitKey)> {
+    match &circuits.get(link_key)?.state {
+        CircuitState::Established(handle, key) => Some((handle, *key)),
+        CircuitState::Queued(..) => None,
     }
+}
 
-    fn poll_stream_event(&mut self) -> Option<StreamEvent> {
-        let event = self.engine.poll_event()?;
-        if let StreamEvent::Closed(key, _, report) = &event {
-            self.release_stream(*key, report);
-        }
-        Some(event)
+/// A link pulls cells straight from their session, whichever worker serves that session's sockets.
+struct SessionCells<'a> {
+    circuits: &'a SlotMap<LinkCircuitKey, LinkCircuit>,
+    dispatcher: &'a mut Dispatcher,
+}
+
+impl CellSource<LinkCircuitKey> for SessionCells<'_> {
+    fn write_cells(&mut self, now: Instant, link_key: LinkCircuitKey, lane: Lane, cells: &mut [Payload]) -> Fill {
+        let Some((handle, key)) = find_session(self.circuits, link_key) else { return Fill::NOTHING };
+        self.dispatcher.use_session(handle, |session| session.engine.write_cells(now, key, lane, cells))
     }
 }

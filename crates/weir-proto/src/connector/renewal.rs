@@ -22,7 +22,7 @@ impl Connector {
 
     pub(super) fn send_renewal(&mut self) {
         let Some(PendingRenewal { signed, links }) = &mut self.pending_renewal else { return };
-        let directory_version = self.directory.as_ref().map_or(0, |directory| directory.version());
+        let directory_version = self.shared.get_directory().map_or(0, |directory| directory.version());
         links.retain(|&id| match self.links.get(id) {
             Some(link) if link.is_welcomed() && !link.is_sending_gossip() => {
                 let gossip = Gossip { directory_version, credential: Some(signed.clone()), ..Gossip::default() };

@@ -1,13 +1,19 @@
 //! Opens streams: policy, the limits that protect each service, and service health.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use weir_directory::{AdmissionError, Credential, Name, ServiceHealth};
+use weir_directory::{AdmissionError, Name, ServiceHealth};
 
-use super::Connector;
+use super::{
+    ConnectorShared, Session,
+    inbox::{Message, SessionAddress},
+};
 use crate::{
     Instant,
-    endpoint::{Phase, SessionKey, StreamEvent, StreamKey, StreamReport},
+    endpoint::{Phase, StreamEvent, StreamKey},
     wire::{Outcome, Reason},
 };
 
@@ -26,7 +32,10 @@ impl Default for ServiceLimits {
 
 #[derive(Default)]
 pub(super) struct Services {
+    limits: BTreeMap<Name, ServiceLimits>,
     states: BTreeMap<Name, ServiceState>,
+    /// The sum over `states`.
+    stream_count: usize,
     healthy: BTreeSet<Name>,
     pub unhealthy: BTreeSet<Name>,
     is_audit_log_blocked: bool,
@@ -35,100 +44,95 @@ pub(super) struct Services {
 #[derive(Default)]
 struct ServiceState {
     stream_count: usize,
-    /// Streams whose connect is in progress. Not a `SecondaryMap`: a slot may be reused before its stream is released.
-    connecting: BTreeSet<StreamKey>,
-    waiting: VecDeque<StreamKey>,
+    connecting_count: usize,
+    /// By ticket.
+    waiting: BTreeMap<u64, (Arc<SessionAddress>, StreamKey)>,
+    last_ticket: u64,
 }
 
-impl Connector {
+impl Services {
+    pub fn new(limits: BTreeMap<Name, ServiceLimits>) -> Self {
+        Self { limits, ..Self::default() }
+    }
+
+    /// Ends a connect or the wait for one, and gives the next streams their turns.
+    fn return_ticket(&mut self, service: &Name, ticket: u64) {
+        let Some(state) = self.states.get_mut(service) else { return };
+        state.connecting_count -= usize::from(state.waiting.remove(&ticket).is_none());
+        while state.connecting_count < self.limits.get(service).copied().unwrap_or_default().max_pending_connects
+            && let Some((_, (address, key))) = state.waiting.pop_first()
+        {
+            state.connecting_count += 1;
+            address.get_inbox().post_message(Message::Connect(address.session.clone(), key));
+        }
+    }
+}
+
+impl Session {
     /// Returns the reason if the stream is refused.
-    pub(super) fn handle_open(
-        &mut self,
-        now: Instant,
-        session: SessionKey,
-        index: u64,
-        service: Name,
-        granted: u64,
-    ) -> Result<(), Reason> {
-        self.engine.sessions[session].next_stream_index = index + 1;
-        let signed = self.sessions[session].signed_credential.clone();
-        let peer = &signed.credential.name;
-        let verdict =
-            self.authorize(&signed.credential, &service).and_then(|()| self.check_limits(&signed.credential, &service));
-        let client = self.clients.get(peer).expect("a client outlives its sessions");
-        let create_stream = |()| {
-            self.engine.create_stream(now, service.clone(), Phase::Opening, &client.account).ok_or(Reason::BufferLimit)
-        };
-        let key = verdict
-            .and_then(create_stream)
+    pub(super) fn handle_open(&mut self, now: Instant, index: u64, service: Name, granted: u64) -> Result<(), Reason> {
+        self.engine.sessions[self.key].next_stream_index = index + 1;
+        let result = self.authorize_service(&service).and_then(|()| self.admit_stream(now, &service));
+        let peer = &self.signed_credential.credential.name;
+        let key = result
             .inspect_err(|reason| tracing::info!(event = "stream_refused", %peer, %service, reason = reason.code()))?;
         self.engine.streams[key].send.apply_grant(granted);
-        self.engine.attach_stream(now, key, session, index);
-        self.queue_connect(key, &service);
+        self.engine.attach_stream(now, key, self.key, index);
         Ok(())
     }
 
-    pub(super) fn authorize(&self, credential: &Credential, service: &Name) -> Result<(), Reason> {
-        let directory = self.directory.as_ref().filter(|directory| self.unix_time < directory.head().expires_at);
+    pub(super) fn authorize_service(&self, service: &Name) -> Result<(), Reason> {
+        let directory = self.shared.get_directory().filter(|it| self.shared.get_unix_time() < it.head().expires_at);
         let directory = directory.ok_or(Reason::Refused(AdmissionError::DirectoryExpired))?;
-        let site = &directory.authorize(directory.get_groups(credential), service.as_str())?.site;
-        let own_entry = directory.contents().connectors.get(self.identity.name().as_str());
+        let groups = directory.get_groups(&self.signed_credential.credential);
+        let site = &directory.authorize(groups, service.as_str())?.site;
+        let own_entry = directory.contents().connectors.get(self.shared.identity.name().as_str());
         if own_entry.is_some_and(|entry| entry.site == *site) { Ok(()) } else { Err(Reason::UnknownService) }
     }
 
-    fn check_limits(&self, credential: &Credential, service: &Name) -> Result<(), Reason> {
-        let limits = self.config.services.get(service).ok_or(Reason::ServiceNotConfigured)?;
-        let identity_stream_count =
-            self.clients.get(&credential.name).map_or(0, |client| client.account.count_streams());
-        if self.is_draining {
-            Err(Reason::Draining)
-        } else if self.services.is_audit_log_blocked {
-            Err(Reason::AuditLogBlocked)
-        } else if self.services.states.get(service).map_or(0, |state| state.stream_count) >= limits.max_streams {
-            Err(Reason::ServiceLimit)
-        } else if identity_stream_count >= self.config.max_streams_per_identity {
-            Err(Reason::IdentityLimit)
+    /// One lock covers the checks and the counting, so that workers cannot pass a limit together.
+    fn admit_stream(&mut self, now: Instant, service: &Name) -> Result<StreamKey, Reason> {
+        let account = self.engine.sessions[self.key].account.clone();
+        let services = &mut *self.shared.services.lock();
+        let limits = services.limits.get(service).ok_or(Reason::ServiceNotConfigured)?;
+        let state = services.states.entry(service.clone()).or_default();
+        if self.shared.is_draining() {
+            return Err(Reason::Draining);
+        } else if services.is_audit_log_blocked {
+            return Err(Reason::AuditLogBlocked);
+        } else if state.stream_count >= limits.max_streams {
+            return Err(Reason::ServiceLimit);
+        } else if account.count_streams() >= self.shared.config.max_streams_per_identity {
+            return Err(Reason::IdentityLimit);
+        }
+        let key =
+            self.engine.create_stream(now, service.clone(), Phase::Opening, &account).ok_or(Reason::BufferLimit)?;
+        (state.stream_count, state.last_ticket) = (state.stream_count + 1, state.last_ticket + 1);
+        services.stream_count += 1;
+        self.connect_tickets.insert(key, state.last_ticket);
+        if state.connecting_count < limits.max_pending_connects && state.waiting.is_empty() {
+            state.connecting_count += 1;
+            self.engine.push_event(StreamEvent::Connect(key, service.clone()));
         } else {
-            Ok(())
+            state.waiting.insert(state.last_ticket, (self.address.clone(), key));
         }
+        Ok(key)
     }
 
-    fn queue_connect(&mut self, key: StreamKey, service: &Name) {
-        let state = self.services.states.entry(service.clone()).or_default();
-        state.stream_count += 1;
-        state.waiting.push_back(key);
-        self.start_connects(service);
-    }
-
-    fn start_connects(&mut self, service: &Name) {
-        let Some(state) = self.services.states.get_mut(service) else { return };
-        let limits = self.config.services.get(service).copied().unwrap_or_default();
-        let is_live = |key: &StreamKey| self.engine.streams.get(*key).is_some_and(|stream| stream.is_live());
-        if state.waiting.len() > 2 * state.stream_count {
-            state.waiting.retain(is_live);
-        }
-        while state.connecting.len() < limits.max_pending_connects
-            && let Some(key) = state.waiting.pop_front()
-        {
-            if self.engine.streams.get(key).is_some_and(|stream| stream.is_live()) {
-                state.connecting.insert(key);
-                self.engine.push_event(StreamEvent::Connect(key, service.clone()));
-            }
-        }
-    }
-
-    fn finish_connect(&mut self, key: StreamKey, service: &Name) {
-        if self.services.states.get_mut(service).is_some_and(|state| state.connecting.remove(&key)) {
-            self.start_connects(service);
+    /// A stream that has closed meanwhile returns its ticket with its last event.
+    pub(super) fn start_connect(&mut self, key: StreamKey) {
+        if let Some(stream) = self.engine.streams.get(key).filter(|stream| stream.is_live()) {
+            self.engine.push_event(StreamEvent::Connect(key, stream.service.clone()));
         }
     }
 
     /// The service has accepted the connection.
     pub fn accept_stream(&mut self, now: Instant, key: StreamKey) {
-        if let Some(stream) = self.engine.streams.get(key).filter(|stream| stream.phase == Phase::Opening) {
-            let service = stream.service.clone();
+        if let Some(stream) = self.engine.streams.get(key).filter(|stream| stream.phase == Phase::Opening)
+            && let Some(ticket) = self.connect_tickets.remove(&key)
+        {
+            self.shared.services.lock().return_ticket(&stream.service, ticket);
             self.engine.mark_stream_open(now, key);
-            self.finish_connect(key, &service);
         }
     }
 
@@ -137,74 +141,85 @@ impl Connector {
         self.engine.end_stream(now, key, Outcome::Refused(reason));
     }
 
+    pub fn poll_stream_event(&mut self) -> Option<StreamEvent> {
+        self.queued_at = None;
+        let event = self.engine.poll_event()?;
+        if let StreamEvent::Closed(key, _, report) = &event {
+            let mut services = self.shared.services.lock();
+            services.stream_count -= 1;
+            services.states.get_mut(&report.service).into_iter().for_each(|state| state.stream_count -= 1);
+            self.connect_tickets.remove(key).into_iter().for_each(|it| services.return_ticket(&report.service, it));
+        }
+        Some(event)
+    }
+}
+
+impl ConnectorShared {
+    /// Counts the streams whose last event the driver has not taken.
+    pub fn count_open_streams(&self) -> usize {
+        self.services.lock().stream_count
+    }
+
     /// Clients prefer a replica that does not list the service as unhealthy. Streams are still attempted.
-    pub fn set_service_health(&mut self, service: &Name, is_healthy: bool) {
-        let Services { healthy, unhealthy, .. } = &mut self.services;
+    pub fn set_service_health(&self, service: &Name, is_healthy: bool) {
+        let Services { limits, healthy, unhealthy, .. } = &mut *self.services.lock();
         let (current, previous) = if is_healthy { (healthy, unhealthy) } else { (unhealthy, healthy) };
-        if self.config.services.contains_key(service)
-            && current.insert(service.clone())
-            && (previous.remove(service) || !is_healthy)
+        if limits.contains_key(service) && current.insert(service.clone()) && (previous.remove(service) || !is_healthy)
         {
             tracing::warn!(event = "service_health", %service, is_healthy);
         }
     }
 
     /// Streams of services that are left out keep running, and new ones are refused.
-    pub fn set_services(&mut self, services: BTreeMap<Name, ServiceLimits>) {
-        self.services.healthy.retain(|service| services.contains_key(service));
-        self.services.unhealthy.retain(|service| services.contains_key(service));
-        self.config.services = services;
+    pub fn set_services(&self, limits: BTreeMap<Name, ServiceLimits>) {
+        let mut services = self.services.lock();
+        services.healthy.retain(|service| limits.contains_key(service));
+        services.unhealthy.retain(|service| limits.contains_key(service));
+        services.limits = limits;
     }
 
     /// Lists the services that the directory has at this connector's site.
-    pub fn list_service_health(&self) -> impl Iterator<Item = (&Name, ServiceHealth)> {
-        let contents = self.directory.as_ref().map(|directory| directory.contents());
-        let site = contents.and_then(|it| it.connectors.get(self.identity.name().as_str())).map(|entry| &entry.site);
-        let services = contents.into_iter().flat_map(|contents| contents.services.iter());
-        services.filter(move |(_, service)| Some(&service.site) == site).map(|(name, _)| {
-            let health = if !self.config.services.contains_key(name) {
-                ServiceHealth::NotConfigured
-            } else if self.services.unhealthy.contains(name) {
-                ServiceHealth::Down
-            } else if self.services.healthy.contains(name) {
-                ServiceHealth::Healthy
-            } else {
-                ServiceHealth::Unknown
-            };
-            (name, health)
-        })
+    pub fn list_service_health(&self) -> Vec<(Name, ServiceHealth)> {
+        let Some(directory) = self.get_directory() else { return Vec::new() };
+        let site = directory.contents().connectors.get(self.identity.name().as_str()).map(|entry| &entry.site);
+        let get_health = |name| match self.services.lock() {
+            services if !services.limits.contains_key(name) => ServiceHealth::NotConfigured,
+            services if services.unhealthy.contains(name) => ServiceHealth::Down,
+            services if services.healthy.contains(name) => ServiceHealth::Healthy,
+            _ => ServiceHealth::Unknown,
+        };
+        let services = directory.contents().services.iter().filter(|(_, service)| Some(&service.site) == site);
+        services.map(|(name, _)| (name.clone(), get_health(name))).collect()
     }
 
     pub fn count_unhealthy_services(&self) -> usize {
-        self.services.unhealthy.len()
+        self.services.lock().unhealthy.len()
     }
 
     /// While a stream could not be recorded, new ones are refused. Open ones continue.
-    pub fn set_audit_log_blocked(&mut self, is_blocked: bool) {
-        if std::mem::replace(&mut self.services.is_audit_log_blocked, is_blocked) != is_blocked {
+    pub fn set_audit_log_blocked(&self, is_blocked: bool) {
+        if std::mem::replace(&mut self.services.lock().is_audit_log_blocked, is_blocked) != is_blocked {
             tracing::warn!(event = "audit_log_blocked", is_blocked);
         }
     }
 
     /// If not, the connector's status sends clients to a replica.
     pub fn is_accepting_streams(&self) -> bool {
-        !self.is_draining && !self.services.is_audit_log_blocked
-    }
-
-    pub(super) fn release_stream(&mut self, key: StreamKey, report: &StreamReport) {
-        if let Some(state) = self.services.states.get_mut(&report.service) {
-            state.stream_count -= 1;
-        }
-        self.finish_connect(key, &report.service);
+        !self.is_draining() && !self.services.lock().is_audit_log_blocked
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use weir_directory::{Authority, Identity, NodeKeys, Role, SigningKey};
+    use weir_directory::{Authority, Credential, Identity, NodeKeys, Role, SigningKey};
 
     use super::*;
-    use crate::{connector::ConnectorConfig, endpoint::EndpointNode};
+    use crate::{
+        Node,
+        connector::{Connector, ConnectorConfig},
+    };
+
+    const NOW: Instant = Instant::ZERO;
 
     fn create_connector(config: ConnectorConfig) -> Connector {
         let keys = NodeKeys { signing: SigningKey::from([1; 32]), agreement: [1; 32] };
@@ -214,25 +229,26 @@ mod tests {
             Credential { name, role, keys: keys.public_keys(), groups, generation: 0, issued_at: 0, expires_at: 0 };
         let (signed_credential, chain) = (authority.sign_credential(credential), authority.chain().clone());
         let identity = Identity { keys, signed_credential, chain, controllers: Vec::new() };
-        Connector::new(Instant::ZERO, identity.into(), None, config, [0; 32])
+        Connector::new(ConnectorShared::new(NOW, identity.into(), None, config), 0, [0; 32])
     }
 
     #[test]
     fn pending_connect_is_released_when_another_stream_reuses_its_slot() {
         let [first, second] = ["first", "second"].map(|name| name.parse::<Name>().unwrap());
-        let services = [(first.clone(), ServiceLimits { max_pending_connects: 1, ..ServiceLimits::default() })].into();
+        let limits = ServiceLimits { max_pending_connects: 1, ..ServiceLimits::default() };
+        let services = [(first.clone(), limits), (second.clone(), limits)].into();
         let mut connector = create_connector(ConnectorConfig { services, ..ConnectorConfig::default() });
-        let open_stream = |connector: &mut Connector, service: &Name| {
-            let account = connector.engine.create_account();
-            let key = connector.engine.create_stream(Instant::ZERO, service.clone(), Phase::Opening, &account).unwrap();
-            connector.queue_connect(key, service);
-            key
-        };
-        let abandoned = open_stream(&mut connector, &first);
-        connector.engine.remove_stream(Instant::ZERO, abandoned, Outcome::Reset(Reason::ApplicationReset));
-        open_stream(&mut connector, &second);
-        let waiting = open_stream(&mut connector, &first);
-        let mut events = std::iter::from_fn(|| connector.poll_stream_event());
-        assert!(events.any(|event| matches!(event, StreamEvent::Connect(key, _) if key == waiting)));
+        let credential = (Arc::new(connector.shared.identity.signed_credential.clone()), 0);
+        let (handle, _) = connector.find_or_create_session(NOW, credential, [0; 16], true).unwrap();
+        let waiting = connector.use_session(&handle, |session| {
+            let abandoned = session.admit_stream(NOW, &first).unwrap();
+            session.engine.remove_stream(NOW, abandoned, Outcome::Reset(Reason::ApplicationReset));
+            session.admit_stream(NOW, &second).unwrap();
+            session.admit_stream(NOW, &first).unwrap()
+        });
+        connector.use_session(&handle, |session| while session.poll_stream_event().is_some() {});
+        connector.advance(NOW);
+        let event = connector.use_session(&handle, Session::poll_stream_event);
+        assert!(matches!(event, Some(StreamEvent::Connect(key, _)) if key == waiting));
     }
 }

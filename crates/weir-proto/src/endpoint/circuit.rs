@@ -48,7 +48,7 @@ impl Engine {
     /// Returns the cells' credit at once. The caller passes the result to [`Self::read_body`] until that returns `None`.
     pub(crate) fn start_run<'a>(
         &mut self,
-        links: &mut LinkTable<CircuitKey>,
+        links: &mut LinkTable<impl Copy>,
         key: CircuitKey,
         lane: Lane,
         cells: &'a mut [Payload],
@@ -72,7 +72,7 @@ impl Engine {
     pub(crate) fn send_to_hop(&mut self, key: CircuitKey, layer_index: usize, message: &Message<'_>) {
         if let Some(circuit) = self.circuits.get_mut(key).filter(|circuit| circuit.outbox.len() < MAX_OUTBOX_LENGTH) {
             circuit.outbox.push_back((layer_index, encode_item(message)));
-            self.wakes.push((circuit.attachment, Lane::Interactive));
+            self.wakes.push((key, Lane::Interactive));
         }
     }
 
@@ -84,9 +84,14 @@ impl Engine {
         key: CircuitKey,
         teardown: &Teardown,
     ) {
-        let Some(circuit) = self.circuits.remove(key) else { return };
-        links.destroy_circuit(circuit.attachment, teardown);
+        self.detach_circuit(now, key).into_iter().for_each(|attachment| links.destroy_circuit(attachment, teardown));
+    }
+
+    /// Like [`Self::remove_circuit`], but the caller tells the link.
+    pub(crate) fn detach_circuit(&mut self, now: Instant, key: CircuitKey) -> Option<Attachment> {
+        let circuit = self.circuits.remove(key)?;
         circuit.session.into_iter().for_each(|session| self.remove_subflow(now, session, key));
+        Some(circuit.attachment)
     }
 }
 

@@ -26,7 +26,7 @@ pub(crate) struct MemoryAccount {
 }
 
 impl MemoryAccount {
-    pub(super) fn new(total: &Budget) -> Self {
+    pub fn new(total: &Budget) -> Self {
         let [own, window_count, stream_count] = [(); 3].map(|()| Budget::new(usize::MAX));
         Self { total: total.clone(), own, window_count, stream_count }
     }

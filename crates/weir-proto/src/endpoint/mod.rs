@@ -29,9 +29,9 @@ pub(crate) use self::{
     stream::{Phase, Stream},
 };
 use crate::{
-    Instant, Node,
+    Instant,
     budget::Budget,
-    link::{Attachment, LinkTable},
+    link::LinkTable,
     time::TimerQueue,
     wire::{Lane, Outcome},
 };
@@ -60,13 +60,6 @@ pub enum StreamEvent {
     Closed(StreamKey, Outcome, Box<StreamReport>),
 }
 
-/// A node that terminates streams.
-pub trait EndpointNode: Node<Circuit = CircuitKey> {
-    fn engine(&mut self) -> &mut Engine;
-
-    fn poll_stream_event(&mut self) -> Option<StreamEvent>;
-}
-
 #[derive(Debug)]
 pub struct Engine {
     pub(crate) circuits: SlotMap<CircuitKey, Circuit>,
@@ -81,16 +74,16 @@ pub struct Engine {
     /// Client only.
     pub(crate) session_events: VecDeque<(SessionKey, SessionEvent)>,
     /// Lanes that have gained something to send, for the link table.
-    wakes: Vec<(Attachment, Lane)>,
+    wakes: Vec<(CircuitKey, Lane)>,
 }
 
 impl Engine {
-    pub(crate) fn new(buffer_limit: usize, is_client: bool) -> Self {
+    pub(crate) fn new(budget: Budget, is_client: bool) -> Self {
         Self {
             circuits: SlotMap::with_key(),
             sessions: SlotMap::with_key(),
             streams: SlotMap::with_key(),
-            budget: Budget::new(buffer_limit),
+            budget,
             events: VecDeque::new(),
             stream_timers: TimerQueue::default(),
             session_timers: TimerQueue::default(),
@@ -115,7 +108,10 @@ impl Engine {
 
     /// Visits every stream, so it is for a metrics scrape and not for the event loop.
     pub fn collect_statistics(&self) -> EngineStatistics {
-        let mut statistics = EngineStatistics::default();
+        self.add_statistics(EngineStatistics::default())
+    }
+
+    pub(crate) fn add_statistics(&self, mut statistics: EngineStatistics) -> EngineStatistics {
         for stream in self.streams.values().filter(|stream| stream.is_live()) {
             statistics.stream_count += 1;
             statistics.buffered_bytes += stream.send.retained() + stream.receive.buffered();
@@ -130,8 +126,16 @@ impl Engine {
         statistics
     }
 
+    pub(crate) fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
     pub(crate) fn poll_event(&mut self) -> Option<StreamEvent> {
-        let event = self.events.pop_front()?;
+        let Some(event) = self.events.pop_front() else {
+            // A connector has an engine for each session, and the budget does not count this queue.
+            self.events.shrink_to(64);
+            return None;
+        };
         if let StreamEvent::Ready(key) = event
             && let Some(stream) = self.streams.get_mut(key)
         {
@@ -145,9 +149,14 @@ impl Engine {
     }
 
     pub(crate) fn flush_wakes(&mut self, links: &mut LinkTable<CircuitKey>) {
-        for (attachment, lane) in self.wakes.drain(..) {
-            links.wake_lane(attachment, lane);
+        for (key, lane) in self.wakes.drain(..) {
+            self.circuits.get(key).into_iter().for_each(|circuit| links.wake_lane(circuit.attachment, lane));
         }
+    }
+
+    /// Like [`Self::flush_wakes`], for circuits that are in several link tables.
+    pub(crate) fn drain_wakes(&mut self) -> impl Iterator<Item = (CircuitKey, Lane)> {
+        self.wakes.drain(..)
     }
 
     pub(crate) fn next_deadline(&self) -> Instant {

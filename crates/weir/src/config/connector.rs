@@ -20,6 +20,8 @@ use super::{
     },
 };
 
+const MAX_DEFAULT_WORKER_COUNT: usize = 8;
+
 #[derive(Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ConnectorSettings {
@@ -36,7 +38,10 @@ pub struct ConnectorSettings {
     #[serde(deserialize_with = "parse_duration::<0, _>")]
     pub drain_timeout: Duration,
     #[serde(deserialize_with = "parse_count::<0, 64, _>")]
-    pub socket_threads: usize,
+    workers: usize,
+    /// The former name of the threads besides the first.
+    socket_threads: Option<u8>,
+    pub share_threads: bool,
     pacing: bool,
     bulk_connection: bool,
     services: BTreeMap<Name, ServiceEntry>,
@@ -52,7 +57,9 @@ impl Default for ConnectorSettings {
             max_streams_per_identity: config.max_streams_per_identity,
             max_circuits_per_identity: config.max_circuits_per_identity,
             drain_timeout: DEFAULT_DRAIN_TIMEOUT,
-            socket_threads: weir_endpoint::get_default_socket_thread_count(),
+            workers: 0,
+            socket_threads: None,
+            share_threads: true,
             pacing: config.tuning.pacing,
             bulk_connection: config.tuning.bulk_connection,
             services: BTreeMap::new(),
@@ -61,10 +68,20 @@ impl Default for ConnectorSettings {
 }
 
 impl ConnectorSettings {
+    /// Unlike a relay's, the workers share a thread until they need their own, so by default each CPU has one.
+    pub(super) fn count_workers(&self, cpu_count: usize) -> u8 {
+        match (self.workers, self.socket_threads) {
+            (0, None) => cpu_count.clamp(1, MAX_DEFAULT_WORKER_COUNT) as u8,
+            (0, Some(thread_count)) => thread_count.saturating_add(1),
+            (worker_count, _) => worker_count as u8,
+        }
+    }
+
     /// The connector fills in `services` from [`Self::to_targets`].
     pub fn to_connector_config(&self) -> ConnectorConfig {
         ConnectorConfig {
             buffer_limit: self.buffer_limit,
+            worker_count: self.count_workers(std::thread::available_parallelism().map_or(1, usize::from)),
             relay_count: self.relay_count,
             roaming_timeout: self.roaming_timeout,
             max_streams_per_identity: self.max_streams_per_identity,

@@ -113,3 +113,17 @@ fn default_worker_count_follows_the_cpus_and_the_bandwidth_limit() {
         assert_eq!(relay.count_workers(cpu_count), expected_count, "{settings:?} on {cpu_count} CPUs");
     }
 }
+
+#[test]
+fn connector_has_a_worker_for_each_cpu_unless_a_setting_says_otherwise() {
+    for (settings, cpu_count, expected_count) in [
+        ("", 1, 1),
+        ("", 4, 4),
+        ("", 64, 8),
+        ("socket_threads = 0", 64, 1),
+        ("socket_threads = 2\nworkers = 20", 2, 20),
+    ] {
+        let connector: super::connector::ConnectorSettings = toml::from_str(settings).unwrap();
+        assert_eq!(connector.count_workers(cpu_count), expected_count, "{settings:?} on {cpu_count} CPUs");
+    }
+}

@@ -194,6 +194,22 @@ fn a_service_rate_limit_holds_in_each_direction() {
 }
 
 #[test]
+fn a_service_rate_limit_holds_over_all_workers_and_is_shared_by_their_streams() {
+    run_scenario("--set connector.services.load.rate_limit=2MB/s --set relay.workers=2", |mut scenario| {
+        let load = scenario.start_load(0, "--bulk 16 --circuits 16");
+        scenario.wait_for_streams(0, 16);
+        let read_offsets = || {
+            let status = scenario.clients[0].get_status();
+            let streams = status["streams"].as_array().unwrap().iter();
+            streams.map(|it| it["received_offset"].as_f64().unwrap()).collect::<Vec<_>>()
+        };
+        assert_rate_limit(2e6, || vec![read_offsets().iter().sum()]);
+        assert_rate_limit(2e6 / 8.0, read_offsets);
+        load.abort();
+    });
+}
+
+#[test]
 fn a_relay_bandwidth_limit_holds_over_all_workers() {
     run_scenario("--relays 3 --clients 3 --set relay.workers=2 --set relay.bandwidth_limit=4MB/s", |mut scenario| {
         let loads = [0, 1, 2].map(|client_index| scenario.start_load(client_index, "--bulk 1 --direction both"));

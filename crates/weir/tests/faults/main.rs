@@ -3,6 +3,7 @@
 
 mod breaks;
 mod checker;
+mod connector_threads;
 mod endpoint_failure;
 mod integrity;
 mod limits;

@@ -58,6 +58,8 @@ pub fn run_scenario_on_host(
     limit_socket_buffers(&host, 64 << 10);
     host.run(|| {
         let mut command = create_command(&["dev", &format!("--service={SERVICE}={SERVICE_ADDRESS}")]);
+        // On any machine and at any load, the subflows of a session then reach different threads.
+        command.args(["--set=connector.workers=4", "--set=connector.share_threads=false"]);
         let network = DevNetwork::start_command(command.args(arguments.split_whitespace()));
         let history = History::create(&network.directory().join("service").with_extension(HISTORY_EXTENSION));
         let service = Some(Service::start(SERVICE_ADDRESS, 1, history.unwrap()).unwrap());

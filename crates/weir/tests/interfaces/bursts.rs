@@ -1,4 +1,4 @@
-//! Many streams at once, which the connector hands to its socket threads.
+//! Many streams at once, which the connector finds ready in one round.
 
 use std::{
     io::{Read, Write},
@@ -12,8 +12,8 @@ const STREAM_COUNT: usize = 120;
 
 #[test]
 fn burst_of_streams_keeps_its_data_its_endings_and_its_log_lines() {
-    for thread_count in [0, 1, 4] {
-        let fixture = Fixture::start(&[&format!("--set=connector.socket_threads={thread_count}")]);
+    for worker_count in [1, 4] {
+        let fixture = Fixture::start(&[&format!("--set=connector.workers={worker_count}")]);
         let (connector, payload) = (fixture.network.get_node("connector-0"), create_payload(20_000));
         // After a pause, the connector finds all its sockets ready in one round.
         connector.pause();

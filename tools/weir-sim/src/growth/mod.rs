@@ -235,8 +235,8 @@ impl Run {
         let version = self.simulation.enrollment.directory.version();
         loop {
             let of_relays = self.select_running_relays().filter_map(|(_, relay)| relay.shared().get_directory());
-            let of_connectors = connectors.iter().filter_map(|&it| self.simulation.get_connector(it)?.directory());
-            let stale_count = of_relays.chain(of_connectors.cloned()).filter(|it| it.version() < version).count();
+            let of_connectors = connectors.iter().filter_map(|&it| self.simulation.get_connector(it)?.get_directory());
+            let stale_count = of_relays.chain(of_connectors).filter(|it| it.version() < version).count();
             if stale_count == 0 {
                 break;
             }

@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc};
 use weir_directory::Role;
 use weir_proto::{
     Instant,
-    endpoint::{EndpointNode, ReportKind, StreamEvent},
+    endpoint::{ReportKind, StreamEvent},
     wire::{CELL_SIZE, Lane, Outcome, RUN_HEADER_SIZE, Reason, Signal, Violation},
 };
 use weir_sim::{AccessLink, Expectation, Failure, HostId, Simulation, Source, StreamHandle, StreamPlan};

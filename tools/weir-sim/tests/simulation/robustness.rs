@@ -1,12 +1,9 @@
 //! A peer that breaks the protocol loses only its own circuit or link, and no input panics a node.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use weir_proto::{
-    endpoint::EndpointNode,
-    wire::{
-        AccountId, CELL_SIZE, CircuitId, CloseReason, Frame, Lane, Message, Reason, RunHeader, Signal, Violation,
-        encode_item,
-    },
+use weir_proto::wire::{
+    AccountId, CELL_SIZE, CircuitId, CloseReason, Frame, Lane, Message, Reason, RunHeader, Signal, Violation,
+    encode_item,
 };
 use weir_sim::{AccessLink, Expectation, HostId, Simulation, Source, StreamPlan, get_service_name};
 

@@ -34,7 +34,6 @@ use super::{
 };
 use crate::{
     Instant, TokenBucket,
-    link::Attachment,
     scheduler::Scheduler,
     wire::{Lane, Outcome, Reason, Routing, Signal},
 };
@@ -102,7 +101,7 @@ pub(crate) struct Session {
     pub subflows: Vec<Subflow>,
     pub routing: Routing,
     pub outage: Option<Outage>,
-    pub(super) account: MemoryAccount,
+    pub account: MemoryAccount,
     pub(super) interactive_allowance: TokenBucket,
     memory: Holding,
     channels: [Channel; Lane::ALL.len()],
@@ -312,7 +311,7 @@ impl Engine {
     /// Makes a complete circuit the session's last subflow. `rtt` comes from its last handshake.
     pub(crate) fn add_subflow(&mut self, key: SessionKey, circuit_key: CircuitKey, id: u32, rtt: Duration) {
         let (session, circuit) = (&mut self.sessions[key], &mut self.circuits[circuit_key]);
-        let subflow = Subflow::new(id, circuit_key, circuit.attachment, rtt);
+        let subflow = Subflow::new(id, circuit_key, rtt);
         circuit.session = Some(key);
         session.subflows.reserve_exact(1);
         session.subflows.push(subflow);
@@ -435,8 +434,8 @@ impl Engine {
     }
 }
 
-fn wake_lane(wakes: &mut Vec<(Attachment, Lane)>, subflow: &Subflow, lane: Lane) {
-    if wakes.last() != Some(&(subflow.attachment, lane)) {
-        wakes.push((subflow.attachment, lane));
+fn wake_lane(wakes: &mut Vec<(CircuitKey, Lane)>, subflow: &Subflow, lane: Lane) {
+    if wakes.last() != Some(&(subflow.circuit, lane)) {
+        wakes.push((subflow.circuit, lane));
     }
 }

@@ -6,7 +6,6 @@ use super::path_load::PathLoad;
 use crate::{
     Instant,
     endpoint::CircuitKey,
-    link::Attachment,
     time::to_u32,
     wire::{Lane, Progress},
 };
@@ -48,7 +47,6 @@ struct Sent {
 pub(crate) struct Subflow {
     pub id: u32,
     pub circuit: CircuitKey,
-    pub(super) attachment: Attachment,
     pub state: SubflowState,
     /// For each lane, the end of the channel's bytes that this subflow has carried.
     pub(super) cursors: [u64; Lane::ALL.len()],
@@ -80,11 +78,10 @@ pub(crate) struct Subflow {
 }
 
 impl Subflow {
-    pub(super) fn new(id: u32, circuit: CircuitKey, attachment: Attachment, rtt: Duration) -> Self {
+    pub(super) fn new(id: u32, circuit: CircuitKey, rtt: Duration) -> Self {
         Self {
             id,
             circuit,
-            attachment,
             state: SubflowState::Ready,
             cursors: Default::default(),
             answered_at: Instant::ZERO,

@@ -104,7 +104,7 @@ fn idle_streams_return_their_credit() -> TestResult {
         simulation.run_for(START_INTERVAL * WARM_COUNT + seconds(8))?;
         for host in [client, get_first_host(&simulation, Role::Connector)] {
             // A stream's floors are 13 KiB.
-            let reserved_bytes = simulation.get_engine(host).unwrap().budget().reserved();
+            let reserved_bytes = simulation.get_endpoint_budget(host).unwrap().reserved();
             assert!(
                 reserved_bytes <= INACTIVE_COUNT as usize * (13 << 10) + BUFFER_LIMIT / 16,
                 "{reserved_bytes} bytes"

@@ -40,7 +40,7 @@ fn run_outages_during_open(loss: SessionLoss) -> TestResult {
         let is_unanswered = stream.service.as_ref().is_some_and(|end| end.delivered_bytes == 100)
             && stream.client.as_ref().is_some_and(|end| end.opened_at.is_none() && !end.is_closed());
         if is_unanswered {
-            assert_eq!(simulation.get_connector(connector).unwrap().session_count(), 0, "cut_ms = {cut_ms}");
+            assert_eq!(simulation.get_connector(connector).unwrap().count_sessions(), 0, "cut_ms = {cut_ms}");
         }
         if loss == SessionLoss::ExpiryAndReplay {
             let mut peer = RawClient::connect_as_host(&mut simulation, raw_host);

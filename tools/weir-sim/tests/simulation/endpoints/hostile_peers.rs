@@ -49,7 +49,7 @@ fn ended_streams_that_a_peer_never_acknowledges_count_against_its_limit() -> Tes
         let opens: Vec<_> = indexes.flat_map(encode_open).collect();
         peer.send_signals(&mut simulation, circuit, Lane::Interactive, &opens);
         let connector = get_first_host(&simulation, Role::Connector);
-        peak_count = peak_count.max(simulation.get_engine(connector).unwrap().stream_count());
+        peak_count = peak_count.max(simulation.get_connector(connector).unwrap().count_streams());
     }
     assert_eq!(peak_count, STREAM_LIMIT);
     Ok(())

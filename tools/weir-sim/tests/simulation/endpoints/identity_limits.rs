@@ -50,7 +50,7 @@ fn half_built_circuits_count_for_no_identity_and_expire() -> TestResult {
         circuits.iter().all(|&circuit| peer.get_destroy_reason(circuit) == Some(weir_proto::wire::Reason::Timeout))
     );
     let connector = get_first_host(&simulation, Role::Connector);
-    assert_eq!(simulation.get_connector(connector).unwrap().session_count(), 0);
+    assert_eq!(simulation.get_connector(connector).unwrap().count_sessions(), 0);
     Ok(())
 }
 

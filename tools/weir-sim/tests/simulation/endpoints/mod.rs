@@ -1,6 +1,7 @@
 //! The sessions and streams of clients and connectors.
 
 mod buffers;
+mod connector_workers;
 mod duplicates;
 mod hostile_peers;
 mod identity_limits;

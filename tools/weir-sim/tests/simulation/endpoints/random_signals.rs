@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use weir_proto::{
-    Instant,
-    endpoint::{EndpointNode, Engine, StreamEvent, StreamKey},
+    Instant, Node,
+    budget::Budget,
+    endpoint::{Engine, StreamEvent, StreamKey},
     wire::{Break, Outcome, Progress, Reason, Routing, Signal, Teardown},
 };
-use weir_sim::get_service_name;
+use weir_sim::{get_service_name, take_connector_events, use_session};
 
 use super::*;
 use crate::support::{
@@ -23,20 +24,31 @@ const SEED_COUNT: u64 = 300;
 const MAX_STEP_COUNT: u64 = 250;
 const HONEST_INDEX: usize = 1;
 
+/// A session number, which is 0 at a client, and a key in its engine.
+type StreamAddress = (u64, StreamKey);
+
 /// An endpoint whose circuit at `HONEST_INDEX` carries a session with one stream. The others carry the random session.
 trait Endpoint {
-    fn get_engine(&mut self) -> (Instant, &mut Engine);
+    /// Returns `None` if the session has ended.
+    fn use_engine<R>(&mut self, session_number: u64, operation: impl FnOnce(Instant, &mut Engine) -> R) -> Option<R>;
+    /// Returns the buffered bytes, the number of streams and the budget.
+    fn get_usage(&mut self) -> (usize, usize, &Budget);
     fn get_circuits(&mut self) -> &mut [ScriptedCircuit];
     fn send_body(&mut self, circuit_index: usize, lane: Lane, body: &[u8]);
     /// Returns the streams that have started meanwhile.
-    fn run_for(&mut self, elapsed: Duration, rng: &mut StdRng) -> Vec<StreamKey>;
+    fn run_for(&mut self, elapsed: Duration, rng: &mut StdRng) -> Vec<StreamAddress>;
     /// Returns the signals that start the stream at `index`.
     fn open_stream(&mut self, index: u64) -> Vec<u8>;
 }
 
 impl Endpoint for ScriptedPath {
-    fn get_engine(&mut self) -> (Instant, &mut Engine) {
-        (self.now, self.client.engine())
+    fn use_engine<R>(&mut self, _: u64, operation: impl FnOnce(Instant, &mut Engine) -> R) -> Option<R> {
+        Some(operation(self.now, self.client.engine()))
+    }
+
+    fn get_usage(&mut self) -> (usize, usize, &Budget) {
+        let engine = self.client.engine();
+        (engine.collect_statistics().buffered_bytes, engine.stream_count(), engine.budget())
     }
 
     fn get_circuits(&mut self) -> &mut [ScriptedCircuit] {
@@ -47,9 +59,9 @@ impl Endpoint for ScriptedPath {
         self.send_on(circuit_index, 3, lane, body);
     }
 
-    fn run_for(&mut self, elapsed: Duration, _: &mut StdRng) -> Vec<StreamKey> {
+    fn run_for(&mut self, elapsed: Duration, _: &mut StdRng) -> Vec<StreamAddress> {
         self.run_client(elapsed);
-        let get_key = |event| if let StreamEvent::Opened(key) = event { Some(key) } else { None };
+        let get_key = |event| if let StreamEvent::Opened(key) = event { Some((0, key)) } else { None };
         self.events.drain(..).filter_map(get_key).collect()
     }
 
@@ -61,8 +73,17 @@ impl Endpoint for ScriptedPath {
 }
 
 impl Endpoint for ScriptedClients {
-    fn get_engine(&mut self) -> (Instant, &mut Engine) {
-        (self.now, self.connector.engine())
+    fn use_engine<R>(&mut self, session_number: u64, operation: impl FnOnce(Instant, &mut Engine) -> R) -> Option<R> {
+        use_session(&mut self.connector, session_number, |session| operation(self.now, session.engine()))
+    }
+
+    fn get_usage(&mut self) -> (usize, usize, &Budget) {
+        let shared = self.connector.shared();
+        (
+            shared.collect_statistics().buffered_bytes,
+            shared.count_streams() + shared.count_open_streams(),
+            shared.budget(),
+        )
     }
 
     fn get_circuits(&mut self) -> &mut [ScriptedCircuit] {
@@ -73,18 +94,19 @@ impl Endpoint for ScriptedClients {
         self.send_on(circuit_index, lane, body);
     }
 
-    fn run_for(&mut self, elapsed: Duration, rng: &mut StdRng) -> Vec<StreamKey> {
+    fn run_for(&mut self, elapsed: Duration, rng: &mut StdRng) -> Vec<StreamAddress> {
         self.run_connector(elapsed);
-        let get_key = |event| if let StreamEvent::Connect(key, _) = event { Some(key) } else { None };
+        let get_key =
+            |(number, event)| if let StreamEvent::Connect(key, _) = event { Some((number, key)) } else { None };
         let mut keys: Vec<_> = self.events.drain(..).filter_map(get_key).collect();
-        keys.retain(|&key| {
+        keys.retain(|&(number, key)| {
             let choice = rng.random_range(0..8);
-            match choice {
-                0 => self.connector.refuse_stream(self.now, key, Reason::ServiceDown),
+            use_session(&mut self.connector, number, |session| match choice {
+                0 => session.refuse_stream(self.now, key, Reason::ServiceDown),
                 // The connect stays pending.
                 1 => {}
-                _ => self.connector.accept_stream(self.now, key),
-            }
+                _ => session.accept_stream(self.now, key),
+            });
             choice > 1
         });
         keys
@@ -143,7 +165,7 @@ fn draw_routing(rng: &mut StdRng) -> Vec<u8> {
 }
 
 /// Returns the number of bytes that the application has read.
-fn call_application(rng: &mut StdRng, (now, engine): (Instant, &mut Engine), key: StreamKey) -> usize {
+fn call_application(rng: &mut StdRng, now: Instant, engine: &mut Engine, key: StreamKey) -> usize {
     match rng.random_range(0..32) {
         0 => engine.finish_stream(now, key),
         1 => engine.abort_stream(now, key),
@@ -162,7 +184,12 @@ fn call_application(rng: &mut StdRng, (now, engine): (Instant, &mut Engine), key
     0
 }
 
-fn exchange_honest_byte(endpoint: &mut impl Endpoint, rng: &mut StdRng, key: StreamKey, offset: u64) -> Vec<StreamKey> {
+fn exchange_honest_byte(
+    endpoint: &mut impl Endpoint,
+    rng: &mut StdRng,
+    (session_number, key): StreamAddress,
+    offset: u64,
+) -> Vec<StreamAddress> {
     let circuit = &mut endpoint.get_circuits()[HONEST_INDEX];
     let data = encode_with_bytes(&Signal::Data { stream: 0, offset }, &[offset as u8]);
     let body =
@@ -170,10 +197,12 @@ fn exchange_honest_byte(endpoint: &mut impl Endpoint, rng: &mut StdRng, key: Str
     endpoint.send_body(HONEST_INDEX, Lane::Interactive, &body.concat());
     let elapsed = millis(*[0, 1, 20, 100].choose(rng).unwrap());
     let started_keys = endpoint.run_for(elapsed, rng);
-    let (now, engine) = endpoint.get_engine();
-    assert_eq!(engine.peek_stream(key).concat(), [offset as u8], "the honest stream has lost its data");
-    assert_eq!(engine.describe_stream(now, key).unwrap().cause, None);
-    engine.consume_stream(now, key, 1);
+    let consume_byte = |now, engine: &mut Engine| {
+        assert_eq!(engine.peek_stream(key).concat(), [offset as u8], "the honest stream has lost its data");
+        assert_eq!(engine.describe_stream(now, key).unwrap().cause, None);
+        engine.consume_stream(now, key, 1);
+    };
+    endpoint.use_engine(session_number, consume_byte).expect("the honest session has ended");
     started_keys
 }
 
@@ -181,8 +210,8 @@ fn exchange_honest_byte(endpoint: &mut impl Endpoint, rng: &mut StdRng, key: Str
 fn run_random_session(
     endpoint: &mut impl Endpoint,
     seed: u64,
-    honest_key: StreamKey,
-    mut keys: Vec<StreamKey>,
+    honest_key: StreamAddress,
+    mut keys: Vec<StreamAddress>,
 ) -> (u64, usize) {
     let (rng, mut read_bytes) = (&mut StdRng::seed_from_u64(seed), 0);
     let mut streams: Vec<_> = keys.iter().map(|_| SentStream::default()).collect();
@@ -223,24 +252,28 @@ fn run_random_session(
         [head, tail].iter().for_each(|part| body.extend(endpoint.get_circuits()[0].offsets.encode_segment(lane, part)));
         endpoint.send_body(index, lane, &body);
         keys.extend(exchange_honest_byte(endpoint, rng, honest_key, step));
-        if let Some(&key) = keys[keys.len().saturating_sub(3)..].choose(rng) {
-            read_bytes += call_application(rng, endpoint.get_engine(), key);
+        if let Some(&(number, key)) = keys[keys.len().saturating_sub(3)..].choose(rng) {
+            read_bytes +=
+                endpoint.use_engine(number, |now, engine| call_application(rng, now, engine, key)).unwrap_or(0);
         }
-        let (_, engine) = endpoint.get_engine();
-        let (buffered_bytes, budget) = (engine.collect_statistics().buffered_bytes, engine.budget());
+        let (buffered_bytes, _, budget) = endpoint.get_usage();
         assert!(buffered_bytes <= budget.reserved() && budget.reserved() <= budget.limit(), "seed {seed}: {budget:?}");
     }
     (MAX_STEP_COUNT, read_bytes)
 }
 
 /// Runs the endpoint without its links for longer than the roaming timeout.
-fn assert_everything_is_released(node: &mut impl EndpointNode, start: Instant, seed: u64) {
+fn run_without_links<N: Node>(node: &mut N, start: Instant, drop_events: impl Fn(&mut N)) {
     for step in 0..480 {
         while node.advance(start + millis(250 * step)) {}
         while node.links().poll_action().is_some() {}
-        while node.poll_stream_event().is_some() {}
+        drop_events(node);
     }
-    assert_eq!((node.engine().stream_count(), node.engine().budget().reserved()), (0, 0), "seed {seed}");
+}
+
+fn assert_everything_is_released(endpoint: &mut impl Endpoint, seed: u64) {
+    let (_, stream_count, budget) = endpoint.get_usage();
+    assert_eq!((stream_count, budget.reserved()), (0, 0), "seed {seed}");
 }
 
 fn assert_sequences_are_long(results: impl Iterator<Item = (u64, usize)>) {
@@ -252,10 +285,11 @@ fn assert_sequences_are_long(results: impl Iterator<Item = (u64, usize)>) {
 fn random_signals_from_a_connector_affect_no_other_session_of_a_client() {
     assert_sequences_are_long((0..SEED_COUNT).map(|seed| {
         let mut path = ScriptedPath::establish(seed);
-        let (keys, honest_key) = (vec![path.stream], path.open_second_session());
+        let (keys, honest_key) = (vec![(0, path.stream)], (0, path.open_second_session()));
         path.events.clear();
         let result = run_random_session(&mut path, seed, honest_key, keys);
-        assert_everything_is_released(&mut path.client, path.now, seed);
+        run_without_links(&mut path.client, path.now, |client| while client.poll_stream_event().is_some() {});
+        assert_everything_is_released(&mut path, seed);
         result
     }));
 }
@@ -269,10 +303,13 @@ fn random_signals_from_a_client_affect_no_other_session_of_a_connector() {
         let body = clients.circuits[HONEST_INDEX].offsets.encode_segment(Lane::Interactive, &open);
         clients.send_on(HONEST_INDEX, Lane::Interactive, &body);
         clients.run_connector(Duration::ZERO);
-        let Some(StreamEvent::Connect(honest_key, _)) = clients.events.pop() else { panic!("no Connect event") };
-        clients.connector.accept_stream(clients.now, honest_key);
-        let result = run_random_session(&mut clients, seed, honest_key, Vec::new());
-        assert_everything_is_released(&mut clients.connector, clients.now, seed);
+        let Some((number, StreamEvent::Connect(honest_key, _))) = clients.events.pop() else {
+            panic!("no Connect event")
+        };
+        use_session(&mut clients.connector, number, |session| session.accept_stream(clients.now, honest_key));
+        let result = run_random_session(&mut clients, seed, (number, honest_key), Vec::new());
+        run_without_links(&mut clients.connector, clients.now, |connector| drop(take_connector_events(connector)));
+        assert_everything_is_released(&mut clients, seed);
         result
     }));
 }

@@ -6,8 +6,8 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use weir_directory::Role;
 use weir_proto::{
     Instant, Node,
-    connector::Connector,
-    endpoint::{EndpointNode, StreamEvent},
+    connector::{Connector, ConnectorShared},
+    endpoint::StreamEvent,
     handshake::{CONNECTOR_HOP_INDEX, Initiator, StaticKey},
     link::{Action, Connection, LinkId},
     wire::{AccountId, CircuitId, Frame, Introduction, Item, Lane, MAX_RECORD_SIZE, read_item},
@@ -19,7 +19,8 @@ use super::scripted_circuit::ScriptedCircuit;
 pub struct ScriptedClients {
     pub connector: Connector,
     pub now: Instant,
-    pub events: Vec<StreamEvent>,
+    /// With their session numbers.
+    pub events: Vec<(u64, StreamEvent)>,
     pub circuits: Vec<ScriptedCircuit>,
     topology: Topology,
     enrollment: Enrollment,
@@ -37,8 +38,10 @@ impl ScriptedClients {
         let mut config = topology.connector_config.clone();
         (config.buffer_limit, config.services) = (buffer_limit, [(get_service_name(0), Default::default())].into());
         let identity = enrollment.get_identity(topology.select_hosts(Role::Connector)[0]).clone();
-        let mut connector = Connector::new(now, identity, Some(enrollment.directory.clone()), config, rng.random());
-        connector.mark_synchronized();
+        config.worker_count = 1;
+        let shared = ConnectorShared::new(now, identity, Some(enrollment.directory.clone()), config);
+        shared.mark_synchronized();
+        let connector = Connector::new(shared, 0, rng.random());
         let (events, circuits, link, initiator, replies) = Default::default();
         let mut clients =
             Self { connector, now, events, circuits, topology, enrollment, link, initiator, replies, rng };
@@ -78,7 +81,7 @@ impl ScriptedClients {
             while let Some(action) = self.connector.links().poll_action() {
                 self.perform_action(action);
             }
-            self.events.extend(std::iter::from_fn(|| self.connector.poll_stream_event()));
+            self.events.extend(weir_sim::take_connector_events(&mut self.connector));
             if self.replies.is_empty() {
                 return;
             }

@@ -7,7 +7,7 @@ use weir_directory::{Name, RelayStatus, Role, SignedStatus, Status, StatusBody};
 use weir_proto::{
     Instant, Node,
     client::Client,
-    endpoint::{EndpointNode, StreamEvent, StreamKey},
+    endpoint::{StreamEvent, StreamKey},
     handshake::{Responder, StaticKey},
     link::{Action, Connection, LinkId},
     wire::{

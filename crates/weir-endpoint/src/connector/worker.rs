@@ -1,0 +1,219 @@
+//! One worker of a connector: its links, and the service sockets of the sessions that prefer those links.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    task::{Context, Waker},
+};
+
+use tokio::sync::watch;
+use weir_directory::{Directory, DirectoryError, Identity, Update};
+use weir_proto::{
+    Instant, Node,
+    connector::{Connector, Session, SessionHandle},
+    endpoint::{ReportKind, StreamEvent},
+    wire::Reason,
+};
+use weir_runtime::{Clock, LinkDriver, Worker};
+
+use crate::{
+    metrics::WorkerStatistics,
+    pump::{Attachment, BULK_BYTES_PER_ROUND, ConnectResult, Owner, PumpContext, StreamPump},
+    targets::Targets,
+};
+
+pub(super) struct ConnectorWorker {
+    node: Connector,
+    driver: LinkDriver,
+    pub context: PumpContext,
+    targets: Arc<Targets>,
+    identity: watch::Receiver<Arc<Identity>>,
+    /// Sessions take turns, and the bulk streams of each take turns within it.
+    bulk_sessions: VecDeque<SessionHandle>,
+    thread_index: u8,
+}
+
+/// What a session holds for the driver while it has sockets.
+struct SessionSockets {
+    pump: StreamPump,
+    waker: Waker,
+    /// The session is in the `bulk_sessions` of some worker.
+    is_bulk_queued: bool,
+}
+
+impl ConnectorWorker {
+    pub fn new(
+        node: Connector,
+        driver: LinkDriver,
+        context: PumpContext,
+        targets: Arc<Targets>,
+        identity: watch::Receiver<Arc<Identity>>,
+    ) -> Self {
+        Self { node, driver, context, targets, identity, bulk_sessions: VecDeque::new(), thread_index: 0 }
+    }
+
+    /// Links move to the current thread's runtime at once, and each service socket when it is next served.
+    pub fn enter_thread(&mut self, thread_index: u8) {
+        if std::mem::replace(&mut self.thread_index, thread_index) != thread_index {
+            self.driver.move_to_current_runtime();
+        }
+    }
+
+    pub fn adopt_update(&mut self, update: Option<Update>) -> Result<Option<Arc<Directory>>, DirectoryError> {
+        match update.map(|update| self.node.apply_update(self.context.clock.now(), update)) {
+            None | Some(Ok(()) | Err(DirectoryError::NotNewer { .. })) => self.node.shared().mark_synchronized(),
+            Some(Err(error)) => return Err(error),
+        }
+        Ok(self.node.shared().get_directory())
+    }
+
+    /// Covers the streams of all workers. Returns how many have not told the far end yet.
+    pub fn reset_all_streams(&mut self) -> usize {
+        let now = self.context.clock.now();
+        self.node.use_all_sessions(|session| session.engine().reset_all_streams(now, Reason::Draining));
+        self.node.shared().count_streams()
+    }
+
+    pub fn collect_statistics(&mut self) -> WorkerStatistics {
+        WorkerStatistics::collect(&mut self.node, &mut self.driver, &self.context)
+    }
+
+    fn serve_ready_sessions(&mut self) {
+        while let Some(handle) = self.node.poll_session() {
+            self.serve_session(handle, false);
+        }
+    }
+
+    /// Returns the cost of the bulk transfer, if the session `has_bulk_turn`.
+    fn serve_session(&mut self, handle: SessionHandle, has_bulk_turn: bool) -> usize {
+        let (worker_index, Self { node, context, targets, thread_index, .. }) = (self.node.worker_index(), &mut *self);
+        let (cost, needs_bulk_turn) = node.use_session(&handle, |session| {
+            let is_preferred = session.get_worker_index() == worker_index;
+            // A copy of a keystroke is served where it arrives, and must not pull the socket away from its worker.
+            context.thread_index = is_preferred.then_some(*thread_index);
+            let mut sockets = SessionSockets::take_from(session);
+            let cost = if has_bulk_turn { sockets.pump.serve_bulk(context, session.engine()) } else { 0 };
+            sockets.is_bulk_queued &= !has_bulk_turn;
+            sockets.handle_events(session, context, targets, *thread_index);
+            sockets.pump.serve_interactive(context, session.engine());
+            if sockets.handle_events(session, context, targets, *thread_index) {
+                sockets.pump.serve_interactive(context, session.engine());
+                sockets.handle_events(session, context, targets, *thread_index);
+            }
+            if sockets.pump.is_empty() && !sockets.is_bulk_queued {
+                return (cost, false);
+            }
+            let needs_bulk_turn = sockets.pump.has_bulk_work() && !sockets.is_bulk_queued;
+            if sockets.pump.poll_ready(&Context::from_waker(&sockets.waker)) || (needs_bulk_turn && !is_preferred) {
+                sockets.waker.wake_by_ref();
+            }
+            sockets.is_bulk_queued |= needs_bulk_turn && is_preferred;
+            session.driver_state = Some(sockets);
+            (cost, needs_bulk_turn && is_preferred)
+        });
+        self.bulk_sessions.extend(needs_bulk_turn.then_some(handle));
+        cost
+    }
+}
+
+impl SessionSockets {
+    fn take_from(session: &mut Session) -> Box<Self> {
+        let existing = session.driver_state.take().map(|it| it.downcast().expect("only this type is stored"));
+        let create = || Self { pump: StreamPump::default(), waker: session.create_waker(), is_bulk_queued: false };
+        existing.unwrap_or_else(|| Box::new(create()))
+    }
+
+    /// Handles the session's events and the results of its connects. Returns whether there were any.
+    fn handle_events(
+        &mut self,
+        session: &mut Session,
+        context: &mut PumpContext,
+        targets: &Targets,
+        thread_index: u8,
+    ) -> bool {
+        let mut has_had_events = false;
+        loop {
+            match session.poll_stream_event() {
+                Some(StreamEvent::Connect(key, service)) => match targets.create_connect(context.clock.now(), &service)
+                {
+                    Ok(connect) => self.pump.start_connect(key, service, connect, thread_index),
+                    Err(reason) => session.refuse_stream(context.clock.now(), key, reason),
+                },
+                Some(event) => self.pump.handle_event(context, session.engine(), event),
+                None => match self.pump.take_connect_result() {
+                    Some(result) => self.finish_connect(session, context, targets, result),
+                    None => return has_had_events,
+                },
+            }
+            has_had_events = true;
+        }
+    }
+
+    fn finish_connect(
+        &mut self,
+        session: &mut Session,
+        context: &mut PumpContext,
+        targets: &Targets,
+        result: ConnectResult,
+    ) {
+        let (ConnectResult { key, service, socket, thread_index }, now) = (result, context.clock.now());
+        let socket = match socket {
+            Ok(socket) => socket,
+            Err(error) => return session.refuse_stream(now, key, targets.record_failure(now, service, &error)),
+        };
+        targets.record_health(&service, true);
+        session.accept_stream(now, key);
+        let Some(mut report) = session.engine().describe_stream(now, key) else { return };
+        let attachment = Attachment::new(socket, Owner { is_open: true, ..Owner::default() });
+        self.pump.attach(context, key, Attachment { rate_limited_service: Some(service), ..attachment }, thread_index);
+        (report.kind, report.cause) = (ReportKind::Active, None);
+        self.pump.publish_report(context, key, &report);
+    }
+}
+
+impl Worker for ConnectorWorker {
+    fn clock(&self) -> &Clock {
+        &self.context.clock
+    }
+
+    fn run_round(&mut self) -> bool {
+        if self.identity.has_changed().unwrap_or(false) {
+            self.node.set_credential(self.identity.borrow_and_update().signed_credential.clone());
+        }
+        self.driver.receive_interactive(&mut self.node, &self.context.clock);
+        self.node.receive_messages();
+        self.serve_ready_sessions();
+        self.driver.transmit_interactive(&mut self.node, &self.context.clock);
+
+        self.driver.receive_bulk(&mut self.node, &self.context.clock);
+        let now = self.context.clock.now();
+        self.context.rate_limits.grant_turns(now);
+        let has_deferred_work = self.node.advance(now);
+        self.serve_ready_sessions();
+        let mut cost = 0;
+        while cost < BULK_BYTES_PER_ROUND
+            && let Some(handle) = self.bulk_sessions.pop_front()
+        {
+            cost += self.serve_session(handle, true);
+        }
+        self.driver.transmit_interactive(&mut self.node, &self.context.clock);
+        let has_link_work = self.driver.transmit_bulk(&mut self.node, &self.context.clock);
+        has_deferred_work || has_link_work || self.node.has_ready_sessions() || !self.bulk_sessions.is_empty()
+    }
+
+    fn next_deadline(&self) -> Instant {
+        self.node.next_deadline().min(self.driver.next_deadline()).min(self.context.rate_limits.next_deadline())
+    }
+
+    fn poll_ready(&self, context: &Context<'_>) -> bool {
+        self.driver.poll_ready(context) || self.node.poll_inbox(context)
+    }
+
+    fn record_recent_load(&mut self, cpu_percent: u8) {
+        self.node.links().record_cpu_load(cpu_percent);
+    }
+
+    fn record_load(&mut self, cpu_percent: u8) {
+        self.node.set_cpu_percent(cpu_percent);
+    }
+}

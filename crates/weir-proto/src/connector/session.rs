@@ -1,0 +1,263 @@
+//! One session at a connector: its circuits, their joins, and revocation.
+//!
+//! The last relay can replay a first handshake message, but cannot use the keys that result. So a circuit counts for
+//! its identity and its session only from its first cell, when it joins.
+
+use std::{
+    any::Any,
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU8, Ordering::Relaxed},
+    },
+    task::Waker,
+};
+
+use parking_lot::Mutex;
+use weir_directory::{AdmissionError, SignedCredential};
+
+use super::{
+    ConnectorShared, LinkCircuitKey,
+    inbox::{LinkCommand, SessionAddress},
+    shared::ClientState,
+};
+use crate::{
+    Instant,
+    budget::Reservation,
+    endpoint::{
+        CircuitKey, Engine, MAX_SUBFLOW_COUNT, SessionKey, SignalHandler, StreamKey, expiry::RECONNECT_TIMEOUT,
+    },
+    link::{Attachment, LinkTable},
+    wire::{Lane, Outcome, Payload, Reason, Routing, Signal, Violation, read_message},
+};
+
+/// Names a session for [`super::Connector::use_session`].
+#[derive(Clone)]
+pub struct SessionHandle(pub(super) Arc<Mutex<Session>>);
+
+pub struct Session {
+    pub(super) shared: Arc<ConnectorShared>,
+    pub(super) address: Arc<SessionAddress>,
+    /// It has no other session, so that the session's lock covers nothing else.
+    pub(super) engine: Engine,
+    /// Missing from `engine` once the session has ended.
+    pub(super) key: SessionKey,
+    pub(super) number: u64,
+    /// The credential of the circuit that joined last.
+    pub(super) signed_credential: Arc<SignedCredential>,
+    /// Names this state. A client whose session has been forgotten, or whose connector has restarted, gets another
+    /// token and sends nothing again, so no request reaches a service twice.
+    pub(super) token: u64,
+    /// Includes those that have not joined.
+    pub(super) circuits: Vec<SessionCircuit>,
+    pub(super) last_used_at: Instant,
+    /// The ticket of each stream that connects to its service or waits to.
+    pub(super) connect_tickets: BTreeMap<StreamKey, u64>,
+    /// With the index of the worker that has the link.
+    pub(super) teardowns: Vec<(u8, LinkCommand)>,
+    /// The deadline that is queued, and the index of the worker that has it.
+    pub(super) timer: (Instant, u8),
+    /// The index of the worker that has queued the session for its events, until the driver asks for one.
+    pub(super) queued_at: Option<u8>,
+    /// The driver's sockets, which the same lock covers.
+    pub driver_state: Option<Box<dyn Any + Send>>,
+}
+
+pub(super) struct SessionCircuit {
+    pub key: CircuitKey,
+    /// The owner of the link. The next two fields have a meaning only there.
+    pub worker_index: u8,
+    pub link_key: LinkCircuitKey,
+    pub attachment: Attachment,
+    pub signed_credential: Arc<SignedCredential>,
+    pub subflow: u32,
+    pub created_at: Instant,
+    /// Of its identity's circuit count. It is empty until the circuit joins.
+    pub reservation: Reservation,
+}
+
+impl SessionHandle {
+    /// Returns `None` if the budget is spent.
+    pub(super) fn create(
+        now: Instant,
+        shared: &Arc<ConnectorShared>,
+        client: &ClientState,
+        id: [u8; 16],
+        number: u64,
+        token: u64,
+    ) -> Option<Self> {
+        let (mut engine, signed_credential) =
+            (Engine::new(shared.budget.clone(), false), &client.verified_credential.0);
+        let key = engine.create_session(id, Some(signed_credential.credential.name.clone()), client.account.clone())?;
+        let (worker_index, inboxes) = (AtomicU8::new(0), shared.inboxes.clone());
+        Some(Self(Arc::new_cyclic(|session| {
+            Mutex::new(Session {
+                shared: shared.clone(),
+                address: Arc::new(SessionAddress { session: session.clone(), worker_index, inboxes }),
+                engine,
+                key,
+                number,
+                signed_credential: signed_credential.clone(),
+                token,
+                circuits: Vec::new(),
+                last_used_at: now,
+                connect_tickets: BTreeMap::new(),
+                teardowns: Vec::new(),
+                timer: (Instant::NEVER, 0),
+                queued_at: None,
+                driver_state: None,
+            })
+        })))
+    }
+}
+
+impl Session {
+    pub fn engine(&mut self) -> &mut Engine {
+        &mut self.engine
+    }
+
+    /// No other session of this connector has it.
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    /// Returns the index of the worker that has the preferred subflow, and so should serve the session's sockets.
+    pub fn get_worker_index(&self) -> u8 {
+        self.address.worker_index.load(Relaxed)
+    }
+
+    /// Waking it makes that worker's [`super::Connector::poll_session`] return this session.
+    pub fn create_waker(&self) -> Waker {
+        self.address.clone().into()
+    }
+
+    pub(super) fn find_preferred_circuit(&self) -> Option<&SessionCircuit> {
+        let key = self.engine.sessions.get(self.key)?.preferred()?.circuit;
+        self.circuits.iter().find(|circuit| circuit.key == key)
+    }
+
+    /// An error ends the circuit.
+    pub(super) fn handle_cells(
+        &mut self,
+        now: Instant,
+        links: &mut LinkTable<LinkCircuitKey>,
+        key: CircuitKey,
+        lane: Lane,
+        cells: &mut [Payload],
+    ) -> Result<(), Reason> {
+        let mut run = self.engine.start_run(links, key, lane, cells)?;
+        while let Some(body) = self.engine.read_body(key, &mut run)? {
+            if self.engine.circuits[key].session.is_none() {
+                self.join_circuit(now, key)?;
+            }
+            let mut rest = &*body.bytes;
+            while let Some((message, bytes)) = read_message(&mut rest)? {
+                self.handle_message(now, key, lane, message, bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn join_circuit(&mut self, now: Instant, key: CircuitKey) -> Result<(), Reason> {
+        let circuit = self.circuits.iter_mut().find(|circuit| circuit.key == key).ok_or(Reason::Finished)?;
+        if !circuit.reservation.try_resize(1, 0) {
+            return Err(Reason::IdentityLimit);
+        }
+        self.shared.unjoined_circuits.lock().remove(&(circuit.created_at, self.number, key));
+        self.signed_credential = circuit.signed_credential.clone();
+        self.engine.add_subflow(self.key, key, circuit.subflow, now - circuit.created_at);
+        // The handshake and this cell have crossed the path in both directions.
+        self.engine.end_outage(now, self.key);
+        self.evict_subflow(now, key);
+        Ok(())
+    }
+
+    /// Makes room for the circuit that has `joined`, which is the one subflow known to work. The others may all lead to
+    /// addresses that the client has left. The preferred subflow stays, because its loss would be a break.
+    fn evict_subflow(&mut self, now: Instant, joined: CircuitKey) {
+        let session = &self.engine.sessions[self.key];
+        let candidates = session.subflows.iter().skip(1).filter(|it| it.circuit != joined);
+        if session.subflows.len() > MAX_SUBFLOW_COUNT
+            && let Some(evicted) = candidates.min_by_key(|it| (!it.is_reported(), it.id))
+        {
+            self.remove_circuit(now, evicted.circuit, &self.shared.create_teardown(Reason::Finished));
+        }
+    }
+
+    /// A `Routing` names all of the client's subflows, so one that it stops naming has been destroyed. That teardown
+    /// never arrives from an address that the client has left, and the subflow would count as a path that may return.
+    fn remove_dropped_subflows(&mut self, now: Instant, routing: &Routing) {
+        let session = &self.engine.sessions[self.key];
+        let is_dropped = |id: &u32| session.routing.order.contains(id) && !routing.order.contains(id);
+        let dropped: Vec<_> = session.subflows.iter().filter(|it| is_dropped(&it.id)).map(|it| it.circuit).collect();
+        // The last subflow must end with a report, which starts the session's expiry.
+        if dropped.len() < session.subflows.len() {
+            for key in dropped {
+                self.remove_circuit(now, key, &self.shared.create_teardown(Reason::Finished));
+            }
+        }
+    }
+
+    fn destroy_circuits_where(&mut self, now: Instant, check: impl Fn(&SignedCredential) -> Option<AdmissionError>) {
+        let get_refusal = |circuit: &SessionCircuit| Some((circuit.key, check(&circuit.signed_credential)?));
+        for (key, error) in self.circuits.iter().filter_map(get_refusal).collect::<Vec<_>>() {
+            self.fail_circuit(now, key, Reason::Refused(error));
+        }
+    }
+
+    /// Ends the session if its identity is revoked, and cuts the streams that the policy no longer allows.
+    pub(super) fn enforce_directory(&mut self, now: Instant) {
+        let Some(directory) = self.shared.get_directory().filter(|_| !self.has_ended()) else { return };
+        if directory.check_revocation(&self.signed_credential) == Err(AdmissionError::Revoked) {
+            return self.end_session(now, Reason::Refused(AdmissionError::Revoked));
+        }
+        for stream in self.engine.get_stream_keys(self.key) {
+            if let Err(reason) = self.authorize_service(&self.engine.streams[stream].service) {
+                self.engine.end_stream(now, stream, Outcome::Reset(reason));
+            }
+        }
+        // A credential that is merely outdated loses its circuits. Its streams resume under the renewed one.
+        self.destroy_circuits_where(now, |signed| directory.check_revocation(signed).err());
+    }
+
+    pub(super) fn enforce_expiry(&mut self, now: Instant, is_directory_expired: bool) {
+        let unix_time = self.shared.get_unix_time();
+        self.destroy_circuits_where(now, |signed| match unix_time >= signed.credential.expires_at {
+            true => Some(AdmissionError::Expired),
+            false => is_directory_expired.then_some(AdmissionError::DirectoryExpired),
+        });
+        // A session that no circuit has joined has no outage to expire.
+        if self.circuits.is_empty()
+            && self.engine.sessions.get(self.key).is_some_and(|session| session.outage.is_none())
+            && now - self.last_used_at > RECONNECT_TIMEOUT
+        {
+            self.end_session(now, Reason::Timeout);
+        }
+    }
+}
+
+impl SignalHandler for Session {
+    fn get_engine(&mut self) -> &mut Engine {
+        &mut self.engine
+    }
+
+    fn intercept_signal(&mut self, now: Instant, session: SessionKey, signal: Signal) -> Option<Signal> {
+        if let Signal::Routing(routing) = &signal {
+            self.remove_dropped_subflows(now, routing);
+        }
+        let Signal::Open { stream, service, granted } = signal else { return Some(signal) };
+        if stream < self.engine.sessions[session].next_stream_index || stream == u64::MAX {
+            self.fail_session(now, session, Violation::UnexpectedMessage);
+        } else if let Err(reason) = self.handle_open(now, stream, service, granted)
+            && !self.engine.send_refusal(now, session, stream, reason)
+        {
+            self.fail_session(now, session, Violation::ReplyBacklog);
+        }
+        None
+    }
+
+    fn fail_session(&mut self, now: Instant, _: SessionKey, violation: Violation) {
+        tracing::warn!(event = "circuit_failed", reason = Reason::from(violation).code(), detail = %violation);
+        self.end_session(now, violation.into());
+    }
+}

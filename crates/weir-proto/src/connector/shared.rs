@@ -1,0 +1,187 @@
+//! What a connector's workers share: the sessions, the directory, and every limit.
+//!
+//! A thread locks one session at most. With it, it may take any lock here, and with one of these it locks no session.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
+use weir_directory::{Directory, DirectoryError, Identity, Name, Scope, SignedCredential, UnixSeconds, Update};
+
+use super::{
+    ConnectorConfig, SessionHandle,
+    attachments::Attachments,
+    handshakes::UnjoinedCircuits,
+    inbox::{Inbox, Message},
+    outages::Outages,
+    services::Services,
+};
+use crate::{
+    Instant,
+    budget::Budget,
+    endpoint::MemoryAccount,
+    handshake::StaticKey,
+    relay::Synchronization,
+    wire::{Reason, Teardown},
+};
+
+type DirectoryObserver = Box<dyn Fn(&Arc<Directory>) + Send + Sync>;
+
+pub struct ConnectorShared {
+    /// Its `services` has moved to `self.services`.
+    pub(super) config: ConnectorConfig,
+    pub(super) identity: Arc<Identity>,
+    pub(super) static_key: StaticKey,
+    pub(super) budget: Budget,
+    /// Counts the circuits on all links.
+    pub(super) circuit_count: Budget,
+    /// By worker.
+    pub(super) inboxes: Arc<[Inbox]>,
+    pub(super) registry: Mutex<Registry>,
+    pub(super) attachments: Mutex<Attachments>,
+    pub(super) services: Mutex<Services>,
+    pub(super) outages: Mutex<Outages>,
+    pub(super) unjoined_circuits: Mutex<UnjoinedCircuits>,
+    pub(super) synchronization: Mutex<Synchronization>,
+    directory: RwLock<Option<Arc<Directory>>>,
+    directory_observer: OnceLock<DirectoryObserver>,
+    is_draining: AtomicBool,
+    unix_time: AtomicU64,
+    /// By worker.
+    pub(super) cpu_percents: Box<[AtomicU8]>,
+}
+
+#[derive(Default)]
+pub(super) struct Registry {
+    pub clients: BTreeMap<Name, ClientState>,
+    /// By number.
+    pub sessions: BTreeMap<u64, SessionHandle>,
+    pub last_session_number: u64,
+}
+
+pub(super) struct ClientState {
+    /// Session numbers by id. Each identity has its own ids, so one client cannot take over another's streams.
+    pub sessions: BTreeMap<[u8; 16], u64>,
+    /// The last credential whose signature was checked, and the version of the directory that it was checked with.
+    pub verified_credential: (Arc<SignedCredential>, u64),
+    pub account: MemoryAccount,
+    /// Counts the circuits that have joined, against `max_circuits_per_identity`.
+    pub circuit_count: Budget,
+}
+
+impl ConnectorShared {
+    /// The caller runs one [`super::Connector`] for each index below `config.worker_count`.
+    pub fn new(
+        now: Instant,
+        identity: Arc<Identity>,
+        directory: Option<Arc<Directory>>,
+        mut config: ConnectorConfig,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            static_key: StaticKey::new(identity.keys.agreement),
+            identity,
+            budget: Budget::new(config.buffer_limit),
+            circuit_count: Budget::new(usize::MAX),
+            inboxes: (0..config.worker_count).map(|_| Inbox::default()).collect(),
+            registry: Mutex::default(),
+            attachments: Mutex::default(),
+            services: Mutex::new(Services::new(std::mem::take(&mut config.services))),
+            outages: Mutex::default(),
+            unjoined_circuits: Mutex::default(),
+            synchronization: Mutex::new(Synchronization::new(now, None)),
+            directory: RwLock::new(directory),
+            directory_observer: OnceLock::new(),
+            is_draining: AtomicBool::new(false),
+            unix_time: AtomicU64::new(now.as_micros() / 1_000_000),
+            cpu_percents: (0..config.worker_count).map(|_| AtomicU8::new(0)).collect(),
+            config,
+        })
+    }
+
+    pub fn budget(&self) -> &Budget {
+        &self.budget
+    }
+
+    pub fn get_directory(&self) -> Option<Arc<Directory>> {
+        self.directory.read().clone()
+    }
+
+    /// Calls `observer` with each directory that the connector adopts, on the thread that adopts it. It must not block.
+    pub fn set_directory_observer(&self, observer: impl Fn(&Arc<Directory>) + Send + Sync + 'static) {
+        self.directory_observer.get_or_init(|| Box::new(observer));
+    }
+
+    pub(super) fn replace_directory(&self, update: Update) -> Result<(), DirectoryError> {
+        let current = self.directory.upgradable_read();
+        let directory =
+            Arc::new(Directory::apply_update(current.as_deref(), &self.identity.chain, Scope::Full, update)?);
+        tracing::info!(event = "directory_updated", version = directory.version());
+        self.directory_observer.get().into_iter().for_each(|observe| observe(&directory));
+        *RwLockUpgradableReadGuard::upgrade(current) = Some(directory);
+        self.wake_workers();
+        Ok(())
+    }
+
+    /// The controller has confirmed that this connector's directory is current.
+    pub fn mark_synchronized(&self) {
+        let directory = self.get_directory();
+        self.synchronization.lock().record_controller(directory.as_deref());
+    }
+
+    pub fn is_synchronized(&self) -> bool {
+        self.synchronization.lock().is_synchronized()
+    }
+
+    pub fn count_sessions(&self) -> usize {
+        self.registry.lock().sessions.len()
+    }
+
+    pub fn count_circuits(&self) -> usize {
+        self.circuit_count.reserved()
+    }
+
+    pub fn find_session(&self, number: u64) -> Option<SessionHandle> {
+        self.registry.lock().sessions.get(&number).cloned()
+    }
+
+    pub(super) fn list_sessions(&self) -> Vec<SessionHandle> {
+        self.registry.lock().sessions.values().cloned().collect()
+    }
+
+    pub fn set_unix_time(&self, unix_time: UnixSeconds) {
+        self.unix_time.store(unix_time, Relaxed);
+    }
+
+    pub(super) fn get_unix_time(&self) -> UnixSeconds {
+        self.unix_time.load(Relaxed)
+    }
+
+    /// Sends new streams to other replicas. Open streams cannot move, because their sockets are in this process.
+    pub fn start_draining(&self) {
+        self.is_draining.store(true, Relaxed);
+        self.wake_workers();
+    }
+
+    pub(super) fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
+    }
+
+    pub(super) fn wake_workers(&self) {
+        self.inboxes.iter().for_each(|inbox| inbox.post_message(Message::Tick));
+    }
+
+    pub(super) fn get_load_percent(&self) -> u8 {
+        let cpu_percent = self.cpu_percents.iter().map(|percent| percent.load(Relaxed)).max().unwrap_or(0);
+        // Up to half the budget goes to initial windows that idle streams do not use, and that is no load.
+        cpu_percent.max(self.budget.used_percent().saturating_sub(50) * 2)
+    }
+
+    pub(super) fn create_teardown(&self, reason: Reason) -> Teardown {
+        Teardown::reported_by(reason, self.identity.name())
+    }
+}

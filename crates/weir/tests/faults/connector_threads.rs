@@ -1,0 +1,22 @@
+//! A connector's workers change threads with its load, and no stream notices.
+
+use crate::{scenario::*, support::*};
+
+#[test]
+fn streams_continue_while_workers_leave_the_first_thread_and_return() {
+    run_scenario("--clients 4 --set connector.share_threads=true", |mut scenario| {
+        let lasting_load = scenario.start_load(0, "--probes 8 --circuits 8");
+        scenario.wait_for_streams(0, 8);
+        let connector = scenario.get_node("connector-0").clone();
+        let count_threads = || connector.read_metric("weir_connector_active_threads");
+        for _ in 0..2 {
+            let options = "--open-loops 32 --bulk 2 --direction both --circuits 4";
+            let loads = [1, 2, 3].map(|client_index| scenario.start_load(client_index, options));
+            wait_until("each worker has a thread", || count_threads() == 4.0);
+            loads.into_iter().for_each(|load| drop(load.assert_success()));
+            wait_until("the workers share a thread", || count_threads() == 1.0);
+        }
+        lasting_load.assert_success();
+        assert_eq!(connector.read_events("link_closed").len() + connector.read_events("stream_interrupted").len(), 0);
+    });
+}
