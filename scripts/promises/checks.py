@@ -13,6 +13,8 @@ Violations = Iterator[tuple[str, str]]
 
 # A stream that is younger than this at a fault may not be on the path that was read before it.
 SETTLE_SECONDS = 1.0
+# Both applications can close before the client's last confirmation has reached the connector: up to 27 ms on two CPUs.
+CONFIRMATION_SECONDS = 0.25
 
 
 def get_directions(stream: Stream) -> list[tuple[End, End, list[Event]]]:
@@ -24,11 +26,12 @@ def get_directions(stream: Stream) -> list[tuple[End, End, list[Event]]]:
     ]
 
 
-def select_faults(record: Record, stream: Stream) -> list[Fault]:
+def select_faults(record: Record, stream: Stream, margin_seconds: float = 0.0) -> list[Fault]:
     """The nodes can hold a stream after both applications have closed it."""
     times = [end.closed_at for end in stream.get_ends()] + [event.time for event in stream.client_events]
     times += [event.time for event in stream.connector_events]
-    return [fault for fault in record.faults if fault.overlaps(stream.client_end.opened_at, max(times))]
+    ended_at = max(times) + margin_seconds
+    return [fault for fault in record.faults if fault.overlaps(stream.client_end.opened_at, ended_at)]
 
 
 def has_node_fault(faults: list[Fault], node: str, *actions: str) -> bool:
@@ -188,7 +191,7 @@ def check_record(record: Record) -> Violations:
             check_delivery(stream),
             check_offsets(stream),
             check_connect(stream, faults),
-            check_access_log(stream, faults),
+            check_access_log(stream, select_faults(record, stream, CONFIRMATION_SECONDS)),
             check_event_order(stream, faults),
             check_availability(stream, faults),
             check_deadlines(stream, faults),

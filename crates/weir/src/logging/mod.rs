@@ -40,24 +40,24 @@ pub fn start(settings: &LogSettings) -> Result<()> {
         None => Box::new(io::stderr()),
     };
     let is_file = settings.file.is_some();
-    let writer_thread = thread::Builder::new().name("log".into()).spawn(move || run_writer(output, is_file))?;
+    let writer_thread = thread::Builder::new().name("log".into()).spawn(move || run_writer(&QUEUE, output, is_file))?;
     let layer = JsonLines(writer_thread.thread().clone());
     let filter = Targets::new().with_default(settings.level.min(LevelFilter::WARN)).with_target("weir", settings.level);
     Ok(tracing::subscriber::set_global_default(tracing_subscriber::registry().with(layer).with(filter))?)
 }
 
-fn run_writer(mut output: impl Write, is_file: bool) {
+fn run_writer(queue: &LineQueue, mut output: impl Write, is_file: bool) {
     let (mut reported_count, mut written_at) = (0, Instant::now());
     loop {
         thread::park();
         thread::sleep(MIN_WRITE_INTERVAL.saturating_sub(written_at.elapsed()));
         written_at = Instant::now();
-        QUEUE.write_lines(&mut output, |error| {
+        queue.write_lines(&mut output, |error| {
             if is_file {
                 _ = writeln!(io::stderr(), "cannot write to log.file, and will keep trying: {error}");
             }
         });
-        let line_count = QUEUE.get_dropped_count() - reported_count;
+        let line_count = queue.get_dropped_count() - reported_count;
         if line_count > 0 {
             reported_count += line_count;
             tracing::error!(target: AUDIT_LOG_TARGET, event = "log_lines_dropped", line_count);
@@ -123,6 +123,36 @@ impl<S: Subscriber> Layer<S> for JsonLines {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Reports the time of each write.
+    struct ObservedOutput(std::sync::mpsc::Sender<Instant>);
+
+    impl Write for ObservedOutput {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.0.send(Instant::now()).map(|()| bytes.len()).map_err(io::Error::other)
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    /// A busy machine can only lengthen the intervals, so the test looks at the shortest and at their sum.
+    #[test]
+    fn a_line_that_follows_a_write_waits_about_a_millisecond() {
+        const LINE_COUNT: u32 = 200;
+        static LINES: LineQueue = LineQueue::new();
+        let ((sender, writes), started_at) = (std::sync::mpsc::channel(), Instant::now());
+        let writer = thread::spawn(|| run_writer(&LINES, ObservedOutput(sender), false));
+        let write_line = |_| {
+            LINES.push_line(b"line\n", true);
+            writer.thread().unpark();
+            writes.recv().unwrap()
+        };
+        let times: Vec<_> = (0..LINE_COUNT).map(write_line).collect();
+        assert!(started_at.elapsed() >= LINE_COUNT * Duration::from_millis(1));
+        assert!(times.windows(2).any(|pair| pair[1] - pair[0] < Duration::from_millis(3)));
+    }
 
     /// Runs itself again as a child, because the logger and the panic hook belong to the process.
     #[test]
