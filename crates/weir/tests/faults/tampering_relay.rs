@@ -65,7 +65,14 @@ struct TamperingNode {
 impl TamperingNode {
     /// Appends what is sent in place of `cell`, in runs of one cell. No tampering lowers the link's byte count, which
     /// paces the sender.
-    fn rewrite_cell(&mut self, link: LinkId, mut header: RunHeader, cell: &mut Payload, output: &mut Vec<u8>) {
+    fn rewrite_cell(
+        &mut self,
+        link: LinkId,
+        mut header: RunHeader,
+        cell: &mut Payload,
+        ends_run: bool,
+        output: &mut Vec<u8>,
+    ) {
         let mut pending = self.instruction.lock().unwrap();
         let side = self.sides.iter_mut().rfind(|side| side.id == (link, header.circuit)).unwrap();
         side.sent_count += 1;
@@ -84,6 +91,10 @@ impl TamperingNode {
                 return output.extend(header.encode_runs(&[*cell]));
             }
             (Tampering::Replay, Some((_, saved))) => *cell = saved,
+            // Such a cell may be the last that credit allows, and then none would follow it.
+            (Tampering::Reorder, None) if ends_run && header.lane == Lane::Bulk => {
+                return output.extend(header.encode_runs(&[*cell]));
+            }
             (Tampering::Reorder, None) => return self.saved_cell = Some((header, *cell)),
             // Swapping the cells of two circuits would alter neither.
             (Tampering::Reorder, Some((saved_header, saved))) if saved_header.circuit != header.circuit => {
@@ -134,7 +145,10 @@ impl Node for TamperingNode {
                     output.extend(frame.encode_record());
                 }
                 Item::Run(header, cells) => {
-                    cells.iter_mut().for_each(|cell| self.rewrite_cell(link, header, cell, &mut output));
+                    let cell_count = cells.len();
+                    for (index, cell) in cells.iter_mut().enumerate() {
+                        self.rewrite_cell(link, header, cell, index + 1 == cell_count, &mut output);
+                    }
                 }
             }
         }
