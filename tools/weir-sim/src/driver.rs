@@ -143,8 +143,15 @@ impl Simulation {
     }
 
     /// Returns the dialer's socket, which has no state yet.
-    pub(crate) fn create_connection(&mut self, dialer: HostId, relay: HostId, tls_key: VerifyingKey) -> SocketId {
-        let socket = self.network.create_connection(&self.topology, dialer, relay, TcpAlgorithm::Reno);
+    pub(crate) fn create_connection(
+        &mut self,
+        dialer: HostId,
+        relay: HostId,
+        tls_key: VerifyingKey,
+        connection: Connection,
+    ) -> SocketId {
+        let algorithm = if connection == Connection::Interactive { TcpAlgorithm::Cubic } else { TcpAlgorithm::Reno };
+        let socket = self.network.create_connection(&self.topology, dialer, relay, algorithm);
         let listener = self.processes[relay.0].workers.clone().next();
         self.socket_states.extend([None, listener.map(|worker| (worker, SocketState::AwaitingHello(tls_key)))]);
         if listener.is_none() {
@@ -158,7 +165,12 @@ impl Simulation {
         tracing::debug!(event = "dial", relay = %dial.relay, ?connection);
         let host = self.workers[worker].host;
         let relay = self.topology.find_host(&dial.relay).expect("the directory lists only hosts of the topology");
-        let socket = self.create_connection(host, relay, self.enrollment.get_identity(host).credential().keys.signing);
+        let socket = self.create_connection(
+            host,
+            relay,
+            self.enrollment.get_identity(host).credential().keys.signing,
+            connection,
+        );
         self.socket_states[socket.0] = Some((worker, SocketState::Dialing(link, connection, dial.purpose)));
         self.workers[worker].sockets.insert((link, connection), socket);
         self.network.send_segment(&mut self.clock, socket, Segment::Handshake(0));

@@ -302,7 +302,7 @@ impl Simulation {
 
     /// Opens a connection whose records the caller reads and writes, starting with the `Hello`.
     pub fn open_raw_socket(&mut self, host: HostId, relay: HostId, tls_key: VerifyingKey) -> SocketId {
-        self.create_connection(host, relay, tls_key)
+        self.create_connection(host, relay, tls_key, Connection::Interactive)
     }
 
     /// Serves `plan.service` to the stream with this `id`, which the caller opens over a raw socket.
