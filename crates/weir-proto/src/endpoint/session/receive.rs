@@ -136,12 +136,18 @@ impl Engine {
         let (rtt, mut events) = (session.rtt(), [sample.map(|it| SessionEvent::Sample(circuit, it)), None, None]);
         events[1] = has_recovered.then_some(SessionEvent::Recovered);
         let is_saturated = session.is_path_saturated(now);
+        let mut busy_carrier = None;
         for (lane, channel) in Lane::ALL.into_iter().zip(&mut session.channels) {
             let received = progress.received[lane as usize];
+            // Bulk data waits behind its own circuit's short lane, which is no stall.
+            if busy_carrier.is_some() && busy_carrier == channel.carrier {
+                channel.stall.start_interval(now, received, channel.sender.retained() as u64);
+            }
             if channel.sender.apply_ack(received)? {
                 channel.is_blocked = false;
                 if lane != Lane::Interactive {
                     channel.window.apply_ack(now, received, rtt, is_saturated);
+                    busy_carrier = channel.carrier;
                     channel.stall.apply_ack(now, received, channel.sender.retained() as u64);
                 }
             }

@@ -13,8 +13,14 @@ use crate::{
 pub(super) const RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Buffers are trimmed when a session has sent nothing for this long.
 pub(super) const TRIM_DELAY: Duration = Duration::from_secs(2);
+/// A late keystroke alone is not worth repeating more than this, which takes a slow access link seconds.
+const MAX_HEDGE_SIZE: usize = 16 << 10;
 
 impl Channel {
+    fn is_too_long_to_hedge(&self) -> bool {
+        self.sender.retained() > MAX_HEDGE_SIZE && !self.stall.has_timed_out()
+    }
+
     fn get_stall_time(&self, rtt: Duration) -> Instant {
         if self.sender.retained() == 0 || self.carrier.is_none() {
             return Instant::NEVER;
@@ -40,7 +46,7 @@ impl Session {
             return self.channels[lane as usize].carrier.and_then(|circuit| self.find_index(circuit));
         }
         let answered_after = match preferred.state {
-            _ if lane == Lane::Bulk => Instant::NEVER,
+            _ if lane == Lane::Bulk || self.channels[lane as usize].is_too_long_to_hedge() => Instant::NEVER,
             super::SubflowState::Suspect(since) => since,
             super::SubflowState::Ready if self.has_hedge_won => Instant::ZERO,
             super::SubflowState::Ready => Instant::NEVER,

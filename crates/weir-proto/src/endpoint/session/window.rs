@@ -14,6 +14,7 @@ const MIN_SIZE: u64 = 24 << 10;
 /// The fewest bytes between two requests, if the window has room for twice as many.
 const REQUEST_INTERVAL: u64 = 40 << 10;
 /// The target delay is two RTTs and this margin, which covers scheduling rounds and a TCP retransmission.
+/// On a long path a retransmission takes longer, and the margin is 1.5 RTTs.
 const DELAY_MARGIN: Duration = Duration::from_millis(300);
 /// A window that has not limited the sender for the target delay and this long is at least `INITIAL_SIZE` again.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -43,7 +44,7 @@ impl Default for Window {
 }
 
 fn get_target_delay(rtt: Duration) -> Duration {
-    2 * rtt + DELAY_MARGIN
+    2 * rtt + DELAY_MARGIN.max(rtt * 3 / 2)
 }
 
 impl Window {
