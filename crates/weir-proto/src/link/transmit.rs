@@ -52,9 +52,11 @@ impl<T: Copy> Link<T> {
             if self.get_output_urgency() != OutputUrgency::None {
                 self.write_control(now, writer, accounts);
             }
-            self.write_cells(now, (Class::Interactive, usize::MAX), writer, accounts, source);
+            let cell_count = self.write_cells(now, (Class::Interactive, usize::MAX), writer, accounts, source);
             self.write_gossip(writer);
             self.write_ping(now, writer);
+            // A paced record has already counted the prepaid cells.
+            self.bulk.record_interactive_bytes(writer.len().min(cell_count * CELL_SIZE + SMALL_FRAME_SIZE));
         }
         // Paced cells get their own record on the interactive connection, since it may have to wait for its turn.
         if connection == self.bulk.current_connection() && (connection != Connection::Interactive || writer.is_empty())
@@ -62,7 +64,7 @@ impl<T: Copy> Link<T> {
             self.write_paced_record(now, writer, accounts, source);
         }
         if self.bulk.connections.keepalives.remove(connection) && writer.is_empty() {
-            writer.write_frame(&Frame::Padding);
+            writer.write_frame(&self.bulk.create_keepalive(now, connection, self.liveness.rtt()));
         }
     }
 

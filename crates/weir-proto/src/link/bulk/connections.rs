@@ -10,6 +10,10 @@ use crate::{
 
 /// The first connection is dialed after this many paced bytes. One small reply is not worth a TLS handshake.
 const DIAL_THRESHOLD: u32 = 32 << 10;
+/// Handshakes are not paced, and several at once would overflow a short queue.
+const DIAL_INTERVAL: Duration = Duration::from_millis(20);
+/// Each costs the relay a handshake and a descriptor, so a link uses fewer than the protocol allows.
+const MAX_COUNT: u8 = 11;
 const REDIAL_INTERVAL: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 
@@ -52,6 +56,8 @@ impl ConnectionSet {
 
 #[derive(Debug, Default)]
 pub(in crate::link) struct BulkConnections {
+    /// Without pacing, one connection is all that this side asks for.
+    is_paced: bool,
     /// The worker index and the token from `Welcome`, on the dialer's side.
     pub address: Option<(u8, u64)>,
     /// The listener may yet refuse these, so they count as dialing until a record arrives on them.
@@ -72,6 +78,10 @@ pub(in crate::link) struct BulkConnections {
 }
 
 impl BulkConnections {
+    pub fn new(is_paced: bool) -> Self {
+        Self { is_paced, ..Self::default() }
+    }
+
     pub fn count_bytes(&mut self, byte_count: usize) {
         self.is_active = true;
         self.paced_bytes = self.paced_bytes.saturating_add(byte_count as u32);
@@ -83,19 +93,17 @@ impl BulkConnections {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.open.len() == usize::from(MAX_BULK_CONNECTION_COUNT)
+        self.open.len() >= usize::from(MAX_COUNT)
     }
 
-    /// Asks for about twice as many, unless an earlier request is unmet.
-    pub fn request_more(&mut self, min_count: u8) {
-        if self.open.len() >= self.requested_count.into() && !self.is_complete() {
-            self.apply_request(min_count.max(2 * self.open.len() as u8 + 1));
-            self.is_request_pending = self.address.is_none();
-        }
+    pub fn request_count(&mut self, count: u8) {
+        let earlier_count = self.requested_count;
+        self.apply_request(if self.is_paced { count } else { 0 });
+        self.is_request_pending |= self.requested_count > earlier_count && self.address.is_none();
     }
 
     pub fn apply_request(&mut self, count: u8) {
-        self.requested_count = self.requested_count.max(count.min(MAX_BULK_CONNECTION_COUNT));
+        self.requested_count = self.requested_count.max(count.min(MAX_COUNT));
     }
 
     /// Returns what to dial, if anything is due.
@@ -105,6 +113,7 @@ impl BulkConnections {
         let is_free = |connection| !self.is_established(connection) && !self.dialing.contains(connection);
         let index = (0..MAX_BULK_CONNECTION_COUNT).find(|&index| is_free(Connection::Bulk(index)))?;
         self.dialing.insert(Connection::Bulk(index));
+        self.redial_at = now + DIAL_INTERVAL;
         Some(Purpose::Bulk { worker_index, token, index })
     }
 

@@ -5,6 +5,7 @@
 //! `journal/bulk-connection.md` has the measurements.
 
 mod connections;
+mod outbound;
 mod receiver;
 mod sender;
 
@@ -13,46 +14,23 @@ use std::time::Duration;
 pub use self::connections::ConnectionSet;
 use self::{
     connections::BulkConnections,
+    outbound::{Outbound, Report},
     receiver::BulkReceiver,
-    sender::{BulkSender, MIN_RETRANSMISSION_TIMEOUT},
 };
 use super::{
     Connection,
-    rate::{LinkEstimate, PingBaseline, RateController},
+    rate::{LinkEstimate, PingBaseline, SentRecord},
 };
 use crate::{
     Instant,
-    wire::{Delays, MAX_RECORD_SIZE, RecordHeader, Violation},
+    wire::{Delays, Frame, MAX_RECORD_SIZE, RecordHeader, Violation},
 };
-
-/// The bulk connections have failed if the peer answers pings, and a record does not arrive in two RTTs and this long.
-const STALL_TIMEOUT: Duration = Duration::from_millis(2000);
-const MAX_BACKOFF: Duration = Duration::from_secs(6);
-/// For this long after a loss, records alternate between connections, so that the next loss shows as reordering.
-const LOSS_MEMORY: Duration = Duration::from_secs(60);
-/// A record is lost if one that was sent a quarter of an RTT and this much later has arrived.
-const REORDERING_MARGIN: Duration = Duration::from_millis(4);
-/// With one connection, a loss shows only as a delay of an RTT or two, or of a timeout. A host's scheduling can cause this much.
-const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(20);
-
-/// About what Reno keeps in flight at a loss rate of 2%.
-const WINDOW_PER_CONNECTION: f64 = 12_000.0;
 
 /// Why a link has stopped writing paced cells.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum BulkLimit {
     None,
     Pacing,
-}
-
-/// The sending state, which most links never need.
-#[derive(Debug)]
-struct Outbound {
-    sender: BulkSender,
-    controller: RateController,
-    multipath_until: Instant,
-    last_pong_at: Instant,
-    backoff_end: Instant,
 }
 
 #[derive(Debug)]
@@ -62,6 +40,7 @@ pub(super) struct BulkTransport {
     pub is_cpu_saturated: bool,
     pub connections: BulkConnections,
     pub receiver: BulkReceiver,
+    /// Most links never need it.
     outbound: Option<Box<Outbound>>,
     /// Where the next paced record goes.
     current: Connection,
@@ -73,11 +52,11 @@ pub(super) struct BulkTransport {
 
 impl BulkTransport {
     pub fn new(is_paced: bool) -> Self {
-        let (connections, receiver, ping_baseline) = Default::default();
+        let (receiver, ping_baseline) = Default::default();
         Self {
             is_paced,
             is_cpu_saturated: false,
-            connections,
+            connections: BulkConnections::new(is_paced),
             receiver,
             outbound: None,
             current: Connection::Interactive,
@@ -157,77 +136,59 @@ impl BulkTransport {
                 || self.outbound.as_ref().is_some_and(|outbound| outbound.sender.has_used(connection)))
     }
 
-    /// Chooses the connection for the next burst: the least loaded of as few as can carry the controller's window.
-    /// With fewer packets in flight on each, a kernel would need a timeout to notice a loss.
+    /// Chooses the connection for the next burst.
     pub fn select_connection(&mut self, now: Instant) {
-        let mut candidates = self.connections.open.iter();
-        self.current = candidates.next().unwrap_or(Connection::Interactive);
-        let Some(outbound) = self.outbound.as_ref().filter(|_| self.is_paced) else { return };
-        let Outbound { sender, controller, multipath_until, .. } = &**outbound;
-        let mut window_bytes = if now < *multipath_until { 0.0 } else { sender.get_window_bytes(self.current) };
-        for connection in candidates {
-            if window_bytes >= controller.window() && sender.get_load(self.current, 0) < 1.0 {
-                break;
-            }
-            window_bytes += sender.get_window_bytes(connection);
-            if sender.get_load(connection, 0) < sender.get_load(self.current, 0) {
-                self.current = connection;
-            }
-        }
-    }
-
-    /// Once no connection can be added, a kernel whose algorithm is bolder than Reno may show what it can do.
-    fn is_connection_full(&self, Outbound { sender, controller, .. }: &Outbound) -> bool {
-        let load = sender.get_load(self.current, 0);
-        load.is_infinite()
-            || (load >= 1.0
-                && controller.is_awaiting_report()
-                && !(self.connections.is_complete() && sender.has_lost_record(self.current)))
+        let selected = match &self.outbound {
+            Some(outbound) if self.is_paced => outbound.select_connection(now, &self.connections),
+            _ => self.connections.open.iter().next(),
+        };
+        self.current = selected.unwrap_or(Connection::Interactive);
     }
 
     /// Returns the header and the largest size of the record that may be sent now on the current connection.
     pub fn poll_record(&mut self, now: Instant, rtt: Duration) -> Option<(RecordHeader, usize)> {
-        let is_full = self.outbound.as_ref().is_some_and(|outbound| self.is_connection_full(outbound));
-        let Outbound { sender, controller, .. } = &mut **self.outbound.get_or_insert_with(|| {
-            let (sender, controller) = (BulkSender::default(), RateController::new(rtt));
-            let [multipath_until, last_pong_at, backoff_end] = [Instant::ZERO; _];
-            Box::new(Outbound { sender, controller, multipath_until, last_pong_at, backoff_end })
-        });
-        let (size, is_report_due) = if !self.is_paced {
-            let is_report_due = sender.next_sequence().is_multiple_of(1024);
-            sender.get_load(self.current, 0).is_finite().then_some((MAX_RECORD_SIZE, is_report_due))?
-        } else if is_full {
-            controller.record_underuse();
-            if sender.has_lost_record(self.current) {
-                self.connections.request_more((controller.window() / WINDOW_PER_CONNECTION) as u8);
-            }
-            return None;
+        let outbound = self.outbound.get_or_insert_with(|| Box::new(Outbound::new(rtt)));
+        let sequence = outbound.sender.next_sequence();
+        let (size, is_report_requested) = if self.is_paced {
+            outbound.poll_record(now, self.current, &mut self.connections)?
         } else {
-            let (size, is_report_due) = controller.poll_record(now)?;
-            let (before, after) = (sender.get_load(self.current, 0), sender.get_load(self.current, size));
-            (size, is_report_due || (after >= 1.0 && (before < 1.0 || !controller.is_awaiting_report())))
+            let has_room = outbound.sender.get_load(self.current).is_finite();
+            has_room.then_some((MAX_RECORD_SIZE, sequence.is_multiple_of(1024)))?
         };
-        let (sequence, sent_at) = (sender.next_sequence(), now.as_micros() as u32);
-        Some((RecordHeader { sequence, sent_at, is_report_requested: is_report_due }, size))
+        Some((RecordHeader { sequence, sent_at: now.as_micros() as u32, is_report_requested }, size))
     }
 
     pub fn record_sent(&mut self, now: Instant, header: RecordHeader, byte_count: usize, has_runs: bool) {
         self.connections.count_bytes(byte_count);
-        if let Some(Outbound { sender, controller, .. }) = self.outbound.as_deref_mut() {
-            let record = controller.record_sent(now, byte_count, header.is_report_requested);
-            sender.record_sent(self.current, record, controller.get_rtt(), has_runs);
+        self.outbound.iter_mut().for_each(|it| it.record_sent(now, self.current, header, byte_count, has_runs));
+    }
+
+    /// The listener confirms a new connection with padding. The dialer's keepalive is an empty paced record, so the
+    /// stall rule finds a connection that has failed while it was idle.
+    pub fn create_keepalive(&mut self, now: Instant, connection: Connection, rtt: Duration) -> Frame<'static> {
+        if self.connections.address.is_none() {
+            return Frame::Padding;
+        }
+        let sender = &mut self.outbound.get_or_insert_with(|| Box::new(Outbound::new(rtt))).sender;
+        sender.record_sent(connection, SentRecord::for_keepalive(now), rtt, false);
+        Frame::Paced(RecordHeader { sequence: sender.next_sequence(), sent_at: 0, is_report_requested: true })
+    }
+
+    pub fn record_interactive_bytes(&mut self, byte_count: usize) {
+        if let Some(outbound) = self.outbound.as_mut().filter(|_| byte_count > 0) {
+            outbound.controller.record_interactive_bytes(byte_count);
         }
     }
 
     /// The link could have sent more than it had, or than the bandwidth limit allowed.
     pub fn record_underuse(&mut self) {
-        self.outbound.iter_mut().for_each(|outbound| outbound.controller.record_underuse());
+        self.outbound.iter_mut().for_each(|outbound| outbound.record_underuse());
     }
 
     /// When cells that wait should be tried again. A report ends a wait for a window.
     pub fn get_retry_time(&self) -> Instant {
-        let outbound = self.outbound.as_ref().filter(|it| self.is_paced && !self.is_connection_full(it));
-        outbound.map_or(Instant::NEVER, |outbound| outbound.controller.get_retry_time())
+        let outbound = self.outbound.as_ref().filter(|it| !it.is_connection_full(self.current, &self.connections));
+        outbound.filter(|_| self.is_paced).map_or(Instant::NEVER, |outbound| outbound.controller.get_retry_time())
     }
 
     /// How many bytes the driver should pull for one write. More would commit cells long before they can be sent.
@@ -239,44 +200,14 @@ impl BulkTransport {
     pub fn handle_report(
         &mut self,
         now: Instant,
-        counts: &[u16],
-        mut delays: Option<Delays>,
+        record_counts: &[u16],
+        delays: Option<Delays>,
         is_peer_saturated: bool,
     ) -> Result<(), Violation> {
         let outbound = self.outbound.as_deref_mut().ok_or(Violation::UnexpectedFrame)?;
-        let Outbound { sender, controller, multipath_until, .. } = outbound;
-        let mut byte_count = 0;
-        let Some((connection, newest)) = sender.apply_counts(counts, &mut byte_count)? else { return Ok(()) };
-        let (rtt, in_flight) = (controller.get_path_rtt(), controller.count_in_flight_bytes());
-        let mut has_loss = false;
-        for record in sender.detect_losses(now, newest.sent_at - (rtt / 4 + REORDERING_MARGIN)) {
-            controller.record_loss(now, &record);
-            has_loss = true;
-        }
-        let is_alone = self.connections.open.len() <= 1 || now >= *multipath_until;
-        // A saturated peer reads late, which looks like a retransmission.
-        let spike = delays
-            .filter(|_| is_alone && !is_peer_saturated)
-            .map_or(Duration::ZERO, |delays| Duration::from_micros(delays.max_rise.into()));
-        let is_recovery = (rtt * 3 / 4..rtt * 3).contains(&spike) || spike >= MIN_RETRANSMISSION_TIMEOUT;
-        if is_recovery
-            && spike > MIN_RETRANSMISSION_DELAY
-            && sender.record_loss(now, connection, newest.sent_at - spike, in_flight)
-        {
-            (has_loss, delays) = (true, None);
-            if self.is_paced && self.connections.open.len() <= 1 {
-                self.connections.apply_request(1);
-                self.connections.request_more((controller.window() / WINDOW_PER_CONNECTION) as u8);
-            }
-        }
-        if has_loss {
-            *multipath_until = now + LOSS_MEMORY;
-        }
-        if let Some(delays) = delays {
-            controller.seed_baseline(self.ping_baseline, delays);
-            controller.adapt_burst(self.is_cpu_saturated || is_peer_saturated, delays);
-        }
-        controller.handle_report(now, &newest, byte_count, delays);
+        let is_either_saturated = is_peer_saturated || self.is_cpu_saturated;
+        let report = Report { record_counts, delays, is_peer_saturated, is_either_saturated };
+        outbound.handle_report(now, report, self.ping_baseline, &mut self.connections)?;
         self.select_connection(now);
         self.has_window_update = true;
         Ok(())
@@ -289,17 +220,7 @@ impl BulkTransport {
     /// Returns whether the bulk connections have stalled. A report has preceded the pong.
     pub fn handle_pong(&mut self, now: Instant, ping_sent_at: Instant, received_at: u64, rtt: Duration) -> bool {
         self.ping_baseline.record_delay(received_at.wrapping_sub(ping_sent_at.as_micros()) as u32);
-        let Some(outbound) = &mut self.outbound else { return false };
-        let previous_pong_at = std::mem::replace(&mut outbound.last_pong_at, now);
-        let Some(sent_at) = outbound.sender.get_oldest_send_time().filter(|&it| it < ping_sent_at) else {
-            return false;
-        };
-        // Pongs come every second while a record is missing. After an outage, TCP's backoff can last as long again.
-        let silence = now - previous_pong_at.max(sent_at);
-        if silence > STALL_TIMEOUT {
-            outbound.backoff_end = now + silence.min(MAX_BACKOFF);
-        }
-        now > sent_at.max(outbound.backoff_end) + STALL_TIMEOUT + 2 * rtt
+        self.outbound.as_mut().is_some_and(|outbound| outbound.handle_pong(now, ping_sent_at, rtt))
     }
 
     pub fn do_housekeeping(&mut self, now: Instant) {

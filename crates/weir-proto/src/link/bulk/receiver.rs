@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::{
     Instant,
-    link::Connection,
+    link::{Connection, rate::MIN_SAMPLE_SIZE},
     wire::{CELL_SIZE, Delays, Frame, Item, Lane, RUN_HEADER_SIZE, RecordHeader, Violation, read_item},
 };
 
@@ -55,7 +55,9 @@ impl BulkReceiver {
         let distance = header.sequence.wrapping_sub(self.next_sequence as u32);
         let sequence = self.next_sequence + u64::from(distance);
         // A record that a later one has overtaken was retransmitted, and says nothing about the queue.
-        if (distance as i32) >= 0 && self.early_records.last_key_value().is_none_or(|(&newest, _)| sequence > newest) {
+        let is_newest =
+            (distance as i32) >= 0 && self.early_records.last_key_value().is_none_or(|(&it, _)| sequence > it);
+        if is_newest && header.sent_at != 0 && !(1..MIN_SAMPLE_SIZE).contains(&record.len()) {
             let delay = (now.as_micros() as u32).wrapping_sub(header.sent_at);
             self.delays = Some(Delays::include(self.delays, self.latest_delay.replace(delay).unwrap_or(delay), delay));
         }

@@ -15,6 +15,10 @@ use crate::{
     wire::Violation,
 };
 
+/// The end of the handshake may still be in flight.
+const FIRST_WINDOW: f64 = INITIAL_WINDOW - 1.0;
+/// After a loss, a kernel's window grows only while about this much of it is used.
+const USED_FRACTION: f64 = 0.75;
 const MIN_WINDOW: f64 = 2.0;
 /// A kernel that has been idle for an RTT and this long starts again from its initial window.
 pub(super) const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
@@ -40,7 +44,7 @@ impl Default for Ledger {
             records: VecDeque::new(),
             reported_count: 0,
             packet_count: 0,
-            window: INITIAL_WINDOW,
+            window: FIRST_WINDOW,
             threshold: f64::INFINITY,
             recovery_end: Instant::ZERO,
             last_sent_at: Instant::ZERO,
@@ -67,14 +71,14 @@ impl Ledger {
             return Err(Violation::UnexpectedFrame);
         }
         self.reported_count = count;
-        // After a loss, a kernel's window grows only while it is used.
-        let is_used = self.get_load() >= 0.5;
+        let is_used = self.get_load() >= USED_FRACTION;
+        let max_window = self.window.max(2.0 * f64::from(self.packet_count));
         let mut newest = None;
         for record in self.records.drain(..added_count) {
             let packet_count = count_packets(record.size);
             self.packet_count -= packet_count;
             if self.window < self.threshold {
-                self.window += packet_count as f64;
+                self.window = (self.window + packet_count as f64).min(max_window);
             } else if is_used && record.sent_at >= self.recovery_end {
                 self.window += packet_count as f64 / self.window;
             }
@@ -125,7 +129,7 @@ impl BulkSender {
     /// A new connection has taken the index of one that has retired. The counts of records go on.
     pub fn reset_window(&mut self, connection: Connection) {
         if let Some(ledger) = self.ledgers.get_mut(connection.index()) {
-            (ledger.window, ledger.threshold) = (INITIAL_WINDOW, f64::INFINITY);
+            (ledger.window, ledger.threshold) = (FIRST_WINDOW, f64::INFINITY);
         }
     }
 
@@ -133,15 +137,24 @@ impl BulkSender {
         self.ledgers.get(connection.index()).is_some_and(|ledger| ledger.last_sent_at != Instant::ZERO)
     }
 
-    /// The part of the connection's window that would be in use after `byte_count` more bytes.
-    pub fn get_load(&self, connection: Connection, byte_count: usize) -> f64 {
-        let (load, window) =
-            self.ledgers.get(connection.index()).map_or((0.0, INITIAL_WINDOW), |it| (it.get_load(), it.window));
-        load + count_packets(byte_count as u32) as f64 / window
+    /// The part of the connection's window that is in use.
+    pub fn get_load(&self, connection: Connection) -> f64 {
+        self.ledgers.get(connection.index()).map_or(0.0, Ledger::get_load)
+    }
+
+    /// The rest of the connection's window, in whole packets.
+    pub fn count_free_bytes(&self, connection: Connection) -> usize {
+        let ledger = self.ledgers.get(connection.index());
+        ledger.map_or(FIRST_WINDOW, |it| it.window - f64::from(it.packet_count)).ceil() as usize * PACKET_SIZE
+    }
+
+    /// Whether a connection that has never lost a record uses most of its window.
+    pub fn is_filling_first_window(&self) -> bool {
+        self.ledgers.iter().any(|ledger| ledger.threshold.is_infinite() && ledger.get_load() >= USED_FRACTION)
     }
 
     pub fn get_window_bytes(&self, connection: Connection) -> f64 {
-        self.ledgers.get(connection.index()).map_or(INITIAL_WINDOW, |it| it.window) * PACKET_SIZE as f64
+        self.ledgers.get(connection.index()).map_or(FIRST_WINDOW, |it| it.window) * PACKET_SIZE as f64
     }
 
     pub fn has_lost_record(&self, connection: Connection) -> bool {
@@ -152,9 +165,9 @@ impl BulkSender {
         self.ledgers.iter().any(|ledger| !ledger.records.is_empty())
     }
 
-    /// When the oldest record on a bulk connection was sent that no report has covered.
-    pub fn get_oldest_send_time(&self) -> Option<Instant> {
-        self.ledgers.iter().skip(1).filter_map(|ledger| Some(ledger.records.front()?.sent_at)).min()
+    /// The oldest record on a bulk connection that no report has covered.
+    pub fn get_oldest_record(&self) -> Option<SentRecord> {
+        self.ledgers.iter().skip(1).filter_map(|ledger| ledger.records.front().copied()).min_by_key(|it| it.sent_at)
     }
 
     /// Returns the newest record that the report adds, with its connection.

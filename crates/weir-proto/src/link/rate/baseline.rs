@@ -12,23 +12,23 @@ use crate::{Instant, wire::Delays};
 /// Every link pauses at each multiple of this on the wall clock, so that a queue which they share empties. A competing
 /// link skips every second time.
 const DRAIN_PERIOD: Duration = Duration::from_secs(4);
-/// The base rises by this much per second, which covers the drift between two clocks, and by this part of the jitter,
-/// which forgets a minimum that was a rare chance.
+/// The base of an idle link rises by this much per second, which covers the drift between two clocks.
 const DRIFT: f64 = 0.0001;
-const JITTER_DRIFT: f64 = 0.055;
-/// A delay of this many times the target is observed for `OBSERVATION_TIME` or two rounds, once the bytes in flight have
-/// fallen to `BACKOFF_FRACTION`.
+/// A delay of this many times the target is standing if it lasts for `OBSERVATION_TIME` after the bytes in flight
+/// have fallen to `BACKOFF_FRACTION`.
 const STANDING_TARGETS: f64 = 1.5;
-const BACKOFF_FRACTION: f64 = 0.11;
+const BACKOFF_FRACTION: f64 = 0.4;
 const OBSERVATION_TIME: f64 = 0.85;
 /// Delays within this range are constant.
 const FLAT_RANGE: f64 = 0.003;
-/// A longer constant delay may be CUBIC's plateau, and counts as a new path only after three equal drains.
+/// A longer constant delay may be CUBIC's plateau, so the link competes with it.
 const MAX_ROUTE_CHANGE: f64 = 0.1;
 /// Behind TCP's queue, no record is delayed by this part of the queue more than the one before it.
 const MAX_RELATIVE_RISE: f64 = 0.16;
 /// A competing link tolerates this many times the queue that the others hold without it.
 const COMPETING_GAIN: f64 = 4.0;
+/// TCP's queue keeps changing. A delay that the drains find unchanged for this long is part of the path.
+const COMPETITION_TIMEOUT: f64 = 12.0;
 
 /// The lowest one-way delay of a link's pings. It reveals a long queue that was there before the first paced record.
 #[derive(Debug, Default, Clone, Copy)]
@@ -67,10 +67,11 @@ pub(super) struct Baseline {
     normal_in_flight: f64,
     observation: Option<Observation>,
     /// The queue that other traffic holds, or 0.
-    foreign_delay: f64,
-    /// What the last drain left, and whether the one before had left the same.
-    drain_delay: f64,
-    was_drain_flat: bool,
+    pub foreign_delay: f64,
+    /// When `foreign_delay` last changed.
+    changed_at: Instant,
+    /// The lowest queueing delay since the last drain.
+    min_delay: f64,
     next_drain_at: Instant,
     drain_end: Instant,
     is_drain_result_due: bool,
@@ -107,8 +108,11 @@ impl Baseline {
         self.drain_end
     }
 
-    pub fn start_due_drain(&mut self, now: Instant, seconds: f64) {
+    pub fn start_due_drain(&mut self, now: Instant, estimator: &Estimator) {
         if now >= self.next_drain_at {
+            // A competing link's queue changes too fast to be predicted, so it waits for all that is in flight.
+            let queue_delay = if self.is_competing() { 1.2 * estimator.get_rtt() } else { estimator.queue_delay };
+            let seconds = queue_delay + 3.0 * estimator.get_target();
             (self.drain_end, self.is_drain_result_due) =
                 (now + Duration::from_secs_f64(seconds).min(DRAIN_PERIOD / 2), true);
             let period = DRAIN_PERIOD * (1 + u32::from(self.is_competing()));
@@ -126,14 +130,14 @@ impl Baseline {
         estimator: &Estimator,
     ) -> f64 {
         let elapsed = (now - self.updated_at.replace(now).unwrap_or(now)).as_secs_f64();
-        let drift = elapsed * (DRIFT + if self.is_competing() { 0.0 } else { JITTER_DRIFT * estimator.jitter });
-        let measure = |(sample, delay): (u32, f64)| delay + subtract_delays(delays.min, sample) - drift;
+        let measure = |(sample, delay): (u32, f64)| delay + subtract_delays(delays.min, sample) - elapsed * DRIFT;
         // More than the RTT means that a clock has jumped.
         let is_possible = |delay: &f64| (0.0..(now - record.sent_at).as_secs_f64() + FLAT_RANGE).contains(delay);
         let mut delay = self.reference.map(measure).filter(is_possible).unwrap_or(0.0);
         let threshold = STANDING_TARGETS * estimator.get_target();
+        self.min_delay = self.min_delay.min(delay);
         if record.sent_at >= self.drain_end && std::mem::take(&mut self.is_drain_result_due) {
-            delay = self.record_drain(delay);
+            delay = self.record_drain(now, delay, estimator);
         }
         if delay < threshold {
             self.foreign_delay = 0.0;
@@ -145,9 +149,9 @@ impl Baseline {
             observation.max_rise = observation.max_rise.max(f64::from(delays.max_rise) * 1e-6);
             let duration = OBSERVATION_TIME.max(2.0 * estimator.get_round());
             if (record.sent_at - observation.started_at).as_secs_f64() > duration {
-                delay = self.finish_observation(delay);
+                delay = self.finish_observation(now, delay);
             }
-        } else if in_flight_bytes <= (BACKOFF_FRACTION * self.normal_in_flight).max(2.0 * PACKET) {
+        } else if in_flight_bytes <= (BACKOFF_FRACTION * self.normal_in_flight).max(3.0 * PACKET) {
             self.observation = Some(Observation { started_at: now, min: f64::INFINITY, max: 0.0, max_rise: 0.0 });
         }
         self.reference = Some((delays.min, delay));
@@ -155,29 +159,31 @@ impl Baseline {
     }
 
     /// Returns what remains of `delay` as a queue.
-    fn finish_observation(&mut self, delay: f64) -> f64 {
+    fn finish_observation(&mut self, now: Instant, delay: f64) -> f64 {
         let Some(Observation { min, max, max_rise, .. }) = self.observation.take() else { return delay };
         if max - min < FLAT_RANGE && delay < MAX_ROUTE_CHANGE {
+            self.min_delay = 0.0;
             return delay - min;
         }
         if max_rise < MAX_RELATIVE_RISE * delay {
-            self.foreign_delay = delay;
+            (self.foreign_delay, self.changed_at) = (delay, now);
         }
         delay
     }
 
     /// Returns what remains of `delay` as a queue.
-    fn record_drain(&mut self, delay: f64) -> f64 {
-        let previous = std::mem::replace(&mut self.drain_delay, delay);
-        let is_flat = (delay - previous).abs() < FLAT_RANGE.min(delay / 4.0);
-        let was_flat = std::mem::replace(&mut self.was_drain_flat, is_flat);
-        if is_flat && (was_flat || (delay < MAX_ROUTE_CHANGE && !self.is_competing())) {
-            (self.foreign_delay, self.drain_delay) = (0.0, 0.0);
-            return delay - delay.min(previous);
-        }
+    fn record_drain(&mut self, now: Instant, delay: f64, estimator: &Estimator) -> f64 {
+        // A small step leaves an observation the time to recognize a competitor.
+        let mut rise = self.min_delay.min(MAX_ROUTE_CHANGE / 4.0);
         if self.is_competing() {
-            self.foreign_delay = delay.max(self.foreign_delay / 2.0);
+            if (delay - self.foreign_delay).abs() > FLAT_RANGE + estimator.get_target() {
+                self.changed_at = now;
+            }
+            let has_ended = (now - self.changed_at).as_secs_f64() > COMPETITION_TIMEOUT;
+            (self.foreign_delay, rise) =
+                if has_ended { (0.0, delay) } else { (delay.max(self.foreign_delay / 2.0), 0.0) };
         }
-        delay
+        self.min_delay = delay - rise;
+        self.min_delay
     }
 }

@@ -1,45 +1,33 @@
 //! Estimates the link's share of the bottleneck, and chooses the queueing delay to hold.
 //!
 //! While there is a queue, the rate at which records arrive is that share. An empty queue says nothing about it, so
-//! the estimate then grows, slowly at first and ever faster.
+//! the estimate then grows, by twice as much in each round.
 
-use super::{INITIAL_WINDOW, MIN_RATE, PACKET};
+use super::{CAP_LEAD, INITIAL_WINDOW_BYTES, LONG_RTT, MIN_RATE, PACKET};
 
 const MAX_RATE: f64 = 1e11;
 const MIN_ROUND: f64 = 0.02;
-/// A slow link's round is at least the time of an initial window, up to this.
-const MAX_SLOW_ROUND: f64 = 0.062;
-/// The rates are averaged over this many rounds.
-const RATE_MEMORY: f64 = 0.67;
-const PEAK_MEMORY: f64 = 20.0;
-/// A link that starts to compete goes back to this part of its recent peak rate.
-const ENTRY_FRACTION: f64 = 0.43;
+/// The estimate is averaged over this many rounds, and the delivered rate over one.
+const RATE_MEMORY: f64 = 2.0;
+/// The estimate grows to at most this many times the delivered rate.
+const MAX_LEAD: f64 = 3.0;
+/// The first round of growth would queue a third of the target, and adds at least this part of the rate.
+const MIN_GROWTH: f64 = 0.01;
+/// Fast growth stops at this part of the rate that trains show.
+const TRAIN_MARGIN: f64 = 0.92;
 
-/// The target of a link of 1 MB/s on a smooth path. It falls with the fourth root of the rate, which makes links that
-/// share a queue converge.
-const TARGET: f64 = 0.0012;
-/// A path that serves in bursts is filled only with a queue that bridges its gaps. The target rises by this many times
-/// the jitter above `JITTER_FLOOR`, which other links' bursts explain, and by `MAX_JITTER_TARGET` at most.
-const JITTER_GAIN: f64 = 2.9;
+/// The target is the sum of three delays. The first covers the noise of the hosts.
+const MIN_TARGET: f64 = 0.0004;
+/// The second is the time of this many bytes. It rises as the share falls, so links that share a queue converge, and an
+/// error in the base delay starves none. It is at most `MAX_SHARED_TARGET` plus the time of a few packets at the
+/// bottleneck, which the jitter shows, so that a short queue of other traffic is still recognized.
+const QUEUED_BYTES: f64 = PACKET / 2.0;
+const MAX_SHARED_TARGET: f64 = 0.004;
+/// The third bridges the gaps of a path that serves in bursts. It is this many times the jitter above `JITTER_FLOOR`,
+/// which other links' bursts explain.
+const JITTER_GAIN: f64 = 3.0;
 const JITTER_FLOOR: f64 = 0.0016;
 const MAX_JITTER_TARGET: f64 = 0.018;
-const JITTER_MEMORY: f64 = 1.1;
-/// A queue below this part of the target counts as empty.
-const EMPTY_FRACTION: f64 = 0.75;
-
-/// The first round of growth would queue this part of the target, and adds `MIN_GROWTH` at least.
-const GROWTH: f64 = 0.32;
-const MIN_GROWTH: f64 = 0.0065;
-/// A round with an empty queue multiplies the growth by this, and a round at the target divides it by `DECELERATION`.
-const ACCELERATION: f64 = 3.2;
-const DECELERATION: f64 = 170.0;
-/// A longer queue slows it no more than one of this many times the target, so that one late report does not end a start.
-const MAX_EXCESS_TARGETS: f64 = 1.2;
-/// Faster growth than this is checked by trains, and stops at `TRAIN_MARGIN` of the rate that they show.
-const TRAIN_GROWTH: f64 = 0.024;
-const TRAIN_MARGIN: f64 = 0.92;
-/// The estimate grows to at most this many times the delivered rate.
-const MAX_LEAD: f64 = 3.7;
 
 /// What one report says about the records since the previous one.
 #[derive(Debug)]
@@ -49,7 +37,7 @@ pub(super) struct Sample {
     /// The newest record's own queueing delay, and the bytes that were written directly ahead of it.
     pub latest_delay: f64,
     pub train_bytes: f64,
-    pub max_rise: f64,
+    pub max_rise: Option<f64>,
     /// The time in which `byte_count` bytes were sent.
     pub interval: f64,
     pub byte_count: f64,
@@ -63,135 +51,148 @@ pub(super) struct Sample {
 pub(super) struct Estimator {
     pub rate: f64,
     pub delivered_rate: f64,
-    peak_rate: f64,
     /// The RTT without this direction's queue.
     pub path_rtt: f64,
     pub queue_delay: f64,
     /// How much queue the link tolerates beyond its target, because other traffic holds it.
     pub allowance: f64,
     /// The mean of each report's largest rise in delay. It does not depend on this link's own errors of rate.
-    pub jitter: f64,
+    jitter: f64,
     /// The fraction by which the rate grows in a round with an empty queue, unless `get_min_growth` is more.
     growth: f64,
-    /// The bottleneck's rate according to recent trains, or 0.
+    /// A lower bound of the bottleneck's rate from recent trains, or 0.
     train_rate: f64,
+    /// The latest train has passed far faster than the rate, as trains do at a policer.
+    pub is_bottleneck_hidden: bool,
 }
 
 impl Estimator {
     pub fn new(path_rtt: f64) -> Self {
-        let [delivered_rate, peak_rate, queue_delay, allowance, jitter, growth, train_rate] = [0.0; _];
-        Self { rate: MAX_RATE, delivered_rate, peak_rate, path_rtt, queue_delay, allowance, jitter, growth, train_rate }
+        let [delivered_rate, queue_delay, allowance, jitter, growth, train_rate] = [0.0; _];
+        Self {
+            rate: MAX_RATE,
+            delivered_rate,
+            path_rtt,
+            queue_delay,
+            allowance,
+            jitter,
+            growth,
+            train_rate,
+            is_bottleneck_hidden: false,
+        }
+    }
+
+    /// The rate at which the bottleneck is believed to pass a short burst.
+    pub fn get_capacity(&self) -> f64 {
+        self.rate.max(self.train_rate)
+    }
+
+    /// The rate of TCP's second round trip.
+    fn get_initial_rate(&self) -> f64 {
+        2.0 * INITIAL_WINDOW_BYTES / self.get_rtt()
+    }
+
+    /// A link that sends little cannot grow, so the noise in its delays would only ever lower its rate.
+    pub fn resume(&mut self) {
+        self.rate = self.rate.max(self.train_rate.min(self.get_initial_rate()));
     }
 
     pub fn restart(&mut self) {
-        self.rate = self.rate.min(INITIAL_WINDOW * PACKET / self.path_rtt.max(MIN_ROUND / 4.0));
-        (self.delivered_rate, self.growth, self.train_rate) = (self.rate / 2.0, 1.0, 0.0);
         self.queue_delay = self.queue_delay.min(self.allowance);
+        self.rate = self.rate.min(self.get_initial_rate());
+        (self.delivered_rate, self.growth, self.train_rate) = (self.rate / 2.0, 1.0, 0.0);
     }
 
     pub fn get_rtt(&self) -> f64 {
-        (self.path_rtt + self.queue_delay).max(1e-4)
+        (self.path_rtt + self.queue_delay).max(MIN_TARGET)
     }
 
     /// The time that one step of control takes.
     pub fn get_round(&self) -> f64 {
-        let min_round = (INITIAL_WINDOW * PACKET / self.rate).clamp(MIN_ROUND, MAX_SLOW_ROUND);
-        min_round.max(self.path_rtt + self.queue_delay.min(self.allowance))
+        MIN_ROUND.max(self.path_rtt + self.queue_delay.min(self.allowance))
     }
 
     pub fn get_target(&self) -> f64 {
-        TARGET * (1e6 / self.rate).sqrt().sqrt()
+        MIN_TARGET
+            + (QUEUED_BYTES / self.rate).min(MAX_SHARED_TARGET + JITTER_GAIN * self.jitter)
             + (JITTER_GAIN * (self.jitter - JITTER_FLOOR)).clamp(0.0, MAX_JITTER_TARGET)
     }
 
-    /// The queue may be shorter than the target.
-    pub fn reduce_target(&mut self) {
-        self.jitter /= 2.0;
-    }
-
-    pub fn set_allowance(&mut self, allowance: f64) {
-        if allowance > 0.0 && self.allowance == 0.0 {
-            self.rate = self
-                .rate
-                .max(ENTRY_FRACTION * self.peak_rate)
-                .max(INITIAL_WINDOW * PACKET / self.get_rtt().max(MIN_ROUND));
-            self.delivered_rate = self.rate;
-        }
-        self.allowance = allowance;
-    }
-
     fn get_min_growth(&self) -> f64 {
-        (GROWTH * self.get_target() / self.get_round()).max(MIN_GROWTH)
+        (self.get_target() / 3.0 / self.get_round()).max(MIN_GROWTH)
     }
 
-    /// The queue has been empty for more than a round.
-    pub fn is_accelerating(&self) -> bool {
-        self.growth > ACCELERATION * self.get_min_growth()
-    }
-
+    /// Whether the queue has been empty for more than a round, so that trains should check the growth.
     pub fn is_probing(&self) -> bool {
-        self.growth > TRAIN_GROWTH && self.allowance == 0.0 && self.is_accelerating()
+        self.allowance == 0.0 && self.growth > (2.0 * self.get_min_growth()).min(0.99)
     }
 
-    /// `max_window` is the limit that losses have set.
-    pub fn record_sample(&mut self, sample: &Sample, max_window: f64) {
+    /// `max_rate` is the limit that losses have set.
+    pub fn record_sample(&mut self, sample: &Sample, max_rate: f64) {
         let (round, target) = (self.get_round(), self.get_target());
         let round_fraction = (sample.interval / round).min(1.0);
-        self.measure_path(sample, round, target);
+        self.measure_path(sample, round, round_fraction);
         let rise = sample.queue_delay - std::mem::replace(&mut self.queue_delay, sample.queue_delay);
         let excess = self.queue_delay - self.allowance;
-        let is_empty = excess < EMPTY_FRACTION * target;
 
-        let (memory, arrival_time) = (RATE_MEMORY * round, (sample.interval + rise).max(0.0));
-        let average = |rate: f64, time: f64| (rate * memory + sample.byte_count) / (memory + time);
-        self.delivered_rate = average(self.delivered_rate, arrival_time);
-        self.peak_rate = self.delivered_rate.max(self.peak_rate * (1.0 - sample.interval / PEAK_MEMORY));
-        if sample.was_backlogged || excess > target {
+        let arrival_time = (sample.interval + rise).max(0.0);
+        let average = |rate: f64, memory: f64, time: f64| (rate * memory + sample.byte_count) / (memory + time);
+        self.delivered_rate = average(self.delivered_rate, round, arrival_time);
+        if sample.was_backlogged {
+            self.rate = average(self.rate, RATE_MEMORY * round, arrival_time).max(if excess < target {
+                self.rate
+            } else {
+                0.0
+            });
+        } else if excess > target {
             // Time in which the link had nothing to send says nothing about the bottleneck.
-            let busy_time =
-                if sample.was_backlogged { arrival_time } else { arrival_time.max(sample.byte_count / self.rate) };
-            self.rate = average(self.rate, busy_time).max(if is_empty { self.rate } else { 0.0 });
+            let sending_time = sample.byte_count / self.rate;
+            self.rate =
+                average(self.rate, RATE_MEMORY * round, arrival_time.clamp(sending_time, sending_time + excess));
         }
 
-        self.train_rate *= 1.0 - round_fraction / 4.0;
-        if sample.train_bytes > 0.0 {
-            self.train_rate = self.train_rate.max((sample.train_bytes / sample.latest_delay).min(MAX_LEAD * self.rate));
-        }
-        if !is_empty {
-            self.growth /= DECELERATION.powf(round_fraction * (excess / target).min(MAX_EXCESS_TARGETS));
-        } else if sample.was_limited && self.rate < MAX_LEAD * self.delivered_rate {
+        // One late report does not end a start. On a long path, neither does a kernel that holds records back.
+        let is_far_below = self.path_rtt > LONG_RTT && self.growth == 1.0 && self.train_rate > 1.5 * self.rate;
+        if (excess - rise.max(0.0) > target && !is_far_below) || self.rate > max_rate {
+            self.growth = 0.0;
+        } else if excess < target && sample.was_limited && self.rate < MAX_LEAD * self.delivered_rate {
             self.grow_rate(sample.byte_count / round.max(self.get_rtt()), round_fraction);
         }
-        let max_rate = max_window / self.get_rtt();
-        if self.allowance > 0.0 {
-            // Only losses limit a competing link.
+        if self.allowance > 0.0 && excess < target {
+            // Only the kernels' windows limit a competing link.
+            self.rate = self.rate.min(2.0 * self.delivered_rate).max(self.get_initial_rate());
             self.growth = 1.0;
-        } else if self.rate > max_rate {
-            self.growth = self.growth.min(TRAIN_GROWTH);
         }
-        self.rate = self.rate.min(max_rate).clamp(MIN_RATE, MAX_RATE);
+        self.rate = self.rate.min(CAP_LEAD * max_rate).clamp(MIN_RATE, MAX_RATE);
     }
 
-    fn measure_path(&mut self, sample: &Sample, round: f64, target: f64) {
+    fn measure_path(&mut self, sample: &Sample, round: f64, round_fraction: f64) {
         // A report that was itself delayed or retransmitted has little effect.
         let change = ((sample.rtt - sample.latest_delay).max(0.0) - self.path_rtt).min(round);
-        self.path_rtt += if change < 0.0 { change } else { change * (sample.interval / round).min(1.0) / 4.0 };
-        let weight = (sample.interval / JITTER_MEMORY.max(4.0 * round)).min(0.2);
-        self.jitter += (sample.max_rise.min(6.0 * self.jitter + target) - self.jitter) * weight;
+        let weight = round_fraction / 4.0;
+        self.path_rtt += if change < 0.0 { change } else { change * weight };
+        if let Some(max_rise) = sample.max_rise {
+            let max_rise = max_rise.min(6.0 * self.jitter + self.get_target());
+            self.jitter += (max_rise - self.jitter) * weight.min(sample.interval);
+        }
+        self.train_rate *= 1.0 - weight;
+        if sample.train_bytes > 0.0 {
+            let train_rate = TRAIN_MARGIN * sample.train_bytes / sample.latest_delay.max(MIN_TARGET);
+            if self.train_rate == 0.0 && self.allowance == 0.0 {
+                self.rate = self.rate.min(train_rate);
+            }
+            self.train_rate = self.train_rate.max(train_rate);
+            // A start on a long path stays far below the capacity for long enough to meet random losses.
+            let min_lead = MAX_LEAD.powi(if self.path_rtt > LONG_RTT { 2 } else { 1 });
+            self.is_bottleneck_hidden = train_rate > min_lead * self.rate;
+        }
     }
 
     /// As in TCP, growth follows the bytes that arrive, so it stops when they do.
     fn grow_rate(&mut self, reported_rate: f64, round_fraction: f64) {
-        self.growth = self.growth.max(self.get_min_growth());
-        if self.is_probing() && self.train_rate > 0.0 {
-            let headroom = TRAIN_MARGIN * self.train_rate / self.rate - 1.0;
-            if headroom < 0.0 {
-                self.growth = self.get_min_growth();
-            }
-            self.rate += self.growth.min(4.0 * headroom.max(0.0)) * reported_rate;
-        } else {
-            self.rate += self.growth * reported_rate;
-        }
-        self.growth = (self.growth * ACCELERATION.powf(round_fraction)).min(1.0);
+        let headroom = if self.is_probing() && self.train_rate > 0.0 { self.train_rate - self.rate } else { MAX_RATE };
+        self.growth = self.get_min_growth().max(if headroom > 0.0 { self.growth } else { 0.0 });
+        self.rate += (self.growth * reported_rate).min(headroom.max(MIN_GROWTH * reported_rate));
+        self.growth = (self.growth * round_fraction.exp2()).min(1.0);
     }
 }

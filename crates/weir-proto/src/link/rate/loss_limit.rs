@@ -1,165 +1,149 @@
-//! Limits the window where congestion shows as loss: at a policer, in a shallow queue, or beside other TCP traffic.
+//! Limits the rate where congestion shows as loss and not as delay: at a policer, or in a queue of a few packets.
 //!
-//! Losses at the path's usual rate are the radio's, and are ignored. A cluster of them sets a limit that recovers along
-//! a cubic curve. If clusters go on although the limit keeps falling, they are not congestion either.
+//! Counting losses cannot tell those from a radio's, so the link experiments. It caps its rate a little below what has
+//! been delivered. If the losses stop, and return when the cap has risen, each cap is held for longer. If they go on,
+//! they are random: the cap is lifted, and only a far higher loss rate starts another experiment.
 
-use std::time::Duration;
-
-use super::{PACKET, SentRecord};
+use super::{CAP_LEAD, PACKET, SentRecord};
 use crate::Instant;
 
-/// CUBIC's constants, made bolder by as much as pacing, drains and small windows cost against a kernel's CUBIC.
-const COMPETING_SCALE: f64 = 1.31;
-const COMPETING_DECREASE: f64 = 0.88;
-
+/// A cap starts at this part of the estimated limit, and reaches that limit after its hold time.
+const DECREASE: f64 = 0.93;
+/// The first hold time is a second or this many RTTs. Each confirmation multiplies it by `HOLD_GAIN`.
+const MIN_HOLD_RTTS: f64 = 6.0;
+const HOLD_GAIN: f64 = 4.0;
+const MAX_HOLD_TIME: f64 = 24.0;
+/// A cap is confirmed if this many packets pass without a loss, or twice as many as usual.
+const CONFIRMATION_PACKETS: f64 = 250.0;
 /// Loss rates are averaged over about this many packets.
-const MEMORY_PACKETS: f64 = 6000.0;
-/// Losses are unusual beyond this many times the rate of random loss, within these bounds.
-const TOLERANCE_GAIN: f64 = 3.9;
-const MIN_TOLERANCE: f64 = 0.0095;
-const MAX_TOLERANCE: f64 = 0.04;
-/// This many unusual losses are a cluster. One that directly follows another counts as `WEAK_WEIGHT`, and so does one at
-/// a rate that has been steady.
-const CLUSTER_SIZE: f64 = 2.3;
-const WEAK_WEIGHT: f64 = 0.33;
-const DECREASE: f64 = 0.91;
-/// The time to recover doubles each time that the losses return after `CONFIRMATION` of it.
-const MIN_RECOVERY_TIME: f64 = 2.0;
-const MAX_RECOVERY_TIME: f64 = 21.0;
-const CONFIRMATION: f64 = 0.6;
-const CONFIRMATION_PACKETS: f64 = 200.0;
-/// If they return earlier or after fewer packets this many times in a row, the limit is lifted.
-const MAX_FAILURE_COUNT: u8 = 3;
+const MEMORY_PACKETS: f64 = 10000.0;
+/// Where trains show no bottleneck, two losses within a hold time start an experiment. Elsewhere it takes this many
+/// losses more than this many times the rate of random loss explains, or half as many after a cap that had no loss.
+const CLUSTER_SIZE: f64 = 3.5;
+const MIN_RANDOM_RATE: f64 = 0.005;
 
 #[derive(Debug, Clone, Copy)]
-struct Curve {
-    started_at: Instant,
-    /// The running total at the start.
-    delivered_bytes: f64,
-    /// The window at which the losses occurred, and how long the limit takes to return to it.
-    plateau: f64,
-    recovery_time: f64,
-    is_competing: bool,
-    failure_count: u8,
+struct Cap {
+    /// The records sent before this time include the losses that the cap answers.
+    set_at: Instant,
+    /// When all of those had arrived.
+    recovered_at: Instant,
+    estimated_limit: f64,
+    hold_time: f64,
 }
 
-impl Curve {
-    /// It is 1 at the plateau.
-    fn get_progress(&self, now: Instant) -> f64 {
-        (now - self.started_at).as_secs_f64() / self.recovery_time
+impl Cap {
+    fn get_next_hold_time(&self) -> f64 {
+        (HOLD_GAIN * self.hold_time).min(MAX_HOLD_TIME)
     }
 
-    fn get_window(&self, now: Instant) -> f64 {
-        let progress = self.get_progress(now);
-        if self.is_competing {
-            return self.plateau * (1.0 + (1.0 - COMPETING_DECREASE) * (progress - 1.0).powi(3));
-        }
-        // A policer's bucket hides a small excess for a while, so its plateau is too high to stay at.
-        self.plateau * (DECREASE + (1.0 - DECREASE) * progress.powi(3))
+    /// A policer's bucket hides a small excess for a while, so the cap rises ever faster and has no plateau.
+    fn get_rate(&self, now: Instant) -> f64 {
+        let progress = (now - self.recovered_at).as_secs_f64() / self.hold_time;
+        self.estimated_limit * DECREASE.powf(1.0 - progress.powi(3))
     }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct LossLimit {
-    curve: Option<Curve>,
-    delivered_bytes: f64,
-    /// Decaying totals: of packets, of losses, and of the losses that were not congestion.
+    cap: Option<Cap>,
+    /// The highest mean rate between two related losses. A policer's bucket is empty at each, so its rate is no lower.
+    sustained_rate: f64,
+    /// Decaying totals.
     packet_count: f64,
     loss_count: f64,
-    random_count: f64,
+    /// The losses that no policer explains.
+    unexplained_count: f64,
+    /// The loss rate when a cap was last lifted. It decays too.
+    random_rate: f64,
     /// Recent losses beyond what random loss explains.
-    excess: f64,
+    excess_count: f64,
     last_lost: SentRecord,
 }
 
 impl LossLimit {
     pub fn get_loss_rate(&self) -> f64 {
-        self.loss_count / self.count_packets()
+        // The constant keeps the first loss from counting as a high rate.
+        self.loss_count / (self.packet_count + CONFIRMATION_PACKETS)
     }
 
-    /// The constant keeps the first loss from counting as a high rate.
-    fn count_packets(&self) -> f64 {
-        self.packet_count + 100.0
+    pub fn get_rate(&self, now: Instant) -> f64 {
+        self.cap.map_or(f64::INFINITY, |cap| cap.get_rate(now))
     }
 
-    pub fn record_delivery(&mut self, byte_count: f64) {
+    pub fn lift_cap(&mut self) {
+        self.cap = None;
+    }
+
+    /// All records have arrived that were sent before `complete_until`.
+    pub fn record_delivery(&mut self, now: Instant, byte_count: f64, complete_until: Instant) {
         let retention = MEMORY_PACKETS / (MEMORY_PACKETS + byte_count / PACKET);
         self.packet_count = (self.packet_count + byte_count / PACKET) * retention;
         self.loss_count *= retention;
-        self.random_count *= retention;
-        self.delivered_bytes += byte_count;
-    }
-
-    pub fn get_window(&self, now: Instant) -> f64 {
-        self.curve.map_or(f64::INFINITY, |curve| curve.get_window(now))
-    }
-
-    pub fn clear(&mut self) {
-        self.curve = None;
-    }
-
-    /// Counts the loss, and returns a curve that starts from it unless the present one has answered it.
-    fn count_loss(&mut self, now: Instant, record: &SentRecord, rtt: f64) -> Option<Curve> {
-        self.loss_count += 1.0;
-        let is_new =
-            self.curve.is_none_or(|curve| record.sent_at >= curve.started_at + Duration::from_secs_f64(rtt / 2.0));
-        is_new.then_some(Curve {
-            started_at: now,
-            delivered_bytes: self.delivered_bytes,
-            plateau: (f64::from(record.sending_rate) * rtt).max(1.0),
-            recovery_time: MIN_RECOVERY_TIME,
-            is_competing: false,
-            failure_count: 0,
-        })
-    }
-
-    pub fn record_competing_loss(&mut self, now: Instant, record: &SentRecord, rtt: f64) {
-        if let Some(curve) = self.count_loss(now, record, rtt) {
-            let decrease_packets = (1.0 - COMPETING_DECREASE) * curve.plateau / PACKET;
-            // With a short RTT, CUBIC grows at least as fast as Reno.
-            let recovery_time = (decrease_packets / COMPETING_SCALE).cbrt().min(4.0 * decrease_packets * rtt);
-            self.curve = Some(Curve { recovery_time, is_competing: true, ..curve });
+        self.random_rate *= retention;
+        self.unexplained_count *= retention;
+        if let Some(cap) = self.cap.as_mut().filter(|cap| complete_until >= cap.set_at) {
+            cap.recovered_at = cap.recovered_at.min(now);
         }
     }
 
-    /// Returns whether the loss has lowered the limit.
-    pub fn record_loss(&mut self, now: Instant, record: &SentRecord, rtt: f64) -> bool {
-        let Some(mut curve) = self.count_loss(now, record, rtt) else { return false };
-        if !self.detect_cluster(record, rtt, self.get_window(now) < 1.1 * curve.plateau) {
+    pub fn count_loss(&mut self) {
+        self.loss_count += 1.0;
+    }
+
+    /// Returns whether the loss has set a cap.
+    pub fn handle_loss(&mut self, now: Instant, record: &SentRecord, rtt: f64) -> bool {
+        // A burst of losses on several connections is one event, and so are the losses until a cap has taken effect.
+        let interval = (record.sent_at - self.last_lost.sent_at).as_secs_f64();
+        if interval < rtt / 4.0 || self.cap.is_some_and(|cap| record.sent_at < cap.recovered_at) {
             return false;
         }
-        if let Some(earlier) = self.curve.filter(|earlier| earlier.get_progress(now) < 3.0) {
-            let byte_count = self.delivered_bytes - earlier.delivered_bytes;
-            let is_early = earlier.get_progress(now) < CONFIRMATION;
-            if is_early {
-                // A policer's bucket is empty at each cluster, so the mean between two close ones is its rate.
-                let mean_rate = byte_count / (now - earlier.started_at).as_secs_f64();
-                curve.plateau = curve.plateau.min(mean_rate * rtt).max(0.75 * curve.plateau);
-            }
-            curve.recovery_time = (earlier.recovery_time * if is_early { 1.0 } else { 2.0 }).min(MAX_RECOVERY_TIME);
-            if is_early || byte_count < CONFIRMATION_PACKETS * PACKET {
-                curve.failure_count = earlier.failure_count + 1;
-            }
-        }
-        self.curve = Some(curve).filter(|curve| curve.failure_count < MAX_FAILURE_COUNT);
-        if self.curve.is_none() {
-            self.random_count = self.loss_count;
-        }
-        self.curve.is_some()
-    }
+        let byte_count = record.end_offset.saturating_sub(self.last_lost.end_offset) as f64;
+        self.last_lost = *record;
+        let explained_count = CLUSTER_SIZE * self.random_rate.max(MIN_RANDOM_RATE) * byte_count / PACKET;
+        self.excess_count = (self.excess_count - explained_count).max(0.0) + 1.0;
 
-    /// At the limit of a path that has no random loss, one loss is enough.
-    fn detect_cluster(&mut self, record: &SentRecord, rtt: f64, is_at_limit: bool) -> bool {
-        let previous = std::mem::replace(&mut self.last_lost, *record);
-        let is_in_burst = (record.sent_at.as_micros().abs_diff(previous.sent_at.as_micros()) as f64) < rtt * 1e6 / 4.0;
-        let is_steady = !record.was_accelerating && !is_at_limit;
-        let tolerance = TOLERANCE_GAIN * self.random_count / self.count_packets();
-        let packet_count = record.end_offset.saturating_sub(previous.end_offset) as f64 / PACKET;
-        self.excess = (self.excess - tolerance.clamp(MIN_TOLERANCE, MAX_TOLERANCE) * packet_count).max(0.0);
-        self.excess += WEAK_WEIGHT.powi(i32::from(is_in_burst) + i32::from(is_steady));
-        let is_cluster = self.excess >= CLUSTER_SIZE || (is_at_limit && tolerance < MIN_TOLERANCE);
-        self.random_count =
-            (self.random_count + 1.0 - if is_cluster { std::mem::take(&mut self.excess) } else { 0.0 }).max(0.0);
-        is_cluster
+        let (sending_rate, min_hold_time) = (f64::from(record.sending_rate), (MIN_HOLD_RTTS * rtt).max(1.0));
+        // A cap that has risen far above the rate has ended.
+        let is_active = |cap: &Cap| cap.get_rate(record.sent_at) < CAP_LEAD * sending_rate.max(cap.estimated_limit);
+        let cluster_size = if self.cap.is_some() { CLUSTER_SIZE / 2.0 } else { CLUSTER_SIZE };
+        let earlier = self.cap.filter(is_active);
+        let is_policer_likely =
+            record.was_bottleneck_hidden && interval < min_hold_time && self.unexplained_count < CLUSTER_SIZE;
+        self.unexplained_count += f64::from(!record.was_bottleneck_hidden);
+        let hold_time = match earlier {
+            Some(cap) if cap.get_rate(record.sent_at) < self.sustained_rate => {
+                // A confirmed cap gets another try, since other traffic may have taken a part of the policer's rate.
+                self.sustained_rate = 0.0;
+                cap.hold_time / HOLD_GAIN
+            }
+            Some(cap)
+                if byte_count > CONFIRMATION_PACKETS.min(2.0 / self.get_loss_rate()) * PACKET
+                    && (record.sent_at - cap.recovered_at).as_secs_f64() > min_hold_time / 2.0 =>
+            {
+                cap.get_next_hold_time()
+            }
+            Some(cap) => cap.hold_time,
+            None if is_policer_likely || self.excess_count >= cluster_size => {
+                self.sustained_rate = 0.0;
+                self.cap.filter(|_| !record.was_bottleneck_hidden).map_or(min_hold_time, |cap| cap.get_next_hold_time())
+            }
+            None => return false,
+        };
+        if hold_time < min_hold_time / 2.0 {
+            (self.cap, self.random_rate, self.excess_count) = (None, self.get_loss_rate(), 0.0);
+            self.unexplained_count += 1.0;
+            return false;
+        }
+        let estimated_limit = if earlier.is_some() {
+            self.sustained_rate = self.sustained_rate.max(byte_count / interval);
+            // The limit is between the two rates.
+            (self.sustained_rate * sending_rate).sqrt().max(self.sustained_rate)
+        } else {
+            // Only a bucket lets the sending rate exceed the limit by much.
+            sending_rate / if record.was_bottleneck_hidden { 2.0 } else { 1.0 }
+        };
+        self.cap = Some(Cap { set_at: now, recovered_at: Instant::NEVER, estimated_limit, hold_time });
+        true
     }
 }

@@ -10,35 +10,37 @@ mod baseline;
 mod coarse_burst;
 mod estimator;
 mod loss_limit;
+mod pacer;
 
 use std::time::Duration;
 
 pub(super) use self::baseline::PingBaseline;
-use self::{baseline::Baseline, coarse_burst::CoarseBurst, estimator::Estimator, loss_limit::LossLimit};
+use self::{baseline::Baseline, estimator::Estimator, loss_limit::LossLimit, pacer::Pacer};
 use crate::{
-    Instant, TokenBucket,
-    wire::{Delays, MAX_RECORD_SIZE},
+    Instant,
+    wire::{CELL_SIZE, Delays},
 };
 
 /// The plaintext of a TLS record that fills one TCP packet on an Ethernet path.
 pub(super) const PACKET_SIZE: usize = 1426;
+/// A shorter record is serialized sooner and would make all others look queued, so its delay is not measured.
+pub(super) const MIN_SAMPLE_SIZE: usize = PACKET_SIZE - CELL_SIZE;
 const PACKET: f64 = PACKET_SIZE as f64;
 /// TCP's, in packets.
 pub(super) const INITIAL_WINDOW: f64 = 10.0;
+const INITIAL_WINDOW_BYTES: f64 = INITIAL_WINDOW * PACKET;
 const MIN_RATE: f64 = 3.0 * PACKET;
 
-/// A burst is this much of the rate, in whole packets. A wake-up may be twice as late without loss of throughput.
-const BURST_TIME: f64 = 0.001;
 const REPORTS_PER_ROUND: f64 = 5.0;
-/// The pacing rate is set to reach the target within this many rounds.
-const CORRECTION_ROUNDS: f64 = 0.58;
-/// The range of the pacing rate, relative to the estimated rate.
+/// Each report costs both sides a system call, so a link that nothing limits asks for one in this many rounds.
+const UNLIMITED_REPORT_ROUNDS: f64 = 8.0;
+/// The pacing rate is at least this part of the estimated rate.
 const MIN_GAIN: f64 = 0.1;
-const MAX_GAIN: f64 = 1.22;
-/// The window has room for a queue of this many times the target.
-const WINDOW_TARGETS: f64 = 1.35;
-/// A single report is believed to show a rise of at most this many times the target. More is often a retransmission.
-const OUTLIER_TARGETS: f64 = 1.8;
+/// The estimated rate stays within this many times a cap that losses have set.
+const CAP_LEAD: f64 = 1.5;
+/// A new link sends this many packets at once, unless its path is long and therefore likely to be slow.
+const FIRST_BURST_PACKETS: f64 = 6.0;
+const LONG_RTT: f64 = 0.25;
 
 /// What a link has measured about the direction in which it sends.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
@@ -55,15 +57,22 @@ pub struct LinkEstimate {
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct SentRecord {
     pub sent_at: Instant,
-    /// The running total of paced bytes, with this record.
+    /// The running total of charged bytes, with this record.
     pub end_offset: u64,
     pub size: u32,
-    /// The bytes that were written directly ahead of it.
-    burst_bytes: u32,
+    /// The bytes of its burst from the second record to the last whose delay is measured.
+    train_bytes: u32,
     /// The running total of the times that the link has sent less than the controller allowed.
     underuse_count: u32,
     sending_rate: f32,
-    was_accelerating: bool,
+    was_bottleneck_hidden: bool,
+}
+
+impl SentRecord {
+    /// The controller ignores it.
+    pub fn for_keepalive(sent_at: Instant) -> Self {
+        Self { sent_at, ..Self::default() }
+    }
 }
 
 #[derive(Debug)]
@@ -71,12 +80,8 @@ pub(super) struct RateController {
     baseline: Baseline,
     estimator: Estimator,
     loss_limit: LossLimit,
-    coarse_burst: CoarseBurst,
-    pacer: TokenBucket,
-    pacing_rate: f64,
+    pacer: Pacer,
     window: f64,
-    /// The newest report's queueing delay, unfiltered.
-    latest_delay: f64,
 
     last_sent: SentRecord,
     last_reported: SentRecord,
@@ -93,11 +98,8 @@ impl RateController {
             baseline: Baseline::default(),
             estimator: Estimator::new(rtt.as_secs_f64()),
             loss_limit: LossLimit::default(),
-            coarse_burst: CoarseBurst::default(),
-            pacer: TokenBucket::new(MIN_RATE, PACKET),
-            pacing_rate: MIN_RATE,
-            window: INITIAL_WINDOW * PACKET,
-            latest_delay: 0.0,
+            pacer: Pacer::new(),
+            window: INITIAL_WINDOW_BYTES,
             last_sent: SentRecord::default(),
             last_reported: SentRecord::default(),
             last_requested: SentRecord::default(),
@@ -112,6 +114,24 @@ impl RateController {
 
     pub fn get_rtt(&self) -> Duration {
         Duration::from_secs_f64(self.estimator.get_rtt())
+    }
+
+    /// The RTT with only the queue that other traffic holds.
+    pub fn get_foreign_rtt(&self) -> Duration {
+        Duration::from_secs_f64(self.estimator.path_rtt + self.baseline.foreign_delay)
+    }
+
+    pub fn is_path_long(&self) -> bool {
+        self.estimator.path_rtt > LONG_RTT
+    }
+
+    pub fn is_competing(&self) -> bool {
+        self.baseline.is_competing()
+    }
+
+    /// Whether losses limit the rate.
+    pub fn is_capped(&self, now: Instant) -> bool {
+        self.loss_limit.get_rate(now) < self.estimator.rate
     }
 
     pub fn window(&self) -> f64 {
@@ -147,89 +167,84 @@ impl RateController {
         }
     }
 
-    /// Returns the size of a record and of a burst. Longer bursts are trains, whose spacing on arrival shows the
-    /// bottleneck's rate.
-    fn get_sizes(&self) -> (f64, f64) {
-        let burst = (self.estimator.rate * BURST_TIME / PACKET).floor().max(1.0) * PACKET;
-        let train_length =
-            if self.estimator.is_probing() { 3.0 } else { 1.0 + f64::from(self.baseline.is_observing()) };
-        let (min_record, min_burst) = self.coarse_burst.get_sizes(self.estimator.rate);
-        (burst.max(min_record).min(MAX_RECORD_SIZE as f64), (burst * train_length).max(min_burst))
-    }
-
-    fn get_bucket_size(&self) -> f64 {
-        self.pacing_rate * (2.0 * BURST_TIME + self.coarse_burst.get_slack())
-    }
-
     pub fn get_batch_size(&self) -> usize {
-        (self.get_sizes().1 + self.get_bucket_size() + PACKET) as usize
+        self.pacer.get_batch_size()
     }
 
-    fn count_burst_bytes(&self, now: Instant) -> u32 {
-        if now == self.last_sent.sent_at { self.last_sent.burst_bytes + self.last_sent.size } else { 0 }
+    pub fn is_in_coarse_burst(&self, now: Instant) -> bool {
+        self.pacer.is_in_coarse_burst(now)
     }
 
     /// Returns the size of the record that may be sent now, and whether it should ask for a report.
-    pub fn poll_record(&mut self, now: Instant) -> Option<(usize, bool)> {
-        if self.is_idle(now) && self.count_in_flight_bytes() < self.window && now >= self.baseline.drain_end() {
-            self.restart(now);
+    /// `has_backlog` if cells have been waiting ever since the last record.
+    pub fn poll_record(&mut self, now: Instant, has_backlog: bool) -> Option<(usize, bool)> {
+        let is_blocked = self.is_window_full() || now < self.baseline.drain_end();
+        let has_paused = !has_backlog
+            && (now - self.last_sent.sent_at.max(self.limited_at)).as_secs_f64() > self.estimator.get_round();
+        if !is_blocked && (has_paused || self.is_idle(now)) {
+            self.resume(now);
         }
-        let (record_size, burst_size) = self.get_sizes();
-        let burst_bytes = f64::from(self.count_burst_bytes(now));
-        let is_in_burst = burst_bytes > 0.0 && burst_bytes + record_size <= burst_size;
-        let has_tokens = self.pacer.refill(now) > 0 && now >= self.baseline.drain_end();
-        if self.is_window_full() || !(is_in_burst || has_tokens) {
+        let Some((size, ends_burst)) = self.pacer.poll_record(now).filter(|_| !is_blocked) else {
             self.limited_at = now;
             return None;
-        }
-        let ends_burst = burst_bytes + 2.0 * record_size > burst_size;
-        Some((record_size as usize, self.is_report_due(now, record_size, ends_burst)))
+        };
+        Some((size as usize, self.is_report_due(now, size, ends_burst)))
     }
 
-    /// Each report costs both sides a system call, so a link that nothing limits asks for few.
     fn is_report_due(&self, now: Instant, record_size: f64, ends_burst: bool) -> bool {
         let round = self.estimator.get_round();
         let elapsed_rounds = (now - self.last_requested.sent_at).as_secs_f64() / round;
         let unrequested_bytes = (self.last_sent.end_offset - self.last_requested.end_offset) as f64 + record_size;
         let min_rounds = match (now - self.limited_at).as_secs_f64() < round {
-            true if !ends_burst => f64::INFINITY,
-            true if unrequested_bytes > 2.0 * PACKET => 1.0 / REPORTS_PER_ROUND,
-            true => 0.75,
-            false => 4.0,
+            true if !ends_burst || unrequested_bytes <= 2.0 * PACKET => f64::INFINITY,
+            true => 1.0 / REPORTS_PER_ROUND,
+            false => UNLIMITED_REPORT_ROUNDS,
         };
         let would_block = self.count_in_flight_bytes() + record_size >= self.window && !self.is_awaiting_report();
         elapsed_rounds >= min_rounds || unrequested_bytes >= self.window / 2.0 || would_block
     }
 
-    /// After a pause the path may have changed, and the kernel starts from its initial window too.
-    fn restart(&mut self, now: Instant) {
-        self.baseline.restart(now);
-        self.estimator.restart();
-        self.last_sent = SentRecord { sent_at: now, end_offset: self.last_sent.end_offset, ..SentRecord::default() };
-        self.limited_at = now;
-        self.record_underuse();
+    fn resume(&mut self, now: Instant) {
+        let packet_count = match self.last_sent.end_offset {
+            0 if self.is_path_long() => 0.0,
+            0 => FIRST_BURST_PACKETS,
+            _ => INITIAL_WINDOW,
+        };
+        self.pacer.resume(packet_count * PACKET, self.estimator.get_capacity());
+        self.estimator.resume();
+        // After a long pause the path may have changed, and the kernel starts from its initial window too.
+        if self.is_idle(now) {
+            self.baseline.restart(now);
+            self.estimator.restart();
+        }
+        self.last_sent.sent_at = now;
         self.set_limits(now, self.estimator.rate);
     }
 
     pub fn record_sent(&mut self, now: Instant, byte_count: usize, is_report_requested: bool) -> SentRecord {
-        let in_flight_bytes = self.count_in_flight_bytes() + byte_count as f64;
+        if self.pacer.is_resuming() || self.is_capped(now) {
+            self.record_underuse();
+        }
+        let ((charged_bytes, train_bytes), estimator) = (self.pacer.record_sent(now, byte_count), &self.estimator);
+        let window_rate = (self.count_in_flight_bytes() + charged_bytes as f64) / estimator.get_round();
         self.last_sent = SentRecord {
             sent_at: now,
-            end_offset: self.last_sent.end_offset + byte_count as u64,
+            end_offset: self.last_sent.end_offset + charged_bytes as u64,
             size: byte_count as u32,
-            burst_bytes: self.count_burst_bytes(now),
+            train_bytes: train_bytes as u32,
             underuse_count: self.underuse_count,
-            sending_rate: self.pacing_rate.min(in_flight_bytes / self.estimator.get_rtt()) as f32,
-            was_accelerating: self.estimator.is_accelerating(),
+            sending_rate: self.pacer.rate().min(window_rate.max(estimator.delivered_rate)) as f32,
+            was_bottleneck_hidden: estimator.is_bottleneck_hidden,
         };
         if is_report_requested {
             self.last_requested = self.last_sent;
         }
-        self.pacer.spend(byte_count);
-        // A competing link's queue changes too fast to be predicted, so it waits for all that is in flight.
-        let margin = if self.baseline.is_competing() { self.estimator.path_rtt + 0.2 * self.latest_delay } else { 0.0 };
-        self.baseline.start_due_drain(now, self.latest_delay + margin + 3.0 * self.estimator.get_target());
+        self.baseline.start_due_drain(now, estimator);
         self.last_sent
+    }
+
+    pub fn record_interactive_bytes(&mut self, byte_count: usize) {
+        self.pacer.record_interactive_bytes(byte_count);
     }
 
     pub fn record_underuse(&mut self) {
@@ -241,72 +256,82 @@ impl RateController {
         if self.is_window_full() {
             return Instant::NEVER;
         }
-        self.pacer.get_ready_time(1).max(self.baseline.drain_end())
+        self.pacer.get_ready_time().max(self.baseline.drain_end())
     }
 
     pub fn record_loss(&mut self, now: Instant, record: &SentRecord) {
-        if self.baseline.is_competing() {
-            self.loss_limit.record_competing_loss(now, record, self.estimator.get_rtt());
-        } else if self.loss_limit.record_loss(now, record, self.estimator.get_rtt()) {
-            self.estimator.reduce_target();
+        self.loss_limit.count_loss();
+        // A competing link leaves the response to its kernels.
+        if !self.is_competing() && self.loss_limit.handle_loss(now, record, self.estimator.get_round()) {
+            self.set_limits(now, self.pacer.rate());
+            // A pause refills a policer's bucket for the retransmissions.
+            self.pacer.pause(if record.was_bottleneck_hidden { self.estimator.path_rtt / 2.0 } else { 0.0 });
         }
+        tracing::trace!(event = "loss", ?record, limit = ?self.loss_limit);
     }
 
     /// Called before [`Self::handle_report`], with whether the CPU at either end is saturated.
     pub fn adapt_burst(&mut self, is_cpu_saturated: bool, delays: Delays) {
-        self.coarse_burst.record_report(is_cpu_saturated, delays);
+        self.pacer.coarse_burst.record_report(is_cpu_saturated, delays);
     }
 
     pub fn seed_baseline(&mut self, pings: PingBaseline, delays: Delays) {
         self.baseline.seed(pings, delays);
     }
 
-    /// `record` is the newest that the report adds, and `byte_count` the size of all that it adds.
-    pub fn handle_report(&mut self, now: Instant, record: &SentRecord, byte_count: u64, delays: Option<Delays>) {
-        self.loss_limit.record_delivery(byte_count as f64);
+    /// A report has added `byte_count` bytes. All records have arrived that were sent before `complete_until`.
+    pub fn record_delivery(&mut self, now: Instant, byte_count: u64, complete_until: Instant) {
+        self.loss_limit.record_delivery(now, byte_count as f64, complete_until);
+    }
+
+    /// `record` is the newest that the report adds.
+    pub fn handle_report(&mut self, now: Instant, record: &SentRecord, delays: Option<Delays>) {
         if record.end_offset <= self.last_reported.end_offset {
             return;
         }
         let previous = std::mem::replace(&mut self.last_reported, *record);
-        let Some(delays) = delays else { return };
         let (rtt, in_flight_bytes) = ((now - record.sent_at).as_secs_f64(), self.count_in_flight_bytes());
-        let was_competing = self.baseline.is_competing();
-        let delay = self.baseline.record_report(now, record, delays, in_flight_bytes, &self.estimator);
-        let delay = (delay - self.coarse_burst.get_slack()).max(0.0);
-        if was_competing != self.baseline.is_competing() {
-            self.loss_limit.clear();
+        let delay = match delays {
+            Some(delays) => {
+                self.baseline.record_report(now, record, delays, in_flight_bytes, &self.estimator)
+                    - self.pacer.coarse_burst.get_slack()
+            }
+            // The RTT includes the other direction's queue, so it can only show that this one has become shorter.
+            None => self.estimator.queue_delay.min(rtt - self.estimator.path_rtt),
+        };
+        let delay = delay.max(0.0);
+        if self.is_competing() {
+            self.loss_limit.lift_cap();
         }
-        self.estimator.set_allowance(self.baseline.get_allowance());
-        let max_delay = self.latest_delay + OUTLIER_TARGETS * self.estimator.get_target();
-        self.latest_delay = delay;
+        self.estimator.allowance = self.baseline.get_allowance();
         let sample = estimator::Sample {
             rtt,
-            queue_delay: delay.min(max_delay),
-            latest_delay: delay + f64::from(delays.latest_above_min) * 1e-6,
-            max_rise: f64::from(delays.max_rise) * 1e-6,
+            queue_delay: delay,
+            latest_delay: delay + delays.map_or(0.0, |it| f64::from(it.latest_above_min) * 1e-6),
+            max_rise: delays.map(|it| f64::from(it.max_rise) * 1e-6),
             interval: (record.sent_at - previous.sent_at).as_secs_f64(),
             byte_count: (record.end_offset - previous.end_offset) as f64,
-            train_bytes: record.burst_bytes.into(),
+            train_bytes: if delays.is_some() { record.train_bytes.into() } else { 0.0 },
             was_backlogged: record.underuse_count == previous.underuse_count,
             was_limited: (record.sent_at - self.limited_at).as_secs_f64() < self.estimator.get_round(),
         };
-        self.estimator.record_sample(&sample, self.loss_limit.get_window(now));
+        self.estimator.record_sample(&sample, self.loss_limit.get_rate(now));
         let Estimator { rate, allowance, .. } = self.estimator;
+        // The minimum of a report misses the packets that wait for part of the time.
+        let delay = sample.latest_delay.min(delay + PACKET / rate);
         let predicted_delay = (delay + in_flight_bytes / rate - rtt).max(0.0);
         let error = self.estimator.get_target() + allowance - predicted_delay;
-        let gain = (1.0 + error / (CORRECTION_ROUNDS * self.estimator.get_round())).clamp(MIN_GAIN, MAX_GAIN);
-        self.set_limits(now, rate * gain);
-        tracing::trace!(event = "report", pacing_rate = self.pacing_rate, in_flight_bytes, estimator = ?self.estimator);
+        self.set_limits(now, rate * (1.0 + error / self.estimator.get_round()).max(MIN_GAIN));
+        tracing::trace!(event = "report", pacing_rate = self.pacer.rate(), in_flight_bytes, estimator = ?self.estimator);
     }
 
     /// The window only guards against a sudden drop in capacity.
     fn set_limits(&mut self, now: Instant, pacing_rate: f64) {
-        let (estimator, loss_window) = (&self.estimator, self.loss_limit.get_window(now));
-        let queue_delay = estimator.allowance + WINDOW_TARGETS * estimator.get_target() + self.coarse_burst.get_slack();
+        let (estimator, max_rate) = (&self.estimator, self.loss_limit.get_rate(now));
+        let train_length = if estimator.is_probing() { 3 } else { 1 + u8::from(self.baseline.is_observing()) };
+        self.pacer.set_rate(now, pacing_rate.min(max_rate), train_length);
+        let queue_delay = estimator.allowance + estimator.get_target() + self.pacer.coarse_burst.get_slack();
         let feedback_delay = estimator.path_rtt + 1.5 * estimator.get_round() / REPORTS_PER_ROUND;
-        self.window =
-            (estimator.rate * (feedback_delay + queue_delay)).min(1.5 * loss_window) + PACKET + self.get_sizes().1;
-        self.pacing_rate = pacing_rate.min(loss_window / estimator.get_rtt()).max(MIN_RATE);
-        self.pacer.set_rate(now, self.pacing_rate, self.get_bucket_size());
+        self.window = estimator.rate.min(max_rate) * (feedback_delay + queue_delay) + PACKET + self.pacer.get_sizes().1;
     }
 }

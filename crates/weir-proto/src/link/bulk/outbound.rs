@@ -1,0 +1,208 @@
+//! The sending state of a link: which connection takes a record, how many are needed, and what a report means.
+
+use std::time::Duration;
+
+use super::{
+    connections::BulkConnections,
+    sender::{BulkSender, MIN_RETRANSMISSION_TIMEOUT},
+};
+use crate::{
+    Instant,
+    link::{
+        Connection,
+        rate::{PACKET_SIZE, PingBaseline, RateController},
+    },
+    wire::{Delays, RecordHeader, Violation},
+};
+
+/// The bulk connections have failed if the peer answers pings, and a record does not arrive in two RTTs and this long.
+/// A long path gets eight RTTs, which TCP can need to repair a lost retransmission.
+const STALL_TIMEOUT: Duration = Duration::from_millis(2000);
+const MAX_BACKOFF: Duration = Duration::from_secs(6);
+/// For this long after a loss, records alternate between connections, so that the next loss shows as reordering.
+const LOSS_MEMORY: Duration = Duration::from_secs(60);
+/// A record is lost if one that was sent a quarter of an RTT and this much later has arrived.
+const REORDERING_MARGIN: Duration = Duration::from_millis(4);
+/// With one connection, a loss shows only as a delay of an RTT or two, or of a timeout. A host's scheduling can cause
+/// this much.
+const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(20);
+
+/// A first loss dials this many connections.
+const MULTIPATH_COUNT: u8 = 3;
+/// Beside other TCP traffic, paced Reno windows take about the share of one CUBIC flow with one more connection for
+/// this much of the RTT.
+const RTT_PER_COMPETING_CONNECTION: f64 = 0.06;
+/// With fewer packets in flight, a kernel often needs a timeout to notice a loss.
+const MIN_PACKETS_PER_CONNECTION: f64 = 4.0;
+/// A shorter backlog is a reply, which ends before further connections could help.
+const MIN_TRANSFER_SIZE: usize = 48 << 10;
+
+#[derive(Debug)]
+pub(super) struct Outbound {
+    pub sender: BulkSender,
+    pub controller: RateController,
+    /// Paced bytes since the link last had no cells to send.
+    backlog_bytes: usize,
+    multipath_until: Instant,
+    last_pong_at: Instant,
+    backoff_end: Instant,
+}
+
+impl Outbound {
+    pub fn new(rtt: Duration) -> Self {
+        let (sender, backlog_bytes, multipath_until, last_pong_at, backoff_end) = Default::default();
+        Self { sender, controller: RateController::new(rtt), backlog_bytes, multipath_until, last_pong_at, backoff_end }
+    }
+
+    /// Returns the least loaded of as few connections as can carry the controller's window.
+    pub fn select_connection(&self, now: Instant, connections: &BulkConnections) -> Option<Connection> {
+        let max_count =
+            if self.controller.is_competing() { self.count_competing_connections().into() } else { usize::MAX };
+        let (sender, mut candidates) = (&self.sender, connections.open.iter().take(max_count));
+        let mut selected = candidates.next()?;
+        let mut window_bytes = if now < self.multipath_until { 0.0 } else { sender.get_window_bytes(selected) };
+        for connection in candidates {
+            if window_bytes >= self.controller.window() && sender.get_load(selected) < 1.0 {
+                break;
+            }
+            window_bytes += sender.get_window_bytes(connection);
+            if sender.get_load(connection) < sender.get_load(selected) {
+                selected = connection;
+            }
+        }
+        Some(selected)
+    }
+
+    pub fn is_connection_full(&self, connection: Connection, connections: &BulkConnections) -> bool {
+        let (load, controller) = (self.sender.get_load(connection), &self.controller);
+        // Once no connection can be added, a kernel whose algorithm is bolder than Reno may show what it can do.
+        let is_unlimited =
+            connections.is_complete() && !controller.is_competing() && self.sender.has_lost_record(connection);
+        load.is_infinite() || (load >= 1.0 && controller.is_awaiting_report() && !is_unlimited)
+    }
+
+    /// Returns the largest size of the record that may be sent now, and whether it should ask for a report.
+    pub fn poll_record(
+        &mut self,
+        now: Instant,
+        connection: Connection,
+        connections: &mut BulkConnections,
+    ) -> Option<(usize, bool)> {
+        // A coarse burst may pass the kernel's window. If the kernel holds it back, its spacing halves the next one.
+        if self.is_connection_full(connection, connections) && !self.controller.is_in_coarse_burst(now) {
+            self.controller.record_underuse();
+            connections.request_count(self.count_useful_connections(now, connection, connections.open.len()));
+            return None;
+        }
+        let (size, is_report_due) = self.controller.poll_record(now, self.backlog_bytes > 0)?;
+        Some(match self.sender.count_free_bytes(connection) {
+            0 => (size, is_report_due || !self.controller.is_awaiting_report()),
+            free_bytes => (size.min(free_bytes), is_report_due || free_bytes <= size),
+        })
+    }
+
+    fn count_competing_connections(&self) -> u8 {
+        let rtt = self.controller.get_foreign_rtt().as_secs_f64();
+        MULTIPATH_COUNT.saturating_add((rtt / RTT_PER_COMPETING_CONNECTION) as u8)
+    }
+
+    /// Called while the window of `connection` is the limit.
+    fn count_useful_connections(&self, now: Instant, connection: Connection, open_count: usize) -> u8 {
+        let max_count = match &self.controller {
+            controller if self.backlog_bytes < MIN_TRANSFER_SIZE || controller.is_capped(now) => 0,
+            controller if controller.is_competing() => self.count_competing_connections(),
+            // A slow start or a second round of dials would cost seconds.
+            controller if controller.is_path_long() => u8::MAX,
+            _ if self.sender.has_lost_record(connection) => 2 * open_count as u8 + 1,
+            _ => 0,
+        };
+        max_count.min((self.controller.window() / (MIN_PACKETS_PER_CONNECTION * PACKET_SIZE as f64)) as u8)
+    }
+
+    pub fn record_sent(
+        &mut self,
+        now: Instant,
+        connection: Connection,
+        header: RecordHeader,
+        size: usize,
+        has_runs: bool,
+    ) {
+        self.backlog_bytes = self.backlog_bytes.saturating_add(size);
+        let record = self.controller.record_sent(now, size, header.is_report_requested);
+        self.sender.record_sent(connection, record, self.controller.get_rtt(), has_runs);
+    }
+
+    pub fn record_underuse(&mut self) {
+        self.backlog_bytes = 0;
+        self.controller.record_underuse();
+    }
+
+    pub fn handle_report(
+        &mut self,
+        now: Instant,
+        report: Report<'_>,
+        pings: PingBaseline,
+        connections: &mut BulkConnections,
+    ) -> Result<(), Violation> {
+        let Self { sender, controller, .. } = self;
+        let (mut byte_count, oldest, was_filling) = (0, sender.get_oldest_record(), sender.is_filling_first_window());
+        let Some((connection, newest)) = sender.apply_counts(report.record_counts, &mut byte_count)? else {
+            return Ok(());
+        };
+        let (rtt, in_flight) = (controller.get_path_rtt(), controller.count_in_flight_bytes());
+        let mut has_loss = false;
+        for record in sender.detect_losses(now, newest.sent_at - (rtt / 4 + REORDERING_MARGIN)) {
+            controller.record_loss(now, &record);
+            has_loss = true;
+        }
+        // A saturated peer reads late, which looks like a retransmission.
+        let is_alone = (connections.open.len() <= 1 || now >= self.multipath_until) && !report.is_peer_saturated;
+        let spike = report.delays.filter(|_| is_alone).and_then(|delays| find_spike(delays, rtt));
+        // A kernel whose slow start lags behind the model holds records for up to an RTT.
+        let is_held = |spike| connection == Connection::Interactive || (was_filling && spike < rtt * 3 / 2);
+        if spike.is_some_and(|it| !is_held(it) && sender.record_loss(now, connection, newest.sent_at - it, in_flight)) {
+            controller.record_loss(now, &oldest.unwrap_or(newest));
+            has_loss = true;
+        }
+        if has_loss {
+            self.multipath_until = now + LOSS_MEMORY;
+            connections.request_count(MULTIPATH_COUNT);
+        }
+        let delays = report.delays.filter(|_| spike.is_none());
+        if let Some(delays) = delays {
+            controller.seed_baseline(pings, delays);
+            controller.adapt_burst(report.is_either_saturated, delays);
+        }
+        controller.record_delivery(now, byte_count, sender.get_oldest_record().map_or(now, |record| record.sent_at));
+        controller.handle_report(now, &newest, delays);
+        Ok(())
+    }
+
+    /// Returns whether the bulk connections have stalled. A report has preceded the pong.
+    pub fn handle_pong(&mut self, now: Instant, ping_sent_at: Instant, rtt: Duration) -> bool {
+        let previous_pong_at = std::mem::replace(&mut self.last_pong_at, now);
+        let Some(record) = self.sender.get_oldest_record().filter(|it| it.sent_at < ping_sent_at) else { return false };
+        // Pongs come every second while a record is missing. After an outage, TCP's backoff can last as long again.
+        let silence = now - previous_pong_at.max(record.sent_at);
+        if silence > STALL_TIMEOUT {
+            self.backoff_end = now + silence.min(MAX_BACKOFF);
+        }
+        now > record.sent_at.max(self.backoff_end) + (STALL_TIMEOUT + 2 * rtt).max(8 * rtt)
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Report<'a> {
+    pub record_counts: &'a [u16],
+    pub delays: Option<Delays>,
+    /// The state of the CPUs.
+    pub is_peer_saturated: bool,
+    pub is_either_saturated: bool,
+}
+
+/// Returns a rise in delay that is as long as a retransmission takes.
+fn find_spike(delays: Delays, rtt: Duration) -> Option<Duration> {
+    let rise = Duration::from_micros(delays.max_rise.into());
+    let is_recovery = (rtt * 3 / 4..rtt * 3).contains(&rise) || rise >= MIN_RETRANSMISSION_TIMEOUT;
+    (is_recovery && rise > MIN_RETRANSMISSION_DELAY).then_some(rise)
+}
