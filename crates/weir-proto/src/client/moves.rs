@@ -22,6 +22,8 @@ const MAX_EXCESS_DELAY: Duration = Duration::from_millis(500);
 const MAX_SAMPLE_EXCESS: Duration = Duration::from_millis(250);
 /// How long a move counts as recent, and how long the subflow that was left and its relays are avoided.
 const MOVE_MEMORY: Duration = Duration::from_secs(60);
+/// Replies that take twice the path's RTT and this much do not count towards the end of copies.
+const LONG_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// After a late reply on an alternative, late replies and stalls are taken for losses of the access link for this long.
 const SHARED_LOSS_MEMORY: Duration = Duration::from_secs(20);
 /// A session that works moves only to a subflow that has answered this recently.
@@ -75,7 +77,9 @@ impl Client {
         let (preferred, was_copying) = (session.preferred().map(|it| it.circuit), state.copies.is_copying());
         match event {
             SessionEvent::Sample(circuit, rtt) => {
-                if Some(circuit) == preferred {
+                // Another program's TCP overflows its queue only every 10 to 20 s, which a trial must outlast.
+                let path_rtt = self.circuits.get(circuit).and_then(|it| Some(it.path.as_ref()?.estimated_rtt));
+                if Some(circuit) == preferred && path_rtt.is_none_or(|it| rtt < 2 * it + LONG_QUEUE_DELAY) {
                     state.copies.record_reply();
                 }
                 let is_overloaded = now < session.get_overload_end();
