@@ -1,7 +1,8 @@
 # The first seconds after a relay fails
 
-**Decision: sessions in use move first, idle ones at a rising rate within 0.9 s, and standbys are rebuilt after 2 to 12 s.**
-Nothing else is sent per session unless its deadline is near, and an entry tells its clients a few at a time.
+**Decision: sessions in use move first, idle ones at a rising rate within 0.9 s, and their hedges are rebuilt after 2 to 10 s.**
+For half a minute an idle session builds nothing else and draws no conclusion from a late reply. An entry tells its
+clients a few at a time. Under a black hole this cut other circuits' p99 from 934 to 173 ms on six full cores.
 
 ## Problem
 
@@ -72,6 +73,24 @@ activations and pings in the next.
 A `Destroy` for a client now waits for its link's next record or for its turn, under the quota that handshakes use (`8712855`).
 The longest round fell from 40–62 to 15–26 ms, and the worst second's added p99 from 90–128 to 40–48 ms, in three runs each
 with that log. The pauses did not change. What remains is the removal of about 8,000 circuits in one or two rounds.
+
+## Subflows made the burst sustain itself
+
+With hedges, copies and relays that report their health, the same fault kept the network saturated until the run ended.
+These are single runs of `busy-relay-faults/black-hole` at a quarter of the size, with every process on six shared cores.
+Counters by cause in the client showed each step; a profile was flat and showed none.
+
+| Change, each on top of the last | What it removed | Other circuits' p99, ms | Last report, s |
+|---|---|---|---|
+| None | | 934 | 7.9 |
+| A relay asks all circuits to leave only from 100 ms of extra delay, not 40. A planned move probes its target first. Reviews wait for events, not a 50 ms poll | 21,000 notices in 2 s, and moves onto standbys that started at the dead relay | 573 | 3.9 |
+| A late `Break` exchange of an idle session starts no copies, and no bypass for 1 s. Idle sessions only restore their hedge | 3,200 urgent builds in 2 s | 247 | 3.5 |
+| Entries are checked every 500 ms while there are enough; runs carry load marks | 3,500 wakeups a second | 193 | 3.4 |
+| A review dials an entry only if the whole path would be better. A session counts as in use only if it was at the failure too | A third of the dials, and most builds of a third subflow | 173 | 3.4 |
+| The design with one circuit and a standby | | 4 and 36 | 3.3 |
+
+The affected keystrokes wait 0.3 s instead of 2.3 s, but on full cores the others still pay for that. The first guess was
+that the load generator's clients were merely too slow. They were saturated, but by work that they had caused.
 
 ## A site that stays down
 

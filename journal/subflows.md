@@ -69,6 +69,26 @@ What failed on the way:
 - **`End` without a request for a reply** lost completed streams when its subflow failed.
 - **Cancelling old dials** for new ones never finished a handshake over a satellite link.
 
+## Two degraded paths
+
+Drawing one fault for the preferred path and one for the hedge gave waits of up to 4.2 s in the simulator, and 5.8 s on
+real processes. The client took both late subflows for its own access link, and then built the bypass through the
+degraded entry, whose link still answered.
+
+| Change, each on top of the last | Pairs of 210 with a keystroke over 500 ms after 3 s, or slow after 12 s |
+|---|---|
+| None | 12 |
+| A second bypass within 10 s dials a third entry, and late alternatives sort behind the new circuit | 11 |
+| An entry whose smoothed RTT has risen 100 ms more than the others' is chosen last. A mildly degraded relay sheds with fewer than four clients | 7 |
+| The same by the latest pong, since one sample moves the average by only a quarter | 5 |
+
+The longest wait is now 2.9 s, with 30% loss at one entry and the other paused.
+
+After a region's return, sessions stayed on their detours for over two minutes, because reviews had backed off. That
+showed as 44 to 125 ms of added p99 in the next three faults of `worldwide-faults.toml`. A session that is on a clearly
+longer path than it has had now reviews every 12 s for ten minutes. The scenario's order was changed at the same time, so
+the gain has no figure of its own.
+
 ## What a relay knows better
 
 5% loss at a relay slows a transfer gradually, so no interval stands out, and a download has one RTT sample a second.
