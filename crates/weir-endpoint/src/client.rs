@@ -270,6 +270,15 @@ impl Client {
         self.call(|worker| {
             let mut metrics = Snapshot::new("weir_client");
             metrics.add_gauge("online", "1 while a relay can be heard", worker.endpoint.node.is_online());
+            let statistics = worker.endpoint.node.collect_subflow_statistics();
+            metrics.add_counters(
+                "path_changes",
+                "Moves to another circuit",
+                "reason",
+                statistics.move_counts.into_iter(),
+            );
+            metrics.add_counters("late_replies", "Overdue replies", "remedy", statistics.late_reply_counts.into_iter());
+            metrics.add_gauge("copying_sessions", "Sessions that send copies", statistics.copying_session_count);
             worker.endpoint.add_metrics(&mut metrics);
             metrics.into_registry()
         })

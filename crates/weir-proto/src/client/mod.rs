@@ -19,7 +19,6 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use slotmap::SecondaryMap;
 use weir_directory::{Directory, GroupId, Identity, Name, StatusTable};
 
-pub use self::inspect::{ClientSnapshot, LinkSnapshot, PingResult, SessionSnapshot};
 use self::{
     builder::CircuitState,
     entries::Entries,
@@ -28,6 +27,10 @@ use self::{
     overload::{Overload, PollTimer},
     requests::{Request, Route},
     sessions::SessionState,
+};
+pub use self::{
+    inspect::{ClientSnapshot, LinkSnapshot, PingResult, SessionSnapshot},
+    moves::SubflowStatistics,
 };
 use crate::{
     Instant, Node,
@@ -106,6 +109,7 @@ pub struct Client {
     overload: Overload,
     poll_timer: PollTimer,
     pings: Vec<Ping>,
+    subflow_statistics: SubflowStatistics,
     tick_at: Instant,
 }
 
@@ -141,6 +145,7 @@ impl Client {
             overload: Overload::default(),
             poll_timer: PollTimer::default(),
             pings: Vec::new(),
+            subflow_statistics: SubflowStatistics::default(),
             tick_at: Instant::ZERO,
             config,
         }

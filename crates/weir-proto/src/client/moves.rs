@@ -3,7 +3,7 @@
 //! Keystrokes do not wait for a move, because hedges and copies carry them. A move can therefore wait for clear
 //! evidence, and each recent one doubles the evidence that the next needs. See `journal/subflows.md`.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use weir_directory::path::{find_common_points, is_clearly_lower};
 
@@ -42,6 +42,26 @@ enum MoveReason {
     Planned,
 }
 
+impl MoveReason {
+    fn get_label(self) -> &'static str {
+        match self {
+            Self::Unanswered => "unanswered",
+            Self::Slower => "slower",
+            Self::Stalled(_) => "stalled",
+            Self::Planned => "planned",
+        }
+    }
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct SubflowStatistics {
+    /// By reason.
+    pub move_counts: BTreeMap<&'static str, u64>,
+    /// Overdue replies, by whether a copy had delivered the data or a hedge had to.
+    pub late_reply_counts: BTreeMap<&'static str, u64>,
+    pub copying_session_count: usize,
+}
+
 #[derive(Default)]
 pub(super) struct MoveHistory {
     recent_count: u32,
@@ -72,6 +92,11 @@ impl MoveHistory {
 }
 
 impl Client {
+    pub fn collect_subflow_statistics(&self) -> SubflowStatistics {
+        let copying = self.engine.sessions.values().filter(|session| !session.routing.copy_delays_ms.is_empty());
+        SubflowStatistics { copying_session_count: copying.count(), ..self.subflow_statistics.clone() }
+    }
+
     pub(super) fn handle_session_event(&mut self, now: Instant, key: SessionKey, event: SessionEvent) {
         let (Some(session), Some(state)) = (self.engine.sessions.get(key), self.sessions.get_mut(key)) else { return };
         let (preferred, was_copying) = (session.preferred().map(|it| it.circuit), state.copies.is_copying());
@@ -94,6 +119,11 @@ impl Client {
                 }
             }
             SessionEvent::Timeout { circuit, is_masked } => {
+                *self
+                    .subflow_statistics
+                    .late_reply_counts
+                    .entry(if is_masked { "copy" } else { "hedge" })
+                    .or_default() += 1;
                 if !session.is_in_use(now) {
                     // Nothing was waiting for the reply, and idle sessions ask for one only in the burst after a failure.
                 } else if session.is_path_overloaded(now) {
@@ -194,6 +224,8 @@ impl Client {
                 routing.copy_delays_ms.clear();
             }
             if previous.is_some() {
+                let label = next.map_or("lost", |(_, reason)| reason.get_label());
+                *self.subflow_statistics.move_counts.entry(label).or_default() += 1;
                 self.defer_review(now, key);
             }
             self.request_tick();
