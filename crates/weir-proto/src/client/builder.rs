@@ -176,14 +176,8 @@ impl Client {
             replaced.is_draining = true;
         }
         self.engine.probe_subflow(now, circuit);
-        // The token shows that the session lives. It will still do so when the first cell arrives, unless that is late.
-        if self.engine.sessions[key]
-            .outage
-            .as_ref()
-            .is_some_and(|outage| now + rtt / 2 < outage.failed_at + outage.hold)
-        {
-            self.engine.end_outage(now, key);
-        }
+        // The token shows that the session lives, and the connector holds it for this circuit's first cell.
+        self.engine.end_outage(now, key);
         self.maintain_session(now, key);
     }
 

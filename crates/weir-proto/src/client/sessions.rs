@@ -13,11 +13,12 @@ use crate::{
         expiry::{RECONNECT_TIMEOUT, RESUME_TIMEOUT},
     },
     time::Backoff,
-    wire::Reason,
+    wire::{HOP_COUNT, Reason},
 };
 
-/// What `RESUME_TIMEOUT` and the poll interval leave of the promised 5 s.
-const JOIN_MARGIN: Duration = Duration::from_millis(450);
+/// For the reply to a handshake that reached the connector just in time. It is what `RESUME_TIMEOUT` and the poll
+/// interval leave of the promised 5 s.
+const REPLY_MARGIN: Duration = Duration::from_millis(450);
 
 pub(super) struct SessionState {
     pub route: Route,
@@ -179,14 +180,10 @@ impl Client {
         let session = &self.engine.sessions[key];
         let Some(outage) = &session.outage else { return true };
         let offline_at = self.get_offline_time(now);
-        // The first cell of a circuit that was built at the deadline has probably missed the connector's.
-        let joined_at = outage.failed_at + outage.hold + JOIN_MARGIN;
-        let may_answer = |subflow: &Subflow| {
-            let state = &self.circuits[subflow.circuit];
-            let is_late = now >= joined_at && (outage.noticed_at..joined_at).contains(&state.stage_started_at);
-            !is_late && !self.is_link_failing(now, state.link)
-        };
-        session.subflows.iter().any(may_answer)
+        let awaits_connector = |&build: &CircuitKey| self.engine.circuits[build].layers.len() == HOP_COUNT - 1;
+        session.subflows.iter().any(|subflow| !self.is_link_failing(now, self.circuits[subflow.circuit].link))
+            || (now < outage.failed_at + outage.hold + REPLY_MARGIN
+                && self.sessions[key].builds.iter().any(awaits_connector))
             || (offline_at >= outage.failed_at && now < offline_at + RECONNECT_TIMEOUT)
     }
 }

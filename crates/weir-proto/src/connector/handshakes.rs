@@ -109,9 +109,11 @@ impl Connector {
                 attachment,
                 signed_credential,
                 subflow,
+                is_fresh: Some(subflow) > session.highest_subflow,
                 created_at,
                 reservation,
             });
+            session.highest_subflow = session.highest_subflow.max(Some(subflow));
             session.shared.unjoined_circuits.lock().insert((now, session.number, key), session.address.clone());
             session.shared.outages.lock().record_handshake(now, session.number);
             // Another worker may have enforced a newer directory before this circuit could be found.

@@ -23,8 +23,6 @@ const LOST_CIRCUITS_PER_ROUND: usize = 32;
 /// Dialing and building take 7 round trips, and a proxy adds up to 3.
 const REDIAL_ROUND_TRIPS: u32 = 10;
 const REDIAL_MARGIN: Duration = Duration::from_secs(2);
-/// The part of the promised 5 s that is spent on a circuit whose first cell is probably on its way.
-const JOIN_MARGIN: Duration = Duration::from_millis(300);
 /// A silent client is reported this long after its last byte, at most.
 const CLIENT_SILENCE_MS: u32 = 2000;
 
@@ -148,17 +146,19 @@ impl Session {
         let started_at = outage.failed_at.min(outage.noticed_at);
         let is_stale =
             |it: &Subflow| it.is_reported() && matches!(it.state, SubflowState::Suspect(since) if since < started_at);
-        if !session.subflows.iter().all(is_stale) || is_recovering {
+        let new_circuits = self.circuits.iter().filter(|it| it.is_fresh && it.reservation.size() == 0);
+        let handshake_at = new_circuits.map(|it| it.created_at).max().filter(|&time| now - time < RECONNECT_TIMEOUT);
+        if !session.subflows.iter().all(is_stale) || is_recovering || handshake_at.is_some() {
             outage.path_expected_at = now + super::TICK_INTERVAL;
-        } else if self.circuits.len() > session.subflows.len() {
-            // A circuit that has not joined may be a replayed handshake, so an application hardly waits for one.
-            let max_time =
-                if session.streams.is_empty() { Instant::NEVER } else { outage.failed_at + outage.hold + JOIN_MARGIN };
-            outage.path_expected_at = outage.path_expected_at.max(max_time.min(now + super::TICK_INTERVAL));
         }
         if now >= outage.get_expiry_time(self.shared.config.roaming_timeout) {
             let reason = outage.cause.reason;
             self.end_session(now, reason);
+        } else if handshake_at.is_some() && now + super::TICK_INTERVAL >= outage.failed_at + RESUME_TIMEOUT {
+            // The client resumes when the reply arrives. On a long path its first cell would come after the deadline.
+            for stream in self.engine.get_stream_keys(self.key) {
+                self.engine.resume_stream(now, stream);
+            }
         }
     }
 

@@ -50,6 +50,7 @@ pub struct Session {
     pub(super) token: u64,
     /// Includes those that have not joined.
     pub(super) circuits: Vec<SessionCircuit>,
+    pub(super) highest_subflow: Option<u32>,
     pub(super) last_used_at: Instant,
     /// The ticket of each stream that connects to its service or waits to.
     pub(super) connect_tickets: BTreeMap<StreamKey, u64>,
@@ -71,6 +72,8 @@ pub(super) struct SessionCircuit {
     pub attachment: Attachment,
     pub signed_credential: Arc<SignedCredential>,
     pub subflow: u32,
+    /// The handshake had a higher `subflow` than all before it, so it was no replay.
+    pub is_fresh: bool,
     pub created_at: Instant,
     /// Of its identity's circuit count. It is empty until the circuit joins.
     pub reservation: Reservation,
@@ -100,6 +103,7 @@ impl SessionHandle {
                 signed_credential: signed_credential.clone(),
                 token,
                 circuits: Vec::new(),
+                highest_subflow: None,
                 last_used_at: now,
                 connect_tickets: BTreeMap::new(),
                 teardowns: Vec::new(),
