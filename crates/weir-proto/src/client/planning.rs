@@ -17,7 +17,7 @@ use crate::{
     wire::{Reason, Teardown},
 };
 
-/// The interval between reviews grows fourfold from the first to the longest, and a move or a loss starts it again.
+/// The interval between reviews grows fourfold. After a move or a loss it starts again, and only doubles.
 const FIRST_REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 /// A review costs a status query of a few kilobytes, which a metered link pays for.
 const LONGEST_REVIEW_INTERVAL: Duration = Duration::from_secs(15 * 60);
@@ -29,8 +29,8 @@ const ENTRY_WAIT: Duration = Duration::from_secs(2);
 /// All subflows must have been suspect for this long before a build is started to bypass them.
 const MIN_BYPASS_DELAY: Duration = Duration::from_millis(200);
 const IDLE_BYPASS_DELAY: Duration = Duration::from_secs(1);
-/// After a failure, this many reviews of an idle session, which take half a minute, only restore its hedge.
-const ESSENTIAL_REVIEW_COUNT: u32 = 3;
+/// After a failure, this many reviews of an idle session, which take 30 to 60 s, only restore its hedge.
+const ESSENTIAL_REVIEW_COUNT: u32 = 5;
 /// How often the statuses of a site without connectors are requested while streams wait for it.
 const OFFLINE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const BYPASS_MEMORY: Duration = Duration::from_secs(10);
@@ -139,8 +139,9 @@ impl Client {
             let review = &mut state.review;
             (review.role, review.awaited_entry) = (review.role + 1, None);
             if review.role == ROLE_COUNT {
+                let factor: u32 = if review.was_in_use.is_some() { 2 } else { 4 };
                 let interval =
-                    (FIRST_REVIEW_INTERVAL * 4u32.pow(review.completed_count.min(8))).min(LONGEST_REVIEW_INTERVAL);
+                    (FIRST_REVIEW_INTERVAL * factor.pow(review.completed_count.min(8))).min(LONGEST_REVIEW_INTERVAL);
                 let session = &self.engine.sessions[key];
                 let delay = session.preferred().map_or(Duration::ZERO, |it| self.circuits[it.circuit].delay);
                 let lowest_delay = review.lowest_delay.filter(|_| review.completed_count < DETOUR_REVIEW_COUNT);

@@ -9,7 +9,7 @@ use super::{Client, Route, copies::CopyPolicy, moves::MoveHistory, planning::Rev
 use crate::{
     Instant,
     endpoint::{
-        CircuitKey, SessionKey, Subflow,
+        CircuitKey, SessionKey,
         expiry::{RECONNECT_TIMEOUT, RESUME_TIMEOUT},
     },
     time::Backoff,
