@@ -115,7 +115,7 @@ impl<T: Copy> Link<T> {
         accounts: &mut Accounts,
     ) -> Result<Option<Incoming<'a, T>>, Failure> {
         match (item, connection) {
-            (Item::Run(header, payloads), _) => Ok(self.handle_run(now, connection, header, payloads)?),
+            (Item::Run(header, payloads), _) => Ok(self.handle_run(now, connection, header, payloads, accounts)?),
             (Item::Frame(Frame::Padding | Frame::Unknown), _) => Ok(None),
             // Like a refused credential, this lasts until the node's user acts.
             (Item::Frame(Frame::Close(CloseReason::UnsupportedVersion)), _) => {
@@ -140,6 +140,7 @@ impl<T: Copy> Link<T> {
         connection: Connection,
         RunHeader { circuit: id, lane, uses_floor, load }: RunHeader,
         payloads: &'a mut [Payload],
+        accounts: &mut Accounts,
     ) -> Result<Option<Incoming<'a, T>>, Violation> {
         let (is_paced, cell_count) = (lane != Lane::Interactive, payloads.len() as u64);
         if connection != Connection::Interactive && !is_paced {
@@ -149,7 +150,9 @@ impl<T: Copy> Link<T> {
             self.receiver.count_cells(cell_count)?;
         }
         let load = if self.peer.role == Role::Client { CpuLoad::Normal } else { load };
-        let incoming = self.find_slot(id).and_then(|slot| get_circuit(&mut self.circuits, slot)).map(|circuit| {
+        let (slot, mut is_first) = (self.find_slot(id), false);
+        let incoming = slot.and_then(|slot| get_circuit(&mut self.circuits, slot)).map(|circuit| {
+            is_first = is_paced && accounts.activate_share(&mut self.shares.entries[circuit.share]);
             let receiver = &mut circuit.lanes[lane as usize].receiver;
             receiver.skip_idle_time(now, self.liveness.rtt());
             match receiver.accept_cells(&mut self.receiver, lane, uses_floor, cell_count) {
@@ -157,6 +160,7 @@ impl<T: Copy> Link<T> {
                 Err(violation) => Incoming::Violated { circuit: circuit.owner, violation },
             }
         });
+        slot.filter(|_| is_first).into_iter().for_each(|slot| self.announce_window_parts(slot, accounts));
         if self.receiver.is_refill_due() {
             if is_paced {
                 self.receiver.start_turns_if_saturated();

@@ -23,6 +23,8 @@ struct Account {
     id: AccountId,
     /// The links on which it has circuits.
     link_count: u32,
+    /// Those on which paced cells have arrived.
+    active_link_count: u32,
     /// `None` at a client, which has only its own traffic.
     allowance: Option<InteractiveAllowance>,
     bandwidth: BandwidthState,
@@ -46,7 +48,13 @@ impl Accounts {
     fn add_link(&mut self, id: AccountId) -> AccountKey {
         let key = *self.keys_by_id.entry(id).or_insert_with(|| {
             let allowance = self.initial_allowance.clone();
-            self.accounts.insert(Account { id, link_count: 0, allowance, bandwidth: BandwidthState::default() })
+            self.accounts.insert(Account {
+                id,
+                link_count: 0,
+                active_link_count: 0,
+                allowance,
+                bandwidth: BandwidthState::default(),
+            })
         });
         self.accounts[key].link_count += 1;
         key
@@ -56,15 +64,27 @@ impl Accounts {
         self.return_grant(share);
         let account = &mut self.accounts[share.account];
         account.link_count -= 1;
+        account.active_link_count -= u32::from(share.is_active);
         if account.link_count == 0 {
             self.keys_by_id.remove(&account.id);
             self.accounts.remove(share.account);
         }
     }
 
-    /// Returns into how many parts the account's memory is divided. A circuit has two links, one for each direction.
+    /// Returns into how many parts the account's memory is divided. A circuit has two links, one for each direction,
+    /// and the links of idle standbys take no part.
     pub fn count_window_parts(&self, share: &Share) -> u32 {
-        self.accounts[share.account].link_count.div_ceil(2)
+        let account = &self.accounts[share.account];
+        account.link_count.div_ceil(2).min(account.active_link_count + u32::from(!share.is_active))
+    }
+
+    /// Paced cells have arrived for `share`. Returns whether they are its first.
+    pub fn activate_share(&mut self, share: &mut Share) -> bool {
+        let is_first = !std::mem::replace(&mut share.is_active, true);
+        if is_first {
+            self.accounts[share.account].active_link_count += 1;
+        }
+        is_first
     }
 
     /// Returns how many interactive cells the account may send ahead of all bulk cells.

@@ -19,6 +19,8 @@ pub(in crate::link) struct Share {
     pub(super) account: AccountKey,
     id: AccountId,
     pub credit: ShareCredit,
+    /// Paced cells have arrived.
+    pub(super) is_active: bool,
     /// The account's circuits that may have cells, by class.
     pub circuits: [Scheduler<Slot>; Class::COUNT],
     /// Whether the share is in each of the link's schedulers.
@@ -56,6 +58,7 @@ impl Shares {
                 account: accounts.add_link(id),
                 id,
                 credit: ShareCredit::default(),
+                is_active: false,
                 circuits: Default::default(),
                 is_scheduled: Default::default(),
                 is_demoted: false,

@@ -8,7 +8,7 @@ use std::sync::{
 use super::CELL_COST;
 use crate::budget::{Budget, Reservation};
 
-/// The most that one account's bulk lanes may hold of an empty pool.
+/// The most that one account's bulk lanes may hold of a pool that others use too. An empty one gives twice that.
 const ACCOUNT_POOL_DIVISOR: f64 = 8.0;
 
 /// The memory that backs link credit: whatever floors, links and transport buffers leave of the budget.
@@ -140,7 +140,8 @@ impl CreditPool {
         }
         // The cube leaves a newcomer about as much as each of any number of accounts that stalled together.
         let unused_fraction = 1.0 - (self.0.account_usage.reserved() / CELL_COST) as f64 / total_count as f64;
-        let account_window = total_count as f64 / ACCOUNT_POOL_DIVISOR * unused_fraction.powi(3);
+        let account_window =
+            total_count as f64 / ACCOUNT_POOL_DIVISOR * unused_fraction.powi(3) * (1.0 + unused_fraction.powi(8));
         Grants {
             pressure: row.pressure,
             idle_credit_divisor: row.idle_credit_divisor,

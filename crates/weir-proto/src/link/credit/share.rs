@@ -30,12 +30,22 @@ impl ShareCredit {
     /// Returns how many more cells a lane may send that has `lane_count` unfreed ones. It may take an equal part of the
     /// window, and more while a quarter stays unused for the lanes that have less.
     pub(super) fn count_room(&self, account_window: u64, lane: Lane, lane_count: u64) -> u64 {
-        let window = get_share_window(account_window, self.peer_part_count, lane);
+        let get_window = |lane| get_share_window(account_window, self.peer_part_count, lane);
+        // The short lanes may borrow what the bulk lanes leave, because every transfer starts on one.
+        let count_left = |other: Lane| {
+            (get_window(Lane::Short) + get_window(Lane::Bulk))
+                .saturating_sub(self.unfreed_counts[other as usize].into())
+        };
+        let window = match lane {
+            Lane::Interactive => get_window(lane),
+            Lane::Short => count_left(Lane::Bulk).clamp(get_window(lane), get_window(Lane::Bulk)),
+            Lane::Bulk => count_left(Lane::Short).min(get_window(lane)),
+        };
         let unused_count = window.saturating_sub(self.unfreed_counts[lane as usize].into());
         let equal_room = (window / u64::from(self.circuit_count)).saturating_sub(lane_count);
         // Otherwise one bulk lane would take more than all the short lanes that wait for their own window.
-        let is_short_lane_limited = u64::from(self.unfreed_counts[Lane::Short as usize]) * 4
-            >= get_share_window(account_window, self.peer_part_count, Lane::Short) * 3;
+        let is_short_lane_limited =
+            u64::from(self.unfreed_counts[Lane::Short as usize]) * 4 >= get_window(Lane::Short) * 3;
         let is_limited = lane == Lane::Bulk && self.circuit_count > 4 && is_short_lane_limited;
         equal_room.min(unused_count).max(if is_limited { 0 } else { unused_count.saturating_sub(window / 4) })
     }
