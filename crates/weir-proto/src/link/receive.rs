@@ -264,6 +264,9 @@ impl<T: Copy> Link<T> {
         let Some(circuit) = get_circuit(&mut self.circuits, slot) else { return };
         let state = &mut circuit.lanes[lane as usize];
         state.sender.apply_credit(&mut self.shares.entries[circuit.share].credit, lane, report);
+        if state.has_cells && lane == Lane::Short {
+            self.shares.request_advance(circuit.share);
+        }
         let class = Class::from(lane);
         if state.has_cells && !std::mem::replace(&mut circuit.is_scheduled[class as usize], true) {
             self.shares.schedule_circuit(circuit.share, class, slot, false);

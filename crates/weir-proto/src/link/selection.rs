@@ -19,6 +19,8 @@ use crate::{
 
 /// The most that an account's later bulk turns repay for its interactive cells.
 const MAX_DEBT_CELLS: u32 = ((32 << 10) / CELL_SIZE) as u32;
+/// The debt up to which an account's short lanes go ahead of its turn.
+const MAX_ADVANCE_CELLS: u32 = 2 * BURST_SIZE as u32;
 /// What one turn pays for in advance when no other cells wait, so that an unopposed flood makes full writes.
 const MAX_PREPAID_CELLS: usize = (64 << 10) / CELL_SIZE;
 /// The longest run while other circuits wait for link credit.
@@ -57,6 +59,8 @@ pub(super) struct Turn {
     circuit: Option<(Slot, RunHeader)>,
     /// What the allowance or the bandwidth limit permits. It is at least 1.
     max_count: usize,
+    /// A later turn of the account pays for it.
+    is_advance: bool,
 }
 
 impl Share {
@@ -103,6 +107,13 @@ impl<T: Copy> Link<T> {
             && let Some(turn) = self.select_turn(now, class, accounts)
         {
             let max_count = turn.max_count.min(max_count - cell_count);
+            if let (true, Some(run)) = (turn.is_advance, turn.circuit) {
+                let max_count = max_count.min(self.shares.advances.count_turn_cells().into());
+                let run_length = self.write_run(now, run, max_count, writer, source);
+                self.charge_advance(turn.share, run_length, accounts);
+                cell_count += run_length;
+                continue;
+            }
             let turn_count = usize::from(self.shares.schedulers[class as usize].count_turn_cells());
             let run_length = match turn.circuit {
                 Some(run) => self.write_run(now, run, max_count.min(turn_count), writer, source),
@@ -118,10 +129,11 @@ impl<T: Copy> Link<T> {
                 let prepaid_count = run_length.min(share.prepaid_count as usize);
                 let priority_count = run_length - prepaid_count;
                 share.prepaid_count -= prepaid_count as u32;
-                share.debt_count = (share.debt_count + priority_count as u32).min(MAX_DEBT_CELLS);
+                share.debt_count = (share.debt_count + priority_count as u32).min(MAX_DEBT_CELLS).max(share.debt_count);
                 accounts.spend_priority_cells(now, share, priority_count);
                 cell_count += priority_count;
             } else {
+                self.shares.advance_excess = self.shares.advance_excess.saturating_sub(run_length);
                 share.has_just_prepaid = turn.circuit.is_none();
                 accounts.spend_bandwidth_cells(share, run_length);
                 cell_count += run_length;
@@ -190,6 +202,11 @@ impl<T: Copy> Link<T> {
             return None;
         }
         self.unpark_circuit(class);
+        if class == Class::Paced
+            && let Some(turn) = self.select_advance(now, accounts)
+        {
+            return Some(turn);
+        }
         loop {
             let key = self.shares.schedulers[class as usize].current()?;
             if !self.shares.entries.contains_key(key) {
@@ -205,7 +222,7 @@ impl<T: Copy> Link<T> {
                 }
                 let max_count = accounts.count_priority_cells(now, share).saturating_add(share.prepaid_count as usize);
                 if max_count > 0 {
-                    return Some(Turn { share: key, circuit, max_count });
+                    return Some(Turn { share: key, circuit, max_count, is_advance: false });
                 }
                 scheduler.remove_current();
                 (share.is_scheduled[class as usize], share.is_demoted) = (false, true);
@@ -219,13 +236,42 @@ impl<T: Copy> Link<T> {
                 scheduler.charge_current(QUANTUM.into(), false);
             } else if let max_count @ 1.. = accounts.count_bandwidth_cells(now, share) {
                 let circuit = circuit.filter(|_| !share.is_demoted || share.has_just_prepaid);
-                return Some(Turn { share: key, circuit, max_count });
+                return Some(Turn { share: key, circuit, max_count, is_advance: false });
             } else {
                 scheduler.remove_current();
                 (share.is_scheduled[class as usize], share.is_awaiting_grant) = (false, true);
                 accounts.request_grant(now, share, (self.id, key));
             }
         }
+    }
+
+    /// The share keeps its position in the link's scheduler, which also handles every reason to wait.
+    fn select_advance(&mut self, now: Instant, accounts: &mut Accounts) -> Option<Turn> {
+        while self.shares.advance_excess < QUANTUM.into() {
+            let key = self.shares.advances.current()?;
+            if self.shares.entries.contains_key(key) {
+                let circuit = self.select_circuit(key, Class::Paced).filter(|(_, header)| header.lane == Lane::Short);
+                let share = &mut self.shares.entries[key];
+                if circuit.is_some()
+                    && share.debt_count < MAX_ADVANCE_CELLS
+                    && let max_count @ 1.. = accounts.count_bandwidth_cells(now, share)
+                {
+                    return Some(Turn { share: key, circuit, max_count, is_advance: true });
+                }
+                share.is_awaiting_advance = false;
+            }
+            self.shares.advances.remove_current();
+        }
+        None
+    }
+
+    fn charge_advance(&mut self, key: ShareKey, cell_count: usize, accounts: &mut Accounts) {
+        let share = &mut self.shares.entries[key];
+        share.debt_count += cell_count as u32;
+        share.recent_cell_count = share.recent_cell_count.saturating_add(cell_count as u32);
+        accounts.spend_bandwidth_cells(share, cell_count);
+        self.shares.advances.charge_current(cell_count, false);
+        self.shares.advance_excess += cell_count;
     }
 
     /// Otherwise each of a thousand accounts would send one cell on its floor, and get an acknowledgement for it.

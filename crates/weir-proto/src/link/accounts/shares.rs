@@ -30,6 +30,8 @@ pub(in crate::link) struct Share {
     /// The last bulk turn did so. Bulk cells get the next one.
     pub has_just_prepaid: bool,
     pub is_awaiting_grant: bool,
+    /// The share is in `Shares::advances`.
+    pub is_awaiting_advance: bool,
     /// Interactive cells that bulk turns have paid for.
     pub prepaid_count: u32,
     /// Interactive cells that went ahead of others' bulk cells, which bulk turns have yet to pay for.
@@ -47,6 +49,10 @@ pub(in crate::link) struct Shares {
     keys_by_id: foldhash::HashMap<AccountId, ShareKey>,
     /// By class. Keys of removed shares are dropped when their turn comes.
     pub schedulers: [Scheduler<ShareKey>; Class::COUNT],
+    /// While turns are long: the shares with cells on a short lane, which would otherwise wait seconds for one.
+    pub advances: Scheduler<ShareKey>,
+    /// How many more cells advances have had than turns. They get at most half of the link.
+    pub advance_excess: usize,
     /// A share has been demoted or has prepaid, so the link must be asked for records again.
     pub has_changed_lane: bool,
 }
@@ -64,6 +70,7 @@ impl Shares {
                 is_demoted: false,
                 has_just_prepaid: false,
                 is_awaiting_grant: false,
+                is_awaiting_advance: false,
                 prepaid_count: 0,
                 debt_count: 0,
                 recent_cell_count: 0,
@@ -100,6 +107,15 @@ impl Shares {
         self.schedule_share(key, class, is_sparse);
     }
 
+    /// Called when a short lane of the share has gained cells or credit.
+    pub fn request_advance(&mut self, key: ShareKey) {
+        if self.schedulers[Class::Paced as usize].has_long_turns()
+            && !std::mem::replace(&mut self.entries[key].is_awaiting_advance, true)
+        {
+            self.advances.push_sparse(key);
+        }
+    }
+
     pub fn schedule_share(&mut self, key: ShareKey, class: Class, is_sparse: bool) {
         let (share, scheduler) = (&mut self.entries[key], &mut self.schedulers[class as usize]);
         let is_blocked = class == Class::Paced && share.is_awaiting_grant;
@@ -118,7 +134,12 @@ impl Shares {
 
     /// Drops the keys of removed shares and circuits, so that they cannot pile up while the link is blocked.
     pub fn remove_stale_keys(&mut self, is_live: impl Fn(&Slot) -> bool) {
-        for scheduler in self.schedulers.iter_mut().filter(|scheduler| scheduler.len() > self.entries.len()) {
+        for scheduler in self
+            .schedulers
+            .iter_mut()
+            .chain([&mut self.advances])
+            .filter(|scheduler| scheduler.len() > self.entries.len())
+        {
             scheduler.retain(|&key| self.entries.contains_key(key));
         }
         for share in self.entries.values_mut() {

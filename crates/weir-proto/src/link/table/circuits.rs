@@ -109,6 +109,9 @@ impl<T: Copy> LinkTable<T> {
             return;
         }
         link.has_active_lanes = true;
+        if lane == Lane::Short {
+            link.shares.request_advance(circuit.share);
+        }
         if !std::mem::replace(&mut circuit.is_scheduled[class as usize], true) {
             link.shares.schedule_circuit(circuit.share, class, slot, was_idle);
         }
