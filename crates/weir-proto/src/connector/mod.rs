@@ -8,6 +8,7 @@ mod attachments;
 mod dispatcher;
 mod handshakes;
 mod inbox;
+mod open_throttle;
 mod outages;
 mod renewal;
 mod report;
@@ -227,6 +228,7 @@ impl Connector {
         }
         if self.worker_index == 0 {
             self.maintain_shared_state(now);
+            self.shared.services.lock().release_deferred(now);
         }
         self.maintain_attachments(now);
         self.send_renewal();

@@ -10,6 +10,7 @@ use weir_directory::{AdmissionError, Name, ServiceHealth};
 use super::{
     ConnectorShared, Session,
     inbox::{Message, SessionAddress},
+    open_throttle::OpenThrottle,
 };
 use crate::{
     Instant,
@@ -39,6 +40,10 @@ pub(super) struct Services {
     healthy: BTreeSet<Name>,
     pub unhealthy: BTreeSet<Name>,
     is_audit_log_blocked: bool,
+    throttle: OpenThrottle,
+    /// The streams that wait for the throttle, by ticket.
+    deferred: BTreeMap<u64, (Name, Arc<SessionAddress>, StreamKey)>,
+    last_ticket: u64,
 }
 
 #[derive(Default)]
@@ -47,7 +52,6 @@ struct ServiceState {
     connecting_count: usize,
     /// By ticket.
     waiting: BTreeMap<u64, (Arc<SessionAddress>, StreamKey)>,
-    last_ticket: u64,
 }
 
 impl Services {
@@ -58,7 +62,23 @@ impl Services {
     /// Ends a connect or the wait for one, and gives the next streams their turns.
     fn return_ticket(&mut self, service: &Name, ticket: u64) {
         let Some(state) = self.states.get_mut(service) else { return };
-        state.connecting_count -= usize::from(state.waiting.remove(&ticket).is_none());
+        let was_waiting = state.waiting.remove(&ticket).is_some() || self.deferred.remove(&ticket).is_some();
+        state.connecting_count -= usize::from(!was_waiting);
+        self.start_waiting_connects(service);
+    }
+
+    /// The newest go first, because the applications of the oldest are the most likely to have given up.
+    pub fn release_deferred(&mut self, now: Instant) {
+        self.throttle.adjust_rate(now);
+        while let Some(entry) = self.deferred.last_entry().filter(|_| self.throttle.admit_deferred(now)) {
+            let (ticket, (service, address, key)) = entry.remove_entry();
+            self.states.entry(service.clone()).or_default().waiting.insert(ticket, (address, key));
+            self.start_waiting_connects(&service);
+        }
+    }
+
+    fn start_waiting_connects(&mut self, service: &Name) {
+        let Some(state) = self.states.get_mut(service) else { return };
         while state.connecting_count < self.limits.get(service).copied().unwrap_or_default().max_pending_connects
             && let Some((_, (address, key))) = state.waiting.pop_first()
         {
@@ -107,14 +127,16 @@ impl Session {
         }
         let key =
             self.engine.create_stream(now, service.clone(), Phase::Opening, &account).ok_or(Reason::BufferLimit)?;
-        (state.stream_count, state.last_ticket) = (state.stream_count + 1, state.last_ticket + 1);
+        (state.stream_count, services.last_ticket) = (state.stream_count + 1, services.last_ticket + 1);
         services.stream_count += 1;
-        self.connect_tickets.insert(key, state.last_ticket);
-        if state.connecting_count < limits.max_pending_connects && state.waiting.is_empty() {
+        self.connect_tickets.insert(key, services.last_ticket);
+        if !services.throttle.admit_open(now, self.engine.sessions[self.key].get_path_load(now)) {
+            services.deferred.insert(services.last_ticket, (service.clone(), self.address.clone(), key));
+        } else if state.connecting_count < limits.max_pending_connects && state.waiting.is_empty() {
             state.connecting_count += 1;
             self.engine.push_event(StreamEvent::Connect(key, service.clone()));
         } else {
-            state.waiting.insert(state.last_ticket, (self.address.clone(), key));
+            state.waiting.insert(services.last_ticket, (self.address.clone(), key));
         }
         Ok(key)
     }

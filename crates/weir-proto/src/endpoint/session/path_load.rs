@@ -59,6 +59,10 @@ impl Session {
         self.preferred().is_some_and(|subflow| now < subflow.load.saturated_until)
     }
 
+    pub fn get_path_load(&self, now: Instant) -> CpuLoad {
+        CpuLoad::ALL[usize::from(self.is_path_saturated(now)) + usize::from(self.is_path_overloaded(now))]
+    }
+
     pub fn is_path_overloaded(&self, now: Instant) -> bool {
         self.preferred().is_some_and(|subflow| now < subflow.load.overloaded_until)
     }
