@@ -87,9 +87,10 @@ pub struct LinkDriver {
     /// The running total of the bytes and system calls of all I/O, in bytes.
     cost: u64,
     round_started_at: Instant,
-    /// How long this round's bulk reads were allowed to take, and what they have cost.
+    /// How long this round's bulk reads were allowed to take, what they have cost, and how long they took.
     bulk_read_time: Duration,
     bulk_read_cost: u64,
+    bulk_read_elapsed: Duration,
     /// Connections that were left unread because the budget could not cover a partial record.
     deferred_reads: Vec<Token>,
     deferred_until: Instant,
@@ -111,6 +112,7 @@ impl LinkDriver {
             round_started_at: Instant::ZERO,
             bulk_read_time: MIN_BULK_READ_TIME,
             bulk_read_cost: 0,
+            bulk_read_elapsed: Duration::ZERO,
             deferred_reads: Vec::new(),
             deferred_until: Instant::NEVER,
             statistics: LinkStatistics::default(),
@@ -244,20 +246,20 @@ impl LinkDriver {
 
     /// Reads a bounded amount from the bulk connections, in turn.
     pub fn receive_bulk(&mut self, node: &mut impl Node, clock: &Clock) {
-        (self.bulk_read_time, self.bulk_read_cost) = (MIN_BULK_READ_TIME, 0);
+        (self.bulk_read_time, self.bulk_read_cost, self.bulk_read_elapsed) = (MIN_BULK_READ_TIME, 0, Duration::ZERO);
         if self.reads.is_empty() && self.writes.is_empty() {
             return;
         }
-        let (started_at, mut elapsed) = (clock.now(), Duration::ZERO);
+        let started_at = clock.now();
         self.bulk_read_time = MIN_BULK_READ_TIME.max((started_at - self.round_started_at) / INTERACTIVE_TIME_DIVISOR);
-        while elapsed < self.bulk_read_time
+        while self.bulk_read_elapsed < self.bulk_read_time
             && let Some(token) = self.reads.pop_bulk()
         {
             let cost = self.cost;
             self.take_read_turn(node, clock, token);
             self.reads.charge_turn(self.cost - cost);
             self.bulk_read_cost += self.cost - cost;
-            elapsed = clock.now() - started_at;
+            self.bulk_read_elapsed = clock.now() - started_at;
         }
     }
 
@@ -362,6 +364,7 @@ impl LinkDriver {
     /// Sends a bounded amount on the connections that have more, in turn. Returns whether any I/O is left over.
     pub fn transmit_bulk(&mut self, node: &mut impl Node, clock: &Clock) -> bool {
         let mut now = clock.now();
+        let interactive_time = (now - self.round_started_at).saturating_sub(self.bulk_read_elapsed);
         let (deadline, min_cost) = (now + 2 * self.bulk_read_time, self.cost + self.bulk_read_cost);
         while (now < deadline || self.cost < min_cost)
             && let Some(token) = self.writes.pop_bulk()
@@ -372,7 +375,7 @@ impl LinkDriver {
             now = clock.now();
         }
         self.transmit_interactive(node, clock);
-        node.links().record_round(now, now - self.round_started_at, self.reads.get_client_delay(now));
+        node.links().record_round(now, interactive_time, self.reads.get_client_delay(now));
         !self.reads.is_empty() || !self.writes.is_empty()
     }
 

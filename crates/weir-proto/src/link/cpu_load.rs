@@ -8,7 +8,7 @@ use crate::{Instant, wire::CpuLoad};
 const SATURATION_PERCENTS: (u8, u8) = (80, 50);
 /// From this load the CPU, and not a link, is what limits the worker.
 const FULL_PERCENT: u8 = 90;
-/// A round has a bounded amount of bulk work, so only interactive work makes it this long.
+/// Without the round's bulk I/O.
 const LONG_ROUND_TIME: Duration = Duration::from_millis(10);
 /// One or two long rounds in a row may be a pause of the whole process.
 const LONG_ROUND_COUNT: u8 = 3;

@@ -11,7 +11,8 @@ impl<T: Copy> LinkTable<T> {
         self.cpu.record_percent(cpu_percent);
     }
 
-    /// The driver reports the `duration` of each round, and how long a client's connection has waited to be read.
+    /// The driver reports the `duration` of each round without its bulk I/O, and
+    /// how long a client's connection has waited to be read.
     pub fn record_round(&mut self, now: Instant, duration: Duration, client_read_delay: Duration) {
         self.cpu.record_round(now, duration);
         self.turns.record_read_delay(now, client_read_delay);
