@@ -29,6 +29,8 @@ pub(super) enum Message {
     Serve(Weak<Mutex<Session>>),
     /// The stream's turn to connect to its service has come.
     Connect(Weak<Mutex<Session>>, StreamKey),
+    /// At this time the stream had waited too long for an overloaded path.
+    Refuse(Weak<Mutex<Session>>, StreamKey, crate::Instant),
     /// Shared state has changed, so the worker should not wait for its next tick.
     Tick,
 }

@@ -194,6 +194,10 @@ impl Connector {
                     let Some(handle) = session.upgrade().map(SessionHandle) else { continue };
                     self.use_session(&handle, |session| session.start_connect(key));
                 }
+                Message::Refuse(session, key, now) => {
+                    let Some(handle) = session.upgrade().map(SessionHandle) else { continue };
+                    self.use_session(&handle, |session| session.refuse_stream(now, key, Reason::Busy));
+                }
                 Message::Tick => self.tick_at = Instant::ZERO,
             }
         }

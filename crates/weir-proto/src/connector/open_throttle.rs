@@ -18,6 +18,10 @@ const MIN_RATE: f64 = 100.0;
 const BURST_SECONDS: f64 = 0.2;
 /// The limit ends after this many periods in which it has held nothing back.
 const MAX_UNUSED_PERIODS: u32 = 8;
+/// While the overload lasts, a stream that has waited this long is refused, so that no backlog outlives the overload.
+const MAX_WAIT: Duration = Duration::from_secs(2);
+/// A shorter burst of opens only waits.
+const MIN_REFUSAL_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(super) struct OpenThrottle {
@@ -29,6 +33,8 @@ pub(super) struct OpenThrottle {
     overloaded_count: u32,
     was_limited: bool,
     unused_period_count: u32,
+    /// The first and the last of the latest series of deferrals.
+    deferral_times: (Instant, Instant),
 }
 
 impl OpenThrottle {
@@ -39,7 +45,18 @@ impl OpenThrottle {
             CpuLoad::Saturated => self.saturated_count += 1,
             CpuLoad::Overloaded => self.overloaded_count += 1,
         }
-        self.take_token(now, 0.0)
+        let is_admitted = self.take_token(now, 0.0);
+        if !is_admitted {
+            let (first, last) = self.deferral_times;
+            self.deferral_times = (if now - last > MAX_WAIT { now } else { first }, now);
+        }
+        is_admitted
+    }
+
+    /// Whether a stream that has waited since `deferred_at` must be refused.
+    pub fn is_expired(&self, now: Instant, deferred_at: Instant) -> bool {
+        let (first, last) = self.deferral_times;
+        now - deferred_at >= MAX_WAIT && last - first >= MIN_REFUSAL_DURATION
     }
 
     /// Returns whether a stream that has waited may connect. It leaves tokens for new ones, so that those are served
@@ -62,8 +79,10 @@ impl OpenThrottle {
         if elapsed < PERIOD {
             return;
         }
-        let Self { limit, saturated_count, overloaded_count, was_limited, unused_period_count, .. } =
-            std::mem::replace(self, Self { period_started_at: now, ..Self::default() });
+        let Self { limit, saturated_count, overloaded_count, was_limited, unused_period_count, .. } = std::mem::replace(
+            self,
+            Self { period_started_at: now, deferral_times: self.deferral_times, ..Self::default() },
+        );
         let offered_rate = f64::from(saturated_count + overloaded_count) / elapsed.as_secs_f64();
         let is_overloaded = overloaded_count > saturated_count;
         let rate = match &limit {
@@ -119,6 +138,17 @@ mod tests {
                 totals.0 += self.connected_count;
             }
             totals
+        }
+    }
+
+    #[test]
+    fn only_a_lasting_overload_refuses_streams() {
+        for (seconds, is_expired) in [(3, false), (8, true)] {
+            let mut model = Model::default();
+            model.offer_opens(300, 5);
+            assert!(model.offer_opens(1200, seconds).1 > 0);
+            assert!(!model.throttle.is_expired(model.now + MAX_WAIT / 2, model.now));
+            assert_eq!(model.throttle.is_expired(model.now + MAX_WAIT, model.now), is_expired);
         }
     }
 

@@ -42,7 +42,9 @@ pub(super) struct Services {
     is_audit_log_blocked: bool,
     throttle: OpenThrottle,
     /// The streams that wait for the throttle, by ticket.
-    deferred: BTreeMap<u64, (Name, Arc<SessionAddress>, StreamKey)>,
+    deferred: BTreeMap<u64, (Instant, Name, Arc<SessionAddress>, StreamKey)>,
+    /// The tickets of those that have expired there, until their streams close.
+    refused: BTreeSet<u64>,
     last_ticket: u64,
 }
 
@@ -62,7 +64,9 @@ impl Services {
     /// Ends a connect or the wait for one, and gives the next streams their turns.
     fn return_ticket(&mut self, service: &Name, ticket: u64) {
         let Some(state) = self.states.get_mut(service) else { return };
-        let was_waiting = state.waiting.remove(&ticket).is_some() || self.deferred.remove(&ticket).is_some();
+        let was_waiting = state.waiting.remove(&ticket).is_some()
+            || self.deferred.remove(&ticket).is_some()
+            || self.refused.remove(&ticket);
         state.connecting_count -= usize::from(!was_waiting);
         self.start_waiting_connects(service);
     }
@@ -71,9 +75,14 @@ impl Services {
     pub fn release_deferred(&mut self, now: Instant) {
         self.throttle.adjust_rate(now);
         while let Some(entry) = self.deferred.last_entry().filter(|_| self.throttle.admit_deferred(now)) {
-            let (ticket, (service, address, key)) = entry.remove_entry();
+            let (ticket, (_, service, address, key)) = entry.remove_entry();
             self.states.entry(service.clone()).or_default().waiting.insert(ticket, (address, key));
             self.start_waiting_connects(&service);
+        }
+        while let Some(entry) = self.deferred.first_entry().filter(|it| self.throttle.is_expired(now, it.get().0)) {
+            let (_, _, address, key) = entry.get();
+            address.get_inbox().post_message(Message::Refuse(address.session.clone(), *key, now));
+            self.refused.insert(entry.remove_entry().0);
         }
     }
 
@@ -131,7 +140,7 @@ impl Session {
         services.stream_count += 1;
         self.connect_tickets.insert(key, services.last_ticket);
         if !services.throttle.admit_open(now, self.engine.sessions[self.key].get_path_load(now)) {
-            services.deferred.insert(services.last_ticket, (service.clone(), self.address.clone(), key));
+            services.deferred.insert(services.last_ticket, (now, service.clone(), self.address.clone(), key));
         } else if state.connecting_count < limits.max_pending_connects && state.waiting.is_empty() {
             state.connecting_count += 1;
             self.engine.push_event(StreamEvent::Connect(key, service.clone()));

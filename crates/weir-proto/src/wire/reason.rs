@@ -124,7 +124,10 @@ impl Reason {
     /// Whether a replica may accept a stream that one connector has refused for this reason.
     pub fn is_specific_to_connector(self) -> bool {
         use Reason::*;
-        matches!(self, ServiceDown | ServiceLimit | ServiceNotConfigured | BufferLimit | Draining | AuditLogBlocked)
+        matches!(
+            self,
+            ServiceDown | ServiceLimit | ServiceNotConfigured | BufferLimit | Busy | Draining | AuditLogBlocked
+        )
     }
 
     /// The stable name that logs and metrics use.
