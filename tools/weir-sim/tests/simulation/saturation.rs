@@ -1,10 +1,10 @@
 //! What nodes do while a CPU is full. The simulator has no CPU model, so a host only reports the load that a test sets.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use weir_directory::Role;
 use weir_proto::wire::{CELL_SIZE, CpuLoad, Item, Lane, RunHeader, read_item};
-use weir_sim::{AccessLink, Fault, HostId, Simulation, StreamPlan};
+use weir_sim::{AccessLink, Expectation, Failure, Fault, HostId, Simulation, StreamHandle, StreamPlan};
 
 use crate::{credit::count_read_bytes, support::*};
 
@@ -45,8 +45,8 @@ fn both_ends_learn_the_load_of_any_relay_of_their_circuit_and_its_end() -> TestR
     Ok(())
 }
 
-/// Returns the bytes uploaded for each interactive cell that the connector sends, and the least and the mean per client.
-fn measure_uploads(load: CpuLoad) -> Result<[u64; 3], weir_sim::Failure> {
+/// Starts 100 uploads into a connector that reports `load` and has 200 Mbit/s. Also returns one of their clients.
+fn start_uploads(load: CpuLoad) -> Result<(Simulation, Vec<StreamHandle>, HostId), Failure> {
     let mut topology = create_topology(3);
     let connector = topology.select_hosts(Role::Connector)[0];
     topology.set_access_link(connector, AccessLink::new(200_000_000, millis(1)));
@@ -56,11 +56,17 @@ fn measure_uploads(load: CpuLoad) -> Result<[u64; 3], weir_sim::Failure> {
     simulation.cpu_loads.insert(connector, load);
     let uploads: Vec<_> = clients.iter().map(|&it| simulation.add_stream(StreamPlan::upload(it, 0, 1 << 40))).collect();
     simulation.run_for(seconds(3))?;
+    Ok((simulation, uploads, clients[0]))
+}
+
+/// Returns the bytes uploaded for each interactive cell that the connector sends, and the least and the mean per client.
+fn measure_uploads(load: CpuLoad) -> Result<[u64; 3], Failure> {
+    let (mut simulation, uploads, _) = start_uploads(load)?;
     let read_counts = |it: &Simulation| uploads.iter().map(|&handle| count_read_bytes(it, &[handle])).collect();
     let (start_counts, runs): (Vec<_>, _) = (read_counts(&simulation), record_runs(&mut simulation));
     simulation.run_for(seconds(3))?;
     let counts: Vec<_> = read_counts(&simulation).iter().zip(start_counts).map(|(end, start)| end - start).collect();
-    let runs = runs.borrow();
+    let (runs, connector) = (runs.borrow(), simulation.topology().select_hosts(Role::Connector)[0]);
     let ack_count = runs.iter().filter(|run| run.0 == connector && run.2.lane == Lane::Interactive).count() as u64;
     let total = counts.iter().sum::<u64>();
     assert_eq!(count_interruptions(&simulation), 0);
@@ -79,7 +85,7 @@ fn uploads_behind_a_saturated_cpu_need_fewer_acknowledgements_and_all_progress()
 
 /// Pauses a relay that every circuit crosses, and returns the runs that the client then sends on other circuits than its
 /// preferred one.
-fn count_hedges(load: CpuLoad) -> Result<usize, weir_sim::Failure> {
+fn count_hedges(load: CpuLoad) -> Result<usize, Failure> {
     let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
     let stream = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(50), 1 << 30));
     simulation.run_for(seconds(5))?;
@@ -99,5 +105,37 @@ fn count_hedges(load: CpuLoad) -> Result<usize, weir_sim::Failure> {
 fn a_session_rarely_hedges_while_all_its_paths_are_overloaded() -> TestResult {
     let [normal, overloaded] = [count_hedges(CpuLoad::Normal)?, count_hedges(CpuLoad::Overloaded)?];
     assert!(3 * overloaded < normal, "{overloaded} runs against {normal}");
+    Ok(())
+}
+
+#[test]
+fn a_short_request_does_not_wait_for_its_clients_long_turn() -> TestResult {
+    let (mut simulation, _, client) = start_uploads(CpuLoad::Saturated)?;
+    for _ in 0..5 {
+        let request = simulation.add_stream(StreamPlan::upload(client, 0, 40_000));
+        run_until(&mut simulation, millis(100), |it| count_read_bytes(it, &[request]) == 40_000)?;
+        simulation.run_for(millis(230))?;
+    }
+    Ok(())
+}
+
+/// Returns how many of 2,000 streams that start within 8 s complete.
+fn count_completed_streams(load: CpuLoad) -> Result<usize, Failure> {
+    let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+    (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 1000);
+    simulation.cpu_loads.insert(simulation.topology().select_hosts(Role::Relay)[0], load);
+    for index in 0..2000 {
+        simulation.add_stream(StreamPlan { start_delay: millis(4) * index, ..StreamPlan::upload(client, 0, 1) });
+    }
+    simulation.run_for(seconds(11))?;
+    simulation.run_until_closed(Duration::ZERO)?;
+    Ok(simulation.streams().iter().filter(|stream| stream.is_complete()).count())
+}
+
+#[test]
+fn only_an_overloaded_path_refuses_streams_and_no_backlog_remains() -> TestResult {
+    assert_eq!(count_completed_streams(CpuLoad::Saturated)?, 2000);
+    let completed_count = count_completed_streams(CpuLoad::Overloaded)?;
+    assert!((900..1400).contains(&completed_count), "{completed_count}");
     Ok(())
 }

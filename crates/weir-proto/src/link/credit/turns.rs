@@ -108,3 +108,36 @@ impl TurnQueue {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn start_turns(queue: &mut TurnQueue, now: Instant) -> Vec<(LinkId, Instant)> {
+        std::iter::from_fn(|| queue.pop_link(now).map(|id| (id, queue.start_turn(now, id, Duration::ZERO)))).collect()
+    }
+
+    #[test]
+    fn turns_follow_completions_timeouts_and_the_read_delay() {
+        let (mut links, mut queue) = (slotmap::SlotMap::<LinkId, ()>::with_key(), TurnQueue::default());
+        let mut now = Instant::ZERO + Duration::from_secs(60);
+        (0..1000).for_each(|_| queue.push_link(now, links.insert(()), now));
+        let turns = start_turns(&mut queue, now);
+        assert_eq!((turns.len(), queue.next_deadline()), (INITIAL_ACTIVE_LIMIT as usize, now + TURN_TIMEOUT));
+
+        let newcomer = links.insert(());
+        queue.push_link(now, newcomer, Instant::ZERO);
+        queue.push_link(now, turns[0].0, turns[0].1);
+        assert_eq!(start_turns(&mut queue, now), [(newcomer, now + TURN_TIMEOUT)]);
+
+        let counts = [4 * TARGET_READ_DELAY, Duration::ZERO].map(|delay| {
+            let run_period = |_, _| {
+                now = now + TURN_TIMEOUT;
+                queue.record_read_delay(now, delay);
+                start_turns(&mut queue, now).len()
+            };
+            (0..30).fold(0, run_period)
+        });
+        assert!(counts[0] == MIN_ACTIVE_LIMIT as usize && counts[1] > 2 * counts[0], "{counts:?}");
+    }
+}
