@@ -80,6 +80,10 @@ impl Relay {
 
     /// Whether another relay of this region has room, or of any region if this one has no other.
     fn has_spare_relay(&self, directory: &Directory) -> bool {
+        // Otherwise every path crosses this relay.
+        if directory.enrolled_relays().nth(3).is_none() {
+            return false;
+        }
         let (statuses, name) = (self.shared.statuses.lock(), &self.shared.name);
         let region = directory.get_relay_region(name);
         let is_alone = region.is_none_or(|region| directory.mesh().select_peers(name, region).next().is_none());
