@@ -22,6 +22,7 @@ pub(super) struct CpuMonitor {
     percent: u8,
     is_saturated: bool,
     long_round_count: u8,
+    full_until: Instant,
     overloaded_until: Instant,
     path_saturated_until: Instant,
 }
@@ -38,6 +39,9 @@ impl CpuMonitor {
         if self.long_round_count >= LONG_ROUND_COUNT {
             self.overloaded_until = now + HOLD_TIME;
         }
+        if self.percent >= FULL_PERCENT {
+            self.full_until = now + HOLD_TIME;
+        }
     }
 
     /// A relay or connector has sent a run that is marked as saturated.
@@ -50,8 +54,8 @@ impl CpuMonitor {
         now < self.path_saturated_until || self.get_load(now) > CpuLoad::Normal
     }
 
-    pub fn is_full(&self) -> bool {
-        self.percent >= FULL_PERCENT
+    pub fn is_full(&self, now: Instant) -> bool {
+        now < self.full_until.max(self.overloaded_until)
     }
 
     pub fn get_load(&self, now: Instant) -> CpuLoad {

@@ -8,6 +8,8 @@ use weir_sim::{AccessLink, Expectation, Failure, Fault, HostId, Simulation, Stre
 
 use crate::{credit::count_read_bytes, support::*};
 
+const TURN_SIZE: u64 = 128 << 10;
+
 /// The sender, the receiver, the header and the cell count of each run.
 type Runs = Rc<RefCell<Vec<(HostId, HostId, RunHeader, usize)>>>;
 
@@ -68,6 +70,11 @@ fn measure_uploads(load: CpuLoad) -> Result<[u64; 3], Failure> {
     let counts: Vec<_> = read_counts(&simulation).iter().zip(start_counts).map(|(end, start)| end - start).collect();
     let (runs, connector) = (runs.borrow(), simulation.topology().select_hosts(Role::Connector)[0]);
     let ack_count = runs.iter().filter(|run| run.0 == connector && run.2.lane == Lane::Interactive).count() as u64;
+    let get_last_relay = |index: usize| simulation.get_path(uploads[index]).unwrap()[2];
+    for (first, second) in (0..counts.len()).flat_map(|first| (0..first).map(move |second| (first, second))) {
+        let is_fair = counts[first].abs_diff(counts[second]) <= 2 * TURN_SIZE;
+        assert!(is_fair || get_last_relay(first) != get_last_relay(second), "{counts:?}");
+    }
     let total = counts.iter().sum::<u64>();
     assert_eq!(count_interruptions(&simulation), 0);
     Ok([total / ack_count, *counts.iter().min().unwrap(), total / counts.len() as u64])
@@ -79,7 +86,7 @@ fn uploads_behind_a_saturated_cpu_need_fewer_acknowledgements_and_all_progress()
     println!("bytes per acknowledgement, least and mean: {normal:?} and {saturated:?}");
     let [bytes_per_ack, least, mean] = saturated;
     assert!(bytes_per_ack > 2 * normal[0] && bytes_per_ack > 200 * CELL_SIZE as u64);
-    assert!(mean > normal[2] * 9 / 10 && least > mean / 3);
+    assert!(mean > normal[2] * 9 / 10 && least > TURN_SIZE);
     Ok(())
 }
 

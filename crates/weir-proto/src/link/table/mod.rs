@@ -365,7 +365,7 @@ impl<T: Copy> LinkTable<T> {
         link.cpu_load = self.cpu.get_load(now);
         // Long bursts lengthen the queue of a full port, and a link between servers has long writes without them.
         link.bulk.is_cpu_saturated =
-            if link.peer.role == Role::Client { link.cpu_load > CpuLoad::Normal } else { self.cpu.is_full() };
+            if link.peer.role == Role::Client { link.cpu_load > CpuLoad::Normal } else { self.cpu.is_full(now) };
         link.receiver.is_saturated = self.cpu.is_any_saturated(now);
         let mut writer = RecordWriter::new(buffer);
         let had_request = link.bulk.connections.is_request_pending;
