@@ -70,3 +70,15 @@ Keystrokes at 128 kbit/s were thought to wait in the same queue. They have their
 - The first 160 cells of a transfer on an unknown path still queue, for 12 s at 128 kbit/s. That is the price of a 100 KB
   reply that never waits for credit.
 - The smallest window, 32 cells, is 2.3 s at 128 kbit/s. A smaller one needs more acknowledgements, and each takes a cell.
+
+## The first window on a long path
+
+At 128 kbit/s beside 30 keystrokes a second, about 2.4 kB/s is left for transfers. One stream wrote its first 128 KiB
+into the channel at once, and a download that came 164 ms later got nothing for a minute. It looked like a failed
+failover, because the check that found it also killed a relay. The controller was the first suspect, and innocent.
+
+A path of 400 ms or more now starts at the smallest window, and streams' turns shrink with the window. In 12 simulated
+runs the download's longest wait fell from 12 to 16 s, the length of the run, to 1.9 to 4.4 s. The two changes were
+measured only together. The price is one more round trip for a session's first reply above 24 KiB. Sending the client's
+measured capacity to the connector would avoid that on a fast satellite link, but nothing is measured yet when a
+session starts.

@@ -196,7 +196,7 @@ impl Engine {
         let session = &mut self.sessions[key];
         let space = if max_size == 0 { 0 } else { session.reserve_log_space(lane, cursor, max_size) };
         let max_end = session.channels[lane as usize].sender.end() + space as u64;
-        while let Channel { sender, scheduler, .. } = &mut self.sessions[key].channels[lane as usize]
+        while let Channel { sender, scheduler, window, .. } = &mut self.sessions[key].channels[lane as usize]
             && let Some(stream_key) = scheduler.current()
         {
             let Some(stream) = self.streams.get_mut(stream_key).filter(|it| it.session == Some(key)) else {
@@ -212,7 +212,7 @@ impl Engine {
                 return;
             }
             let cell_count = ((sender.end() - start) as usize).div_ceil(CELL_SIZE);
-            scheduler.charge_current(cell_count, false);
+            scheduler.charge_current(cell_count * window.get_turn_divisor(), false);
             self.finish_stream_turn(now, stream_key);
         }
     }

@@ -10,6 +10,9 @@ use crate::Instant;
 
 /// Covers a 100 KB reply while `REQUEST_INTERVAL` earlier bytes are unacknowledged.
 const INITIAL_SIZE: u64 = 160 << 10;
+/// A path this long may be so slow that `INITIAL_SIZE` of one stream holds up the others for many seconds. It starts at
+/// `MIN_SIZE`, which costs a session's first large reply one round trip.
+const LONG_RTT: Duration = Duration::from_millis(400);
 const MIN_SIZE: u64 = 24 << 10;
 /// The fewest bytes between two requests, if the window has room for twice as many.
 const REQUEST_INTERVAL: u64 = 40 << 10;
@@ -39,7 +42,7 @@ pub(super) struct Window {
 
 impl Default for Window {
     fn default() -> Self {
-        Self { size: INITIAL_SIZE, requested: 0, requests: VecDeque::new(), limited_at: Instant::ZERO }
+        Self { size: MIN_SIZE, requested: 0, requests: VecDeque::new(), limited_at: Instant::ZERO }
     }
 }
 
@@ -53,9 +56,14 @@ impl Window {
         in_flight >= self.size && !self.requests.is_empty()
     }
 
+    /// Returns by how much streams' turns are shortened, so that a window holds several.
+    pub fn get_turn_divisor(&self) -> usize {
+        (INITIAL_SIZE / self.size).max(1) as usize
+    }
+
     /// Counts a segment that ends at `offset`, and returns whether it must ask for an acknowledgement.
     pub fn record_segment(&mut self, now: Instant, offset: u64, in_flight: u64, rtt: Duration) -> bool {
-        if self.size < INITIAL_SIZE && now - self.limited_at > get_target_delay(rtt) + RESTART_DELAY {
+        if self.size < INITIAL_SIZE && rtt < LONG_RTT && now - self.limited_at > get_target_delay(rtt) + RESTART_DELAY {
             self.size = INITIAL_SIZE;
         }
         if in_flight >= self.size {
@@ -91,7 +99,10 @@ impl Window {
 
     /// Forgets the requests on the previous subflow. The size stays, since the slow link is usually an access link.
     pub fn restart(&mut self, now: Instant) {
-        (self.requested, self.requests, self.limited_at) = (0, VecDeque::new(), now);
+        if self.limited_at != Instant::ZERO {
+            self.limited_at = now;
+        }
+        (self.requested, self.requests) = (0, VecDeque::new());
     }
 }
 

@@ -1,0 +1,43 @@
+//! A relay crashes while keystrokes and transfers fill a 128 kbit/s link.
+
+use std::time::Duration;
+
+use weir_directory::Role;
+use weir_sim::{AccessLink, Fault, Source, StreamPlan};
+
+use crate::support::*;
+
+#[test]
+fn no_stream_waits_5_s_for_data() -> TestResult {
+    let keys = Source::Periodic { size: 32, interval: millis(100), count: 1000 };
+    let bulk = Source::Periodic { size: 16_384, interval: millis(164), count: 1000 };
+    let mut failures = Vec::new();
+    for seed in 0..12 {
+        let mut topology = create_topology(9);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::NARROWBAND);
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        let handles = [(keys, keys, 0), (keys, bulk, 30), (bulk, keys, 60)].map(|(near, far, delay)| {
+            simulation.add_stream(StreamPlan { start_delay: millis(delay), ..StreamPlan::new(client, 0, near, far) })
+        });
+        let mut stalled = StreamPlan::new(client, 0, keys, Source::Bytes(600_000));
+        stalled.client.stall = seconds(0)..seconds(1000);
+        simulation.add_stream(stalled);
+        simulation.run_for(seconds(21) + millis(170 * seed))?;
+        simulation.inject_fault(Fault::Crash(simulation.get_path(handles[0]).unwrap()[seed as usize % 3]))?;
+        let mut progress = [(0, simulation.now(), Duration::ZERO); 6];
+        for _ in 0..160 {
+            simulation.run_for(millis(100))?;
+            let ends = handles.iter().flat_map(|&handle| simulation.get_stream(handle).ends());
+            for (end, (byte_count, read_at, longest_wait)) in ends.zip(&mut progress) {
+                *longest_wait = (simulation.now() - *read_at).max(*longest_wait);
+                if end.read_bytes > *byte_count {
+                    (*byte_count, *read_at) = (end.read_bytes, simulation.now());
+                }
+            }
+        }
+        let waits = progress.map(|(.., longest_wait)| longest_wait);
+        failures.extend(waits.iter().any(|&wait| wait >= seconds(5)).then(|| format!("seed {seed}: {waits:?}")));
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}
