@@ -27,7 +27,7 @@ impl Timer {
         Self { sleep, precise: system::PreciseTimer::new(), precise_deadline: Instant::now() }
     }
 
-    /// A timer that fires early costs one empty round, which is cheaper than moving it after every round.
+    /// The precise timer may fire early. That costs one empty round, which is cheaper than moving it after every round.
     pub fn fire_by(&mut self, now: Instant, deadline: Instant) {
         // A deadline that was far when it was set does not become the pacer's by coming near.
         let is_near = deadline < now + MAX_PRECISE_DELAY && deadline != self.sleep.deadline();
@@ -44,8 +44,9 @@ impl Timer {
                 return;
             }
         }
-        if deadline < self.sleep.deadline() || self.sleep.is_elapsed() {
-            self.sleep.as_mut().reset(deadline);
+        if deadline != self.sleep.deadline() {
+            // After a `reset` to a later time, the runtime would still wake at the earlier one.
+            self.sleep.set(tokio::time::sleep_until(deadline));
         }
     }
 
@@ -136,5 +137,15 @@ mod tests {
             }
             assert!(wake_count <= 4, "{wake_count} wake-ups for a delay of {delay_micros} microseconds");
         }
+    }
+
+    #[tokio::test]
+    async fn a_deadline_that_has_moved_later_causes_no_wakeup() {
+        let (mut timer, now) = (Timer::new(), Instant::now());
+        let deadline = now + Duration::from_millis(100);
+        timer.fire_by(now, now + Duration::from_millis(30));
+        timer.fire_by(now, deadline);
+        poll_fn(|context| if timer.poll_fired(context) { Poll::Ready(()) } else { Poll::Pending }).await;
+        assert!(Instant::now() >= deadline);
     }
 }
