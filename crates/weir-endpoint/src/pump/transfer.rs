@@ -111,9 +111,9 @@ impl Connection {
         if let ApplicationSocket::Tcp(socket, _) = &self.socket {
             self.receive_buffer.record_read(socket.into(), transfer.read_size);
         }
-        // A reply acknowledges its request in TCP. Asking now lets the stream's `Ack` share the reply's cell.
+        // A reply or a FIN acknowledges what came before it in TCP. Asking now lets the stream's `Ack` share its cell.
         if self.has_unconfirmed_bytes
-            && transfer.read_size > 0
+            && (transfer.read_size > 0 || transfer.has_read_fin)
             && transfer.unconfirmed_size.is_none()
             && self.failure.is_none()
         {

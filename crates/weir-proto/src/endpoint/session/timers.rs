@@ -154,7 +154,9 @@ impl Engine {
             let is_quiet = now - session.bulk_received_at.unwrap_or(now) > get_ack_delay(session.rtt()) / 2;
             session.bulk_received_at.take_if(|_| is_quiet);
             session.ack_at = Instant::NEVER;
-            session.request_progress(is_quiet);
+            if session.owes_ack || !session.streams.is_empty() {
+                session.request_progress(is_quiet);
+            }
         }
         if now >= session.flush_at {
             session.flush_at = Instant::NEVER;
