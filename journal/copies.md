@@ -34,6 +34,18 @@ that nothing was fitted to. Half of them upload. All rows include the rule that 
 With real processes on a busy machine, one run each, before the fixes below: 170, 192 and 253 ms for adaptive, 137, 258
 and 258 ms for always copying, and 200, 285 and 269 ms for hedges alone.
 
+## Spacing
+
+Loaded keystroke p99 in ms on real processes, with the fixes below, for two seeds each:
+
+| Delays of the two copies | Random 1% | Random 3% | Bursty 3% |
+|---|---|---|---|
+| 0 and 25 ms | 116, 112 | 130, 137 | 257, 263 |
+| **20 and 55 ms** | 118, 118 | 135, 148 | 243, 232 |
+
+A copy that leaves at once shares every burst with the original. The wider spacing gives up 10 ms under random loss,
+which has room, for 20 ms under bursts, which had none.
+
 ## What failed
 
 - **With three relays both subflows started at the same one,** since every path shares every relay and the costs were

@@ -30,8 +30,8 @@ const SHARED_LOSS_MEMORY: Duration = Duration::from_secs(20);
 const MAX_ANSWER_AGE: Duration = Duration::from_secs(1);
 const SHARED_LOSS_DAMPING: u32 = 4;
 const MAX_DAMPING_EXPONENT: u32 = 4;
-/// A copy that leaves this much later survives a burst of loss that takes the first ones.
-const COPY_SPACING_MS: u8 = 25;
+/// A later copy survives a burst of loss that takes the earlier ones.
+const COPY_DELAYS_MS: [u8; 2] = [20, 55];
 
 #[derive(Debug, Clone, Copy)]
 enum MoveReason {
@@ -320,13 +320,9 @@ impl Client {
         });
         // A copy on a much longer path would arrive after the retransmission.
         let max_rtt = 2 * subflows[0].rtt() + Duration::from_millis(100);
-        let copy_count = subflows[1..].iter().take_while(|it| it.rtt() <= max_rtt).count();
-        let copy_delays_ms = match copy_count {
-            _ if !self.sessions[key].copies.is_copying() => Vec::new(),
-            0 => Vec::new(),
-            1 => vec![COPY_SPACING_MS],
-            _ => vec![0, COPY_SPACING_MS],
-        };
+        let is_copying = self.sessions[key].copies.is_copying();
+        let copy_count = subflows[1..].iter().take_while(|it| is_copying && it.rtt() <= max_rtt).count();
+        let copy_delays_ms = COPY_DELAYS_MS.into_iter().take(copy_count).collect();
         Routing {
             order: subflows.iter().take(MAX_SUBFLOW_COUNT).map(|subflow| subflow.id).collect(),
             copy_delays_ms,
