@@ -103,7 +103,7 @@ impl Client {
         match event {
             SessionEvent::Sample(circuit, rtt) => {
                 // Another program's TCP overflows its queue only every 10 to 20 s, which a trial must outlast.
-                let path_rtt = self.circuits.get(circuit).and_then(|it| Some(it.path.as_ref()?.estimated_rtt));
+                let path_rtt = self.circuits.get(circuit).map(|it| it.delay);
                 if Some(circuit) == preferred && path_rtt.is_none_or(|it| rtt < 2 * it + LONG_QUEUE_DELAY) {
                     state.copies.record_reply();
                 }
