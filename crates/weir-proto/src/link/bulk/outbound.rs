@@ -29,9 +29,9 @@ const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(20);
 
 /// A first loss dials this many connections.
 const MULTIPATH_COUNT: u8 = 3;
-/// Beside other TCP traffic, paced Reno windows take about the share of one CUBIC flow with one more connection for
+/// Beside other TCP traffic, paced Reno windows take about the share of one CUBIC flow with one connection for
 /// this much of the RTT.
-const RTT_PER_COMPETING_CONNECTION: f64 = 0.06;
+const RTT_PER_COMPETING_CONNECTION: f64 = 0.035;
 /// With fewer packets in flight, a kernel often needs a timeout to notice a loss.
 const MIN_PACKETS_PER_CONNECTION: f64 = 4.0;
 /// A shorter backlog is a reply, which ends before further connections could help.
@@ -103,7 +103,7 @@ impl Outbound {
 
     fn count_competing_connections(&self) -> u8 {
         let rtt = self.controller.get_foreign_rtt().as_secs_f64();
-        MULTIPATH_COUNT.saturating_add((rtt / RTT_PER_COMPETING_CONNECTION) as u8)
+        MULTIPATH_COUNT.max((rtt / RTT_PER_COMPETING_CONNECTION) as u8)
     }
 
     /// Called while the window of `connection` is the limit.

@@ -204,3 +204,85 @@ impl BulkSender {
         self.ledgers.iter_mut().filter(|it| it.records.is_empty()).for_each(|it| it.records = VecDeque::new());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: Connection = Connection::Bulk(0);
+    const SECOND: Connection = Connection::Bulk(1);
+    const RTT: Duration = Duration::from_millis(100);
+
+    fn get_time(milliseconds: u64) -> Instant {
+        Instant::from_micros(milliseconds * 1000)
+    }
+
+    /// Sends one packet in each millisecond of `times`.
+    fn send_packets(sender: &mut BulkSender, connection: Connection, times: std::ops::Range<u64>) {
+        for time in times {
+            let mut record = SentRecord::default();
+            (record.sent_at, record.end_offset, record.size) = (get_time(time), time, PACKET_SIZE as u32);
+            sender.record_sent(connection, record, RTT, true);
+        }
+    }
+
+    fn count_window_packets(sender: &BulkSender) -> f64 {
+        sender.get_window_bytes(FIRST) / PACKET_SIZE as f64
+    }
+
+    #[test]
+    fn a_report_adds_each_record_once_and_none_that_was_not_sent() {
+        let (mut sender, mut byte_count) = (BulkSender::default(), 0);
+        send_packets(&mut sender, SECOND, 1..4);
+        send_packets(&mut sender, FIRST, 4..7);
+        let mut apply_counts = |counts: &[u16]| {
+            let newest = sender.apply_counts(counts, &mut byte_count)?;
+            Ok(newest.map(|(connection, record)| (connection, record.end_offset)))
+        };
+        assert_eq!(apply_counts(&[0, 2, 3]), Ok(Some((FIRST, 5))));
+        assert_eq!([apply_counts(&[0, 2, 3]), apply_counts(&[0, 1])], [Ok(None), Ok(None)]);
+        assert_eq!(apply_counts(&[0, 4, 3]), Err(Violation::UnexpectedFrame));
+        assert_eq!(apply_counts(&[0, 2, 3, 0]), Err(Violation::UnexpectedFrame));
+        assert_eq!(byte_count, 5 * PACKET_SIZE as u64);
+        assert_eq!(sender.get_oldest_record().map(|record| record.end_offset), Some(6));
+    }
+
+    #[test]
+    fn counts_wrap_and_a_connection_is_full_before_they_become_ambiguous() {
+        let (mut sender, limit) = (BulkSender::default(), MAX_RECORD_COUNT as u64);
+        for round in 0..3 {
+            send_packets(&mut sender, FIRST, round * limit..(round + 1) * limit);
+            assert!(sender.get_load(FIRST).is_infinite());
+            sender.apply_counts(&[0, ((round + 1) * limit) as u16], &mut 0).unwrap();
+            assert!(!sender.has_unreported_records() && sender.get_load(FIRST) == 0.0);
+        }
+    }
+
+    #[test]
+    fn a_window_doubles_only_while_it_is_used_and_restarts_after_an_idle_period() {
+        let mut sender = BulkSender::default();
+        send_packets(&mut sender, FIRST, 1..10);
+        assert_eq!(sender.count_free_bytes(FIRST), 0);
+        sender.apply_counts(&[0, 9], &mut 0).unwrap();
+        send_packets(&mut sender, FIRST, 100..105);
+        sender.apply_counts(&[0, 14], &mut 0).unwrap();
+        assert_eq!(count_window_packets(&sender), 18.0);
+        send_packets(&mut sender, FIRST, 1000..1001);
+        assert_eq!(count_window_packets(&sender), INITIAL_WINDOW);
+    }
+
+    #[test]
+    fn a_loss_halves_the_window_once_per_recovery_and_it_then_grows_by_a_packet_per_round() {
+        let mut sender = BulkSender::default();
+        send_packets(&mut sender, FIRST, 1..10);
+        let mut count_losses = |deadline| sender.detect_losses(get_time(100), get_time(deadline)).count();
+        assert_eq!([1, 2, 9].map(&mut count_losses), [0, 1, 0]);
+        sender.apply_counts(&[0, 9], &mut 0).unwrap();
+        assert!(sender.has_lost_record(FIRST) && count_window_packets(&sender) == 4.5);
+        send_packets(&mut sender, FIRST, 200..205);
+        sender.apply_counts(&[0, 14], &mut 0).unwrap();
+        assert!((5.4..5.6).contains(&count_window_packets(&sender)));
+        sender.reset_window(FIRST);
+        assert!(!sender.has_lost_record(FIRST) && count_window_packets(&sender) == FIRST_WINDOW);
+    }
+}

@@ -152,7 +152,8 @@ impl Baseline {
                 delay = self.finish_observation(now, delay);
             }
         } else if in_flight_bytes <= (BACKOFF_FRACTION * self.normal_in_flight).max(3.0 * PACKET) {
-            self.observation = Some(Observation { started_at: now, min: f64::INFINITY, max: 0.0, max_rise: 0.0 });
+            self.observation =
+                Some(Observation { started_at: record.sent_at, min: f64::INFINITY, max: 0.0, max_rise: 0.0 });
         }
         self.reference = Some((delays.min, delay));
         delay

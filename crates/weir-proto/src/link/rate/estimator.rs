@@ -24,10 +24,10 @@ const MIN_TARGET: f64 = 0.0004;
 const QUEUED_BYTES: f64 = PACKET / 2.0;
 const MAX_SHARED_TARGET: f64 = 0.004;
 /// The third bridges the gaps of a path that serves in bursts. It is this many times the jitter above `JITTER_FLOOR`,
-/// which other links' bursts explain.
+/// which other links' bursts explain, and at most `MAX_JITTER_TARGET` plus the time of `QUEUED_BYTES`.
 const JITTER_GAIN: f64 = 3.0;
 const JITTER_FLOOR: f64 = 0.0016;
-const MAX_JITTER_TARGET: f64 = 0.018;
+const MAX_JITTER_TARGET: f64 = 0.016;
 
 /// What one report says about the records since the previous one.
 #[derive(Debug)]
@@ -115,7 +115,7 @@ impl Estimator {
     pub fn get_target(&self) -> f64 {
         MIN_TARGET
             + (QUEUED_BYTES / self.rate).min(MAX_SHARED_TARGET + JITTER_GAIN * self.jitter)
-            + (JITTER_GAIN * (self.jitter - JITTER_FLOOR)).clamp(0.0, MAX_JITTER_TARGET)
+            + (JITTER_GAIN * (self.jitter - JITTER_FLOOR)).clamp(0.0, MAX_JITTER_TARGET + QUEUED_BYTES / self.rate)
     }
 
     fn get_min_growth(&self) -> f64 {
