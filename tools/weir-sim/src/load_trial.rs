@@ -65,6 +65,7 @@ pub struct LoadResult {
     pub loaded_median: Duration,
     pub loaded_p99: Duration,
     pub reply_median: Duration,
+    pub longest_reply: Duration,
     /// Payload over the capacity of one host's port, in the direction that carries more.
     pub goodput_share: f64,
     /// The same for all IP bytes.
@@ -180,6 +181,7 @@ impl LoadTrial {
             loaded_median: get_quantile(&latencies, 0.5),
             loaded_p99: get_quantile(&latencies, 0.99),
             reply_median: reply_times.get(reply_times.len() / 2).copied().unwrap_or_default(),
+            longest_reply: reply_times.last().copied().unwrap_or_default(),
             goodput_share: goodput / capacity,
             utilization: ((down.byte_count - earlier_down.byte_count) as f64 / down_capacity)
                 .max((up.byte_count - earlier_up.byte_count) as f64 / up_capacity),

@@ -26,7 +26,9 @@ fn run_trials(adapt: impl Fn(&mut LoadTrial, &mut StdRng)) -> Vec<LoadResult> {
         println!("{}: {result:.2?}", trial.downlink);
         result
     };
-    (0..LINK_COUNT).map(run_trial).collect()
+    // Other seeds show whether a limit is marginal.
+    let first_seed = std::env::var("WEIR_FIRST_LINK_SEED").map_or(0, |seed| seed.parse().expect("a seed is a number"));
+    (first_seed..first_seed + LINK_COUNT).map(run_trial).collect()
 }
 
 /// Checks the median against `median_range` and every value against `range`.
@@ -68,6 +70,37 @@ fn links_that_share_a_fifo_keep_it_short_and_none_starves() {
     check_values(&results, get_added_p99_ms, 0.0..40.0, 0.0..120.0);
     check_values(&results, |it| it.utilization, 0.92..1.01, 0.85..1.01);
     check_values(&results, |it| it.fairness, 0.6..1.01, 0.25..1.01);
+}
+
+#[test]
+fn a_lightly_used_link_is_not_starved_by_busy_ones() {
+    let results = run_trials(|trial, rng| {
+        (trial.bottleneck, trial.bulk_client_count) = (Bottleneck::Relays, rng.random_range(2..6));
+        (trial.download_count, trial.upload_count, trial.seconds) = (2, 0, 20);
+        trial.downlink = trial.downlink.with_rate_mbit(rng.random_range(10.0..20.0)).with_delay(millis(5));
+    });
+    check_values(&results, |it| it.longest_reply.as_secs_f64(), 0.0..0.7, 0.0..2.0);
+}
+
+#[test]
+fn a_short_reply_on_a_new_or_idle_link_does_not_wait_for_the_pacer() -> TestResult {
+    for (seed, delay_ms) in (0..).zip([1, 5, 20, 40, 100]) {
+        let (mut simulation, client) = start_simulation(create_topology(3), seed)?;
+        simulation.update_port(client, |_| LinkConfig::default().with_rate_mbit(200.0).with_delay(millis(delay_ms)));
+        simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1), 1000));
+        let mut measure_reply = |size| {
+            simulation.run_for(seconds(10))?;
+            let (start, handle) = (simulation.now(), simulation.add_stream(StreamPlan::download(client, 0, size)));
+            run_until(&mut simulation, seconds(5), |it| it.get_stream(handle).count_read_bytes() == size)?;
+            Ok::<_, weir_sim::Failure>(simulation.now() - start)
+        };
+        let one_byte_time = measure_reply(1)?;
+        for size in [7000, 10_000] {
+            let time = measure_reply(size)?;
+            assert!(time <= one_byte_time + millis(4), "{size} bytes in {time:?}, one in {one_byte_time:?}");
+        }
+    }
+    Ok(())
 }
 
 #[test]
@@ -171,6 +204,25 @@ fn a_dead_bulk_connection_closes_its_link_and_loses_no_byte() -> TestResult {
         })?;
         simulation.run_until_closed(seconds(10))?;
         assert!(simulation.get_stream(handle).is_complete());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_bulk_connection_that_fails_while_idle_is_found_before_its_next_use() -> TestResult {
+    for seed in 0..4 {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        simulation.expectation = Expectation::Safety;
+        let keystrokes = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1), 1000));
+        let download = simulation.add_stream(StreamPlan::download(client, 0, 1 << 20));
+        run_until(&mut simulation, seconds(5), |it| it.get_stream(download).is_complete())?;
+        simulation.run_for(seconds(3))?;
+        let path = simulation.get_path(keystrokes).unwrap();
+        let (near, far) = if seed % 2 == 0 { (client, path[0]) } else { (path[0], path[1]) };
+        let connections = simulation.find_connections(near, far);
+        let (socket, _) = *connections.iter().find(|(_, it)| *it == Connection::Bulk(0)).unwrap();
+        simulation.black_hole_connection(socket);
+        run_until(&mut simulation, seconds(30), |it| it.find_connections(near, far).iter().all(|it| it.0 != socket))?;
     }
     Ok(())
 }
