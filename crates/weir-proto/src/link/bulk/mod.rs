@@ -205,8 +205,8 @@ impl BulkTransport {
         is_peer_saturated: bool,
     ) -> Result<(), Violation> {
         let outbound = self.outbound.as_deref_mut().ok_or(Violation::UnexpectedFrame)?;
-        let is_either_saturated = is_peer_saturated || self.is_cpu_saturated;
-        let report = Report { record_counts, delays, is_peer_saturated, is_either_saturated };
+        let is_cpu_saturated = is_peer_saturated || self.is_cpu_saturated;
+        let report = Report { record_counts, delays, is_cpu_saturated };
         outbound.handle_report(now, report, self.ping_baseline, &mut self.connections)?;
         self.select_connection(now);
         self.has_window_update = true;

@@ -151,12 +151,13 @@ impl Outbound {
         };
         let (rtt, in_flight) = (controller.get_path_rtt(), controller.count_in_flight_bytes());
         let mut has_loss = false;
-        for record in sender.detect_losses(now, newest.sent_at - (rtt / 4 + REORDERING_MARGIN)) {
+        // A saturated node serves its connections late and in turn, which looks like reordering or a retransmission.
+        let margin = if report.is_cpu_saturated { MIN_RETRANSMISSION_TIMEOUT } else { REORDERING_MARGIN };
+        for record in sender.detect_losses(now, newest.sent_at - (rtt / 4 + margin)) {
             controller.record_loss(now, &record);
             has_loss = true;
         }
-        // A saturated peer reads late, which looks like a retransmission.
-        let is_alone = (connections.open.len() <= 1 || now >= self.multipath_until) && !report.is_peer_saturated;
+        let is_alone = (connections.open.len() <= 1 || now >= self.multipath_until) && !report.is_cpu_saturated;
         let spike = report.delays.filter(|_| is_alone).and_then(|delays| find_spike(delays, rtt));
         // A kernel whose slow start lags behind the model holds records for up to an RTT.
         let is_held = |spike| connection == Connection::Interactive || (was_filling && spike < rtt * 3 / 2);
@@ -171,7 +172,7 @@ impl Outbound {
         let delays = report.delays.filter(|_| spike.is_none());
         if let Some(delays) = delays {
             controller.seed_baseline(pings, delays);
-            controller.adapt_burst(report.is_either_saturated, delays);
+            controller.adapt_burst(report.is_cpu_saturated, delays);
         }
         controller.record_delivery(now, byte_count, sender.get_oldest_record().map_or(now, |record| record.sent_at));
         controller.handle_report(now, &newest, delays);
@@ -195,9 +196,8 @@ impl Outbound {
 pub(super) struct Report<'a> {
     pub record_counts: &'a [u16],
     pub delays: Option<Delays>,
-    /// The state of the CPUs.
-    pub is_peer_saturated: bool,
-    pub is_either_saturated: bool,
+    /// At either end.
+    pub is_cpu_saturated: bool,
 }
 
 /// Returns a rise in delay that is as long as a retransmission takes.

@@ -56,6 +56,8 @@ struct Observation {
     min: f64,
     max: f64,
     max_rise: f64,
+    /// The longest spacing of two records that were sent together.
+    max_spacing: f64,
 }
 
 #[derive(Debug, Default)]
@@ -65,6 +67,7 @@ pub(super) struct Baseline {
     updated_at: Option<Instant>,
     /// The bytes in flight when the queue was last within its limit.
     normal_in_flight: f64,
+    normal_at: Instant,
     observation: Option<Observation>,
     /// The queue that other traffic holds, or 0.
     pub foreign_delay: f64,
@@ -143,17 +146,25 @@ impl Baseline {
             self.foreign_delay = 0.0;
         }
         if delay <= threshold + self.get_allowance() {
-            (self.normal_in_flight, self.observation) = (in_flight_bytes, None);
+            (self.normal_in_flight, self.normal_at, self.observation) = (in_flight_bytes, now, None);
         } else if let Some(observation) = &mut self.observation {
             (observation.min, observation.max) = (observation.min.min(delay), observation.max.max(delay));
             observation.max_rise = observation.max_rise.max(f64::from(delays.max_rise) * 1e-6);
+            if record.train_bytes > 0 {
+                observation.max_spacing = observation.max_spacing.max(f64::from(delays.latest_above_min) * 1e-6);
+            }
             let duration = OBSERVATION_TIME.max(2.0 * estimator.get_round());
             if (record.sent_at - observation.started_at).as_secs_f64() > duration {
                 delay = self.finish_observation(now, delay);
             }
         } else if in_flight_bytes <= (BACKOFF_FRACTION * self.normal_in_flight).max(3.0 * PACKET) {
-            self.observation =
-                Some(Observation { started_at: record.sent_at, min: f64::INFINITY, max: 0.0, max_rise: 0.0 });
+            self.observation = Some(Observation {
+                started_at: record.sent_at,
+                min: f64::INFINITY,
+                max: 0.0,
+                max_rise: 0.0,
+                max_spacing: 0.0,
+            });
         }
         self.reference = Some((delays.min, delay));
         delay
@@ -161,12 +172,14 @@ impl Baseline {
 
     /// Returns what remains of `delay` as a queue.
     fn finish_observation(&mut self, now: Instant, delay: f64) -> f64 {
-        let Some(Observation { min, max, max_rise, .. }) = self.observation.take() else { return delay };
+        let Some(Observation { min, max, max_rise, max_spacing, .. }) = self.observation.take() else { return delay };
         if max - min < FLAT_RANGE && delay < MAX_ROUTE_CHANGE {
             self.min_delay = 0.0;
             return delay - min;
         }
-        if max_rise < MAX_RELATIVE_RISE * delay {
+        // TCP's queue also rises between the rare records of a starved link. A fade would have ended by now.
+        let is_lasting = max_spacing > 0.0 && now - self.normal_at > DRAIN_PERIOD;
+        if (if is_lasting { max_spacing } else { max_rise }) < MAX_RELATIVE_RISE * delay {
             (self.foreign_delay, self.changed_at) = (delay, now);
         }
         delay

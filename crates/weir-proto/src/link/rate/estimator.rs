@@ -97,6 +97,11 @@ impl Estimator {
         self.rate = self.rate.max(self.train_rate.min(self.get_initial_rate()));
     }
 
+    /// Doubles the rate in each round, as far as trains allow.
+    pub fn start_probing(&mut self) {
+        self.growth = 1.0;
+    }
+
     pub fn restart(&mut self) {
         self.queue_delay = self.queue_delay.min(self.allowance);
         self.rate = self.rate.min(self.get_initial_rate());
@@ -114,7 +119,7 @@ impl Estimator {
 
     pub fn get_target(&self) -> f64 {
         MIN_TARGET
-            + (QUEUED_BYTES / self.rate).min(MAX_SHARED_TARGET + JITTER_GAIN * self.jitter)
+            + (QUEUED_BYTES / self.rate).min(MAX_SHARED_TARGET + (JITTER_GAIN * self.jitter).min(MAX_JITTER_TARGET))
             + (JITTER_GAIN * (self.jitter - JITTER_FLOOR)).clamp(0.0, MAX_JITTER_TARGET + QUEUED_BYTES / self.rate)
     }
 

@@ -106,7 +106,8 @@ impl LossLimit {
         let (sending_rate, min_hold_time) = (f64::from(record.sending_rate), (MIN_HOLD_RTTS * rtt).max(1.0));
         // A cap that has risen far above the rate has ended.
         let is_active = |cap: &Cap| cap.get_rate(record.sent_at) < CAP_LEAD * sending_rate.max(cap.estimated_limit);
-        let cluster_size = if self.cap.is_some() { CLUSTER_SIZE / 2.0 } else { CLUSTER_SIZE };
+        let unrefuted = self.cap.filter(|_| self.random_rate < MIN_RANDOM_RATE / 4.0);
+        let cluster_size = if unrefuted.is_some() { CLUSTER_SIZE / 2.0 } else { CLUSTER_SIZE };
         let earlier = self.cap.filter(is_active);
         let is_policer_likely =
             record.was_bottleneck_hidden && interval < min_hold_time && self.unexplained_count < CLUSTER_SIZE;
@@ -126,13 +127,15 @@ impl LossLimit {
             Some(cap) => cap.hold_time,
             None if is_policer_likely || self.excess_count >= cluster_size => {
                 self.sustained_rate = 0.0;
-                self.cap.filter(|_| !record.was_bottleneck_hidden).map_or(min_hold_time, |cap| cap.get_next_hold_time())
+                unrefuted
+                    .filter(|_| !record.was_bottleneck_hidden)
+                    .map_or(min_hold_time, |cap| cap.get_next_hold_time())
             }
             None => return false,
         };
         if hold_time < min_hold_time / 2.0 {
             (self.cap, self.random_rate, self.excess_count) = (None, self.get_loss_rate(), 0.0);
-            self.unexplained_count += 1.0;
+            self.unexplained_count += 2.0;
             return false;
         }
         let estimated_limit = if earlier.is_some() {

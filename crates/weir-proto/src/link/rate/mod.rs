@@ -201,7 +201,9 @@ impl RateController {
             false => UNLIMITED_REPORT_ROUNDS,
         };
         let would_block = self.count_in_flight_bytes() + record_size >= self.window && !self.is_awaiting_report();
-        elapsed_rounds >= min_rounds || unrequested_bytes >= self.window / 2.0 || would_block
+        // Only a train tells the capacity at which the next short reply may leave.
+        let is_first_train = self.pacer.is_in_initial_train(now) && self.last_requested.train_bytes == 0;
+        is_first_train || elapsed_rounds >= min_rounds || unrequested_bytes >= self.window / 2.0 || would_block
     }
 
     fn resume(&mut self, now: Instant) {
@@ -261,11 +263,14 @@ impl RateController {
 
     pub fn record_loss(&mut self, now: Instant, record: &SentRecord) {
         self.loss_limit.count_loss();
+        let was_capped = self.is_capped(now);
         // A competing link leaves the response to its kernels.
         if !self.is_competing() && self.loss_limit.handle_loss(now, record, self.estimator.get_round()) {
             self.set_limits(now, self.pacer.rate());
             // A pause refills a policer's bucket for the retransmissions.
             self.pacer.pause(if record.was_bottleneck_hidden { self.estimator.path_rtt / 2.0 } else { 0.0 });
+        } else if was_capped && !self.is_capped(now) {
+            self.estimator.start_probing();
         }
         tracing::trace!(event = "loss", ?record, limit = ?self.loss_limit);
     }
