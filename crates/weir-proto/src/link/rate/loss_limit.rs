@@ -87,6 +87,16 @@ impl LossLimit {
         }
     }
 
+    fn has_random_loss(&self) -> bool {
+        self.random_rate > MIN_RANDOM_RATE / 4.0
+    }
+
+    /// Random loss leaves a gap of four times its mean in 2% of cases.
+    fn count_confirmation_packets(&self) -> f64 {
+        let mean_gap = 1.0 / self.get_loss_rate();
+        if self.has_random_loss() { 4.0 * mean_gap } else { CONFIRMATION_PACKETS.min(2.0 * mean_gap) }
+    }
+
     pub fn count_loss(&mut self) {
         self.loss_count += 1.0;
     }
@@ -106,7 +116,7 @@ impl LossLimit {
         let (sending_rate, min_hold_time) = (f64::from(record.sending_rate), (MIN_HOLD_RTTS * rtt).max(1.0));
         // A cap that has risen far above the rate has ended.
         let is_active = |cap: &Cap| cap.get_rate(record.sent_at) < CAP_LEAD * sending_rate.max(cap.estimated_limit);
-        let unrefuted = self.cap.filter(|_| self.random_rate < MIN_RANDOM_RATE / 4.0);
+        let unrefuted = self.cap.filter(|_| !self.has_random_loss());
         let cluster_size = if unrefuted.is_some() { CLUSTER_SIZE / 2.0 } else { CLUSTER_SIZE };
         let earlier = self.cap.filter(is_active);
         let is_policer_likely =
@@ -119,7 +129,7 @@ impl LossLimit {
                 cap.hold_time / HOLD_GAIN
             }
             Some(cap)
-                if byte_count > CONFIRMATION_PACKETS.min(2.0 / self.get_loss_rate()) * PACKET
+                if byte_count > self.count_confirmation_packets() * PACKET
                     && (record.sent_at - cap.recovered_at).as_secs_f64() > min_hold_time / 2.0 =>
             {
                 cap.get_next_hold_time()
