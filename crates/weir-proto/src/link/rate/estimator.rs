@@ -82,6 +82,11 @@ impl Estimator {
         }
     }
 
+    /// Whether a train has measured the capacity, or a queue has lowered the rate.
+    pub fn is_capacity_known(&self) -> bool {
+        self.train_rate > 0.0 || self.rate < self.get_initial_rate() / 2.0
+    }
+
     /// The rate at which the bottleneck is believed to pass a short burst.
     pub fn get_capacity(&self) -> f64 {
         self.rate.max(self.train_rate)

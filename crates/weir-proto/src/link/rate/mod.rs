@@ -38,7 +38,7 @@ const UNLIMITED_REPORT_ROUNDS: f64 = 8.0;
 const MIN_GAIN: f64 = 0.1;
 /// The estimated rate stays within this many times a cap that losses have set.
 const CAP_LEAD: f64 = 1.5;
-/// A new link sends this many packets at once, unless its path is long and therefore likely to be slow.
+/// A link of unknown capacity sends this many packets at once, unless its path is long and therefore likely to be slow.
 const FIRST_BURST_PACKETS: f64 = 6.0;
 const LONG_RTT: f64 = 0.25;
 
@@ -201,18 +201,15 @@ impl RateController {
             false => UNLIMITED_REPORT_ROUNDS,
         };
         let would_block = self.count_in_flight_bytes() + record_size >= self.window && !self.is_awaiting_report();
-        // Only a train tells the capacity at which the next short reply may leave.
-        let is_first_train = self.pacer.is_in_initial_train(now) && self.last_requested.train_bytes == 0;
-        is_first_train || elapsed_rounds >= min_rounds || unrequested_bytes >= self.window / 2.0 || would_block
+        elapsed_rounds >= min_rounds || unrequested_bytes >= self.window / 2.0 || would_block
     }
 
     fn resume(&mut self, now: Instant) {
-        let packet_count = match self.last_sent.end_offset {
-            0 if self.is_path_long() => 0.0,
-            0 => FIRST_BURST_PACKETS,
-            _ => INITIAL_WINDOW,
-        };
-        self.pacer.resume(packet_count * PACKET, self.estimator.get_capacity());
+        if self.estimator.is_capacity_known() {
+            self.pacer.resume(INITIAL_WINDOW_BYTES, self.estimator.get_capacity());
+        } else if !self.is_path_long() {
+            self.pacer.resume(FIRST_BURST_PACKETS * PACKET, f64::INFINITY);
+        }
         self.estimator.resume();
         // After a long pause the path may have changed, and the kernel starts from its initial window too.
         if self.is_idle(now) {

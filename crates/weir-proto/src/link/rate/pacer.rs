@@ -83,10 +83,6 @@ impl Pacer {
         if now == self.burst.sent_at { self.burst.byte_count as f64 } else { 0.0 }
     }
 
-    pub fn is_in_initial_train(&self, now: Instant) -> bool {
-        self.is_resuming() && self.count_burst_bytes(now) > MIN_SAMPLE_SIZE as f64
-    }
-
     pub fn is_in_coarse_burst(&self, now: Instant) -> bool {
         (1.0..self.coarse_burst.get_sizes(self.rate).1).contains(&self.count_burst_bytes(now))
     }
