@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::{PACKET, SentRecord, estimator::Estimator};
+use super::{MIN_RATE, PACKET, SentRecord, estimator::Estimator};
 use crate::{Instant, wire::Delays};
 
 /// Every link pauses at each multiple of this on the wall clock, so that a queue which they share empties. A competing
@@ -179,7 +179,10 @@ impl Baseline {
         }
         // TCP's queue also rises between the rare records of a starved link. A fade would have ended by now.
         let is_lasting = max_spacing > 0.0 && now - self.normal_at > DRAIN_PERIOD;
-        if (if is_lasting { max_spacing } else { max_rise }) < MAX_RELATIVE_RISE * delay {
+        // A link of less than six times `MIN_RATE` needs no competition, and its own keystrokes can hold such a queue.
+        if (if is_lasting { max_spacing } else { max_rise })
+            < (MAX_RELATIVE_RISE * delay).min(PACKET / (6.0 * MIN_RATE))
+        {
             (self.foreign_delay, self.changed_at) = (delay, now);
         }
         delay
