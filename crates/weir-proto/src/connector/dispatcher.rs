@@ -40,18 +40,13 @@ impl Dispatcher {
         let result = operation(session);
         self.route_link_commands(session);
         self.schedule_timer(session);
-        if session.shared.config.pins_sessions && session.get_worker_index() != self.worker_index {
-            if session.engine.has_events() && !had_events {
-                session.address.get_inbox().post_message(Message::Adopt(handle.clone()));
-            }
-        } else if session.engine.has_events() && !(had_events && session.queued_at == Some(self.worker_index)) {
+        // Earlier events have put the session in a queue already.
+        if session.engine.has_events() && !(had_events && session.queued_at == Some(self.worker_index)) {
             session.queued_at = Some(self.worker_index);
             self.ready_sessions.push_back(handle.clone());
         }
         if let Some(circuit) = session.find_preferred_circuit() {
-            let fixed_index = (session.number % u64::from(session.shared.config.worker_count)) as u8;
-            let worker_index = if session.shared.config.pins_sessions { fixed_index } else { circuit.worker_index };
-            session.address.worker_index.store(worker_index, Relaxed);
+            session.address.worker_index.store(circuit.worker_index, Relaxed);
         }
         result
     }

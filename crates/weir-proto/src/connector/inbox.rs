@@ -25,8 +25,6 @@ pub(super) enum LinkCommand {
 /// No message carries data, so none needs flow control.
 pub(super) enum Message {
     Link(LinkCommand),
-    /// The session has events.
-    Adopt(SessionHandle),
     /// A socket of the session is ready.
     Serve(Weak<Mutex<Session>>),
     /// The stream's turn to connect to its service has come.

@@ -57,8 +57,6 @@ pub struct ConnectorConfig {
     pub buffer_limit: usize,
     /// At least 1. Every limit is for all workers together.
     pub worker_count: u8,
-    /// Serves each session on a fixed worker, so that most cells cross workers.
-    pub pins_sessions: bool,
     /// How many relays to attach to.
     pub relay_count: usize,
     /// How long streams are held while their client's own network is down.
@@ -75,7 +73,6 @@ impl Default for ConnectorConfig {
         Self {
             buffer_limit: 1 << 30,
             worker_count: 1,
-            pins_sessions: false,
             relay_count: 6,
             roaming_timeout: Duration::from_secs(60),
             max_streams_per_identity: 4096,
@@ -201,7 +198,6 @@ impl Connector {
                     let Some(handle) = session.upgrade().map(SessionHandle) else { continue };
                     self.use_session(&handle, |session| session.refuse_stream(now, key, Reason::Busy));
                 }
-                Message::Adopt(handle) => self.dispatcher.ready_sessions.push_back(handle),
                 Message::Tick => self.tick_at = Instant::ZERO,
             }
         }

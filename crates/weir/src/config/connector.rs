@@ -42,7 +42,6 @@ pub struct ConnectorSettings {
     /// The former name of the threads besides the first.
     socket_threads: Option<u8>,
     pub share_threads: bool,
-    pin_sessions: bool,
     pacing: bool,
     bulk_connection: bool,
     services: BTreeMap<Name, ServiceEntry>,
@@ -61,7 +60,6 @@ impl Default for ConnectorSettings {
             workers: 0,
             socket_threads: None,
             share_threads: true,
-            pin_sessions: false,
             pacing: config.tuning.pacing,
             bulk_connection: config.tuning.bulk_connection,
             services: BTreeMap::new(),
@@ -84,7 +82,6 @@ impl ConnectorSettings {
         ConnectorConfig {
             buffer_limit: self.buffer_limit,
             worker_count: self.count_workers(std::thread::available_parallelism().map_or(1, usize::from)),
-            pins_sessions: self.pin_sessions,
             relay_count: self.relay_count,
             roaming_timeout: self.roaming_timeout,
             max_streams_per_identity: self.max_streams_per_identity,
