@@ -68,8 +68,10 @@ pub async fn run_connector(config: Config) -> Result<()> {
     let reload_services = async {
         loop {
             reload_signal.receive().await;
-            match Config::load(config.path.as_deref()).map(|config| config.connector.to_targets()) {
-                Ok(targets) => {
+            match Config::load(config.path.as_deref()).map(|config| config.connector) {
+                Ok(settings) => {
+                    connector.set_thread_sharing(settings.share_threads);
+                    let targets = settings.to_targets();
                     let service_count = targets.len();
                     connector.set_targets(targets);
                     tracing::info!(event = "services_reloaded", service_count);

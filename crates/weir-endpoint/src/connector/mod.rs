@@ -114,6 +114,11 @@ impl Connector {
         self.targets.replace(targets);
     }
 
+    /// Changes [`ConnectorOptions::shares_threads`].
+    pub fn set_thread_sharing(&self, shares_threads: bool) {
+        self.threads.set_sharing(shares_threads);
+    }
+
     /// Asks `is_blocked` about once a second, and refuses new streams while it says that they could not be logged.
     pub fn watch_audit_log(&self, is_blocked: fn() -> bool) {
         *self.is_audit_log_blocked.lock() = is_blocked;

@@ -7,9 +7,11 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicU8, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU8, Ordering::SeqCst},
     },
     task::Context,
+    thread::ThreadId,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -19,9 +21,11 @@ use weir_runtime::{Clock, Handle, ReadyQueue, TokenWaker, Worker, create_channel
 use super::worker::ConnectorWorker;
 
 /// The first thread hands out the other workers after two consecutive loads of this much, which take 0.1 s.
-const SPREAD_PERCENT: u8 = 70;
-/// A worker returns if the first thread would then have had less than this load over the last second.
-const RETURN_PERCENT: u8 = 45;
+const SPREAD_PERCENT: u8 = 85;
+/// A thread that uses less CPU time meanwhile waits for a busy machine, where more threads would only add wakeups.
+const MIN_SPREAD_CPU_PERCENT: u8 = 70;
+/// A worker returns if its CPU use and the first thread's add up to less than this over the last second.
+const RETURN_CPU_PERCENT: u8 = 65;
 
 /// Dropping it ends the threads.
 pub(super) struct WorkerThreads {
@@ -31,8 +35,8 @@ pub(super) struct WorkerThreads {
 
 struct Placement {
     slots: Vec<WorkerSlot>,
-    shares_threads: bool,
-    /// Its load over the last second, and that of the workers that have returned since.
+    shares_threads: AtomicBool,
+    /// Its CPU use over the last second, and that of the workers that have returned since.
     first_thread_percent: AtomicU8,
 }
 
@@ -66,8 +70,14 @@ impl WorkerThreads {
             slot
         };
         let slots = workers.into_iter().zip(0..=u8::MAX).map(create_slot).collect();
-        let (placement, mut handles) =
-            (Arc::new(Placement { slots, shares_threads, first_thread_percent: AtomicU8::new(0) }), Vec::new());
+        let (placement, mut handles) = (
+            Arc::new(Placement {
+                slots,
+                shares_threads: shares_threads.into(),
+                first_thread_percent: AtomicU8::new(0),
+            }),
+            Vec::new(),
+        );
         for (ready, index) in queues.into_iter().zip(0..=u8::MAX) {
             let (placement, clock, (handle, commands)) = (placement.clone(), clock.clone(), create_channel());
             let deadlines = vec![Instant::NEVER; placement.slots.len()];
@@ -78,7 +88,9 @@ impl WorkerThreads {
                 ready,
                 tokens: Vec::new(),
                 deadlines,
-                was_busy: false,
+                was_full: false,
+                cpu_meter: CpuMeter::default(),
+                recent_cpu_meter: CpuMeter::default(),
                 had_worker: false,
             };
             if index == 0 {
@@ -105,6 +117,10 @@ impl WorkerThreads {
         (0..self.placement.slots.len()).map(|index| self.use_worker(index, &mut operation)).collect()
     }
 
+    pub fn set_sharing(&self, shares_threads: bool) {
+        self.placement.shares_threads.store(shares_threads, SeqCst);
+    }
+
     pub fn count_active_threads(&self) -> usize {
         1 + self.placement.slots.iter().filter(|slot| slot.thread_index.load(SeqCst) > 0).count()
     }
@@ -119,7 +135,9 @@ struct WorkerThread {
     /// When each worker needs its next round. `NEVER` for those on other threads.
     deadlines: Vec<Instant>,
     /// According to the last recent load.
-    was_busy: bool,
+    was_full: bool,
+    cpu_meter: CpuMeter,
+    recent_cpu_meter: CpuMeter,
     /// When the current second began.
     had_worker: bool,
 }
@@ -166,33 +184,56 @@ impl Worker for WorkerThread {
         self.ready.poll_ready(context)
     }
 
-    fn record_recent_load(&mut self, cpu_percent: u8) {
-        self.select_slots().for_each(|(slot, _)| slot.worker.lock().record_recent_load(cpu_percent));
-        let was_busy = std::mem::replace(&mut self.was_busy, cpu_percent >= SPREAD_PERCENT);
-        if self.index == 0 && was_busy && self.was_busy {
-            self.placement.first_thread_percent.store(cpu_percent, SeqCst);
+    fn record_recent_load(&mut self, busy_percent: u8) {
+        self.select_slots().for_each(|(slot, _)| slot.worker.lock().record_recent_load(busy_percent));
+        let cpu_percent = self.recent_cpu_meter.take_percent().unwrap_or(busy_percent);
+        let is_full = busy_percent >= SPREAD_PERCENT && cpu_percent >= MIN_SPREAD_CPU_PERCENT;
+        let was_full = std::mem::replace(&mut self.was_full, is_full);
+        if self.index == 0 && ((was_full && is_full) || !self.placement.shares_threads.load(SeqCst)) {
             self.select_slots().skip(1).for_each(|(slot, index)| slot.move_worker(index));
         }
     }
 
-    fn record_load(&mut self, cpu_percent: u8) {
+    fn record_load(&mut self, busy_percent: u8) {
         // Workers that share a thread have spare threads to go to.
         let worker_count = self.select_slots().count();
-        self.select_slots()
-            .for_each(|(slot, _)| slot.worker.lock().record_load(cpu_percent / worker_count.max(1) as u8));
+        let worker_percent = busy_percent / worker_count.max(1) as u8;
+        self.select_slots().for_each(|(slot, _)| slot.worker.lock().record_load(worker_percent));
+        let cpu_percent = self.cpu_meter.take_percent().unwrap_or(busy_percent);
         let first_thread_percent = &self.placement.first_thread_percent;
         if self.index == 0 {
             return first_thread_percent.store(cpu_percent, SeqCst);
         }
         // The interval in which the worker arrived began while this thread was idle.
         let is_whole_interval = std::mem::replace(&mut self.had_worker, worker_count > 0) && worker_count > 0;
-        let add_load = |percent: u8| Some(percent + cpu_percent).filter(|&total| total < RETURN_PERCENT);
+        let add_load = |percent: u8| Some(percent.saturating_add(cpu_percent)).filter(|&it| it < RETURN_CPU_PERCENT);
         if is_whole_interval
-            && self.placement.shares_threads
+            && self.placement.shares_threads.load(SeqCst)
             && first_thread_percent.fetch_update(SeqCst, SeqCst, add_load).is_ok()
         {
             self.had_worker = false;
             self.placement.slots[usize::from(self.index)].move_worker(0);
         }
     }
+}
+
+/// Measures the share of a CPU that the calling thread uses.
+#[derive(Default)]
+struct CpuMeter(Option<(ThreadId, std::time::Instant, Duration)>);
+
+impl CpuMeter {
+    /// Covers the time since the last call. Returns `None` if a runtime has moved the caller to another thread.
+    fn take_percent(&mut self) -> Option<u8> {
+        let reading @ (thread, now, cpu_time) =
+            (std::thread::current().id(), std::time::Instant::now(), read_cpu_time()?);
+        let (_, started_at, initial_time) = self.0.replace(reading).filter(|(previous, ..)| *previous == thread)?;
+        Some((100.0 * (cpu_time - initial_time).div_duration_f64(now - started_at)) as u8)
+    }
+}
+
+fn read_cpu_time() -> Option<Duration> {
+    #[cfg(target_os = "linux")]
+    return rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().ok();
+    #[cfg(not(target_os = "linux"))]
+    None
 }

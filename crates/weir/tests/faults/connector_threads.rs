@@ -1,4 +1,8 @@
-//! A connector's workers change threads with its load, and no stream notices.
+//! A connector's workers change threads under load, and no stream notices.
+
+use std::fs;
+
+use rustix::process::Signal;
 
 use crate::{scenario::*, support::*};
 
@@ -9,10 +13,20 @@ fn streams_continue_while_workers_leave_the_first_thread_and_return() {
         scenario.wait_for_streams(0, 8);
         let connector = scenario.get_node("connector-0").clone();
         let count_threads = || connector.read_metric("weir_connector_active_threads");
+        let config = fs::read_to_string(&connector.config).unwrap();
+        // On a small machine no load can fill the connector's first thread.
+        let set_sharing = |is_shared: bool| {
+            let text = config.replace("share_threads = true", &format!("share_threads = {is_shared}"));
+            fs::write(&connector.config, text).unwrap();
+            connector.send_signal(Signal::HUP);
+        };
         for _ in 0..2 {
             let options = "--open-loops 32 --bulk 2 --direction both --circuits 4";
             let loads = [1, 2, 3].map(|client_index| scenario.start_load(client_index, options));
+            wait_until("the loads have started", || connector.read_metric("weir_connector_streams") >= 14.0);
+            set_sharing(false);
             wait_until("each worker has a thread", || count_threads() == 4.0);
+            set_sharing(true);
             loads.into_iter().for_each(|load| drop(load.assert_success()));
             wait_until("the workers share a thread", || count_threads() == 1.0);
         }
