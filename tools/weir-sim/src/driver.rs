@@ -48,11 +48,7 @@ impl Simulation {
             (now.as_micros() / 1_000_000).saturating_add_signed(self.topology.hosts[host.0].clock_offset_seconds);
         match &mut self.workers[worker].machine {
             Machine::Relay(relay) => relay.shared().set_unix_time(unix_time),
-            Machine::Connector(connector) => {
-                connector.shared().set_unix_time(unix_time);
-                let percent = self.topology.connector_loads.get(usize::from(connector.worker_index()));
-                percent.into_iter().for_each(|&percent| connector.record_recent_load(percent));
-            }
+            Machine::Connector(connector) => connector.shared().set_unix_time(unix_time),
             _ => {}
         }
         if let Some(&load) = self.cpu_loads.get(&host) {

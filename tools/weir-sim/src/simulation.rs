@@ -285,13 +285,6 @@ impl Simulation {
         self.workers[self.processes[host.0].workers.clone()].iter_mut().filter_map(count_links).collect()
     }
 
-    /// Returns the index of the connector's worker that serves the stream's socket.
-    pub fn get_service_worker_index(&mut self, handle: StreamHandle) -> Option<u8> {
-        let end = self.streams[handle.0].get_end(Side::Service)?;
-        let Machine::Connector(connector) = &mut self.workers[end.worker].machine else { return None };
-        crate::use_session(connector, end.session_number, |session| session.get_worker_index())
-    }
-
     /// Returns the budget of a running client or connector.
     pub fn get_endpoint_budget(&mut self, host: HostId) -> Option<&Budget> {
         match &mut self.workers[self.processes[host.0].workers.clone().next()?].machine {

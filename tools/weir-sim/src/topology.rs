@@ -48,8 +48,6 @@ pub struct Topology {
     pub relay_config: RelayConfig,
     pub client_config: ClientConfig,
     pub connector_config: ConnectorConfig,
-    /// The percentage that each of a connector's workers reports as its load.
-    pub connector_loads: Vec<u8>,
     pub intra_region_rtt: Duration,
     /// For pairs of regions without a [`Self::set_region_rtt`].
     pub inter_region_rtt: Duration,
@@ -72,7 +70,6 @@ impl Default for Topology {
             relay_config: RelayConfig::default(),
             client_config: ClientConfig::default(),
             connector_config: ConnectorConfig::default(),
-            connector_loads: Vec::new(),
             intra_region_rtt: Duration::from_millis(2),
             inter_region_rtt: Duration::from_millis(30),
             max_queue_delay: Duration::from_millis(100),

@@ -88,9 +88,9 @@ impl ConnectorWorker {
     fn serve_session(&mut self, handle: SessionHandle, has_bulk_turn: bool) -> usize {
         let (worker_index, Self { node, context, targets, thread_index, .. }) = (self.node.worker_index(), &mut *self);
         let (cost, needs_bulk_turn) = node.use_session(&handle, |session| {
-            let is_assigned = session.get_worker_index() == worker_index;
+            let is_preferred = session.get_worker_index() == worker_index;
             // A copy of a keystroke is served where it arrives, and must not pull the socket away from its worker.
-            context.thread_index = is_assigned.then_some(*thread_index);
+            context.thread_index = is_preferred.then_some(*thread_index);
             let mut sockets = SessionSockets::take_from(session);
             let cost = if has_bulk_turn { sockets.pump.serve_bulk(context, session.engine()) } else { 0 };
             sockets.is_bulk_queued &= !has_bulk_turn;
@@ -104,12 +104,12 @@ impl ConnectorWorker {
                 return (cost, false);
             }
             let needs_bulk_turn = sockets.pump.has_bulk_work() && !sockets.is_bulk_queued;
-            if sockets.pump.poll_ready(&Context::from_waker(&sockets.waker)) || (needs_bulk_turn && !is_assigned) {
+            if sockets.pump.poll_ready(&Context::from_waker(&sockets.waker)) || (needs_bulk_turn && !is_preferred) {
                 sockets.waker.wake_by_ref();
             }
-            sockets.is_bulk_queued |= needs_bulk_turn && is_assigned;
+            sockets.is_bulk_queued |= needs_bulk_turn && is_preferred;
             session.driver_state = Some(sockets);
-            (cost, needs_bulk_turn && is_assigned)
+            (cost, needs_bulk_turn && is_preferred)
         });
         self.bulk_sessions.extend(needs_bulk_turn.then_some(handle));
         cost
@@ -210,7 +210,7 @@ impl Worker for ConnectorWorker {
     }
 
     fn record_recent_load(&mut self, cpu_percent: u8) {
-        self.node.record_recent_load(cpu_percent);
+        self.node.links().record_cpu_load(cpu_percent);
     }
 
     fn record_load(&mut self, cpu_percent: u8) {

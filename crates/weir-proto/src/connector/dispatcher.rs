@@ -9,35 +9,16 @@ use std::{
 use parking_lot::Mutex;
 
 use super::{
-    Connector, Session, SessionHandle,
+    Session, SessionHandle,
     inbox::{LinkCommand, Message},
 };
 use crate::Instant;
 
 /// Thousands of streams and sessions have timers, and a wakeup for each would cost more than their work.
 const TIMER_STEP: Duration = Duration::from_millis(4);
-/// From this load a worker lends sessions to the least busy one, if that has `LENDING_MARGIN_PERCENT` less.
-const LENDING_PERCENT: u8 = 90;
-const LENDING_MARGIN_PERCENT: u8 = 10;
-/// Below this load a worker serves all of its own sessions.
-const RECLAIM_PERCENT: u8 = 50;
-
-impl Connector {
-    /// The driver reports the load of this worker's thread about 20 times a second.
-    pub fn record_recent_load(&mut self, cpu_percent: u8) {
-        self.links.record_cpu_load(cpu_percent);
-        let percents = &self.shared.recent_percents;
-        let previous_percent = percents[usize::from(self.worker_index)].swap(cpu_percent, Relaxed);
-        let percent = cpu_percent.min(previous_percent);
-        let least_busy = percents.iter().map(|percent| percent.load(Relaxed)).zip(0..=u8::MAX).min();
-        let can_borrow = |&(other, _): &(u8, u8)| percent >= LENDING_PERCENT.max(other + LENDING_MARGIN_PERCENT);
-        self.dispatcher.next_borrower_index = least_busy.filter(can_borrow).map(|(_, index)| index);
-    }
-}
 
 pub(super) struct Dispatcher {
     worker_index: u8,
-    next_borrower_index: Option<u8>,
     /// For this worker's own links, which may be borrowed while a session is in use.
     pub link_commands: Vec<LinkCommand>,
     /// Sessions that the driver must serve.
@@ -49,7 +30,7 @@ pub(super) struct Dispatcher {
 impl Dispatcher {
     pub fn new(worker_index: u8) -> Self {
         let (link_commands, ready_sessions, timers) = Default::default();
-        Self { worker_index, next_borrower_index: None, link_commands, ready_sessions, timers }
+        Self { worker_index, link_commands, ready_sessions, timers }
     }
 
     /// `operation` must not lock another session.
@@ -59,31 +40,15 @@ impl Dispatcher {
         let result = operation(session);
         self.route_link_commands(session);
         self.schedule_timer(session);
-        self.assign_worker(session);
-        // An event is handled where it arises, which spares a hedged keystroke the second thread.
-        let worker_index = session.borrower_index.unwrap_or(self.worker_index);
         // Earlier events have put the session in a queue already.
-        if session.engine.has_events() && !(had_events && session.queued_at == Some(worker_index)) {
-            session.queued_at = Some(worker_index);
-            if worker_index == self.worker_index {
-                self.ready_sessions.push_back(handle.clone());
-            } else {
-                session.create_waker().wake();
-            }
+        if session.engine.has_events() && !(had_events && session.queued_at == Some(self.worker_index)) {
+            session.queued_at = Some(self.worker_index);
+            self.ready_sessions.push_back(handle.clone());
+        }
+        if let Some(circuit) = session.find_preferred_circuit() {
+            session.address.worker_index.store(circuit.worker_index, Relaxed);
         }
         result
-    }
-
-    /// Chooses the worker that serves the session's sockets. Links can carry very unequal loads, so a full worker lends
-    /// that work, for the first session that it uses after each load report. That favors the busy sessions.
-    fn assign_worker(&mut self, session: &mut Session) {
-        let Some(owner_index) = session.find_preferred_circuit().map(|circuit| circuit.worker_index) else { return };
-        if session.get_worker_index() == self.worker_index {
-            session.borrower_index = self.next_borrower_index.take().or(session.borrower_index);
-        }
-        let owner_percent = &session.shared.recent_percents[usize::from(owner_index)];
-        session.borrower_index.take_if(|index| *index == owner_index || owner_percent.load(Relaxed) < RECLAIM_PERCENT);
-        session.address.worker_index.store(session.borrower_index.unwrap_or(owner_index), Relaxed);
     }
 
     fn route_link_commands(&mut self, session: &mut Session) {

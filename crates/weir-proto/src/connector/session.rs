@@ -60,8 +60,6 @@ pub struct Session {
     pub(super) timer: (Instant, u8),
     /// The index of the worker that has queued the session for its events, until the driver asks for one.
     pub(super) queued_at: Option<u8>,
-    /// The worker that serves the sockets in place of the preferred subflow's, which is full.
-    pub(super) borrower_index: Option<u8>,
     /// The driver's sockets, which the same lock covers.
     pub driver_state: Option<Box<dyn Any + Send>>,
 }
@@ -111,7 +109,6 @@ impl SessionHandle {
                 teardowns: Vec::new(),
                 timer: (Instant::NEVER, 0),
                 queued_at: None,
-                borrower_index: None,
                 driver_state: None,
             })
         })))
@@ -128,7 +125,7 @@ impl Session {
         self.number
     }
 
-    /// Returns the index of the worker that should serve the session's sockets.
+    /// Returns the index of the worker that has the preferred subflow, and so should serve the session's sockets.
     pub fn get_worker_index(&self) -> u8 {
         self.address.worker_index.load(Relaxed)
     }

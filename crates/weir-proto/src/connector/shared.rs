@@ -54,8 +54,6 @@ pub struct ConnectorShared {
     unix_time: AtomicU64,
     /// By worker.
     pub(super) cpu_percents: Box<[AtomicU8]>,
-    /// By worker: the load of its thread in the last 50 ms.
-    pub(super) recent_percents: Box<[AtomicU8]>,
 }
 
 #[derive(Default)]
@@ -101,7 +99,6 @@ impl ConnectorShared {
             is_draining: AtomicBool::new(false),
             unix_time: AtomicU64::new(now.as_micros() / 1_000_000),
             cpu_percents: (0..config.worker_count).map(|_| AtomicU8::new(0)).collect(),
-            recent_percents: (0..config.worker_count).map(|_| AtomicU8::new(0)).collect(),
             config,
         })
     }

@@ -95,22 +95,3 @@ fn every_worker_of_a_draining_connector_refuses_new_streams_only() -> TestResult
     assert_eq!([count_accepted(&simulation), open_count], [SESSION_COUNT as usize; 2]);
     Ok(())
 }
-
-#[test]
-fn only_a_full_worker_lends_its_sessions_and_only_to_one_with_room() -> TestResult {
-    for (loads, expected_index) in [([100, 70, 20], 2), ([80, 0, 0], 0), ([100, 95, 100], 0)] {
-        let mut topology = create_topology(6);
-        // The first worker has the only link.
-        (topology.connector_config.worker_count, topology.connector_config.relay_count) = (3, 1);
-        topology.connector_loads = loads.into();
-        let (mut simulation, client) = start_simulation(topology, 1)?;
-        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 40));
-        simulation.add_stream(StreamPlan::download(client, 0, 2 << 20));
-        simulation.add_stream(StreamPlan::upload(client, 0, 2 << 20));
-        simulation.run_for(seconds(3))?;
-        assert_eq!(simulation.get_service_worker_index(handle), Some(expected_index), "{loads:?}");
-        simulation.run_until_idle(seconds(30))?;
-        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "{loads:?}");
-    }
-    Ok(())
-}
