@@ -1,6 +1,9 @@
 # Stream opens at a connector
 
-**Decision: one event loop owns the protocol, and hands batches of socket calls to other threads when at least four are
+**Decision.** Workers have replaced the socket threads; `connector-workers.md` compares them. The log formatter and
+`IP_LOCAL_PORT_RANGE` stay.
+
+**The first decision: one event loop owns the protocol, and hands batches of socket calls to other threads when at least four are
 waiting.** That took one connector from 8,100 to 25,900 opens a second. The target is 20,000.
 
 ## Problem
