@@ -1,6 +1,6 @@
 # How many TCP connections a link has
 
-**Decision: one for keystrokes, one for paced records, and up to 15 of those while packets are lost.** On a link of 5 Mbit/s and 80 ms
+**Decision: one for keystrokes, one for paced records, and up to 11 of those while packets are lost.** On a link of 5 Mbit/s and 80 ms
 with 1% loss, one Reno connection can carry about 35% of the capacity by the square-root law. Several carry 79 to 83% on real sockets, and
 77 to 81% with CUBIC forced on all of them, as on a system that offers no choice. The earlier design needed BBR for its 80%.
 
@@ -19,6 +19,14 @@ signal that needs no system call: a record that is missing after a later one has
 - The eighth and later connections ask for BBR, for paths beyond seven Reno windows. I have not measured what that gains.
 
 The cost is a TLS handshake per connection, and three round trips before it carries anything.
+
+The limit was 15, and traces on real sockets showed it reached on a policer within a second and for 30 KB replies beside CUBIC. Seven
+handshakes at once also overflowed the policer. A link now asks only during a transfer, never under a cap, and for at most one connection
+per four packets of its window. Dials are 20 ms apart. Above 250 ms of RTT it asks without waiting for a loss, which raised the lossless
+ship from 79 to 82% in the simulator, together with other changes.
+
+The keepalive was unanswered padding, so a connection that failed while idle was found only by the next transfer. It is now an empty paced
+record, which the stall rule covers. A transfer within 20 s of the failure can still meet it.
 
 # One connection or two
 

@@ -1,8 +1,98 @@
 # Rate control
 
 **Decision: each link estimates its share from the one-way delay of its own records, and asks the kernel nothing.** A
-delay law holds the queue at 1 to 20 ms, a loss limit handles policers and competing TCP, and several plain connections
-carry the rate under loss ([bulk-connection.md](bulk-connection.md)). The simulator runs all of it.
+delay law holds the queue at 1 to 20 ms, or a few packets on a slow link. A cap handles policers, as an experiment that random loss
+refutes. Several plain connections carry the rate under loss ([bulk-connection.md](bulk-connection.md)), and their Reno windows
+compete with other TCP. The simulator runs all of it.
+
+`access-link` on real sockets, 60 s, seeds 31 / 32 / 33, both versions in turn, 25 trials at a time on 32 vCPUs. Each cell is the
+keystrokes' p99 round trip in ms, then goodput in % of capacity. In the third new run the vCPUs waited 214 s for their host, against
+under 2 s in the other five, which added about 35 ms to every p99. The new version precedes the four commits that end with `7862a69`.
+
+| Link | `05f4764` | Now | Target |
+|---|---|---|---|
+| Hotel, down | 94 / 93 / 92; 80 to 81 | 94 / 93 / 132; 88 to 90 | No worse |
+| Hotel, up | 100 / 98 / 97; 80 | 98 / 98 / 138; 86 | |
+| Policer without a queue, down | 681 to 1,200; 76 to 79 | 85 / 85 / 122; 79 to 85 | 120; 78 |
+| Up | 674 to 1,237; 74 to 80 | 85 / 85 / 117; 79 to 82 | |
+| Policer with 5 ms of queue, down | 1,133 to 2,105; 63 to 70 | 85 / 85 / 124; 84 to 87 | |
+| Up | 1,226 to 2,092; 68 to 72 | 103 / 86 / 118; 75 to 82 | |
+| Policer with 3 packets of queue, down | 1,305 to 2,341; 60 to 64 | 179 / 93 / 119; 81 to 86 | |
+| Up | 1,868 to 2,241; 64 to 68 | 165 / 102 / 125; 74 to 83 | |
+| Queue of 8 packets | 94 / 93 / 92; 78 to 81 | 152 / 93 / 143; 76 to 89 | |
+| AT&T LTE, down; floor 95 | 144 to 275; 67 | 115 to 127; 77 | Floor + 120; 75 |
+| Up | 186 to 260; 55 to 59 | 181 to 188; 77 to 78 | |
+| Verizon LTE, down; floor 155 / 169 / 140 | 359 / 257 / 529; 59 to 63 | 347 / 362 / 300; 79 to 81 | |
+| Up | 417 / 253 / 530; 62 to 72 | 330 / 261 / 337; 77 to 79 | |
+| EV-DO, down; floor 614 to 664 | 727 / 893 / 765; 30 to 32 | 725 / 712 / 767; 54 to 60 | No slower; 55 |
+| Up | 936 to 1,155; 41 to 53 | 683 to 862; 60 | |
+| Ship, 0.5% loss, down | 1,512 to 1,581; 50 to 52 | 881 to 1,058; 65 to 68 | Goodput 70 |
+| Up | 1,476 to 1,717; 60 to 63 | 962 to 1,399; 65 to 71 | |
+| Up, CUBIC forced on every connection | 1,458 to 1,665; 22 to 25 | 1,246 to 1,300; 66 to 70 | Within 10% |
+| Hotel, 1% loss, down | 223 to 233; 81 to 82 | 114 to 143; 81 to 82 | |
+| Up, CUBIC forced | 203 to 222; 23 to 26 | 112 to 136; 78 to 81 | |
+| Hotel, 3% loss, down | 277 to 302; 75 to 77 | 124 to 154; 66 to 74 | |
+| Typing beside a CUBIC download | 1,061 to 1,129 | 645 / 904 / 873 | 640 |
+| Downloads beside it; Weir's share of CUBIC's | 1,150 to 1,236; 0.37 to 1.35 | 619 / 631 / 855; 0.63 / 0.39 / 0.69 | 0.5 to 2 |
+| Outages, idle; floor 6.8 to 7.1 s | 12.4 to 13.5 s | 10.2 to 11.7 s | 8 s |
+| Outages, loaded | 13.5 / 29.3 / 20.3 s; 41 to 48 | 31.7 / 30.9 / 21.2 s; 51 to 57 | |
+
+## The rework
+
+It starts at `35b4c97`. The third controller's constants had been fitted. This time each change came from a trace, and constants were only
+varied one at a time, to find those that could go. Figures are from the simulator: the geometric mean of the added p99 in ms, then the
+mean goodput, over 6 to 100 runs of a family of links. The session layer changed meanwhile, so compare only within a row.
+
+| Change | Before | After |
+|---|---|---|
+| A cap's level comes from the mean rate between two losses, counted in offsets once the first recovery is complete | Policers 123; 79 | 5; 80 |
+| Two close losses start an experiment where trains show no bottleneck, in place of one | Policers 17; 83. Cellular 64% | 11; 84. 69% |
+| No cap at all, for comparison | Policers 8; 84. Random loss 75% | 144; 80. 78% |
+| A pause of half an RTT when a cap is set | Policers 24; 85 | 17; 83 |
+| The target is half a packet's time, not a square root of the rate | EV-DO 42% | 50% |
+| The estimate is averaged over 1.5 rounds, not 0.67. The code has 2 | Verizon LTE 323; 77 | 251; 77 |
+| Interactive bytes are charged to the pacer | 300 kbit/s: 286; 67 | 177; 63 |
+| A late keystroke repeats only a small short channel, and waiting behind that lane is no stall | 300 kbit/s: 698; 50 | 385; 61 |
+| The session's window allows 4 RTTs, not 2. The code has 3.5 on a long path | Ship 67% | 71% |
+| One competing connection per 40 ms of RTT, not per 60 | 0.41 of one CUBIC flow | 0.51 |
+| No competition below 200 kbit/s | A pause over 5 s after a crash at 128 kbit/s in 7 of 60 seeds | 5 of 60 |
+
+Not measured alone: idle time no longer counts as service time, which had starved lightly used links; records shorter than a packet are
+not sampled, because their base delay made full ones look queued; and after a pause the first window leaves at the capacity that trains
+have shown. With the rework the slice's request p99 went from 32 ms back to 16 to 21.
+
+Eight constants went because no family of links needed them: the outlier limit, the deceleration and its bound, the growth that needs trains, the
+empty fraction, the correction time, the largest gain and the slow link's round. The CUBIC curve and the drift by jitter went with their
+mechanisms. New rules brought others, so the controller has 44 named constants besides the coarse burst's 6, and the transport 19. The aim was 30.
+
+Wrong guesses and failures:
+
+1. **A kernel that holds a record looks like a loss.** In slow start Linux sent 22 packets where the model allowed 36. The first loss on a clean
+   link then set a cap of 333 kbit/s. A spike of about one RTT in a nearly full first window is now ignored.
+2. **A cubic curve cannot leave a wrong cap:** twelve times the rate took 7 s. The cap now rises as the exponential of a cube.
+3. **The delivered rate is no measure of a policer,** because a recovery releases earlier bytes at once. Offsets at send time are.
+4. **The count of losses saturates** at one per connection and recovery, so a fast policer looked like 0.5% of random loss.
+5. **Three Reno connections get 0.13 of one CUBIC flow** behind 500 ms of queue, and ten get up to four shares behind 130 ms.
+6. **Observing a queue without waiting for the backoff** raised the smallest share beside CUBIC from 0.08 to 0.53, and the clean hotel's added p99 from 7 to 23 ms.
+7. **Letting later losses outweigh a failed experiment** halved a link with 3% loss again and again, to 350 kbit/s.
+8. **A first burst of ten packets** overflowed short queues and delayed keystrokes on slow links. A new link sends six, and none above 250 ms.
+9. **The stall rule's 2 s and two RTTs are less than a lost retransmission takes on the ship.** A real run lost its link at 31 s, probably so.
+10. **A target that followed the jitter without a limit** could exceed a competitor's queue. In the first run above, 25 requests failed beside
+    CUBIC and the median took 7.7 s. Four more runs did not reproduce that, so this cause and its fix are inferred.
+
+## Open
+
+- **A queue of 8 packets** is worse than with `05f4764`. The link runs at 99%, one loss turns on copies, and their small packets fill the queue.
+- **3% loss** costs up to 11 points of goodput against `05f4764`, partly in experiments.
+- **A policer below 1.5 Mbit/s** can drop 10 to 20% of packets, because copies on other links take a varying part of it and refute each cap.
+  A faster one is also missed now and then, or held at 60% for 16 s.
+- **Beside CUBIC,** recognition takes 3 to 7 s, and much longer if its queue is under 60 ms and was there first.
+- **Under outages** the queue reached 10 s in a loaded trial. The cause has not been traced.
+- **At 128 kbit/s,** four streams of keystrokes take two thirds of the link, and the windows that a move repeats then take 5 s.
+- **Three simulator tests are marginal.** With `WEIR_FIRST_LINK_SEED` at 100 to 600, the varying rate's median failed in four of six sets,
+  the FIFO's worst link (40 and 49 ms against 35) in two, and the policer's in one.
+
+# The third controller as first landed
 
 `access-link` on real sockets, 60 s, seeds 21 to 23, 21 trials at a time on 32 otherwise idle vCPUs. Each cell is the
 keystrokes' p99 round trip in ms, then goodput in % of capacity. The first column is the benchmark's own record of `05f4764`
@@ -93,7 +183,7 @@ The last fit showed that policers and heavy random loss trade against each other
 Counting losses cannot separate the two better than this. The test that a bucket cannot be empty after the link has stayed below its
 rate has not been built.
 
-## Open
+## Open then
 
 - **A relay's port has no controller of its own.** With three ports of 40 Mbit/s the simulator's added p99 is 21 to 35 ms for 2 to 30
   clients, at 93% busy. A keystroke crosses eight links, and each holds its target. A target of 0.5 ms gave 14 to 30 ms, and starved
