@@ -37,6 +37,19 @@ under 2 s in the other five, which added about 35 ms to every p99. The new versi
 | Outages, idle; floor 6.8 to 7.1 s | 12.4 to 13.5 s | 10.2 to 11.7 s | 8 s |
 | Outages, loaded | 13.5 / 29.3 / 20.3 s; 41 to 48 | 31.7 / 30.9 / 21.2 s; 51 to 57 | |
 
+Drawn links on real sockets: the first 45 of 200, 30 s each, six at a time on five vCPUs of a busy machine. They have `draw_link`'s
+ranges without jitter or cross traffic, and no change was based on them. Percentiles 10, 25, 50, 75 and 90 of the links:
+
+| | Added p99, ms | Goodput, % |
+|---|---|---|
+| `7862a69` | 15, 36, 116, 322, 471 | 40, 53, 69, 83, 88 |
+| `05f4764` | 22, 60, 251, 529, 1,054 | 40, 47, 66, 74, 82 |
+| CUBIC | 34, 133, 374, 817, 1,941 | 47, 79, 90, 95, 96 |
+| BBR | 51, 132, 348, 855, 1,386 | 84, 90, 92, 94, 95 |
+
+On 8 of the 45, Weir's p99 is more than 20% above the better of CUBIC's and BBR's, and below `05f4764`'s. All eight have random loss, and six
+have a queue of four to six packets, in which TCP cannot build a delay either. They have not been traced.
+
 ## The rework
 
 It starts at `35b4c97`. The third controller's constants had been fitted. This time each change came from a trace, and constants were only
