@@ -13,6 +13,8 @@ const INITIAL_SIZE: u64 = 160 << 10;
 /// A path this long may be so slow that `INITIAL_SIZE` of one stream holds up the others for many seconds. It starts at
 /// `MIN_SIZE`, which costs a session's first large reply one round trip.
 const LONG_RTT: Duration = Duration::from_millis(400);
+/// A request that is answered this many times sooner than the target delay shows that the path is not that slow.
+const MIN_FAST_GAIN: f64 = 3.0;
 const MIN_SIZE: u64 = 24 << 10;
 /// The fewest bytes between two requests, if the window has room for twice as many.
 const REQUEST_INTERVAL: u64 = 40 << 10;
@@ -92,7 +94,7 @@ impl Window {
                 (self.size, self.limited_at) = (size.max(min_size), now);
             } else {
                 // A sender with little to send says nothing against a larger window.
-                self.size = self.size.max(size);
+                self.size = self.size.max(size).max(if gain > MIN_FAST_GAIN { INITIAL_SIZE } else { 0 });
             }
         }
     }
