@@ -46,6 +46,10 @@ Loaded keystroke p99 in ms on real processes, with the fixes below, for two seed
 A copy that leaves at once shares every burst with the original. The wider spacing gives up 10 ms under random loss,
 which has room, for 20 ms under bursts, which had none.
 
+Used everywhere, it added 42 ms to keystrokes across a relay with 5% loss, where no burst is shared. So it applies only
+when every subflow has had a late reply. That case also showed sessions staying on the lossy relay for as long as copies hid
+it. The session now moves to an alternative that has had no late reply during four masked ones, or eight on a lossy link.
+
 ## What failed
 
 - **With three relays both subflows started at the same one,** since every path shares every relay and the costs were

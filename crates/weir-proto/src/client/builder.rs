@@ -51,6 +51,10 @@ pub(super) struct CircuitState {
     pub move_at: Instant,
     /// The session does not return to this subflow for a shorter path before then.
     pub avoided_until: Instant,
+    /// The preferred subflow's late replies for which this one has carried copies, since its own last.
+    pub masked_count: u8,
+    /// Until when its last late reply counts as recent.
+    pub lossy_until: Instant,
 }
 
 enum Stage {
@@ -99,6 +103,8 @@ impl Client {
             shedding_relay: None,
             move_at: now,
             avoided_until: now,
+            masked_count: 0,
+            lossy_until: now,
         };
         self.circuits.insert(key, circuit);
         state.next_subflow_id = state.next_subflow_id.wrapping_add(1);

@@ -30,8 +30,12 @@ const SHARED_LOSS_MEMORY: Duration = Duration::from_secs(20);
 const MAX_ANSWER_AGE: Duration = Duration::from_secs(1);
 const SHARED_LOSS_DAMPING: u32 = 4;
 const MAX_DAMPING_EXPONENT: u32 = 4;
-/// A later copy survives a burst of loss that takes the earlier ones.
-const COPY_DELAYS_MS: [u8; 2] = [20, 55];
+const COPY_DELAYS_MS: [u8; 2] = [0, 25];
+/// A burst of loss on the access link takes all copies that leave together.
+const SPACED_COPY_DELAYS_MS: [u8; 2] = [20, 55];
+/// The session moves to an alternative that has carried copies through this many late replies without one of its own.
+/// On a lossy access link that happens by chance, so one that has been late before needs twice as many.
+const MAX_MASKED_COUNT: u8 = 4;
 
 #[derive(Debug, Clone, Copy)]
 enum MoveReason {
@@ -131,11 +135,19 @@ impl Client {
                     return self.wake_session(key, now);
                 } else if Some(circuit) == preferred {
                     state.copies.record_timeout(is_masked);
+                    let copy_count = if is_masked { session.routing.copy_delays_ms.len() } else { 0 };
+                    for subflow in session.subflows.iter().skip(1).take(copy_count) {
+                        let count = &mut self.circuits[subflow.circuit].masked_count;
+                        *count = count.saturating_add(1);
+                    }
                     if is_masked && state.copies.is_copying() {
                         state.review.request_third(now);
                     }
                 } else if self.circuits.get(circuit).is_some_and(|it| now >= it.avoided_until) {
                     state.moves.shared_loss_until = now + SHARED_LOSS_MEMORY;
+                }
+                if let Some(state) = self.circuits.get_mut(circuit) {
+                    (state.masked_count, state.lossy_until) = (0, now + MOVE_MEMORY);
                 }
                 if !is_masked {
                     self.check_all_links(now);
@@ -212,6 +224,7 @@ impl Client {
         let previous = self.engine.sessions[key].routing.order.first().copied();
         if previous != routing.order.first().copied() {
             tracing::debug!(event = "circuit_activated", relays = ?routing.relays, reason = ?next.map(|(_, reason)| reason));
+            self.engine.sessions[key].subflows.iter().for_each(|it| self.circuits[it.circuit].masked_count = 0);
             let state = &mut self.sessions[key];
             state.moves = MoveHistory {
                 recent_count: state.moves.recent_count,
@@ -240,6 +253,16 @@ impl Client {
     /// Uses up the evidence that the preferred subflow has stalled or is slower, whether or not the session can move.
     fn find_faster_subflow(&mut self, now: Instant, key: SessionKey) -> Option<(CircuitKey, MoveReason)> {
         let moves = &mut self.sessions[key].moves;
+        let mut alternatives = self.engine.sessions[key].subflows.iter().skip(1).filter(|it| !it.is_suspect());
+        let rtt = self.engine.sessions[key].rtt();
+        let is_lossless = |it: &&Subflow| {
+            let state = &self.circuits[it.circuit];
+            state.masked_count >= MAX_MASKED_COUNT << u8::from(now < state.lossy_until)
+                && !is_clearly_lower(rtt, it.rtt())
+        };
+        if let Some(subflow) = alternatives.find(is_lossless) {
+            return Some((subflow.circuit, MoveReason::Slower));
+        }
         let threshold = MAX_EXCESS_DELAY * moves.get_damping(now);
         let reason = moves.stalled_lane.take().map(MoveReason::Stalled);
         let reason = reason.or((moves.excess_delay >= threshold).then_some(MoveReason::Slower))?;
@@ -322,7 +345,9 @@ impl Client {
         let max_rtt = 2 * subflows[0].rtt() + Duration::from_millis(100);
         let is_copying = self.sessions[key].copies.is_copying();
         let copy_count = subflows[1..].iter().take_while(|it| is_copying && it.rtt() <= max_rtt).count();
-        let copy_delays_ms = COPY_DELAYS_MS.into_iter().take(copy_count).collect();
+        let are_all_lossy = subflows[..=copy_count].iter().all(|it| now < self.circuits[it.circuit].lossy_until);
+        let delays_ms = if are_all_lossy { SPACED_COPY_DELAYS_MS } else { COPY_DELAYS_MS };
+        let copy_delays_ms = delays_ms.into_iter().take(copy_count).collect();
         Routing {
             order: subflows.iter().take(MAX_SUBFLOW_COUNT).map(|subflow| subflow.id).collect(),
             copy_delays_ms,
