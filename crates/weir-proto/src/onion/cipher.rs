@@ -1,7 +1,7 @@
 //! The cipher of a layer. The two ends of a hop use the fastest one that both CPUs accelerate.
 //! `journal/layer-cipher.md` has the measurements.
 
-use aegis::{aegis128l::Aegis128L, aegis128x4::Aegis128X4};
+use aegis::{aegis128l::Aegis128L, aegis128x2::Aegis128X2, aegis128x4::Aegis128X4};
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
 use super::IntegrityError;
@@ -13,26 +13,29 @@ pub enum Cipher {
     /// 14 times faster than AEGIS without AES instructions, and 5 to 8 times slower with them.
     ChaCha20Poly1305,
     Aegis128L,
+    Aegis128X2,
     Aegis128X4,
 }
 
 impl Cipher {
-    pub const ALL: [Self; 3] = [Self::ChaCha20Poly1305, Self::Aegis128L, Self::Aegis128X4];
+    pub const ALL: [Self; 4] = [Self::ChaCha20Poly1305, Self::Aegis128L, Self::Aegis128X2, Self::Aegis128X4];
 
     /// Returns the fastest cipher on this CPU. The conditions are those of the `aegis` crate's own dispatch.
     pub fn detect_fastest() -> Self {
-        let (has_aes, has_wide_aes) = cfg_select! {
+        let (has_aes, has_wide_aes, has_avx512) = cfg_select! {
             any(target_arch = "x86", target_arch = "x86_64") => {(
                 is_x86_feature_detected!("aes") && is_x86_feature_detected!("avx"),
-                is_x86_feature_detected!("vaes") && is_x86_feature_detected!("avx512f"),
+                is_x86_feature_detected!("vaes") && is_x86_feature_detected!("avx2"),
+                is_x86_feature_detected!("avx512f"),
             )}
-            target_arch = "aarch64" => { (std::arch::is_aarch64_feature_detected!("aes"), false) }
-            _ => { (false, false) }
+            target_arch = "aarch64" => { (std::arch::is_aarch64_feature_detected!("aes"), false, false) }
+            _ => { (false, false, false) }
         };
         match (has_aes, has_wide_aes) {
             (false, _) => Self::ChaCha20Poly1305,
             (true, false) => Self::Aegis128L,
-            (true, true) => Self::Aegis128X4,
+            (true, true) if has_avx512 => Self::Aegis128X4,
+            (true, true) => Self::Aegis128X2,
         }
     }
 }
@@ -41,6 +44,7 @@ pub(super) enum Key {
     /// Boxed so that it does not enlarge the circuits that use AEGIS.
     ChaCha20Poly1305(Box<LessSafeKey>),
     Aegis128L([u8; 16]),
+    Aegis128X2([u8; 16]),
     Aegis128X4([u8; 16]),
 }
 
@@ -53,6 +57,7 @@ impl Key {
                 Self::ChaCha20Poly1305(Box::new(LessSafeKey::new(key)))
             }
             Cipher::Aegis128L => Self::Aegis128L(half),
+            Cipher::Aegis128X2 => Self::Aegis128X2(half),
             Cipher::Aegis128X4 => Self::Aegis128X4(half),
         }
     }
@@ -65,6 +70,7 @@ impl Key {
                 tag.expect("a chunk is within the size limit").as_ref().try_into().expect("a Poly1305 tag has 16 bytes")
             }
             Self::Aegis128L(key) => Aegis128L::new(key, &nonce.to_le_bytes()).encrypt_in_place(message, &[]),
+            Self::Aegis128X2(key) => Aegis128X2::new(key, &nonce.to_le_bytes()).encrypt_in_place(message, &[]),
             Self::Aegis128X4(key) => Aegis128X4::new(key, &nonce.to_le_bytes()).encrypt_in_place(message, &[]),
         }
     }
@@ -75,6 +81,7 @@ impl Key {
             // The AEAD's ciphertext is the plaintext XOR ChaCha20, and aws-lc has no ChaCha20 without the tag.
             Self::ChaCha20Poly1305(_) => _ = self.seal(nonce, bytes),
             Self::Aegis128L(key) => Aegis128L::<TAG_SIZE>::new(key, &nonce.to_le_bytes()).stream_xor_in_place(bytes),
+            Self::Aegis128X2(key) => Aegis128X2::<TAG_SIZE>::new(key, &nonce.to_le_bytes()).stream_xor_in_place(bytes),
             Self::Aegis128X4(key) => Aegis128X4::<TAG_SIZE>::new(key, &nonce.to_le_bytes()).stream_xor_in_place(bytes),
         }
     }
@@ -87,6 +94,9 @@ impl Key {
             }
             Self::Aegis128L(key) => {
                 Aegis128L::new(key, &nonce.to_le_bytes()).decrypt_in_place(message, tag, &[]).is_ok()
+            }
+            Self::Aegis128X2(key) => {
+                Aegis128X2::new(key, &nonce.to_le_bytes()).decrypt_in_place(message, tag, &[]).is_ok()
             }
             Self::Aegis128X4(key) => {
                 Aegis128X4::new(key, &nonce.to_le_bytes()).decrypt_in_place(message, tag, &[]).is_ok()
