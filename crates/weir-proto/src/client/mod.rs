@@ -312,7 +312,7 @@ impl Node for Client {
     ) -> Result<(), CloseReason> {
         let mut failure = None;
         match incoming {
-            Incoming::Cells { circuit, lane, load, payloads } => {
+            Incoming::Cells { circuit, lane, load, payloads, .. } => {
                 self.engine.record_path_load(now, circuit, load);
                 failure = self.handle_cells(now, circuit, lane, payloads).err().map(|reason| (circuit, reason));
             }

@@ -18,7 +18,7 @@ use crate::{
 };
 
 pub(super) enum LinkCommand {
-    WakeLane(Attachment, Lane),
+    WakeLane(Attachment, Lane, Option<usize>),
     Destroy(LinkCircuitKey, Box<Teardown>),
 }
 

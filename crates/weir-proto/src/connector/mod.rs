@@ -206,7 +206,10 @@ impl Connector {
 
     fn run_link_command(&mut self, command: LinkCommand) {
         match command {
-            LinkCommand::WakeLane(attachment, lane) => self.links.wake_lane(attachment, lane),
+            LinkCommand::WakeLane(attachment, lane, Some(size)) => {
+                self.links.wake_deferrable_lane(attachment, lane, size.div_ceil(crate::wire::CELL_SIZE))
+            }
+            LinkCommand::WakeLane(attachment, lane, None) => self.links.wake_lane(attachment, lane),
             LinkCommand::Destroy(key, teardown) => {
                 self.circuits
                     .remove(key)
@@ -302,7 +305,7 @@ impl Node for Connector {
         incoming: Incoming<'_, LinkCircuitKey>,
     ) -> Result<(), CloseReason> {
         match incoming {
-            Incoming::Cells { circuit, lane, load, payloads } => match find_session(&self.circuits, circuit) {
+            Incoming::Cells { circuit, lane, load, payloads, .. } => match find_session(&self.circuits, circuit) {
                 Some((handle, key)) => self.dispatcher.use_session(handle, |session| {
                     session.engine.record_path_load(now, key, load.max(self.links.get_cpu_load(now)));
                     if let Err(reason) = session.handle_cells(now, &mut self.links, key, lane, payloads) {

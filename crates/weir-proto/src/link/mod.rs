@@ -25,6 +25,7 @@ use slab::Slab;
 use weir_directory::{Name, Role, SignedCredential};
 
 pub(crate) use self::cpu_load::SATURATED_MARK_LIFETIME;
+pub(crate) use self::table::MAX_DEFERRED_SIZE;
 use self::{
     accounts::{Accounts, ShareKey, Shares},
     bulk::{BulkLimit, BulkTransport},
@@ -33,6 +34,7 @@ use self::{
     liveness::Liveness,
     ping::PingTracker,
     selection::Class,
+    table::Deferral,
 };
 pub use self::{
     bulk::ConnectionSet,
@@ -152,6 +154,8 @@ struct LaneState {
     sender: LaneSender,
     receiver: LaneReceiver,
     has_cells: bool,
+    /// Nobody waits for any of those cells.
+    is_deferrable: bool,
     is_report_queued: bool,
     /// The low bits of the sent count at the last housekeeping, to notice a lane that stays blocked.
     checked_sent_count: u16,
@@ -232,6 +236,9 @@ pub struct Link<T> {
     has_active_lanes: bool,
     /// Of this node, when the link last wrote a record.
     cpu_load: CpuLoad,
+    /// A `Credit` in the current record has let a lane send again.
+    has_unblocked_lane: bool,
+    deferral: Deferral,
     bulk_limit: BulkLimit,
     bulk: BulkTransport,
     liveness: Liveness,
@@ -281,6 +288,8 @@ impl<T: Copy> Link<T> {
             parked: Default::default(),
             has_active_lanes: false,
             cpu_load: CpuLoad::Normal,
+            has_unblocked_lane: false,
+            deferral: Deferral::default(),
             bulk_limit: BulkLimit::None,
             bulk: BulkTransport::new(options.tuning.pacing),
             liveness: Liveness::new(now, options.heartbeat_interval, is_client_link),

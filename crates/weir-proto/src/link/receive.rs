@@ -33,6 +33,7 @@ pub enum Incoming<'a, T> {
         circuit: T,
         lane: Lane,
         load: CpuLoad,
+        is_deferrable: bool,
         payloads: &'a mut [Payload],
     },
     /// The node must answer with `accept_circuit` or `refuse_circuit`.
@@ -138,7 +139,7 @@ impl<T: Copy> Link<T> {
         &mut self,
         now: Instant,
         connection: Connection,
-        RunHeader { circuit: id, lane, uses_floor, load }: RunHeader,
+        RunHeader { circuit: id, lane, uses_floor, load, is_deferrable }: RunHeader,
         payloads: &'a mut [Payload],
         accounts: &mut Accounts,
     ) -> Result<Option<Incoming<'a, T>>, Violation> {
@@ -156,7 +157,7 @@ impl<T: Copy> Link<T> {
             let receiver = &mut circuit.lanes[lane as usize].receiver;
             receiver.skip_idle_time(now, self.liveness.rtt());
             match receiver.accept_cells(&mut self.receiver, lane, uses_floor, cell_count) {
-                Ok(()) => Incoming::Cells { circuit: circuit.owner, lane, load, payloads },
+                Ok(()) => Incoming::Cells { circuit: circuit.owner, lane, load, is_deferrable, payloads },
                 Err(violation) => Incoming::Violated { circuit: circuit.owner, violation },
             }
         });
@@ -270,6 +271,7 @@ impl<T: Copy> Link<T> {
         let class = Class::from(lane);
         if state.has_cells && !std::mem::replace(&mut circuit.is_scheduled[class as usize], true) {
             self.shares.schedule_circuit(circuit.share, class, slot, false);
+            self.has_unblocked_lane = true;
         }
     }
 

@@ -5,7 +5,7 @@
 //! A circuit's paced turn goes to its short lane before its bulk lane, so that lane takes nothing from other circuits.
 
 use super::{
-    BURST_SIZE, BulkLimit, Circuit, Link, Slot,
+    BURST_SIZE, BulkLimit, Circuit, Link, MAX_DEFERRED_SIZE, Slot,
     accounts::{Accounts, Share, ShareKey},
     credit::{LinkSender, Permit, ShareCredit},
     get_circuit,
@@ -166,7 +166,12 @@ impl<T: Copy> Link<T> {
         // Parked circuits rejoin one per selection, and must not wait longer because this one sends a long run.
         let turn_count = usize::from(scheduler.count_turn_cells());
         let fair_count = if self.parked[class as usize].is_empty() { usize::MAX } else { CONTENDED_RUN_LENGTH };
-        let header = RunHeader { load: header.load.max(source.get_upstream_load(circuit.owner)), ..header };
+        let is_deferrable = state.is_deferrable
+            && !header.uses_floor
+            && state.sender.count_lane_credit(&self.sender, &share.credit, lane)
+                >= (MAX_DEFERRED_SIZE / CELL_SIZE) as u64;
+        let header =
+            RunHeader { load: header.load.max(source.get_upstream_load(circuit.owner)), is_deferrable, ..header };
         let space = writer.get_cell_space(header);
         let run_limit = space.len().min(max_count).min(turn_count).min(fair_count).min(permit_count as usize);
         let mut run_length = 0;
@@ -313,7 +318,7 @@ impl<T: Copy> Link<T> {
             for (lane, permit) in circuit.list_permits(class, &self.sender, &share.credit) {
                 if let Permit::LinkCredit | Permit::Floor = permit {
                     let (uses_floor, load) = (permit == Permit::Floor, self.cpu_load);
-                    return Some((slot, RunHeader { circuit: slot.id, lane, uses_floor, load }));
+                    return Some((slot, RunHeader { circuit: slot.id, lane, uses_floor, load, is_deferrable: false }));
                 }
                 needs_link_credit |= permit == Permit::WaitForLinkCredit;
             }

@@ -111,7 +111,7 @@ impl Relay {
         &mut self,
         now: Instant,
         CircuitSide { key, side }: CircuitSide,
-        (lane, load): (Lane, CpuLoad),
+        (lane, load, is_deferrable): (Lane, CpuLoad, bool),
         mut payloads: &mut [Payload],
     ) -> Result<(), Reason> {
         // A message for this relay may end the circuit.
@@ -132,7 +132,9 @@ impl Relay {
                 let destination = circuit.get_attachment(side.opposite()).filter(|_| circuit.is_extended);
                 let destination = destination.ok_or(Reason::IntegrityFailure)?;
                 let queue = &mut circuit.queues[side.opposite() as usize][lane as usize];
-                if queue.is_empty() {
+                if is_deferrable {
+                    self.links.wake_deferrable_lane(destination, lane, passing_count);
+                } else {
                     self.links.wake_lane(destination, lane);
                 }
                 queue.push_cells(&payloads[..passing_count], &mut self.forwarder.pool);

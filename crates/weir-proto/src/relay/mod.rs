@@ -300,8 +300,8 @@ impl Node for Relay {
         incoming: Incoming<'_, CircuitSide>,
     ) -> Result<(), CloseReason> {
         match incoming {
-            Incoming::Cells { circuit, lane, load, payloads } => {
-                if let Err(reason) = self.handle_cells(now, circuit, (lane, load), payloads) {
+            Incoming::Cells { circuit, lane, load, is_deferrable, payloads } => {
+                if let Err(reason) = self.handle_cells(now, circuit, (lane, load, is_deferrable), payloads) {
                     self.fail_circuit(circuit.key, reason);
                 }
             }

@@ -11,7 +11,9 @@ pub(super) const RUN_BIT: u8 = 0x80;
 const FLOOR_CODE: u8 = 0xc0;
 const _: () = assert!(MAX_RUN_LENGTH < 64);
 
-const LANE_MASK: u8 = 0x0f;
+const LANE_MASK: u8 = 0x03;
+/// Both bits are set or neither is, so that one flipped bit makes the header invalid.
+const DEFERRABLE_MASK: u8 = 0x0c;
 const LOAD_MASK: u8 = 0x70;
 
 /// How busy a node's CPU is. The values are bits of a run's first byte, and any two differ in two bits.
@@ -37,12 +39,19 @@ pub struct RunHeader {
     pub uses_floor: bool,
     /// The highest load among the relays and the connector that the circuit's latest cells have passed.
     pub load: CpuLoad,
+    /// Nobody waits for these cells, so a relay may hold them until it writes to their link anyway.
+    pub is_deferrable: bool,
 }
 
 impl RunHeader {
+    pub fn new(circuit: CircuitId, lane: Lane, uses_floor: bool) -> Self {
+        Self { circuit, lane, uses_floor, load: CpuLoad::Normal, is_deferrable: false }
+    }
+
     pub(super) fn encode(self, cell_count: usize) -> [u8; RUN_HEADER_SIZE] {
         debug_assert!((1..=if self.uses_floor { 1 } else { MAX_RUN_LENGTH }).contains(&cell_count));
         let mut bytes = [RUN_BIT | self.load as u8 | self.lane as u8; _];
+        bytes[0] |= if self.is_deferrable { DEFERRABLE_MASK } else { 0 };
         bytes[1] = if self.uses_floor { FLOOR_CODE } else { cell_count as u8 };
         bytes[2..].copy_from_slice(&self.circuit.0.to_be_bytes());
         bytes
@@ -54,7 +63,9 @@ impl RunHeader {
         let cell_count = if uses_floor { 1 } else { usize::from(code) };
         let lane = *Lane::ALL.get(usize::from(first & LANE_MASK))?;
         let load = CpuLoad::ALL.into_iter().find(|&load| load as u8 == first & LOAD_MASK)?;
-        let header = Self { circuit: CircuitId(u32::from_be_bytes(id)), lane, uses_floor, load };
+        let is_deferrable =
+            [false, true].into_iter().find(|&it| u8::from(it) * DEFERRABLE_MASK == first & DEFERRABLE_MASK)?;
+        let header = Self { circuit: CircuitId(u32::from_be_bytes(id)), lane, uses_floor, load, is_deferrable };
         (1..=MAX_RUN_LENGTH).contains(&cell_count).then_some((header, cell_count))
     }
 

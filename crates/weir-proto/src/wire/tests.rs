@@ -75,7 +75,7 @@ proptest! {
             match item {
                 Some((id, kind)) if writer.has_room_for_cell() => {
                     let lane = Lane::ALL[usize::from(kind.saturating_sub(5))];
-                    let header = RunHeader { circuit: CircuitId(id), lane, uses_floor: kind == 1, load: Default::default() };
+                    let header = RunHeader::new(CircuitId(id), lane, kind == 1);
                     writer.get_cell_space(header)[0].fill(byte);
                     writer.commit_cells(header, 1);
                     expected.push(Some((header, [byte; CELL_SIZE])));

@@ -38,11 +38,7 @@ pub fn create_dialer() -> Dialer {
 /// Returns a record with the interactive cells of `body` for the innermost of `layers`.
 pub fn encode_cells(circuit: CircuitId, layers: &mut LayerStack, uses_floor: bool, body: &[u8]) -> Vec<u8> {
     let lane = Lane::Interactive;
-    RunHeader { circuit, lane, uses_floor, load: Default::default() }.encode_runs(&layers.seal_body(
-        layers.len() - 1,
-        lane,
-        body,
-    ))
+    RunHeader::new(circuit, lane, uses_floor).encode_runs(&layers.seal_body(layers.len() - 1, lane, body))
 }
 
 impl RawClient {

@@ -59,7 +59,7 @@ fn an_over_credit_or_malformed_circuit_is_destroyed_alone() -> TestResult {
         let good_circuit = peer.build_full_circuit(simulation).unwrap();
         for (uses_floor, cell_count) in [(true, 2), (false, (200 << 10) / CELL_SIZE)] {
             let circuit = peer.build_full_circuit(simulation).unwrap();
-            let header = RunHeader { circuit, lane: Lane::Interactive, uses_floor, load: Default::default() };
+            let header = RunHeader::new(circuit, Lane::Interactive, uses_floor);
             let record = (0..cell_count).flat_map(|_| peer.seal_cell(header, 3, &[])).collect();
             simulation.write_raw_record(peer.socket, record);
             (0..3).for_each(|_| peer.await_replies(simulation));

@@ -129,7 +129,7 @@ mod tests {
 
     /// Passes a record of one cell that holds `sequence`, and returns the cells that may now be handled.
     fn receive(receiver: &mut BulkReceiver, sequence: u32, lane: Lane) -> Result<Vec<u8>, Violation> {
-        let run_header = RunHeader { circuit: CircuitId(1), lane, uses_floor: false, load: Default::default() };
+        let run_header = RunHeader::new(CircuitId(1), lane, false);
         let mut runs = run_header.encode_runs(&[[sequence as u8; CELL_SIZE]]);
         let (mut rest, header) = (&mut runs[..], RecordHeader { sequence, sent_at: 0, is_report_requested: false });
         receiver.handle_header(Instant::ZERO, Connection::Bulk(sequence as u8 % 2), header, &mut rest, 3)?;

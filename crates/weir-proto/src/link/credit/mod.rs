@@ -179,7 +179,7 @@ impl LaneSender {
 
     /// A lane that waits for its account's window needs no wake-up of its own. Its floor is occupied, so a `Credit`
     /// for it will come.
-    fn count_lane_credit(&self, link: &LinkSender, share: &ShareCredit, lane: Lane) -> u64 {
+    pub fn count_lane_credit(&self, link: &LinkSender, share: &ShareCredit, lane: Lane) -> u64 {
         let limit = self.limit.max(self.freed + get_lane_initial_window(link.initial_window, lane));
         limit.saturating_sub(self.sent).min(share.count_room(link.account_window, lane, self.count_unfreed()))
     }

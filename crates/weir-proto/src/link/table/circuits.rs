@@ -98,15 +98,29 @@ impl<T: Copy> LinkTable<T> {
     }
 
     /// Tells the link that the circuit has a cell to send on `lane`.
-    pub(crate) fn wake_lane(&mut self, Attachment { link: id, slot }: Attachment, lane: Lane) {
-        let Some(link) = self.links.get_mut(id) else { return };
-        let Some(circuit) = get_circuit(&mut link.circuits, slot) else { return };
+    pub(crate) fn wake_lane(&mut self, attachment: Attachment, lane: Lane) {
+        if self.schedule_lane(attachment, lane, false) {
+            queue_transmit(&mut self.actions, attachment.link, &mut self.links[attachment.link]);
+        }
+    }
+
+    /// Returns whether the link must be asked for the lane's cells.
+    pub(super) fn schedule_lane(
+        &mut self,
+        Attachment { link: id, slot }: Attachment,
+        lane: Lane,
+        is_deferrable: bool,
+    ) -> bool {
+        let Some(link) = self.links.get_mut(id) else { return false };
+        let Some(circuit) = get_circuit(&mut link.circuits, slot) else { return false };
         let class = Class::from(lane);
         // A sparse turn would split a transfer's long one in two.
         let needs_long_turn = lane == Lane::Bulk && link.shares.schedulers[class as usize].has_long_turns();
         let was_idle = !circuit.has_cells(class) && !needs_long_turn;
-        if std::mem::replace(&mut circuit.lanes[lane as usize].has_cells, true) {
-            return;
+        let state = &mut circuit.lanes[lane as usize];
+        state.is_deferrable = is_deferrable && (state.is_deferrable || !state.has_cells);
+        if std::mem::replace(&mut state.has_cells, true) {
+            return link.is_deferring();
         }
         link.has_active_lanes = true;
         if lane == Lane::Short {
@@ -115,9 +129,7 @@ impl<T: Copy> LinkTable<T> {
         if !std::mem::replace(&mut circuit.is_scheduled[class as usize], true) {
             link.shares.schedule_circuit(circuit.share, class, slot, was_idle);
         }
-        if lane == Lane::Interactive || link.bulk_limit == BulkLimit::None {
-            queue_transmit(&mut self.actions, id, link);
-        }
+        lane == Lane::Interactive || link.bulk_limit == BulkLimit::None
     }
 
     /// Returns credit for cells that have left this node's memory.

@@ -1,6 +1,7 @@
 //! All links of one node or worker, and the actions that the driver owes them.
 
 mod circuits;
+mod deferral;
 mod load;
 mod timers;
 
@@ -9,6 +10,8 @@ use std::{collections::VecDeque, time::Duration};
 use slotmap::{Key, KeyData, SlotMap};
 use weir_directory::{Directory, Name, Role, VerifyingKey};
 
+pub(super) use self::deferral::Deferral;
+pub(crate) use self::deferral::MAX_DEFERRED_SIZE;
 use self::timers::COARSE_TIMER_STEP;
 use super::{
     BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, Peer, WaitCounts, accounts::Accounts,
@@ -102,6 +105,7 @@ pub struct LinkTable<T> {
     pending_teardowns: VecDeque<LinkId>,
     teardown_quota: RoundQuota,
     timers: TimerQueue<LinkId>,
+    deferrals: TimerQueue<LinkId>,
     silence_suppressed_until: Instant,
     cpu: CpuMonitor,
     turns: TurnQueue,
@@ -132,6 +136,7 @@ impl<T: Copy> LinkTable<T> {
             pending_teardowns: VecDeque::new(),
             teardown_quota: RoundQuota::default(),
             timers: TimerQueue::default(),
+            deferrals: TimerQueue::default(),
             silence_suppressed_until: Instant::ZERO,
             cpu: CpuMonitor::default(),
             turns: TurnQueue::default(),
@@ -161,6 +166,7 @@ impl<T: Copy> LinkTable<T> {
             && let Some(link) = self.links.get_mut(id)
         {
             link.is_transmit_queued = false;
+            self.end_deferral(id);
         }
         Some(action)
     }
@@ -337,7 +343,7 @@ impl<T: Copy> LinkTable<T> {
         self.timers.schedule(id, &mut link.queued_deadline, heartbeat_at);
         // A frame may have brought credit or opened the congestion window.
         let has_cells =
-            link.shares.schedulers.iter().any(|it| !it.is_empty()) || link.parked.iter().any(|it| !it.is_empty());
+            link.has_scheduled_cells() && (std::mem::take(&mut link.has_unblocked_lane) || !link.is_deferring());
         if link.has_urgent_output()
             || link.bulk.has_bulk_frames()
             || (has_cells && (connection == Connection::Interactive || link.bulk.take_window_update()))
@@ -379,6 +385,9 @@ impl<T: Copy> LinkTable<T> {
             queue_transmit(&mut self.actions, id, link);
         }
         start_bulk_dial(&mut self.actions, now, id, link);
+        if !writer.is_empty() {
+            self.record_write(now, id);
+        }
         writer.len()
     }
 }

@@ -31,7 +31,8 @@ impl<T: Copy> LinkTable<T> {
         if !self.pending_teardowns.is_empty() {
             return Instant::ZERO;
         }
-        self.timers.next_deadline().min(self.accounts.next_deadline()).min(self.turns.next_deadline())
+        let link_deadline = self.timers.next_deadline().min(self.deferrals.next_deadline());
+        link_deadline.min(self.accounts.next_deadline()).min(self.turns.next_deadline())
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Instant) {
@@ -49,6 +50,7 @@ impl<T: Copy> LinkTable<T> {
         self.grant_bandwidth(now);
         self.grant_credit_turns(now);
         self.release_teardowns(now);
+        self.release_deferred_cells(now);
     }
 
     fn grant_bandwidth(&mut self, now: Instant) {

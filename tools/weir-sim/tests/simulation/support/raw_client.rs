@@ -121,7 +121,7 @@ impl RawClient {
 
     /// Sends each cell on the lane's floor, and waits until the floor is free again.
     pub fn send_body(&mut self, simulation: &mut Simulation, circuit: CircuitId, hop: usize, lane: Lane, body: &[u8]) {
-        let runs = self.seal_cell(RunHeader { circuit, lane, uses_floor: true, load: Default::default() }, hop, body);
+        let runs = self.seal_cell(RunHeader::new(circuit, lane, true), hop, body);
         for run in runs.chunks(RUN_HEADER_SIZE + CELL_SIZE) {
             simulation.write_raw_record(self.socket, run.to_vec());
             self.await_replies(simulation);

@@ -24,7 +24,7 @@ impl ScriptedCircuit {
 
     /// Returns a record with the cells of `body`.
     pub fn seal_body(&mut self, layer_index: usize, lane: Lane, body: &[u8]) -> Vec<u8> {
-        let header = RunHeader { circuit: self.id, lane, uses_floor: false, load: Default::default() };
+        let header = RunHeader::new(self.id, lane, false);
         header.encode_runs(&self.layers.seal_body(layer_index, lane, body))
     }
 
