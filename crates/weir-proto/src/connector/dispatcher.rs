@@ -52,11 +52,10 @@ impl Dispatcher {
     }
 
     fn route_link_commands(&mut self, session: &mut Session) {
-        let wakes =
-            session.engine.drain_wakes().filter_map(|crate::endpoint::Wake { circuit: key, lane, deferrable_size }| {
-                let circuit = session.circuits.iter().find(|circuit| circuit.key == key)?;
-                Some((circuit.worker_index, LinkCommand::WakeLane(circuit.attachment, lane, deferrable_size)))
-            });
+        let wakes = session.engine.drain_wakes().filter_map(|(key, lane)| {
+            let circuit = session.circuits.iter().find(|circuit| circuit.key == key)?;
+            Some((circuit.worker_index, LinkCommand::WakeLane(circuit.attachment, lane)))
+        });
         for (worker_index, command) in wakes.chain(std::mem::take(&mut session.teardowns)) {
             if worker_index == self.worker_index {
                 self.link_commands.push(command);

@@ -18,7 +18,7 @@ use crate::{
 };
 
 pub(super) enum LinkCommand {
-    WakeLane(Attachment, Lane, Option<usize>),
+    WakeLane(Attachment, Lane),
     Destroy(LinkCircuitKey, Box<Teardown>),
 }
 

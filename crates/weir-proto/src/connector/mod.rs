@@ -206,10 +206,7 @@ impl Connector {
 
     fn run_link_command(&mut self, command: LinkCommand) {
         match command {
-            LinkCommand::WakeLane(attachment, lane, Some(size)) => {
-                self.links.wake_deferrable_lane(attachment, lane, size.div_ceil(crate::wire::CELL_SIZE))
-            }
-            LinkCommand::WakeLane(attachment, lane, None) => self.links.wake_lane(attachment, lane),
+            LinkCommand::WakeLane(attachment, lane) => self.links.wake_lane(attachment, lane),
             LinkCommand::Destroy(key, teardown) => {
                 self.circuits
                     .remove(key)

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::{CircuitKey, Engine, SessionKey, Wake};
+use super::{CircuitKey, Engine, SessionKey};
 use crate::{
     Instant,
     link::{Attachment, Fill, LinkTable},
@@ -72,7 +72,7 @@ impl Engine {
     pub(crate) fn send_to_hop(&mut self, key: CircuitKey, layer_index: usize, message: &Message<'_>) {
         if let Some(circuit) = self.circuits.get_mut(key).filter(|circuit| circuit.outbox.len() < MAX_OUTBOX_LENGTH) {
             circuit.outbox.push_back((layer_index, encode_item(message)));
-            self.wakes.push(Wake { circuit: key, lane: Lane::Interactive, deferrable_size: None });
+            self.wakes.push((key, Lane::Interactive));
         }
     }
 

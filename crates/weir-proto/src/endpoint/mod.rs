@@ -33,7 +33,7 @@ use crate::{
     budget::Budget,
     link::LinkTable,
     time::TimerQueue,
-    wire::{CELL_SIZE, Lane, Outcome},
+    wire::{Lane, Outcome},
 };
 
 slotmap::new_key_type! {
@@ -74,15 +74,7 @@ pub struct Engine {
     /// Client only.
     pub(crate) session_events: VecDeque<(SessionKey, SessionEvent)>,
     /// Lanes that have gained something to send, for the link table.
-    wakes: Vec<Wake>,
-}
-
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Wake {
-    pub circuit: CircuitKey,
-    pub lane: Lane,
-    /// How many bytes the lane has, if nobody waits for them.
-    pub deferrable_size: Option<usize>,
+    wakes: Vec<(CircuitKey, Lane)>,
 }
 
 impl Engine {
@@ -157,17 +149,13 @@ impl Engine {
     }
 
     pub(crate) fn flush_wakes(&mut self, links: &mut LinkTable<CircuitKey>) {
-        for Wake { circuit, lane, deferrable_size } in self.wakes.drain(..) {
-            let Some(&Circuit { attachment, .. }) = self.circuits.get(circuit) else { continue };
-            match deferrable_size {
-                Some(size) => links.wake_deferrable_lane(attachment, lane, size.div_ceil(CELL_SIZE)),
-                None => links.wake_lane(attachment, lane),
-            }
+        for (key, lane) in self.wakes.drain(..) {
+            self.circuits.get(key).into_iter().for_each(|circuit| links.wake_lane(circuit.attachment, lane));
         }
     }
 
     /// Like [`Self::flush_wakes`], for circuits that are in several link tables.
-    pub(crate) fn drain_wakes(&mut self) -> impl Iterator<Item = Wake> {
+    pub(crate) fn drain_wakes(&mut self) -> impl Iterator<Item = (CircuitKey, Lane)> {
         self.wakes.drain(..)
     }
 

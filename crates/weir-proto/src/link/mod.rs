@@ -25,7 +25,6 @@ use slab::Slab;
 use weir_directory::{Name, Role, SignedCredential};
 
 pub(crate) use self::cpu_load::SATURATED_MARK_LIFETIME;
-pub(crate) use self::table::MAX_DEFERRED_SIZE;
 use self::{
     accounts::{Accounts, ShareKey, Shares},
     bulk::{BulkLimit, BulkTransport},
@@ -154,7 +153,7 @@ struct LaneState {
     sender: LaneSender,
     receiver: LaneReceiver,
     has_cells: bool,
-    /// Nobody waits for any of those cells.
+    /// The latest of those cells came in a deferrable run.
     is_deferrable: bool,
     is_report_queued: bool,
     /// The low bits of the sent count at the last housekeeping, to notice a lane that stays blocked.

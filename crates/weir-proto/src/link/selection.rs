@@ -5,10 +5,11 @@
 //! A circuit's paced turn goes to its short lane before its bulk lane, so that lane takes nothing from other circuits.
 
 use super::{
-    BURST_SIZE, BulkLimit, Circuit, Link, MAX_DEFERRED_SIZE, Slot,
+    BURST_SIZE, BulkLimit, Circuit, Link, Slot,
     accounts::{Accounts, Share, ShareKey},
     credit::{LinkSender, Permit, ShareCredit},
     get_circuit,
+    table::MAX_DEFERRED_COUNT,
 };
 use crate::{
     Instant,
@@ -166,12 +167,7 @@ impl<T: Copy> Link<T> {
         // Parked circuits rejoin one per selection, and must not wait longer because this one sends a long run.
         let turn_count = usize::from(scheduler.count_turn_cells());
         let fair_count = if self.parked[class as usize].is_empty() { usize::MAX } else { CONTENDED_RUN_LENGTH };
-        let is_deferrable = state.is_deferrable
-            && !header.uses_floor
-            && state.sender.count_lane_credit(&self.sender, &share.credit, lane)
-                >= (MAX_DEFERRED_SIZE / CELL_SIZE) as u64;
-        let header =
-            RunHeader { load: header.load.max(source.get_upstream_load(circuit.owner)), is_deferrable, ..header };
+        let header = RunHeader { load: header.load.max(source.get_upstream_load(circuit.owner)), ..header };
         let space = writer.get_cell_space(header);
         let run_limit = space.len().min(max_count).min(turn_count).min(fair_count).min(permit_count as usize);
         let mut run_length = 0;
@@ -181,7 +177,11 @@ impl<T: Copy> Link<T> {
         }
         if run_length > 0 {
             state.sender.spend(&mut self.sender, &mut share.credit, header, run_length);
-            writer.commit_cells(header, run_length);
+            let is_deferrable = lane == Lane::Bulk
+                && (state.has_cells || state.is_deferrable)
+                && state.sender.count_lane_credit(&self.sender, &share.credit, lane) >= MAX_DEFERRED_COUNT as u64
+                && !header.uses_floor;
+            writer.commit_cells(RunHeader { is_deferrable, ..header }, run_length);
             if class == Class::Paced {
                 circuit.recent_cell_count = circuit.recent_cell_count.saturating_add(run_length as u16);
             }

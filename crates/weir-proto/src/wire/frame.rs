@@ -273,7 +273,11 @@ impl<'a> RecordWriter<'a> {
     /// Returns the offset of the next cell with `header`, and the number of cells before it in its run.
     fn locate_cell(&self, header: RunHeader) -> (usize, usize) {
         match self.open_run {
-            Some((open_header, cell_count)) if open_header == header => (self.length, cell_count),
+            Some((open_header, cell_count))
+                if header == RunHeader { is_deferrable: header.is_deferrable, ..open_header } =>
+            {
+                (self.length, cell_count)
+            }
             _ => (self.length + RUN_HEADER_SIZE, 0),
         }
     }
@@ -287,7 +291,7 @@ impl<'a> RecordWriter<'a> {
         self.buffer[offset..].as_chunks_mut().0
     }
 
-    /// `cell_count` must be at least 1, and exactly 1 on the floor.
+    /// `cell_count` must be at least 1, and exactly 1 on the floor. The last cells of a run decide whether it is deferrable.
     pub fn commit_cells(&mut self, header: RunHeader, cell_count: usize) {
         let (offset, earlier_count) = self.locate_cell(header);
         let (header_offset, total_count) =

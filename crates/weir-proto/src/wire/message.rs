@@ -53,8 +53,6 @@ pub struct Progress {
     pub needs_reply: bool,
     /// The sender has no timely reply on the preferred subflow.
     pub is_hedging: bool,
-    /// Links may have deferred this message, so it is not counted and gives no RTT.
-    pub is_deferrable: bool,
 }
 
 /// Travels in a channel, so it arrives exactly once and in order with the other signals of its lane.

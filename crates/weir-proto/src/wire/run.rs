@@ -39,7 +39,7 @@ pub struct RunHeader {
     pub uses_floor: bool,
     /// The highest load among the relays and the connector that the circuit's latest cells have passed.
     pub load: CpuLoad,
-    /// Nobody waits for these cells, so a relay may hold them until it writes to their link anyway.
+    /// More bulk cells follow, so a relay may hold these until it writes to their link anyway.
     pub is_deferrable: bool,
 }
 

@@ -29,7 +29,7 @@ pub(crate) use self::{
     subflow::{Subflow, SubflowState},
 };
 use super::{
-    CircuitKey, Engine, MemoryAccount, Phase, SessionKey, StreamEvent, StreamId, StreamKey, Wake, memory::Holding,
+    CircuitKey, Engine, MemoryAccount, Phase, SessionKey, StreamEvent, StreamId, StreamKey, memory::Holding,
     stream::INTERACTIVE_BURST,
 };
 use crate::{
@@ -88,8 +88,6 @@ struct Channel {
     needs_probe: bool,
     /// The log has no memory to grow.
     is_blocked: bool,
-    /// The size of the output that a stream has just queued, if it is all that the channel has and may be deferred.
-    deferrable_size: Option<usize>,
 }
 
 #[derive(Debug)]
@@ -436,9 +434,8 @@ impl Engine {
     }
 }
 
-fn wake_lane(wakes: &mut Vec<Wake>, subflow: &Subflow, lane: Lane, deferrable_size: Option<usize>) {
-    let wake = Wake { circuit: subflow.circuit, lane, deferrable_size };
-    if wakes.last() != Some(&wake) {
-        wakes.push(wake);
+fn wake_lane(wakes: &mut Vec<(CircuitKey, Lane)>, subflow: &Subflow, lane: Lane) {
+    if wakes.last() != Some(&(subflow.circuit, lane)) {
+        wakes.push((subflow.circuit, lane));
     }
 }

@@ -68,8 +68,6 @@ pub(crate) struct Subflow {
     pub(super) is_reply_awaited: bool,
     /// The link may pull an interactive body.
     pub(super) is_due: bool,
-    /// That body has only a delayed `Ack`.
-    pub(super) is_deferrable: bool,
     /// When the awaited reply leaves without data.
     pub(super) reply_at: Instant,
     /// Copies of interactive data are due at this time.
@@ -97,7 +95,6 @@ impl Subflow {
             is_reported: false,
             is_reply_awaited: false,
             is_due: false,
-            is_deferrable: false,
             reply_at: Instant::NEVER,
             copy_at: Instant::NEVER,
             due_progress: None,
@@ -163,13 +160,9 @@ impl Subflow {
 
     /// Fills in this subflow's fields of a `Progress` that is about to be sent.
     pub(super) fn prepare_progress(&mut self, now: Instant, progress: &mut Progress) {
-        progress.needs_reply |= self.due_progress.take() == Some(true);
-        progress.is_deferrable = std::mem::take(&mut self.is_deferrable) && !progress.needs_reply;
-        if progress.is_deferrable {
-            return;
-        }
         progress.progress_count = self.received_count;
         progress.delay_us = self.unacknowledged_since.take().map_or(0, |since| to_u32((now - since).as_micros()));
+        progress.needs_reply |= self.due_progress.take() == Some(true);
         progress.needs_reply |= self.unanswered.len() % MAX_UNREQUESTED_COUNT == MAX_UNREQUESTED_COUNT - 1;
         (self.reply_at, self.is_reply_awaited) = (Instant::NEVER, false);
     }
@@ -190,9 +183,6 @@ impl Subflow {
     /// Returns an RTT sample if `progress` acknowledges anything new. It is that of the oldest such message, which a
     /// TCP retransmission has delayed the most.
     pub(super) fn handle_progress(&mut self, now: Instant, progress: &Progress) -> Option<Duration> {
-        if progress.is_deferrable {
-            return None;
-        }
         self.received_count += 1;
         self.unacknowledged_since.get_or_insert(now);
         if progress.needs_reply {

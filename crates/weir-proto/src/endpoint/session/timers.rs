@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Channel, INTERACTIVE, MIN_LOG_SIZE, Session, SessionEvent, stall::Stall, wake_lane};
+use super::{Channel, INTERACTIVE, Session, SessionEvent, stall::Stall, wake_lane};
 use crate::{
     Instant,
     endpoint::{Engine, SessionKey, timeouts::get_ack_delay},
@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// A subflow that carries only acknowledgements asks for a reply this often, to measure its RTT.
-const RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const RTT_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Buffers are trimmed when a session has sent nothing for this long.
 pub(super) const TRIM_DELAY: Duration = Duration::from_secs(2);
 /// A late keystroke alone is not worth repeating more than this, which takes a slow access link seconds.
@@ -36,11 +36,6 @@ impl Session {
         let cursor = subflow.cursors[INTERACTIVE].max(channel.sender.acknowledged());
         // An answer needs no reply, but the subflows that carry copies must not leave it out.
         cursor < self.urgent_end.max(self.answer_end) || (!self.interactive_queue.is_empty() && !channel.is_blocked)
-    }
-
-    /// Only a client acts on RTT samples, and only a transfer lacks them.
-    pub(super) fn is_refresh_due(&self, now: Instant, is_client: bool) -> bool {
-        is_client && self.owes_ack && now - self.requested_at >= RTT_REFRESH_INTERVAL
     }
 
     /// Returns the subflow for a paced channel. Bulk data stays on the preferred one until the client moves it.
@@ -95,10 +90,6 @@ impl Engine {
     /// Wakes the lanes that have something to send, and arms the session's timer.
     pub(crate) fn schedule_session(&mut self, now: Instant, key: SessionKey) {
         let session = &mut self.sessions[key];
-        let channel = &mut session.channels[INTERACTIVE];
-        // Only a `Progress` that is not deferrable leads to an acknowledgement.
-        let deferrable_size = channel.deferrable_size.take().filter(|_| channel.sender.retained() < MIN_LOG_SIZE / 4);
-        let deferrable_size = deferrable_size.filter(|_| !session.is_refresh_due(now, self.is_client));
         for index in 0..session.subflows.len() {
             let copy_delay = session.get_copy_delay(index).filter(|_| session.has_interactive_output(index));
             let subflow = &mut session.subflows[index];
@@ -111,32 +102,21 @@ impl Engine {
             subflow.is_due = subflow.copy_at <= now;
             if subflow.is_due {
                 subflow.copy_at = Instant::NEVER;
-                subflow.is_deferrable = deferrable_size.is_some()
-                    && subflow.due_progress.is_none()
-                    && !subflow.is_reply_awaited
-                    && subflow.cursors[INTERACTIVE] >= session.channels[INTERACTIVE].sender.end()
-                    && !session.is_routing_pending;
                 // The data stays due while it waits for the link.
                 subflow.due_progress.get_or_insert(false);
-                wake_lane(
-                    &mut self.wakes,
-                    subflow,
-                    Lane::Interactive,
-                    deferrable_size.filter(|_| subflow.is_deferrable),
-                );
+                wake_lane(&mut self.wakes, subflow, Lane::Interactive);
             }
         }
         for lane in Lane::ALL.into_iter().skip(1) {
             let carrier = session.select_carrier(lane).map(|index| &session.subflows[index]);
             let channel = &mut session.channels[lane as usize];
-            let deferrable_size = channel.deferrable_size.take();
             if channel.carrier != carrier.map(|it| it.circuit) {
                 channel.carrier = carrier.map(|it| it.circuit);
                 channel.stall.restart(now, channel.sender.acknowledged());
                 channel.window.restart(now);
             }
             if let Some(carrier) = carrier.filter(|carrier| channel.has_paced_output(carrier.cursors[lane as usize])) {
-                wake_lane(&mut self.wakes, carrier, lane, deferrable_size);
+                wake_lane(&mut self.wakes, carrier, lane);
             }
         }
         let deadline = session.get_next_deadline();

@@ -1,12 +1,14 @@
 //! Fills a body for a subflow's lane, when the link asks for one.
 
 use super::{
-    Channel, INTERACTIVE, MIN_LOG_SIZE, Session, receive::ACK_MARGIN, subflow::MAX_UNANSWERED_COUNT, timers::TRIM_DELAY,
+    Channel, INTERACTIVE, MIN_LOG_SIZE, Session,
+    receive::ACK_MARGIN,
+    subflow::MAX_UNANSWERED_COUNT,
+    timers::{RTT_REFRESH_INTERVAL, TRIM_DELAY},
 };
 use crate::{
     Instant,
     endpoint::{CircuitKey, Engine, SessionKey, StreamKey, timeouts::get_ack_delay},
-    link::MAX_DEFERRED_SIZE,
     wire::{BodyWriter, CELL_SIZE, Lane, Message, Progress, Signal},
 };
 
@@ -87,16 +89,16 @@ impl Engine {
         let session = &mut self.sessions[key];
         let (channel, is_hedging) = (&session.channels[INTERACTIVE], session.subflows[0].is_suspect());
         let received = session.channels.each_ref().map(|channel| channel.receiver.received());
-        let is_refresh_due = index == 0 && session.is_refresh_due(now, self.is_client);
         let subflow = &mut session.subflows[index];
         let segment @ (offset, size) = channel.locate_segment(subflow.cursors[INTERACTIVE], max_size);
+        // Only a client acts on RTT samples, and only a transfer lacks them.
+        let is_refresh_due =
+            self.is_client && index == 0 && session.owes_ack && now - session.requested_at >= RTT_REFRESH_INTERVAL;
         let needs_reply = (size > 0 && offset < session.urgent_end) || is_refresh_due;
         let mut progress = Progress { received, needs_reply, is_hedging, ..Progress::default() };
         subflow.prepare_progress(now, &mut progress);
         subflow.cursors[INTERACTIVE] = offset + size as u64;
-        if !progress.is_deferrable {
-            subflow.record_sent(now, progress.needs_reply, if size > 0 { offset + size as u64 } else { 0 });
-        }
+        subflow.record_sent(now, progress.needs_reply, if size > 0 { offset + size as u64 } else { 0 });
         // The segment goes first, so that an answer to it does not look overdue to the `Progress`.
         if size > 0 {
             channel.write_segment(segment, false, writer);
@@ -235,25 +237,8 @@ impl Engine {
         let Some(session_key) = stream.session else { return };
         let (session, mut has_changed) = (&mut self.sessions[session_key], false);
         for lane in Lane::ALL {
-            if !stream.has_output(lane) {
-                continue;
-            }
-            let deferrable_size = stream.get_deferrable_size(now, lane);
-            let was_deferrable = std::mem::replace(
-                &mut stream.is_deferred[lane as usize],
-                deferrable_size.is_some_and(|size| size < MAX_DEFERRED_SIZE),
-            );
-            if std::mem::replace(&mut stream.is_queued[lane as usize], true) {
-                has_changed |= was_deferrable && !stream.is_deferred[lane as usize];
-            } else {
+            if stream.has_output(lane) && !std::mem::replace(&mut stream.is_queued[lane as usize], true) {
                 has_changed = true;
-                let channel = &mut session.channels[lane as usize];
-                let is_alone = if lane == Lane::Interactive {
-                    session.interactive_queue.is_empty()
-                } else {
-                    channel.scheduler.is_empty()
-                };
-                channel.deferrable_size = deferrable_size.filter(|_| is_alone);
                 match lane {
                     Lane::Interactive => session.interactive_queue.push_back(key),
                     _ => session.channels[lane as usize].scheduler.push_sparse(key),

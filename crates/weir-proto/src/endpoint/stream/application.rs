@@ -151,8 +151,7 @@ impl Engine {
         let (is_closing, is_confirmed) = (stream.is_closing(), stream.receive.is_confirmed());
         let (has_news, was_due) =
             (stream.receive.confirmed() != stream.acknowledged, std::mem::take(&mut stream.is_ack_due));
-        stream.pending.ack |= has_news && is_closing && is_confirmed;
-        stream.pending.delayed_ack |= has_news && was_due;
+        stream.pending.ack |= has_news && (was_due || (is_closing && is_confirmed));
         if !is_confirmed && (is_closing || (was_due && !has_news)) {
             stream.confirm_interval = (stream.confirm_interval * 2).clamp(MIN_CONFIRM_INTERVAL, MAX_CONFIRM_INTERVAL);
             let interval = if is_closing { stream.confirm_interval } else { stream.confirm_interval.max(ack_delay) };

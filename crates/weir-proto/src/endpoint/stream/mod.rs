@@ -46,8 +46,6 @@ pub(crate) enum Phase {
 pub(crate) struct Pending {
     pub open: bool,
     pub ack: bool,
-    /// An `Ack` that only keeps the far end's `confirmed_offset` current.
-    pub delayed_ack: bool,
     /// An `Ack` that the far application waits for, and whose loss nothing else would reveal.
     pub urgent_ack: bool,
     /// The `keep` of a `Reclaim`.
@@ -94,8 +92,6 @@ pub(crate) struct Stream {
     acknowledged: u64,
 
     pub(super) is_queued: [bool; Lane::ALL.len()],
-    /// The link may be holding the queued output back.
-    pub(super) is_deferred: [bool; Lane::ALL.len()],
     pub(super) is_ready_queued: bool,
     /// The driver found no room to send and waits for a `Ready` event.
     is_read_blocked: bool,
@@ -224,7 +220,6 @@ impl Engine {
             interactive_allowance: TokenBucket::new(INTERACTIVE_RATE, INTERACTIVE_BURST as f64),
             acknowledged: 0,
             is_queued: Default::default(),
-            is_deferred: Default::default(),
             is_ready_queued: false,
             is_read_blocked: false,
             queued_deadline: Instant::NEVER,

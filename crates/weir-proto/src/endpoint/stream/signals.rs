@@ -6,41 +6,20 @@ use super::{Phase, Stream};
 use crate::{
     Instant,
     endpoint::{Engine, SessionKey, StreamKey, session::ChannelSender, timeouts::get_ack_delay},
-    link::MAX_DEFERRED_SIZE,
-    wire::{CELL_SIZE, Lane, Outcome, Reason, Signal, Violation},
+    wire::{Lane, Outcome, Reason, Signal, Violation},
 };
 
-/// After a stream has received nothing for this long, deferral adds at most 3% to the time of what it sends.
-const MIN_ONE_WAY_TIME: Duration = Duration::from_secs(1);
-
 impl Stream {
-    fn has_prompt_control(&self) -> bool {
-        let pending = &self.pending;
-        let has_ack = (pending.ack || pending.urgent_ack || pending.flush || pending.reclaim.is_some())
-            && self.phase == Phase::Open;
-        pending.open || pending.end || pending.returned.is_some() || has_ack
-    }
-
     pub(in crate::endpoint) fn has_output(&self, lane: Lane) -> bool {
         if lane == Lane::Interactive && self.held_until.is_some() && self.phase == Phase::Open {
             return false;
         }
-        let has_control = || self.has_prompt_control() || (self.pending.delayed_ack && self.phase == Phase::Open);
-        (lane == Lane::Interactive && has_control()) || (self.is_live() && self.send.get_pending_lane() == Some(lane))
-    }
-
-    /// Returns the size of the output for `lane` if nobody waits for it: a delayed `Ack`, or data that answers nothing
-    /// and leaves enough credit for more.
-    pub(in crate::endpoint) fn get_deferrable_size(&self, now: Instant, lane: Lane) -> Option<usize> {
-        if lane == Lane::Interactive {
-            let is_awaited =
-                self.has_prompt_control() || self.is_closing() || self.send.get_pending_lane() == Some(lane);
-            return (!is_awaited).then_some(CELL_SIZE);
-        }
-        let is_deferrable = now - self.delivered_at >= MIN_ONE_WAY_TIME
-            && self.send.credit() + self.send.unsent() >= 2 * MAX_DEFERRED_SIZE
-            && !self.send.is_finished();
-        is_deferrable.then_some(self.send.unsent())
+        let pending = &self.pending;
+        let has_ack = (pending.ack || pending.urgent_ack || pending.flush || pending.reclaim.is_some())
+            && self.phase == Phase::Open;
+        let has_control =
+            lane == Lane::Interactive && (pending.open || pending.end || pending.returned.is_some() || has_ack);
+        has_control || (self.is_live() && self.send.get_pending_lane() == Some(lane))
     }
 
     /// Returns whether the far application may be waiting for what was written.
@@ -61,8 +40,7 @@ impl Stream {
         }
         let confirmed = self.receive.confirmed();
         if self.phase == Phase::Open {
-            let is_delayed_ack_due = std::mem::take(&mut self.pending.delayed_ack);
-            if is_delayed_ack_due || self.pending.ack || self.pending.urgent_ack || confirmed != self.acknowledged {
+            if self.pending.ack || self.pending.urgent_ack || confirmed != self.acknowledged {
                 sender.push_signal(&Signal::Ack { stream, confirmed, granted: self.grant_credit(now, rtt) });
                 is_urgent |= std::mem::take(&mut self.pending.urgent_ack);
                 (self.pending.ack, self.acknowledged) = (false, confirmed);

@@ -37,7 +37,7 @@ impl Engine {
             // The socket is asked first, so that the `Ack` is current.
             (stream.ack_at, needs_check) = (Instant::NEVER, !stream.receive.is_confirmed());
             stream.is_ack_due = needs_check;
-            stream.pending.delayed_ack |= !needs_check && stream.receive.confirmed() != stream.acknowledged;
+            stream.pending.ack |= !needs_check && stream.receive.confirmed() != stream.acknowledged;
         }
         if now >= stream.check_at {
             // A socket that is neither read nor written does not report its error by itself.

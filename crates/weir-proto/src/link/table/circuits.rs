@@ -118,7 +118,7 @@ impl<T: Copy> LinkTable<T> {
         let needs_long_turn = lane == Lane::Bulk && link.shares.schedulers[class as usize].has_long_turns();
         let was_idle = !circuit.has_cells(class) && !needs_long_turn;
         let state = &mut circuit.lanes[lane as usize];
-        state.is_deferrable = is_deferrable && (state.is_deferrable || !state.has_cells);
+        state.is_deferrable = is_deferrable;
         if std::mem::replace(&mut state.has_cells, true) {
             return link.is_deferring();
         }

@@ -1,7 +1,8 @@
-//! Lets cells that nobody waits for share the next write of their link.
+//! Merges the single packets of a slow transfer into the writes that a relay makes anyway.
 //!
-//! A write and the wakeup that it causes cost as much as 20 KiB of cells. A link between relays or connectors therefore
-//! writes for deferrable cells only if it has not written lately. `journal/packet-cost.md` has the measurements.
+//! A sender marks a bulk run as deferrable if more cells follow it. The last run is not marked and takes the others
+//! along, so no transfer ends later. A link to a relay or connector writes for marked cells only if it has not written
+//! lately. `journal/packet-cost.md` has the measurements.
 
 use std::time::Duration;
 
@@ -16,8 +17,8 @@ use crate::{
 const MAX_DEFERRAL: Duration = Duration::from_millis(9);
 /// A worker that is awake anyway sends them this much sooner, so that a busy one needs no timer.
 const DEFERRAL_SLACK: Duration = Duration::from_millis(2);
-/// This many bytes are worth a write of their own. A sender that has less credit than this defers nothing.
-pub(crate) const MAX_DEFERRED_SIZE: usize = 32 << 10;
+/// This many cells are worth a write of their own. A lane that has less credit left marks nothing.
+pub(in crate::link) const MAX_DEFERRED_COUNT: usize = (32 << 10) / CELL_SIZE;
 
 #[derive(Debug)]
 pub(in crate::link) struct Deferral {
@@ -52,14 +53,14 @@ impl<T: Copy> Link<T> {
 }
 
 impl<T: Copy> LinkTable<T> {
-    /// Like [`Self::wake_lane`], for `cell_count` cells that this link and the later ones may defer.
+    /// Like [`Self::wake_lane`], for `cell_count` cells that came in a deferrable run.
     pub(crate) fn wake_deferrable_lane(&mut self, attachment: Attachment, lane: Lane, cell_count: usize) {
         let id = attachment.link;
         let may_defer = self.links.get(id).is_some_and(|link| link.may_defer());
         let needs_transmit = self.schedule_lane(attachment, lane, true);
         let Some(link) = self.links.get_mut(id) else { return };
         let deferral = &mut link.deferral;
-        if may_defer && (deferral.cell_count + cell_count) * CELL_SIZE < MAX_DEFERRED_SIZE {
+        if may_defer && deferral.cell_count + cell_count < MAX_DEFERRED_COUNT {
             deferral.cell_count += cell_count;
             self.deferrals.schedule(id, &mut deferral.deadline, deferral.last_write_at + MAX_DEFERRAL);
         } else if needs_transmit || link.is_deferring() {

@@ -10,8 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 use slotmap::{Key, KeyData, SlotMap};
 use weir_directory::{Directory, Name, Role, VerifyingKey};
 
-pub(super) use self::deferral::Deferral;
-pub(crate) use self::deferral::MAX_DEFERRED_SIZE;
+pub(super) use self::deferral::{Deferral, MAX_DEFERRED_COUNT};
 use self::timers::COARSE_TIMER_STEP;
 use super::{
     BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, Peer, WaitCounts, accounts::Accounts,

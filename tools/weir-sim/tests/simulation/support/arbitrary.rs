@@ -123,7 +123,6 @@ pub fn draw_body(rng: &mut StdRng) -> Vec<u8> {
             6 => Message::Extended { handshake: &bytes },
             7 => return encode_with_bytes(&(first | 64), &bytes),
             _ => Message::Progress(Progress {
-                is_deferrable: false,
                 received: Lane::ALL.map(|_| if rng.random_bool(0.9) { 0 } else { first }),
                 progress_count: second,
                 delay_us: third as u32,
