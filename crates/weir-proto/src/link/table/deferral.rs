@@ -86,3 +86,121 @@ impl<T: Copy> LinkTable<T> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use weir_directory::Role;
+
+    use super::*;
+    use crate::{
+        link::{Connection, Fill, LinkOptions, Peer, Tuning, credit::CreditPolicy},
+        node::CellSource,
+        wire::{AccountId, CircuitId, Frame, Item, MAX_RECORD_SIZE, Payload, read_item},
+    };
+
+    const START: Instant = Instant::from_micros(1_000_000);
+
+    /// The number of queued cells, by lane.
+    struct Queues([usize; Lane::ALL.len()]);
+
+    impl CellSource<()> for Queues {
+        fn write_cells(&mut self, _: Instant, (): (), lane: Lane, cells: &mut [Payload]) -> Fill {
+            let cell_count = cells.len().min(self.0[lane as usize]);
+            self.0[lane as usize] -= cell_count;
+            Fill { cell_count, has_more: self.0[lane as usize] > 0 }
+        }
+    }
+
+    /// One circuit on a link to a relay, which has last written at `START`.
+    struct Fixture {
+        table: LinkTable<()>,
+        attachment: Attachment,
+        queues: Queues,
+    }
+
+    impl Fixture {
+        fn new(initial_window: u32) -> Self {
+            let mut table = LinkTable::for_client();
+            let peer = Peer { name: "peer".parse().unwrap(), role: Role::Relay, signed_credential: None };
+            let options = LinkOptions {
+                credit: CreditPolicy::for_endpoint(),
+                heartbeat_interval: Duration::from_secs(1),
+                silence_grace: Duration::ZERO,
+                max_gossip_size: 0,
+                tuning: Tuning { pacing: false, ..Tuning::default() },
+            };
+            let id = table.accept(START, peer, options, (0, 1));
+            let attachment = table.accept_circuit(id, CircuitId(1), (), AccountId(0)).unwrap();
+            let credit =
+                Frame::LinkCredit { limit: u64::MAX, initial_window, account_window: u32::MAX, interactive_reserve: 0 };
+            table.read_incoming(START, id, Connection::Interactive, &mut credit.encode_record().as_mut_slice());
+            let mut fixture = Self { table, attachment, queues: Queues([0; _]) };
+            fixture.transmit_runs(START);
+            fixture
+        }
+
+        fn push_cells(&mut self, lane: Lane, cell_count: usize, is_deferrable: bool) {
+            self.queues.0[lane as usize] += cell_count;
+            if is_deferrable {
+                self.table.wake_deferrable_lane(self.attachment, lane, cell_count);
+            } else {
+                self.table.wake_lane(self.attachment, lane);
+            }
+        }
+
+        /// Returns each run's lane, length and mark.
+        fn transmit_runs(&mut self, now: Instant) -> Vec<(Lane, usize, bool)> {
+            let (Self { table, attachment, queues }, mut runs, mut buffer) = (self, Vec::new(), [0; MAX_RECORD_SIZE]);
+            table.handle_timeout(now);
+            while table.poll_action().is_some() {
+                while let length @ 1.. =
+                    table.poll_transmit(now, attachment.link, Connection::Interactive, &mut buffer, queues)
+                {
+                    let mut record = &mut buffer[..length];
+                    while !record.is_empty() {
+                        if let Item::Run(header, cells) = read_item(&mut record).unwrap() {
+                            runs.push((header.lane, cells.len(), header.is_deferrable));
+                        }
+                    }
+                }
+            }
+            runs
+        }
+    }
+
+    #[test]
+    fn deferred_cells_leave_together_at_the_deadline_and_keep_their_mark() {
+        let mut fixture = Fixture::new(1000);
+        for milliseconds in 1..=5 {
+            fixture.push_cells(Lane::Bulk, 5, true);
+            assert_eq!(fixture.transmit_runs(START + Duration::from_millis(milliseconds)), []);
+        }
+        assert_eq!(fixture.table.next_deadline(), START + MAX_DEFERRAL);
+        assert_eq!(fixture.transmit_runs(START + MAX_DEFERRAL), [(Lane::Bulk, 25, true)]);
+        // A link that has been quiet has no write to wait for.
+        fixture.push_cells(Lane::Bulk, 5, true);
+        assert_eq!(fixture.transmit_runs(START + 2 * MAX_DEFERRAL), [(Lane::Bulk, 5, true)]);
+    }
+
+    #[test]
+    fn a_keystroke_a_last_run_or_a_full_write_ends_the_deferral() {
+        let cases = [
+            ((Lane::Interactive, 1, false), vec![(Lane::Interactive, 1, false), (Lane::Bulk, 5, true)]),
+            ((Lane::Bulk, 60, false), vec![(Lane::Bulk, 63, true), (Lane::Bulk, 2, false)]),
+            ((Lane::Bulk, 123, true), vec![(Lane::Bulk, 63, true), (Lane::Bulk, 63, true), (Lane::Bulk, 2, true)]),
+        ];
+        for ((lane, cell_count, is_deferrable), expected) in cases {
+            let mut fixture = Fixture::new(1000);
+            fixture.push_cells(Lane::Bulk, 5, true);
+            fixture.push_cells(lane, cell_count, is_deferrable);
+            assert_eq!(fixture.transmit_runs(START), expected);
+        }
+    }
+
+    #[test]
+    fn a_lane_that_is_short_of_credit_marks_nothing() {
+        let mut fixture = Fixture::new(MAX_DEFERRED_COUNT as u32);
+        fixture.push_cells(Lane::Bulk, 70, false);
+        assert_eq!(fixture.transmit_runs(START), [(Lane::Bulk, 63, false), (Lane::Bulk, 7, false)]);
+    }
+}
