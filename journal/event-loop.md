@@ -157,5 +157,5 @@ heartbeats arrive together: 5 per wakeup at 5,000 links, which took 12 to 13% be
 
 Eight workers reached half of eight times one worker, but three relays, the endpoints and the generator share the 32
 vCPUs. Scaling one relay alone does not avoid that, because every other node must carry the same bytes. The control is N
-separate networks with one worker each, which share only the machine. [They do no better](../docs/performance/relay.md#workers),
+separate networks with one worker each, which share only the machine. [They do no better](packet-cost.md#workers),
 in throughput or in cost per byte, so nothing that workers share is the limit.

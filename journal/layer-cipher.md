@@ -1,6 +1,6 @@
 # Layer cipher
 
-**Decision: each hop negotiates AEGIS-128X4, AEGIS-128L or ChaCha20-Poly1305,** whichever is fastest on the weaker of
+**Decision: each hop negotiates AEGIS-128X4, X2, 128L or ChaCha20-Poly1305,** whichever is fastest on the weaker of
 its two CPUs. The first design used AEGIS-128L alone; [Negotiation](#negotiation) says why that changed. A relay now
 uses only that cipher's [keystream](cell-format.md#the-keystream); the figures here are for an AEAD over 1,024-byte cells.
 
@@ -110,5 +110,7 @@ each direction and no round trip.
   alternating runs on a busy machine. The cipher's share of the profile fell from 12.7% to 6.6%.
 - AEGIS-128X2 would save about 15 ns with VAES alone, which does not pay for a fourth cipher. Commit `a165d12` added
   it on the guess that Zen 3 would gain 30% per layer. [One stream](endpoint-data-path.md#second-round) was no faster, and
-  it was removed.
+  it was removed. It returned in `b63c687`, because a keystream over 4 KiB gains more: on Zen 5, runs of 63 cells took
+  47 ns per KiB against 78 with 128L and 30 with X4, as the best of 30. That would be about 3% of a relay's time. No CPU
+  without AVX-512 was measured.
 - The relay does not preload keys. Cells arrive in runs under one key, so a run pays for at most one miss.

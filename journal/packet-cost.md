@@ -1,9 +1,10 @@
 # Cost per packet
 
-**Decision: keep epoll under tokio and never delay an interactive cell, and remove packets instead.** On the slice a
-forwarder with no protocol at all reaches only 1.7 to 2.2 Gbit per CPU-second, and a relay 0.9 to 1.0. io_uring gains
-nothing at that load, and polling every millisecond gains 41% for 2 ms at the keystroke's median and 13 ms at a
-request's. **The target of twice the first figure is missed: the changes here have not yet moved it.**
+**Decision: keep the plain epoll loop, never delay a keystroke or a reply, and merge only bulk runs that more cells
+follow.** On the slice a relay does 1.15 Gbit per CPU-second against 1.06 at `05f4764`, and a forwarder with no protocol
+2.4. **The target of twice is missed.** Polling every 0.45 ms saves 19% of the CPU time for 2.3 ms or more per keystroke,
+io_uring and lazily read bulk sockets save nothing, and deferring acknowledgements and video saves about 5%. Merging
+pays for slow uploads, by 27% at relays and 41% at connectors. [Second round](#second-round) has the current figures.
 
 ## Problem
 
@@ -103,7 +104,7 @@ controller; which of the two was not measured.
 In one busy run each, a relay with 30,000 circuits did 3.04 Gbit per CPU-second against 3.06 at `05f4764`, which is 40%
 and 47% of its figure for 16. Opens on a ready circuit stayed at 5,300 a second, for 306 µs of a connector against 262.
 
-## Open: the packets that remain
+## The packets that remained
 
 Interactive cells per second in the whole slice, scaled from a run at a fifth of its size:
 
@@ -114,3 +115,232 @@ Interactive cells per second in the whole slice, scaled from a run at a fifth of
 - The lone `Ack`s follow from reporting `confirmed_offset` within 2 RTT + 200 ms.
 - A second epoll set for bulk connections, polled only when the worker is awake anyway, would save their wakeups. By the
   table of loops that is about 15%, for about 1 ms more per request. It was not built.
+
+The first round ended with this:
+
+**Keep epoll under tokio and never delay an interactive cell, and remove packets instead.** On the slice a
+forwarder with no protocol at all reaches only 1.7 to 2.2 Gbit per CPU-second, and a relay 0.9 to 1.0. io_uring gains
+nothing at that load, and polling every millisecond gains 41% for 2 ms at the keystroke's median and 13 ms at a
+request's. **The target of twice the first figure is missed: the changes here have not yet moved it.**
+
+# Second round
+
+## Method
+
+A scratch build counted every write by its contents, every session message by its signals, and every wakeup by the most
+urgent thing that it found. Whole runs of one build differed by 10 to 30%, even on a virtual machine of their own. So
+variants were switched every 2 s of the wall clock inside one run of about 70 s, on 16 vCPUs. Two phases with the same
+settings then differed by 4%, which is the resolution of the *paired* figures below.
+
+## Writes and wakeups by cause
+
+Per second, on the slice:
+
+| Writes | Relay, before | After | Connector, before | After |
+|---|---|---|---|---|
+| Interactive cells, of which keystrokes and echoes are 2,025 and 530 | 4,768 | 4,515 | 1,074 | 1,025 |
+| Short lane: video frames and replies | 2,360 | 1,658 | 648 | 723 |
+| Bulk lane | 626 | 328 | 151 | 77 |
+| Pings and pongs | 791 | 791 | 20 | About 15 |
+| Only a `Report` | 218 | 150 | 59 | 49 |
+| Only credit | 250 | 206 | 18 | 9 |
+| Gossip, keepalives | Under 15 each | | Under 8 each | |
+| All link writes | 9,086 | 7,784 | 1,981 | 1,919 |
+
+A relay also made 8,502 reads, of which 602 had only a `Report`. A connector made 1,889 link reads, and 1,026 writes and
+1,609 reads on services' sockets.
+
+| A wakeup found | Relay, before | After | Connector, before | After | All clients, before | After |
+|---|---|---|---|---|---|---|
+| Interactive cells | 3,580 | 3,370 | 1,322 | 1,220 | 5,378 | 5,108 |
+| An application's socket | | | 1,046 | 1,005 | 4,938 | 4,976 |
+| Paced cells | 1,193 | 1,037 | 246 | 153 | 10,314 | 4,928 |
+| A ping or pong | 453 | 397 | 13 | 12 | 6,099 | 6,223 |
+| Other frames | 386 | 189 | 89 | 60 | 1,356 | 972 |
+| Only a timer | 260 | 44 | 70 | 40 | 31,509 | 16,848 |
+
+The relays took 2.8 cores, and the target is 1.5. Keystrokes and heartbeats alone, without any other traffic, took 0.9.
+Of a relay's time, about 20% is the interrupt that wakes the receiver, 11% its TCP input, 15% the rest of the send, 8%
+receives, 7% `epoll_wait`, 6% copies and cryptography, and 29% other user code, in which no function has 2.5%. Profiling
+one process adds a timer to each of its context switches, and had put 18% in `epoll_wait`; these shares are system-wide.
+
+## What each change gains alone
+
+| Paired, CPU time | Relays | Connectors | Price | Verdict |
+|---|---|---|---|---|
+| A video frame or reply leaves the pacer in one write | -13% | -10% | | Kept, as [bursts by measured capacity](congestion-control.md) |
+| Delayed `Ack`s wait up to 9 ms per hop for another write | -1%, -5% | 0%, -4% | A `Progress` that gives no RTT | Removed; `1e7ea1a` has it |
+| So does the data of a stream that has received nothing for 1 s | -2%, -3%, -7% | +2%, -1%, -5% | 27 ms of jitter for video | The same |
+| Both together | -8% | -5% | | |
+| Bulk sockets between nodes wake the loop only from 48 KiB, and are read every 1 ms | -1% | 0% | Request median 4.5 to 6.5 ms | Rejected |
+| Every 4 ms | -7%, with 6% less traffic | -6% | 4.5 to 10.3 ms | Rejected |
+| Relays sleep 0.2 ms after each round | -8% | -7% | Keystroke median +1.2 ms | Rejected |
+| 0.45 ms | -19%, -19%, -23% | -3 to -10% | +2.2 to 2.9 ms | Rejected |
+| 0.95 ms | -31%, -35% | -10%, -15% | +4.3 to 5.0 ms | Rejected |
+| `timerfd` for all deadlines within 25 ms, so that `epoll_wait` has no near timeout | 0% | +1% | | Rejected |
+
+The first row was measured with a forced burst of 128 KiB, and the rejected rows with patches of a few lines that were
+not kept. The pacer had cut a 10 KB frame into 2.3 writes on each client's link, with a `Report` for every frame. Its
+rework also brought request p99 from 32 ms back to that of `05f4764`.
+
+Even the 0.95 ms sleep leaves 1.7 cores, and it alone would use all of the 5 ms that a keystroke may take. So these
+options cannot meet both targets of the slice at once.
+
+**Wrong guess: lone acknowledgements are the largest waste.** They are a quarter of the interactive cells, but only half of
+them could wait. The rest grant credit, even for video.
+
+**Wrong guess: the flat user time is TLB misses.** A heap that asks for huge pages gave 1.19 and 1.18 against 1.18, and
+link-time optimization 1.18 against 1.19, in single runs.
+
+| Other change | Gain alone |
+|---|---|
+| A timer follows a deadline that moves later, `75cd9ec` | With the next row, a client's timer wakeups fell from 5.2 to 3.1 a second. They were not separated |
+| A client's housekeeping shares its heartbeat's wakeup, and periodic link credit waits for a pong | 30 of a relay's 7,800 writes. Not kept: several simulator tests that are near their limits failed with it. The "after" counts include it |
+| A FIN from the application triggers the check of its socket, and a session without streams checks no download, `41a3f74` | By the counts, 3 of the 12 interactive messages of a transfer through SOCKS5. Not timed |
+| A channel's log is a queue of blocks, `b98cff7` | The slice's connectors took 214 MiB instead of 363, against 190 at `05f4764`. With 200 transfers a second on 2,000 sessions, 35 MB instead of 130, and copies fell from 10% to 3% of the profile |
+
+## Slow uploads
+
+Loopback hides the worst case. A client on a 5 Mbit/s link sends single packets, and each crossed three relays and the
+connector alone, at 0.17 Gbit per CPU-second also at `05f4764`.
+
+**Wrong guess: a stream that receives nothing is one that nobody waits for.** That rule marked no upload, because services
+acknowledge them. The rule that stayed (`ff92fc8`) needs nothing from the endpoints: a bulk run is deferrable if more cells
+follow it in its lane, as with `MSG_MORE`. The last run takes the held ones along, so a lane's last byte is no later.
+
+| `scenarios/slow-uploads.toml`, Gbit per CPU-second, three runs on 4 busy vCPUs | Without | With |
+|---|---|---|
+| Relays | 0.192 (0.186-0.223) | 0.243 (0.232-0.243) |
+| Connector | 0.178 (0.170-0.200) | 0.252 (0.246-0.259) |
+| Clients | 0.074 (0.063-0.074) | 0.062 (0.059-0.064) |
+
+Goodput was the same. An earlier single pair gave +37%, +49% and -1%, so the clients' loss may be noise.
+The entry relay still wakes for each packet, and so it does to pace a download.
+
+## Full cores and many circuits
+
+With 5,000 backlogged circuits, 63% of a relay's paced runs had fewer than 16 cells. Each hop cuts them at the ends of its
+records, of its accounts' turns and of their circuits' turns. Giving an account's whole long turn to one circuit gave 6.88,
+6.26 and 5.68 Gbit per CPU-second in `many-circuits.toml`, against 5.92, 6.67 and 5.94, so it was not kept. Those runs had
+little backlog, and it may still help where there is much.
+
+## Against `05f4764`
+
+[docs/performance/relay.md](../docs/performance/relay.md) has the main figures. The measured build also had the two
+housekeeping changes above and a draft of the port controller. Two scenarios ran at once, on the halves of 32 vCPUs. From
+the same three alternating runs:
+
+| | Now | `05f4764` |
+|---|---|---|
+| The slice's clients, cores | 1.48 (1.38-1.84) | 1.50 (1.49-2.03) |
+| Largest client process, MB | 195 | 169 |
+| One download, Gbit per client CPU-second | 10.4 (6.6-11.3) | 8.0 (7.2-8.3) |
+| Many circuits, Gbit per relay CPU-second | 5.94 (5.92-6.67) | 5.94 (5.89-6.05) |
+| Idle relay, percent of a core | 5.8 (5.8-6.5) | 6.0 (5.8-7.1) |
+| Its RSS per link, kB | 9.7 | 8.0 |
+| 100 kB request by SOCKS5, median and p99 in ms | 4.5, 7.2 | 3.9, 15 |
+| Port forward | 2.7, 4.6 | 3.1, 16 |
+| HTTP CONNECT | 3.8, 6.7 | 3.9, 17 |
+| Plain HTTP | 3.3, 5.5 | 3.1, 17 |
+| `weir connect` | 7.4, 9.9 | 6.5, 17 |
+| Library | 4.4, 12 | Not measured |
+| Echo on an idle network, median in ms, three further runs | 0.87 (0.72-0.98) | 0.71 (0.59-1.14) |
+
+The echo's ranges overlap, but it was slower in every series, and the cause was not found. With 16 downloads, one worker in
+the connector gave relays 12.2 (10.0-13.5) Gbit per CPU-second at 8.4 Gbit/s, and the default gave 10.9 at 9.9. A fifth of
+such a relay's time is the kernel zeroing pages for its sends.
+
+# The figures of 0.1.0
+
+These were the relay's page of the manual. Tor, the workers and the echo beside bulk streams have not been measured since.
+
+Figures are from loopback on Linux 7.3, with every byte verified, as the median and range of three runs unless stated.
+The machine has 32 vCPUs of an otherwise idle virtual AMD EPYC Zen 3, which has no AVX-512. Throughput is Gbit of payload
+per CPU-second. Every circuit crosses all three relays, so the busiest relay is the worst of the three positions. The
+peers are HAProxy 2.6.12, as a chain of three TLS hops, and Tor 0.4.9.11.
+
+| Case | Target | Measured | |
+|---|---|---|---|
+| Against HAProxy, 16 streams | 2 × | 2.02 and 2.05 ×; single runs 1.90 to 2.66 | At the target, within the spread |
+| Against HAProxy, one stream | 2 × | 1.74 and 1.81 × | Missed |
+| Against Tor, 16 downloads | 10 × | 8.9 × | Missed |
+| Against the roofline | 70% | 57 to 66% of 12.5 | Missed |
+| 30,000 circuits, skewed traffic on 5,000 | 70% of 16 circuits | 55% (54 to 57) | Missed |
+| 2, 4 and 8 workers | 80% of linear | 88%, 69% and 38% | Not shown from 4: the machine is the limit |
+| Through one relay | 8 Gbit/s | 11.4 with 2 workers | Met |
+| Echo beside bulk, a CPU for each node | At most 5 ms added at p99 | 2.3 ms (2.1 to 2.5) | Met |
+| The same without pinning | | 2.7 ms (2.3 to 3.2) | Met |
+| 30,000 idle circuits with open streams, on 10,000 links | 15% of a core | 13.2% (12.8 to 14.5) | Met |
+
+## Throughput per core
+
+| Case | Weir | HAProxy | Tor | Weir / HAProxy |
+|---|---|---|---|---|
+| One download | 7.75 (7.68 to 7.93) | 4.27 (3.34 to 4.39) | 0.62 (0.49 to 0.64) | 1.81 |
+| 16 downloads | 8.26 (7.89 to 8.49) | 4.02 (3.10 to 4.29) | 0.93 (0.85 to 1.02) | 2.05 |
+| One upload | 7.14 (6.96 to 7.90) | 4.11 (4.10 to 4.65) | | 1.74 |
+| 16 uploads | 8.19 (6.88 to 8.26) | 4.05 (3.62 to 4.11) | | 2.02 |
+
+Tor's single download moved only 0.04 to 0.07 Gbit/s in the 3 s window, so no ratio is taken from it.
+
+```sh
+cargo build --release -p weir -p weir-load -p weir-roofline
+target/release/weir-load bench --duration 3s --case bulk-down-single --case bulk-down-16 \
+    --case bulk-up-single --case bulk-up-16 --system weir='target/release/weir dev' \
+    --system haproxy=HAPROXY_LAUNCHER --system tor=TOR_LAUNCHER > bench.json
+scripts/plot-relay < bench.json > relay.svg
+target/release/weir-roofline
+```
+
+A launcher is any command that follows the [`network.json` contract](../docs/testing.md). The peers use the
+kernel's default congestion control, here BBR, and Weir selects Reno, which costs it about 10% less CPU.
+[journal/baseline.md](baseline.md) compares these figures with Weir's first version.
+
+The roofline, from the same series, is 657 ns per KiB: kernel TCP 411, TLS 109, one layer 115 and one copy 22. That is
+12.5 Gbit/s (10.1 to 13.3).
+
+These workloads fill large writes. With many slow clients, requests and keystrokes, a relay is bound by the number of
+packets: 1.2 to 1.3 Gbit per CPU-second in two runs with 40 clients at 0.4 Gbit/s, on 7 vCPUs of a busy Zen 5.
+
+## Many circuits
+
+`scripts/relay-benchmark circuits` opens 30,000 circuits from 30 clients, and then starts 900 transfers per second with
+Pareto sizes on the 5,000 circuits of five clients. The mean relay does 4.29 (4.25 to 4.47) at 3.0 Gbit/s, against 7.69
+(7.58 to 8.30) with 16 busy circuits. The difference is cache misses on circuit state, and smaller writes. On the busy
+Zen 5, where the load exceeded the machine's capacity and thousands of circuits were backlogged, it fell to 1.4 to 2.6.
+
+## Workers
+
+`scripts/relay-benchmark workers` gives all three relays the same number of workers. Relays, endpoints and the generator
+share the 32 vCPUs. The control is as many separate networks of one worker each, which share only the machine. It scales
+no better, so this machine cannot show the limit of the workers.
+
+| Workers | Gbit/s through each relay | Control, Gbit/s in total | Gbit per CPU-second | Control |
+|---|---|---|---|---|
+| 1 | 6.4 (6.1 to 6.7) | | 6.87 (6.36 to 7.07) | |
+| 2 | 11.4 (10.7 to 11.7) | 11.4 (10.6 to 11.4) | 5.96 (5.55 to 6.12) | 5.87 (5.48 to 5.95) |
+| 4 | 17.9 (16.5 to 18.5) | 15.8 (13.1 to 16.8) | 4.86 (4.86 to 5.04) | 4.83 (4.68 to 4.91) |
+| 8 | 19.3 (16.5 to 20.5) | 17.7 (17.5 to 19.5) | 4.46 (4.23 to 4.60) | 4.54 (4.40 to 4.71) |
+
+## Echo when the CPU is the bottleneck
+
+`scripts/relay-benchmark echo` sends keystrokes beside eight unshaped downloads, and needs 10 CPUs. It pins each node to
+a CPU, as separate hosts would; `--no-pinning` leaves that to the kernel. The first table has the worse column of each row.
+
+| Added p99, ms | Downloads by the same client | By other clients |
+|---|---|---|
+| Pinned | 2.3 (2.1 to 2.5) | 1.7 (1.6 to 2.4) |
+| Unpinned | 1.6 (0.8 to 3.1) | 2.7 (2.3 to 3.2) |
+
+The unpinned figures rely on the 0.3 ms time slice that `weir` requests, which needs Linux 6.12. While the virtual
+machine's host was contended, they were 11 to 18 ms.
+
+## Idle cost
+
+`scripts/scale idle-streams` gave the figure above, for the busiest relay. A link that carries a stream exchanges a
+heartbeat every second, and half of the 10,000 do; the others are the clients' second entries. The test's clients share a
+timer grid, so their heartbeats arrive in batches, and independent clients would cost more wakeups. Without open streams the
+interval is 25 s, and 30,000 circuits on 10,000 links took 6% of a core in one run of `scripts/scale idle` on the busy Zen 5.
+
+In one run, a relay's RSS rose from 18 to 48 MiB with 30,000 circuits, and was 19 MiB 15 s after their clients were
+killed.
