@@ -28,6 +28,9 @@ use crate::{
 /// A client's interactive connection that has half of this waiting is served with the bulk ones.
 const CLIENT_READ_SIZE: usize = 32 << 10;
 const MAX_READ_SIZE: usize = SCRATCH_SIZE - MAX_RECORD_SIZE;
+/// A round reads and writes up to this many batches of a neighbor's interactive cells. With one, long rounds would take
+/// new cells from every client while those already in the network waited for seconds.
+const URGENT_BATCH_COUNT: usize = 16;
 /// A round starts no bulk read after this long, or after a part of the time that its interactive work took if that is
 /// longer. Bulk writes get twice as long, and send at least as much, so that queues drain.
 const MIN_BULK_READ_TIME: Duration = Duration::from_micros(150);
@@ -283,11 +286,13 @@ impl LinkDriver {
         }
     }
 
-    /// Reads until the socket is empty or half of `max_size` has come. Returns whether more may wait.
+    /// Reads until the socket is empty or, unless it is urgent, half of `max_size` has come.
+    /// Returns whether more may wait.
     fn read(&mut self, node: &mut impl Node, clock: &Clock, token: Token, max_size: usize) -> bool {
         let (link, connection) = token;
-        let mut total = 0;
-        while total < max_size / 2 {
+        let is_urgent = max_size == MAX_READ_SIZE && classify_connection(node, token) == TrafficClass::Urgent;
+        let (mut total, max_total) = (0, if is_urgent { URGENT_BATCH_COUNT * max_size } else { max_size / 2 });
+        while total < max_total {
             if node.links().get(link).is_none() {
                 return false;
             }
@@ -339,7 +344,7 @@ impl LinkDriver {
 
     /// Performs the node's actions and sends what interactive connections have. Bulk writes are queued.
     pub fn transmit_interactive(&mut self, node: &mut impl Node, clock: &Clock) {
-        for _ in 0..self.writes.count_urgent() {
+        for _ in 0..URGENT_BATCH_COUNT * self.writes.count_urgent() {
             self.writes.pop_urgent().into_iter().for_each(|token| self.take_write_turn(node, clock, token));
         }
         while let Some(action) = node.links().poll_action() {
