@@ -314,6 +314,7 @@ impl Node for Client {
         match incoming {
             Incoming::Cells { circuit, lane, load, payloads, .. } => {
                 self.engine.record_path_load(now, circuit, load);
+                self.overload.record_mark(now, load, &mut self.rng);
                 failure = self.handle_cells(now, circuit, lane, payloads).err().map(|reason| (circuit, reason));
             }
             Incoming::Created { circuit, handshake } => {

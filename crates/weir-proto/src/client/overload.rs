@@ -1,4 +1,4 @@
-//! What a client learns of an overloaded network from its own dials and builds.
+//! What a client learns of an overloaded network from its own dials and builds, and from load marks.
 //!
 //! A race, a redial or a spare circuit helps one client past a failed relay. When thousands of clients wait for the same
 //! CPU it only multiplies the work. So each waits in proportion to the delay that it has just seen.
@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
-use crate::Instant;
+use crate::{Instant, wire::CpuLoad};
 
 /// Shorter delays are normal, and a lost packet can cause one.
 const MIN_DELAY: Duration = Duration::from_millis(400);
 /// Relays refuse what would wait longer.
 const MAX_DELAY: Duration = Duration::from_secs(3);
+/// What an overloaded node is assumed to add. A failed link is still replaced before its heartbeat times out.
+const MARK_DELAY: Duration = Duration::from_millis(700);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -29,6 +31,13 @@ impl Overload {
         if delay >= MIN_DELAY {
             self.delay = delay.min(MAX_DELAY).max(self.get_delay(now));
             self.ends_at = self.ends_at.max(now + delay.min(MAX_DELAY).mul_f64(rng.random_range(2.0..4.0)));
+        }
+    }
+
+    /// A run has arrived with the mark `load`.
+    pub fn record_mark(&mut self, now: Instant, load: CpuLoad, rng: &mut impl Rng) {
+        if load == CpuLoad::Overloaded {
+            self.record_delay(now, MARK_DELAY, rng);
         }
     }
 

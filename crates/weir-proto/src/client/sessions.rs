@@ -175,7 +175,7 @@ impl Client {
         expires_at.min(self.poll_timer.get_next_time(now).max(deadline))
     }
 
-    /// Whether a subflow may yet answer, or the outage is one of this client's own network.
+    /// Whether a subflow may yet answer, restarted relays have a queue, or the outage is one of this client's own network.
     fn is_path_expected(&self, now: Instant, key: SessionKey) -> bool {
         let session = &self.engine.sessions[key];
         let Some(outage) = &session.outage else { return true };
@@ -184,6 +184,9 @@ impl Client {
         session.subflows.iter().any(|subflow| !self.is_link_failing(now, self.circuits[subflow.circuit].link))
             || (now < outage.failed_at + outage.hold + REPLY_MARGIN
                 && self.sessions[key].builds.iter().any(awaits_connector))
+            || (self.entries.disconnected_at >= outage.failed_at
+                && self.overload.ends_at() > outage.failed_at
+                && now < outage.failed_at + RECONNECT_TIMEOUT)
             || (offline_at >= outage.failed_at && now < offline_at + RECONNECT_TIMEOUT)
     }
 }

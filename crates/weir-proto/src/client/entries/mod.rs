@@ -54,6 +54,8 @@ pub(super) struct Entries {
     offline_at: Instant,
     /// The relays whose connections have recently failed, and when.
     closed_links: Vec<(Name, Instant)>,
+    /// When the last link that had been admitted closed.
+    pub disconnected_at: Instant,
     pub refusals: Refusals,
     /// Since a relay last admitted this client: how many dials have failed.
     failed_dial_count: usize,
@@ -142,7 +144,7 @@ impl Client {
         let is_heard = |other: &Link<_>| {
             other.get_health(now) == LinkHealth::Responsive && other.last_received_at() >= link.overdue_at()
         };
-        link.is_overdue(now) && self.links.iter().any(|(_, other)| is_heard(other))
+        link.is_overdue(now - self.overload.get_delay(now)) && self.links.iter().any(|(_, other)| is_heard(other))
     }
 
     /// Whether any relay can be heard.
@@ -352,6 +354,9 @@ impl Client {
         if link.is_welcomed() && matches!(reason, CloseReason::ConnectionLost | CloseReason::Silent) {
             self.entries.closed_links.retain(|(closed, _)| closed != name);
             self.entries.closed_links.push((name.clone(), now));
+            if self.links.iter().all(|(_, link)| !link.is_welcomed()) {
+                self.entries.disconnected_at = now;
+            }
         }
         // Without streams to hold, an offline client has no reason to retry quickly.
         let longest = Duration::from_secs(if self.sessions.is_empty() { 30 } else { 2 });
