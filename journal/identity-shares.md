@@ -106,3 +106,25 @@ explanation: an account is charged for cells, but not for the packet and the `Cr
   need no table, but would often put two of a benchmark's four clients on one worker.
 - One client could take all of a relay's floors. It now stops when it has as many as it leaves.
 - Partial gossip is reserved from the budget, and a large one must leave as much as it takes. A relay or connector may dial 256 links.
+
+## A lone client on a small relay
+
+The 128 downloads on 8 MiB relays had fallen further, to 7 to 12 Mbit/s, where `05f4764` moved 116 on the same day by starving the other
+client. Every transfer now starts on the short lane, which had a quarter of the account's window, and the links of idle standbys halved that.
+
+| One run each | Mbit/s | The other client's worst 5 s |
+|---|---|---|
+| Before | 12 | 100% |
+| Short lanes borrow what bulk lanes leave | 25 | 100% |
+| Only links with paced cells divide the window, and the window is B/8 × f³ × (1 + f⁸) | 57 | 101% |
+
+The kth active link now starts with 1/k of the window until its next `Credit`, so 60 links can hold 4.7 windows between them. Letting short
+lanes take the bulk lanes' last quarter too starved some of 400 uploads on 4 MiB relays, so they stop at one window. That gave 59 and 60 Mbit/s,
+and 9 in a run whose two CPUs also ran a second test beforehand; that outlier is not explained.
+
+## Many circuits on a shaped link, again
+
+Four clients kept 57 to 71% of their share beside 100 to 1,000 circuits of tiny writes or 400 of slow streams, with 8 to 70 ms more at p99.
+They kept 90% or more in the other five cases. The greedy client's own queue makes its sessions hedge and move, 88 times a second. That probably spreads them
+over all three links of the connector, and shares are exact only within a link. No rule of one link can fix it, since the account may be alone
+on a link that has a third of the port. It needs one share for each account of the whole port.

@@ -1,9 +1,9 @@
 # Priorities within a round, and a saturated relay
 
-**Decision: the interactive connections between nodes are served in every round, whatever they hold.** Bulk connections
-between nodes alternate with the clients as a group, and credit for a client's transfer queues with bulk writes. Beside
-3,000 uploaders on half a core, the first two took keystroke p99 from 4,424 to 131 ms at the same goodput. **The targets
-of 20 ms and 2 Gbit/s are missed, and under the new rate controller both figures are [worse](#open) than that.**
+**Decision: behind a full CPU, transfers move in turns of about 128 KiB, and each turn is answered once.** Interactive connections
+between nodes are served in every round, and a round's bulk part is bounded in time. With 3,000 uploaders through half a core,
+goodput rose from 0.22 Gbit/s to between 0.9 and 1.9, and keystroke p99 fell from 2.1 to 2.7 s to between 70 and 340 ms.
+**The targets of 2 Gbit/s and 20 ms are missed.** [Turns](#turns) has the present design, and the sections before it the first attempt.
 
 ## Problem
 
@@ -55,7 +55,7 @@ those arrive within 5 ms. In proportion, up to 20 ms of delay is put down to the
 | The kernel's receive timestamps, so that the read queue is not delay | Not built: senders would still write single packets |
 | A bandwidth limit that follows the CPU | Not built: it lengthens this relay's writes, but not the clients' |
 
-## Open
+## What the first attempt left open
 
 On the busy machine the same build still collapsed, to 28 Mbit/s and 7 s. With the finished controller, single busy runs
 at `2d05315` gave:
@@ -74,3 +74,52 @@ long,** or at least deferring them is no cure.
 - **The interactive part of a round has no bound.** Rounds took 11 to 80 ms, with hundreds of acknowledgements, heartbeats
   and uploads on interactive connections that had no bulk connection yet.
 - **Handshakes take 10 to 15%** throughout, for bulk connections and for sessions that move.
+
+## Turns
+
+Figures are single runs on 8 vCPUs of a virtual machine whose other 24 were busy, in an optimized build with counters and without LTO.
+The same unloaded phase took 25 to 50% of a core from one run to the next, so the counts are firmer than the rates.
+
+**The mechanism: acknowledgements follow the number of transfers, not their bytes, and they have strict priority.** The relay
+forwarded 42,000 interactive cells a second beside 22 MB of uploads, and spent 62 to 79% of its time on them. Three controllers each
+answered the delay with smaller pieces: the session's window (24 KiB), the connector's stream window (8 KiB once half of its budget
+was promised), and the scheduler's 8 KiB turn. Rounds of 50 to 80 ms then looked like stalls, and clients rebuilt 500 circuits a
+second. Another 90 a second ended with their link, because a client's read of one packet counted as much as a neighbor's 256 KiB,
+and its bulk connection waited past the 2 s timeout.
+
+| Each row adds to the one before | Gbit/s | Keystroke p99, ms | Interactive cells a second |
+|---|---|---|---|
+| Before | 0.22, 0.23 | 2,736, 2,089 | 42,000 |
+| [Load marks](overload-control.md#load-marks), session windows of 160 KiB, 120 KiB turns, credit turns at a rate, classes share cost | 0.95, 0.94 | 71, 197 | 22,000 to 37,000 |
+| Stream windows stay at 160 KiB under marks | 1.51, 1.26 | 72, 102 | 26,000 |
+| Bursts of a whole turn, and no sparse turn for the bulk lane. The host was slowest here | 0.53, 0.65 | 213, 152 | 18,000 |
+| Bulk work bounded in time | 1.12 | 86 | 25,000 |
+| No floor cells while link credit is on its way | 1.10, 1.10 | 151, 205 | 25,000 |
+| Credit turns limited by number, and one answer per turn (`ba5a0d5`) | 1.44, 1.90, 1.72, 1.39 | 73, 67, 171, 291 | 16,000 once settled |
+| Advances for short lanes, the sharded connector and the reworked rate controller | 1.22, 0.92, 1.08 | 138, 191, 104 | |
+| No loss inferred from a saturated peer, no shedding among three relays, and neighbors read in full | 1.52, 1.33 | 342, 196 | |
+| `05f4764`, run after the fifth row and between the last two runs | 1.09, 1.04 | 2,064, 2,654 | |
+
+With 100 uploaders the relay went from 1.2 to 2.3 Gbit/s in three runs to 2.6 in one, at 19 ms. `05f4764` had 3.2 at 42 ms.
+One and 16 streams on free cores stayed within 16% of their rate, three of four cases upward.
+
+| Option | Why not, or why |
+|---|---|
+| Read everything and let lane credit push back | Not built. 3,000 windows are most of the pool, and every cell would leave the cache of the one node that has no time |
+| Leave the backlog in the sockets | The pacers take it for a queue on the path, and fall to single packets |
+| **Grant link credit to a few clients at a time** | Chosen. The backlog stays at the clients, and keystrokes use a reserve that paced cells cannot spend |
+| Grants at a rate that follows the read delay | Oscillated between 37 and 976 turns a second, with reads 600 ms late. A client takes up to 300 ms to use a grant. A limit on the turns in progress clocks itself: about 20 ms |
+
+- **Floors made every gap in link credit a burst of acknowledgements.** A thousand circuits each sent one cell, up to 4,000 a second.
+- **Wrong guess: long bursts on every link that sees a mark.** In the simulator, two links into one 200 Mbit/s port then held a
+  queue of about 130 ms, and one got a tenth of the port. Links between servers now lengthen bursts only from 90% load.
+- **Long turns make a cycle take seconds,** and a short reply waited for one at each hop. Short lanes now get up to half of the link
+  in advance of their account's turn. Its gain alone was not measured on real processes.
+- **Holding the answers to short lanes too, with longer advances, gained nothing measurable:** 0.96 to 1.38 Gbit/s against 0.92 to 1.22.
+- The heap in huge pages, for all processes, gave 0.80 and 1.10 Gbit/s against 0.53 and 0.65. It is not built.
+
+### Still open
+
+The first 12 s are the slow part: 3,000 bulk connections are dialed, bursts are still short, and each transfer's first 104 KiB is
+answered piece by piece. The last seconds of a run reach 1.9 to 2.3 Gbit/s. The typists and heartbeats alone take 25 to 30% of an
+unsaturated core, the two uploader processes are 80 to 97% busy, and the competing loop stops the relay for 4 ms at a time.
