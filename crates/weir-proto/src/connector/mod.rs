@@ -127,7 +127,7 @@ impl Connector {
             rng: StdRng::from_seed(seed),
             pending_renewal: None,
             has_announced_drain: false,
-            links: LinkTable::for_connector(),
+            links: LinkTable::for_connector(shared.allowances.clone(), shared.gossip_budget.clone()),
             circuits: SlotMap::with_key(),
             dispatcher: Dispatcher::new(worker_index),
             messages: Vec::new(),

@@ -23,6 +23,7 @@ use super::{
 };
 use crate::{
     Instant,
+    allowance::AllowanceSource,
     budget::Budget,
     endpoint::MemoryAccount,
     handshake::StaticKey,
@@ -38,6 +39,8 @@ pub struct ConnectorShared {
     pub(super) identity: Arc<Identity>,
     pub(super) static_key: StaticKey,
     pub(super) budget: Budget,
+    pub(super) gossip_budget: Budget,
+    pub(super) allowances: AllowanceSource,
     /// Counts the circuits on all links.
     pub(super) circuit_count: Budget,
     /// By worker.
@@ -86,6 +89,8 @@ impl ConnectorShared {
             static_key: StaticKey::new(identity.keys.agreement),
             identity,
             budget: Budget::new(config.buffer_limit),
+            gossip_budget: Budget::new(crate::link::ENDPOINT_GOSSIP_BUDGET),
+            allowances: AllowanceSource::Connector(Arc::default()),
             circuit_count: Budget::new(usize::MAX),
             inboxes: (0..config.worker_count).map(|_| Inbox::default()).collect(),
             registry: Mutex::default(),

@@ -25,6 +25,7 @@ use slab::Slab;
 use weir_directory::{Name, Role, SignedCredential};
 
 pub(crate) use self::cpu_load::SATURATED_MARK_LIFETIME;
+pub(crate) use self::table::ENDPOINT_GOSSIP_BUDGET;
 use self::{
     accounts::{Accounts, ShareKey, Shares},
     bulk::{BulkLimit, BulkTransport},

@@ -12,7 +12,11 @@ use slotmap::SlotMap;
 use self::bandwidth::{BandwidthLimiter, BandwidthState};
 pub(super) use self::shares::{Share, ShareKey, Shares};
 use super::LinkId;
-use crate::{Instant, allowance::InteractiveAllowance, wire::AccountId};
+use crate::{
+    Instant,
+    allowance::{AllowanceSource, InteractiveAllowance},
+    wire::AccountId,
+};
 
 slotmap::new_key_type! {
     pub(super) struct AccountKey;
@@ -35,19 +39,19 @@ struct Account {
 pub(super) struct Accounts {
     accounts: SlotMap<AccountKey, Account>,
     keys_by_id: foldhash::HashMap<AccountId, AccountKey>,
-    initial_allowance: Option<InteractiveAllowance>,
+    allowances: Option<AllowanceSource>,
     limiter: Option<BandwidthLimiter>,
 }
 
 impl Accounts {
-    pub fn new(initial_allowance: Option<InteractiveAllowance>, bandwidth_limit: Option<u64>) -> Self {
+    pub fn new(allowances: Option<AllowanceSource>, bandwidth_limit: Option<u64>) -> Self {
         let (accounts, keys_by_id) = Default::default();
-        Self { accounts, keys_by_id, initial_allowance, limiter: bandwidth_limit.map(BandwidthLimiter::new) }
+        Self { accounts, keys_by_id, allowances, limiter: bandwidth_limit.map(BandwidthLimiter::new) }
     }
 
     fn add_link(&mut self, id: AccountId) -> AccountKey {
         let key = *self.keys_by_id.entry(id).or_insert_with(|| {
-            let allowance = self.initial_allowance.clone();
+            let allowance = self.allowances.as_ref().map(|source| source.get_allowance(id));
             self.accounts.insert(Account {
                 id,
                 link_count: 0,

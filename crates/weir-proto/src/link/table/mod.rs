@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Instant,
-    allowance::InteractiveAllowance,
+    allowance::AllowanceSource,
     budget::Budget,
     node::CellSource,
     round_quota::RoundQuota,
@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// For the incomplete gossip of all of an endpoint's links. One of them may take 7/16 of it.
-const ENDPOINT_GOSSIP_BUDGET: usize = 64 << 20;
+pub(crate) const ENDPOINT_GOSSIP_BUDGET: usize = 64 << 20;
 
 /// A connection for the driver to open. It must report the result with `handle_connected` or `handle_failure`.
 #[derive(Debug, Clone)]
@@ -118,13 +118,14 @@ impl<T: Copy> LinkTable<T> {
         Self::new(Accounts::new(None, None), Budget::new(ENDPOINT_GOSSIP_BUDGET))
     }
 
-    pub fn for_connector() -> Self {
-        Self::new(Accounts::new(Some(InteractiveAllowance::default()), None), Budget::new(ENDPOINT_GOSSIP_BUDGET))
+    /// The workers of a connector share `allowances` and `gossip_budget`.
+    pub fn for_connector(allowances: AllowanceSource, gossip_budget: Budget) -> Self {
+        Self::new(Accounts::new(Some(allowances), None), gossip_budget)
     }
 
     /// `bandwidth_limit`, in bytes per second, covers the cells of all links together.
     pub fn for_relay(budget: Budget, bandwidth_limit: Option<u64>) -> Self {
-        Self::new(Accounts::new(Some(InteractiveAllowance::for_directions(2)), bandwidth_limit), budget)
+        Self::new(Accounts::new(Some(AllowanceSource::Relay), bandwidth_limit), budget)
     }
 
     fn new(accounts: Accounts, gossip_budget: Budget) -> Self {
