@@ -16,6 +16,8 @@ mod rate;
 mod receive;
 mod selection;
 mod table;
+#[cfg(test)]
+mod test_support;
 mod transmit;
 mod urgency;
 

@@ -335,11 +335,9 @@ impl<T: Copy> Link<T> {
 mod tests {
     use std::time::Duration;
 
-    use weir_directory::Role;
-
     use super::*;
     use crate::{
-        link::{Connection, Fill, LinkOptions, LinkTable, Peer, Tuning, credit::CreditPolicy},
+        link::{Connection, Fill, test_support::create_unpaced_link},
         wire::{AccountId, CircuitId, Frame, MAX_RECORD_SIZE, Payload},
     };
 
@@ -357,16 +355,8 @@ mod tests {
     #[test]
     fn a_short_lane_passes_its_own_bulk_lane_and_takes_nothing_from_another_circuit() {
         for second_account in [AccountId(0), AccountId(1)] {
-            let (mut table, now) = (LinkTable::for_client(), Instant::ZERO + Duration::from_secs(1));
-            let peer = Peer { name: "peer".parse().unwrap(), role: Role::Relay, signed_credential: None };
-            let options = LinkOptions {
-                credit: CreditPolicy::for_endpoint(),
-                heartbeat_interval: Duration::from_secs(1),
-                silence_grace: Duration::ZERO,
-                max_gossip_size: 0,
-                tuning: Tuning { pacing: false, ..Tuning::default() },
-            };
-            let id = table.accept(now, peer, options, (0, 1));
+            let now = Instant::ZERO + Duration::from_secs(1);
+            let (mut table, id) = create_unpaced_link(now);
             let first = table.accept_circuit(id, CircuitId(1), 0, AccountId(0)).unwrap();
             let second = table.accept_circuit(id, CircuitId(3), 1, second_account).unwrap();
             let credit = Frame::LinkCredit {

@@ -89,11 +89,9 @@ impl<T: Copy> LinkTable<T> {
 
 #[cfg(test)]
 mod tests {
-    use weir_directory::Role;
-
     use super::*;
     use crate::{
-        link::{Connection, Fill, LinkOptions, Peer, Tuning, credit::CreditPolicy},
+        link::{Connection, Fill, test_support::create_unpaced_link},
         node::CellSource,
         wire::{AccountId, CircuitId, Frame, Item, MAX_RECORD_SIZE, Payload, read_item},
     };
@@ -120,16 +118,7 @@ mod tests {
 
     impl Fixture {
         fn new(initial_window: u32) -> Self {
-            let mut table = LinkTable::for_client();
-            let peer = Peer { name: "peer".parse().unwrap(), role: Role::Relay, signed_credential: None };
-            let options = LinkOptions {
-                credit: CreditPolicy::for_endpoint(),
-                heartbeat_interval: Duration::from_secs(1),
-                silence_grace: Duration::ZERO,
-                max_gossip_size: 0,
-                tuning: Tuning { pacing: false, ..Tuning::default() },
-            };
-            let id = table.accept(START, peer, options, (0, 1));
+            let (mut table, id) = create_unpaced_link(START);
             let attachment = table.accept_circuit(id, CircuitId(1), (), AccountId(0)).unwrap();
             let credit =
                 Frame::LinkCredit { limit: u64::MAX, initial_window, account_window: u32::MAX, interactive_reserve: 0 };

@@ -1,11 +1,25 @@
 //! The far end of one of a real endpoint's circuits.
 
 use weir_proto::{
+    Instant, Node,
+    link::{Connection, LinkId},
     onion::LayerStack,
-    wire::{CircuitId, Lane, Message, Payload, Progress, RunHeader, read_message},
+    wire::{CircuitId, Item, Lane, MAX_RECORD_SIZE, Message, Payload, Progress, RunHeader, read_item, read_message},
 };
 
 use super::ChannelOffsets;
+
+/// Returns the next record that `node` sends on the interactive connection of `link`.
+pub fn poll_record(node: &mut impl Node, now: Instant, link: LinkId) -> Option<Vec<u8>> {
+    let mut record = vec![0; MAX_RECORD_SIZE];
+    let length = node.poll_transmit(now, link, Connection::Interactive, &mut record);
+    record.truncate(length);
+    (length > 0).then_some(record)
+}
+
+pub fn read_items(mut record: &mut [u8]) -> impl Iterator<Item = Item<'_>> {
+    std::iter::from_fn(move || (!record.is_empty()).then(|| read_item(&mut record).unwrap()))
+}
 
 pub struct ScriptedCircuit {
     pub id: CircuitId,

@@ -10,11 +10,11 @@ use weir_proto::{
     endpoint::StreamEvent,
     handshake::{CONNECTOR_HOP_INDEX, Initiator, StaticKey},
     link::{Action, Connection, LinkId},
-    wire::{AccountId, CircuitId, Frame, Introduction, Item, Lane, MAX_RECORD_SIZE, read_item},
+    wire::{AccountId, CircuitId, Frame, Introduction, Item, Lane},
 };
 use weir_sim::{Enrollment, Topology, get_service_name};
 
-use super::scripted_circuit::ScriptedCircuit;
+use super::scripted_circuit::{ScriptedCircuit, poll_record, read_items};
 
 pub struct ScriptedClients {
     pub connector: Connector,
@@ -103,14 +103,8 @@ impl ScriptedClients {
                 self.replies.extend(frames.iter().map(Frame::encode_record));
             }
             Action::Transmit(link) => {
-                let mut buffer = vec![0; MAX_RECORD_SIZE];
-                while let length @ 1.. =
-                    self.connector.poll_transmit(self.now, link, Connection::Interactive, &mut buffer)
-                {
-                    let mut rest = &mut buffer[..length];
-                    while !rest.is_empty() {
-                        self.handle_item(read_item(&mut rest).unwrap());
-                    }
+                while let Some(mut record) = poll_record(&mut self.connector, self.now, link) {
+                    read_items(&mut record).for_each(|item| self.handle_item(item));
                 }
             }
             _ => {}

@@ -10,14 +10,11 @@ use weir_proto::{
     endpoint::{StreamEvent, StreamKey},
     handshake::{Responder, StaticKey},
     link::{Action, Connection, LinkId},
-    wire::{
-        CircuitId, Frame, Gossip, Item, Lane, MAX_RECORD_SIZE, Message, Reason, Signal, encode_item, read_item,
-        read_message,
-    },
+    wire::{CircuitId, Frame, Gossip, Item, Lane, Message, Reason, Signal, encode_item, read_message},
 };
 use weir_sim::{Enrollment, Topology, get_service_name};
 
-use super::scripted_circuit::ScriptedCircuit;
+use super::scripted_circuit::{ScriptedCircuit, poll_record, read_items};
 
 pub struct ScriptedPath {
     pub client: Client,
@@ -123,13 +120,8 @@ impl ScriptedPath {
                 );
             }
             Action::Transmit(link) => {
-                let mut buffer = vec![0; MAX_RECORD_SIZE];
-                while let length @ 1.. = self.client.poll_transmit(self.now, link, Connection::Interactive, &mut buffer)
-                {
-                    let mut rest = &mut buffer[..length];
-                    while !rest.is_empty() {
-                        self.handle_item(read_item(&mut rest).unwrap());
-                    }
+                while let Some(mut record) = poll_record(&mut self.client, self.now, link) {
+                    read_items(&mut record).for_each(|item| self.handle_item(item));
                 }
             }
             _ => {}
