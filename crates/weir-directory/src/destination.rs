@@ -98,9 +98,11 @@ impl fmt::Display for Destination {
 }
 
 impl Directory {
-    /// Returns the service that lists `destination` among its `hosts`. Without a port, it must be the only one.
+    /// Returns the service that lists `destination` among its `hosts`. Without a port, it must be the only one, and
+    /// no service may have that name.
     pub fn find_host(&self, destination: &Destination) -> Result<Option<&Name>, PortError> {
-        if destination.host.ends_with(DOMAIN_SUFFIX) {
+        let is_service_name = self.contents.services.get(&destination.host).is_some();
+        if destination.host.ends_with(DOMAIN_SUFFIX) || (is_service_name && destination.port.is_none()) {
             return Ok(None);
         }
         let listed: Vec<_> = self.list_hosts().filter(|(_, host)| host.host == destination.host).collect();
@@ -108,7 +110,7 @@ impl Directory {
             Some(_) => listed.iter().find(|(_, host)| host.port == destination.port),
             None => listed.first().filter(|(first, _)| listed.iter().all(|(service, _)| service == first)),
         };
-        if selected.is_some() || listed.is_empty() || self.contents.services.get(&destination.host).is_some() {
+        if selected.is_some() || listed.is_empty() || is_service_name {
             return Ok(selected.map(|(service, _)| *service));
         }
         Err(PortError {
@@ -133,6 +135,22 @@ mod tests {
             assert_eq!(parse_service(text).as_str(), "git.paris", "{text}");
         }
         assert_eq!(parse_service("weir").as_str(), "weir");
+    }
+
+    #[test]
+    fn name_without_a_port_means_the_service_of_that_name() {
+        let mut contents = crate::Contents::default();
+        for (name, hosts) in [("git", &[][..]), ("git-ssh", &["git:22", "code:22"])] {
+            let hosts = hosts.iter().map(|host| host.parse().unwrap()).collect();
+            let service = crate::Service { site: "york".parse().unwrap(), port: 22, allowed_groups: Vec::new(), hosts };
+            contents.services.insert(name.parse().unwrap(), service);
+        }
+        let directory = crate::Authority::new([1; 32].into(), Vec::new()).sign_directory(contents, 1, 0, 0);
+        for (text, expected) in
+            [("git", None), ("git:443", None), ("git:22", Some("git-ssh")), ("code", Some("git-ssh"))]
+        {
+            assert_eq!(directory.find_host(&text.parse().unwrap()).unwrap().map(Name::as_str), expected, "{text}");
+        }
     }
 
     #[test]
