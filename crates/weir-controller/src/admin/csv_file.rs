@@ -54,7 +54,7 @@ pub(super) fn parse_roster(text: &str, name_header: Option<&str>, common_groups:
         );
         return Err(refuse_input(find_line(text, layout.header.position()), message));
     }
-    let mut roster = Roster::default();
+    let mut roster = Roster { invitees: Vec::new(), errors: find_stray_quotes(text, &layout) };
     for row in read_rows(text, layout.delimiter).skip(layout.header_index + 1) {
         let row = row.map_err(|error| refuse_input(find_line(text, error.position()), error.to_string()))?;
         if row.iter().any(|field| !field.is_empty()) && row != layout.header {
@@ -71,6 +71,40 @@ pub(super) fn parse_roster(text: &str, name_header: Option<&str>, common_groups:
         return Err(refuse_input(None, "the file has no rows below its header"));
     }
     Ok(roster)
+}
+
+/// A quoted field may span lines, so a stray quote hides the rows that follow it, and `sync` would revoke their names.
+fn find_stray_quotes(text: &str, layout: &Layout) -> Vec<LineError> {
+    let mut reader = create_reader(layout.delimiter).from_reader(text.as_bytes());
+    let (mut row, mut errors) = (StringRecord::new(), Vec::new());
+    // The caller reports a row that cannot be read.
+    while reader.read_record(&mut row).unwrap_or(false) {
+        let start = row.position().map_or(0, Position::byte);
+        if let Some(message) = check_quotes(&row, &text[start as usize..reader.position().byte() as usize], layout) {
+            errors.push(LineError { line: find_line(text, row.position()).unwrap_or_default(), message });
+        }
+    }
+    errors
+}
+
+/// Returns an error message. `source` is the text from which the untrimmed `row` was read.
+fn check_quotes(row: &StringRecord, source: &str, layout: &Layout) -> Option<String> {
+    let mut multiline_fields = row.iter().filter(|field| field.contains('\n')).peekable();
+    multiline_fields.peek()?;
+    let is_quoted = |field: &str| source.contains(&format!("\"{}\"", field.replace('"', "\"\"")));
+    if multiline_fields.any(|field| !is_quoted(field) && !is_quoted(field.trim_end_matches(' '))) {
+        return Some("a field starts with a quote (\") and does not end with one".into());
+    }
+    // The line on which a stray quote ends has an ignored column, in addition to those that are read.
+    let min_field_count = (layout.group_columns.len() + 2).min(layout.header.len());
+    let own_name = row.get(layout.name_column).map(str::trim);
+    source.lines().find_map(|line| {
+        let fields: Vec<_> = line.split(char::from(layout.delimiter)).map(str::trim).collect();
+        let name = *fields.get(layout.name_column)?;
+        (fields.len() >= min_field_count && Some(name) != own_name && name.parse::<Name>().is_ok()).then(|| {
+            format!("a quote (\") joins several lines, of which one looks like the row of {name:?}; remove the quote or the line break")
+        })
+    })
 }
 
 /// Returns the name and its groups.
@@ -113,14 +147,13 @@ fn find_layout(text: &str, name_header: Option<&str>) -> Result<Layout, Refusal>
 }
 
 fn read_rows(text: &str, delimiter: u8) -> csv::StringRecordsIntoIter<&[u8]> {
+    create_reader(delimiter).trim(Trim::All).from_reader(text.as_bytes()).into_records()
+}
+
+fn create_reader(delimiter: u8) -> ReaderBuilder {
     let mut builder = ReaderBuilder::new();
+    builder.has_headers(false).flexible(true).delimiter(delimiter);
     builder
-        .has_headers(false)
-        .flexible(true)
-        .trim(Trim::All)
-        .delimiter(delimiter)
-        .from_reader(text.as_bytes())
-        .into_records()
 }
 
 /// A record's position is before the empty lines that precede it.
@@ -160,6 +193,7 @@ mod tests {
             "name\tgroups\rada\tfield;ops\rbo\t",
             "Technicians 2027,,\n\n,Groups , E-mail\n,\"field,\nops\", ada \n,,bo\n",
             "sep=;\nuser;phone;group 1;group 2\nada;\"1;2\";field;ops\nbo;;;\n",
+            "name,groups,address\nada,field ops,\"The \"\"Mill\"\"\nYork, England\" \nbo,,3.5\" disk\n",
         ] {
             assert_eq!(summarize_rows(text).unwrap(), ["ada: field ops", "bo: "], "{text:?}");
         }
@@ -172,6 +206,18 @@ mod tests {
             ("name,groups\nada,field,ops\n", "line 2: the field \"ops\" has no column"),
             ("name,groups\nada,field\n,field\n", "line 3: invalid name \"\""),
             ("\nname,team\nada,field\n", "line 2: the header has no `groups` column"),
+            ("name,groups,note\nada,field,\nbo,field,\"on leave\ncy,field\n", "line 3: a field starts with a quote"),
+            (
+                "name,groups,note\nbo,field,\"on leave\ncy,field\ndi,field,\"new\"\n",
+                "line 2: a field starts with a quote",
+            ),
+            (
+                "name,groups,note\n\"bo\",\"field\",\"away\n\"cy\",\"field\",\"\"\n",
+                "line 2: a field starts with a quote",
+            ),
+            ("name\tgroups\tship\nbo\tfield\t\"\ncy\tfield\t\"\ndi\tfield\tAurora\n", "line 2: a quote (\") joins"),
+            ("ship;name;groups\nAurora;ada;field\n\";bo;field\n\";cy;field\n", "line 3: a quote (\") joins"),
+            ("name,groups,a,b,c\nbo,field,,,\"tall\ncy,field,screen 15\"\n", "line 2: a quote (\") joins"),
             ("ada,field\n", "line 1: expected a header"),
             ("First name;Name;Groups\nAda;Lovelace;field\n", "line 1: beside \"First name\", the column \"Name\" may"),
             ("Vorname;Name;E-Mail;Groups\nAda;Lovelace;ada@example.com;field\n", "line 1: beside \"Vorname\""),
