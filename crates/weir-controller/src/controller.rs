@@ -39,8 +39,20 @@ pub struct Controller {
 /// Locked for each transaction and refresh, so that the database's counters are observed in order.
 pub(crate) struct Replica {
     pub key_file: KeyFile,
+    /// False while the file on disk is older than `key_file`.
+    is_key_file_saved: bool,
     /// The highest that this replica has seen.
     pub write_count: u64,
+}
+
+impl Replica {
+    fn save_key_file(&mut self, state_directory: &StateDirectory) -> Result<(), Error> {
+        if !self.is_key_file_saved {
+            self.key_file.save(state_directory)?;
+            self.is_key_file_saved = true;
+        }
+        Ok(())
+    }
 }
 
 /// The committed signing state. The directory of an empty database has version 0 and is never served.
@@ -71,7 +83,7 @@ impl Controller {
         let controller = Self {
             database: Database::open(&config, &state_directory).await?,
             snapshot: watch::Sender::new(Arc::new(Snapshot::create_empty(&key_file.authority))),
-            replica: Mutex::new(Replica { key_file, write_count: 0 }),
+            replica: Mutex::new(Replica { key_file, is_key_file_saved: true, write_count: 0 }),
             catch_up: watch::Sender::new(None),
             is_serving: false,
             config,
@@ -137,12 +149,18 @@ impl Controller {
     pub(crate) fn install_snapshot(&self, replica: &mut Replica, snapshot: Arc<Snapshot>) {
         if weir_directory::encode(&replica.key_file.authority) != weir_directory::encode(&snapshot.authority) {
             replica.key_file.authority = snapshot.authority.clone();
-            // The database has the key, so the write is not lost, and the next start tries again.
-            if let Err(error) = replica.key_file.save(&self.state_directory) {
+            replica.is_key_file_saved = false;
+            // The database has the key, so the write is not lost, and the maintenance repeats it.
+            if let Err(error) = replica.save_key_file(&self.state_directory) {
                 tracing::error!(event = "key_file_not_saved", %error);
             }
         }
         self.snapshot.send_replace(snapshot);
+    }
+
+    /// Succeeds once this replica's `network-key` holds the newest key that the replica knows.
+    pub(crate) async fn flush_key_file(&self) -> Result<(), Error> {
+        self.replica.lock().await.save_key_file(&self.state_directory)
     }
 }
 

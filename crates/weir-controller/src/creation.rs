@@ -6,7 +6,7 @@ use crate::{
     config::ControllerConfig,
     controller::{Controller, LOCAL_ACTOR},
     error::Error,
-    key_file::KeyFile,
+    key_file::{FILE_NAME, KeyFile},
     topology::check_addresses,
 };
 
@@ -16,6 +16,16 @@ impl Controller {
         config: ControllerConfig,
         state_directory: StateDirectory,
         addresses: Vec<String>,
+    ) -> Result<Self, Error> {
+        Self::create_network_with(config, state_directory, addresses, || Ok(())).await
+    }
+
+    /// `save_admin` runs once `network-key` exists. If it or the commit fails, no network has been created.
+    pub(crate) async fn create_network_with(
+        config: ControllerConfig,
+        state_directory: StateDirectory,
+        addresses: Vec<String>,
+        save_admin: impl FnOnce() -> Result<(), Error>,
     ) -> Result<Self, Error> {
         check_addresses(&addresses).map_err(Error::InvalidConfig)?;
         match KeyFile::load(&state_directory) {
@@ -32,8 +42,18 @@ impl Controller {
         let mut transaction = controller.begin_transaction(LOCAL_ACTOR).await?;
         transaction.record_audit("init", "", key_file.authority.controllers.join(" "));
         transaction.require_signature();
-        key_file.save(&controller.state_directory)?;
-        transaction.commit().await?;
+        let save_network = async {
+            key_file.save(&controller.state_directory)?;
+            save_admin()?;
+            transaction.commit().await
+        };
+        if let Err(error) = save_network.await {
+            // A commit may have lost only its reply.
+            if !controller.load_directory().await.is_ok_and(|directory| directory.version() > 0) {
+                let _ = std::fs::remove_file(controller.state_directory.path().join(FILE_NAME));
+                return Err(error);
+            }
+        }
         Ok(controller)
     }
 }

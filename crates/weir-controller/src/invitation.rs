@@ -19,6 +19,7 @@ use weir_enrollment::{
 };
 
 use crate::{
+    compatibility::{check_nodes_can_read, find_unreadable_name},
     config::check_lifetime,
     controller::Controller,
     error::{Error, refuse_input},
@@ -124,6 +125,11 @@ impl Controller {
                 (None, _) => {}
             }
             distinct.extend((index == distinct.len()).then_some(invitee));
+        }
+        // Such a name enters the directory only with its revocation, which must then be possible.
+        if let Some(name) = distinct.iter().find_map(|invitee| find_unreadable_name(&invitee.name)) {
+            check_nodes_can_read(&mut *self.database.pool.acquire().await?, snapshot.directory.contents(), &name)
+                .await?;
         }
         errors.sort_by_key(|error| error.line);
         if errors.is_empty() { Ok(distinct) } else { Err(Refusal::InvalidLines(errors).into()) }

@@ -6,6 +6,7 @@
 pub mod admin;
 mod audit;
 mod catch_up;
+mod compatibility;
 mod config;
 mod controller;
 mod creation;

@@ -26,6 +26,7 @@ pub(crate) struct Maintenance {
     metrics: Metrics,
     copied_version: u64,
     last_heartbeat: Instant,
+    save_files_at: Instant,
 }
 
 impl Maintenance {
@@ -34,7 +35,7 @@ impl Maintenance {
         let copy = controller.load_directory_copy();
         let copied_version = copy.as_ref().map_or(0, |directory| directory.version());
         controller.catch_up.send_replace(Some(CatchUp::new(copy, controller.refresh_snapshot().await?, false)));
-        Ok(Self { controller, metrics, copied_version, last_heartbeat: Instant::now() })
+        Ok(Self { controller, metrics, copied_version, last_heartbeat: Instant::now(), save_files_at: Instant::now() })
     }
 
     pub async fn run(mut self) {
@@ -71,11 +72,25 @@ impl Maintenance {
                 transaction.commit().await?;
             }
         }
+        if Instant::now() >= self.save_files_at
+            && let Err(error) = self.save_files().await
+        {
+            tracing::error!(event = "maintenance_failed", %error);
+            self.save_files_at = Instant::now() + RETRY_DELAY;
+        }
+        Ok(())
+    }
+
+    /// Brings the replica's own files up to date. A failure must not delay the refreshes, which carry revocations.
+    async fn save_files(&mut self) -> Result<(), Error> {
+        let controller = self.controller.clone();
+        controller.flush_key_file().await?;
         let snapshot = controller.get_snapshot();
-        if snapshot.directory.version() > self.copied_version {
-            self.copied_version = snapshot.directory.version();
+        let version = snapshot.directory.version();
+        if version > self.copied_version {
             let task = tokio::task::spawn_blocking(move || controller.save_directory_copy(&snapshot.directory));
             task.await.map_err(|_| Refusal::Unavailable)??;
+            self.copied_version = version;
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use weir_enrollment::get_unix_seconds;
 
 use crate::{
     audit::{AuditEntry, append_audit_entries},
+    compatibility::{check_nodes_can_read, find_unreadable_entry},
     controller::{Controller, Replica, Snapshot},
     error::Error,
     records::Restoration,
@@ -105,6 +106,13 @@ impl Transaction<'_> {
     /// Returns once the write is durable.
     pub async fn commit(mut self) -> Result<Arc<Snapshot>, Error> {
         let is_edited = self.is_signature_required || self.edited_contents.as_ref().is_some_and(Contents::has_edits);
+        // A directory that is already unreadable must still take revocations, for the nodes that can read it.
+        if let Some(contents) = &self.edited_contents
+            && let Some(entry) = find_unreadable_entry(contents)
+            && find_unreadable_entry(self.base.directory.contents()).is_none()
+        {
+            check_nodes_can_read(&mut self.sql, contents, &entry).await?;
+        }
         let directory = is_edited.then(|| {
             let contents = std::mem::take(self.contents_mut());
             self.sign_directory(contents, self.base.directory.version())

@@ -135,8 +135,14 @@ impl Session<'_> {
         let AdminContext { controller, state_directory, .. } = self.context;
         let path = self.get_credential_path();
         check_creatable(&path)?;
-        Controller::create_network(controller.clone(), state_directory.clone(), addresses).await?.close().await;
-        AdminCredential::issue(state_directory, name)?.save(&path)?;
+        let mut is_admin_saved = false;
+        let save_admin = || AdminCredential::issue(state_directory, name)?.save(&path).map(|()| is_admin_saved = true);
+        let result =
+            Controller::create_network_with(controller.clone(), state_directory.clone(), addresses, save_admin).await;
+        if result.is_err() && is_admin_saved {
+            let _ = std::fs::remove_file(&path);
+        }
+        result?.close().await;
         let key_path = state_directory.path().join(crate::key_file::FILE_NAME);
         Ok(self.confirm_file(&format!("Created the network. Back up {}.\nAdmin credential", key_path.display()), &path))
     }

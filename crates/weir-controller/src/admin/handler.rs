@@ -9,6 +9,7 @@ use crate::{
     audit::{load_audit_entries, verify_audit_log},
     controller::Controller,
     error::{Error, refuse_input},
+    key_file,
     topology::{Topology, describe_contents},
     transaction::Transaction,
 };
@@ -25,7 +26,12 @@ impl Controller {
         let actor = certificate.body.name.as_str();
         let reply = match request {
             AdminRequest::GetStatus => {
-                AdminReply::Problems(self.load_fleet(&self.get_snapshot().directory).await?.find_problems())
+                let mut problems = self.load_fleet(&self.get_snapshot().directory).await?.find_problems();
+                if self.flush_key_file().await.is_err() {
+                    problems
+                        .insert("controller files not saved".into(), key_file::FILE_NAME.parse().into_iter().collect());
+                }
+                AdminReply::Problems(problems)
             }
             AdminRequest::SkipCatchUp => {
                 self.skip_catch_up(actor).await?;
@@ -35,7 +41,12 @@ impl Controller {
                 self.wait_for_startup().await?;
                 // The catch-up may have brought its revocation.
                 self.record_admin(self.check_admin(certificate).await?).await?;
-                self.execute_request(actor, request).await?
+                let is_key_change = matches!(request, AdminRequest::RotateKey | AdminRequest::RetireKeys { .. });
+                let reply = self.execute_request(actor, request).await?;
+                if is_key_change {
+                    self.flush_key_file().await.map_err(describe_unsaved_key)?;
+                }
+                reply
             }
         };
         // The request has taken effect, so its reply must not fail. The next command renews instead.
@@ -161,6 +172,15 @@ impl Controller {
         );
         Err(refuse_input(None, message).into())
     }
+}
+
+/// The refusal is final, because another replica would repeat the change.
+fn describe_unsaved_key(error: Error) -> Error {
+    let message = format!(
+        "the signing keys have changed, but `network-key` is not up to date: {error}; the controller repeats the write \
+         each second, so repair its disk and back the file up once `weir admin status` no longer lists it"
+    );
+    refuse_input(None, message).into()
 }
 
 impl Transaction<'_> {

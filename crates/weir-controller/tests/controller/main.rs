@@ -1,9 +1,11 @@
 //! Tests of real controllers on loopback, driven through `weir admin` and the node library.
 
 mod admin;
+mod compatibility;
 mod database;
 mod enrollment;
 mod recovery;
 mod replicas;
 mod staff;
+mod storage_faults;
 mod support;

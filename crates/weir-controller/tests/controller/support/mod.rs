@@ -87,6 +87,12 @@ pub fn get_refusal<T: std::fmt::Debug>(result: Result<T, Error>) -> Refusal {
     }
 }
 
+pub async fn execute_sqlite(path: &std::path::Path, statements: &'static str) {
+    let pool = sqlx::SqlitePool::connect_with(sqlx::sqlite::SqliteConnectOptions::new().filename(path)).await.unwrap();
+    sqlx::raw_sql(statements).execute(&pool).await.unwrap();
+    pool.close().await;
+}
+
 pub struct Network {
     directory: TempDir,
     pub config: ControllerConfig,

@@ -1,0 +1,46 @@
+//! Keeps the directory readable by the 0.1.0 nodes of a network that is being upgraded.
+//!
+//! A node that cannot decode a directory misses every later revocation, and 0.1.0 does not say so.
+
+use sqlx::{AnyConnection, Row};
+use weir_directory::{Contents, Name};
+
+use crate::error::{Error, refuse_input};
+
+/// Describes `name` if 0.1.0 cannot decode it.
+pub(crate) fn find_unreadable_name(name: &Name) -> Option<String> {
+    name.as_str().contains('\'').then(|| format!("the apostrophe in {name:?}"))
+}
+
+/// Describes an entry that 0.1.0 cannot decode.
+pub(crate) fn find_unreadable_entry(contents: &Contents) -> Option<String> {
+    let service = contents.services.iter().find(|(_, service)| !service.hosts.is_empty());
+    let service = service.map(|(name, _)| format!("the `hosts` of the service {name:?}"));
+    service.or_else(|| contents.identities.iter().find_map(|(name, _)| find_unreadable_name(name)))
+}
+
+/// Refuses the unreadable `entry` while an enrolled relay or connector may run 0.1.0. That version wrote audit entries
+/// without a tag, and is the only one whose nodes send no reports.
+pub(crate) async fn check_nodes_can_read(
+    connection: &mut AnyConnection,
+    contents: &Contents,
+    entry: &str,
+) -> Result<(), Error> {
+    let query = sqlx::query("SELECT sequence FROM audit_log WHERE sequence = 1 AND tag = 0");
+    if query.fetch_optional(&mut *connection).await?.is_none() {
+        return Ok(());
+    }
+    let rows = sqlx::query("SELECT name FROM node_reports").fetch_all(&mut *connection).await?;
+    let upgraded = rows.iter().map(|row| row.try_get(0)).collect::<Result<Vec<String>, _>>()?;
+    let relays = contents.relays.iter().map(|(name, relay)| (name, relay.keys));
+    let nodes = relays.chain(contents.connectors.iter().map(|(name, connector)| (name, connector.keys)));
+    let outdated: Vec<_> =
+        nodes.filter(|(name, keys)| keys.is_some() && !upgraded.iter().any(|it| it == name.as_str())).collect();
+    let Some((example, _)) = outdated.first() else { return Ok(()) };
+    let message = format!(
+        "version 0.1.0 cannot read {entry}, and would miss every later revocation; relays and connectors that have \
+         not reported a newer version: {}, among them {example:?}; upgrade or revoke them first",
+        outdated.len()
+    );
+    Err(refuse_input(None, message).into())
+}

@@ -1,0 +1,31 @@
+//! A network whose relays and connectors may still run 0.1.0.
+
+use std::fs;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn entries_that_version_0_1_0_cannot_read_wait_for_the_last_node() {
+    let network = Network::start().await;
+    for name in ["relay-0", "york-0"] {
+        network.add_node(name).await;
+    }
+    let path = network.get_path("replica-0/controller.db");
+    execute_sqlite(&path, "UPDATE audit_log SET tag = 0; INSERT INTO node_reports VALUES ('relay-0', 1, x'00')").await;
+    fs::write(network.get_path("staff.csv"), "name,groups\no'brien,field\n").unwrap();
+    fs::write(network.get_path("hosts.toml"), TOPOLOGY.replace("port = 22", "port = 22\nhosts = ['a.example']"))
+        .unwrap();
+    let commands =
+        ["sync @staff.csv --yes", "invite o'hara --group field", "revoke o'neil --force", "apply @hosts.toml"];
+    let version = network.get_version().await;
+    for command in commands {
+        let error = network.run_admin(command).await.unwrap_err();
+        assert!(error.contains("0.1.0 cannot read") && error.contains("1, among them \"york-0\""), "{error}");
+    }
+    assert_eq!(network.get_version().await, version);
+
+    network.run_admin("revoke york-0").await.unwrap();
+    for command in commands {
+        network.run_admin(command).await.unwrap();
+    }
+}
