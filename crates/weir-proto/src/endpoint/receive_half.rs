@@ -4,8 +4,8 @@ use std::{collections::VecDeque, ops::Range};
 
 use crate::wire::Violation;
 
-/// Gaps arise only where a stream changes lanes, so an honest sender has few.
-const MAX_GAP_COUNT: usize = 1024;
+/// Gaps arise only where a stream changes lanes, and the sender limits those changes.
+pub(super) const MAX_GAP_COUNT: usize = 1024;
 
 #[derive(Debug, Default)]
 pub(crate) struct ReceiveHalf {

@@ -1,10 +1,14 @@
 //! The sending half of a stream. It keeps each byte until a channel has taken it.
 
-use super::ring_buffer::RingBuffer;
+use super::{receive_half::MAX_GAP_COUNT, ring_buffer::RingBuffer};
 use crate::wire::{Lane, Violation};
 
 /// This much of a transfer passes the session's longer ones. It covers a 100 KB reply.
 const SHORT_SIZE: u64 = 104 << 10;
+/// How often a stream may return to the interactive lane before the far end has confirmed the latest return. Each can
+/// leave a gap at the receiver, as can one change between the paced lanes.
+const MAX_LANE_RETURN_COUNT: usize = 16;
+const _: () = assert!(MAX_LANE_RETURN_COUNT + 2 <= MAX_GAP_COUNT);
 
 #[derive(Debug, Default)]
 pub(crate) struct SendHalf {
@@ -19,6 +23,10 @@ pub(crate) struct SendHalf {
     /// on the bulk lane.
     interactive_end: u64,
     short_end: u64,
+    /// The offset of the latest return from a paced lane to the interactive one, and the number of returns since the
+    /// latest was last confirmed.
+    lane_return_offset: u64,
+    lane_return_count: usize,
     /// The totals of the stream credit that the far end has granted and that this end has given back.
     granted: u64,
     returned: u64,
@@ -87,10 +95,23 @@ impl SendHalf {
         if self.is_confirmed() {
             self.short_end = self.end() + SHORT_SIZE;
         }
+        let is_interactive = is_interactive && (self.interactive_end == self.end() || self.try_count_lane_return());
         self.buffer.commit(byte_count);
         if is_interactive {
             self.interactive_end = self.end();
         }
+    }
+
+    /// Returns `false` if the next byte must stay on a paced lane, to bound the receiver's gaps.
+    fn try_count_lane_return(&mut self) -> bool {
+        if self.confirmed >= self.lane_return_offset {
+            self.lane_return_count = 0;
+        }
+        let is_allowed = self.lane_return_count < MAX_LANE_RETURN_COUNT;
+        if is_allowed {
+            (self.lane_return_offset, self.lane_return_count) = (self.end(), self.lane_return_count + 1);
+        }
+        is_allowed
     }
 
     pub fn finish(&mut self) {

@@ -140,3 +140,25 @@ proptest! {
         prop_assert!(send.confirmed_offset() <= 100 && send.retained() >= 50);
     }
 }
+
+#[test]
+fn writes_that_alternate_between_lanes_stay_within_the_receivers_gap_limit() {
+    for (fast_lane, slow_lane) in [(Lane::Interactive, Lane::Short), (Lane::Short, Lane::Interactive)] {
+        let mut channel = Channel::default();
+        channel.send.apply_grant(channel.receive.raise_limit(1 << 20));
+        let write_byte = |channel: &mut Channel, lane| {
+            channel.send.stage(&[0]);
+            channel.send.commit(1, lane == Lane::Interactive);
+            let actual_lane = channel.send.get_pending_lane().unwrap();
+            channel.send.mark_sent(1);
+            actual_lane
+        };
+        for (offset, lane) in (0..10_000).zip([slow_lane, fast_lane].into_iter().cycle()) {
+            if write_byte(&mut channel, lane) == fast_lane {
+                assert_eq!(channel.receive.insert(offset, &[0]), Ok(()), "offset {offset}");
+            }
+        }
+        channel.send.apply_confirmation(10_000).unwrap();
+        assert_eq!(write_byte(&mut channel, Lane::Interactive), Lane::Interactive);
+    }
+}

@@ -174,6 +174,8 @@ struct Circuit<T> {
     is_parked: [bool; Class::COUNT],
     /// Paced cells sent, less `BURST_SIZE` for each housekeeping that found those lanes empty.
     recent_cell_count: u16,
+    /// Cells sent on the short lane while the bulk lane had some, less those sent on the bulk lane since.
+    short_lead_count: u16,
     /// An encoded `Create` or `Created` that has not been sent.
     handshake_frame: Option<Box<[u8]>>,
     /// One bit per kind of notice that is queued.
@@ -443,6 +445,7 @@ impl<T: Copy> Link<T> {
             is_scheduled,
             is_parked,
             recent_cell_count,
+            short_lead_count: 0,
             handshake_frame,
             queued_notices,
         };

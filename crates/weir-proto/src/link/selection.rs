@@ -3,6 +3,7 @@
 //! Interactive cells within their account's allowance go first, and are paid for by the account's later bulk turns.
 //! Beyond the allowance they wait for a bulk turn to pay in advance. Either way an account gets one share in all.
 //! A circuit's paced turn goes to its short lane before its bulk lane, so that lane takes nothing from other circuits.
+//! Once the short lane leads by `BURST_SIZE` cells, the two share the turns equally.
 
 use super::{
     BURST_SIZE, BulkLimit, Circuit, Link, Slot,
@@ -79,6 +80,15 @@ impl<T> Circuit<T> {
         class.get_lanes().iter().any(|&lane| self.lanes[lane as usize].has_cells)
     }
 
+    fn record_paced_run(&mut self, lane: Lane, cell_count: u16) {
+        self.recent_cell_count = self.recent_cell_count.saturating_add(cell_count);
+        if lane == Lane::Bulk {
+            self.short_lead_count = self.short_lead_count.saturating_sub(cell_count);
+        } else if self.lanes[Lane::Bulk as usize].has_cells {
+            self.short_lead_count = self.short_lead_count.min(BURST_SIZE) + cell_count;
+        }
+    }
+
     /// Returns the permit of each lane that has cells, in order of priority.
     fn list_permits(
         &self,
@@ -86,7 +96,9 @@ impl<T> Circuit<T> {
         link: &LinkSender,
         share: &ShareCredit,
     ) -> impl Iterator<Item = (Lane, Permit)> {
-        let lanes = class.get_lanes().iter().filter(|&&lane| self.lanes[lane as usize].has_cells);
+        let is_bulk_first = class == Class::Paced && self.short_lead_count >= BURST_SIZE;
+        let lanes = if is_bulk_first { &[Lane::Bulk, Lane::Short] } else { class.get_lanes() };
+        let lanes = lanes.iter().filter(|&&lane| self.lanes[lane as usize].has_cells);
         lanes.map(|&lane| (lane, self.lanes[lane as usize].sender.get_permit(link, share, lane)))
     }
 }
@@ -183,7 +195,7 @@ impl<T: Copy> Link<T> {
                 && !header.uses_floor;
             writer.commit_cells(RunHeader { is_deferrable, ..header }, run_length);
             if class == Class::Paced {
-                circuit.recent_cell_count = circuit.recent_cell_count.saturating_add(run_length as u16);
+                circuit.record_paced_run(lane, run_length as u16);
             }
             scheduler.charge_current(run_length, circuit.is_in_burst(class));
         }

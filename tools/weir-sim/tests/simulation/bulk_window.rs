@@ -67,3 +67,23 @@ fn a_short_transfer_passes_its_sessions_backlog() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn a_long_transfer_advances_while_short_ones_fill_the_link() -> TestResult {
+    for create_plan in [StreamPlan::download, StreamPlan::upload] {
+        let mut topology = create_topology(3);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(4_000_000, millis(50)));
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        let handle = simulation.add_stream(create_plan(client, 0, 1 << 40));
+        for index in 0..100 {
+            simulation
+                .add_stream(StreamPlan { start_delay: millis(1000 + 150 * index), ..create_plan(client, 0, 100_000) });
+        }
+        simulation.run_for(seconds(5))?;
+        let start_bytes = count_read_bytes(&simulation, &[handle]);
+        simulation.run_for(seconds(10))?;
+        let bits_per_second = (count_read_bytes(&simulation, &[handle]) - start_bytes) * 8 / 10;
+        assert!((1_300_000..2_400_000).contains(&bits_per_second), "{bits_per_second} of 4,000,000 bit/s");
+    }
+    Ok(())
+}

@@ -6,6 +6,7 @@
 
 mod breaks;
 mod channel;
+mod control;
 pub(crate) mod expiry;
 mod path_load;
 mod receive;
@@ -23,7 +24,14 @@ use std::{
 use weir_directory::Name;
 
 pub(super) use self::channel::ChannelSender;
-use self::{channel::ChannelReceiver, expiry::Outage, path_load::AckHold, stall::StallDetector, window::Window};
+use self::{
+    channel::ChannelReceiver,
+    control::{CONTROL_RESERVE_SIZE, DeferredSignals},
+    expiry::Outage,
+    path_load::AckHold,
+    stall::StallDetector,
+    window::Window,
+};
 pub(crate) use self::{
     receive::SignalHandler,
     subflow::{Subflow, SubflowState},
@@ -35,22 +43,19 @@ use super::{
 use crate::{
     Instant, TokenBucket,
     scheduler::Scheduler,
-    wire::{Lane, Outcome, Reason, Routing, Signal},
+    wire::{Lane, Outcome, Reason, Routing},
 };
 
 /// What a session's streams may send together on the interactive lane, keystrokes aside.
 const INTERACTIVE_RATE: f64 = 65_536.0;
 /// What each channel may keep however full the budget is.
-const MIN_LOG_SIZE: usize = 1 << 10;
+const MIN_LOG_SIZE: usize = 2 << 10;
 /// The most unacknowledged interactive data that is copied or hedged on suspicion alone.
 const MAX_COPY_SIZE: usize = 2 << 10;
 const IDLE_DELAY: Duration = Duration::from_secs(2);
-const MAX_REFUSAL_SIZE: usize = 32;
 const INTERACTIVE: usize = Lane::Interactive as usize;
 /// The preferred subflow, two alternatives, and those that are being replaced.
 pub(crate) const MAX_SUBFLOW_COUNT: usize = 8;
-/// A `Break` with two node names.
-const MAX_REPORT_SIZE: usize = 192;
 /// Each `Break` costs two reports per stream. A real one takes a lost circuit, so it is much rarer than this.
 const BREAKS_PER_SECOND: f64 = 2.0;
 const BREAK_BURST: f64 = 4.0;
@@ -86,7 +91,7 @@ struct Channel {
     stall: StallDetector,
     /// An empty segment is due. A cell that was dropped from the end of a lane is noticed only when another follows it.
     needs_probe: bool,
-    /// The log has no memory to grow.
+    /// The log has no memory to grow. An acknowledgement has been requested, and ends the wait.
     is_blocked: bool,
 }
 
@@ -114,6 +119,7 @@ pub(crate) struct Session {
     answer_end: u64,
     /// The end of its last urgent signal from a stream.
     stream_end: u64,
+    deferred: DeferredSignals,
     is_routing_pending: bool,
     /// The end of the last `Routing` in the interactive channel.
     routing_end: u64,
@@ -163,8 +169,13 @@ impl Session {
     pub fn has_undelivered_data(&self) -> bool {
         let [interactive, paced @ ..] = &self.channels;
         self.urgent_end > interactive.sender.acknowledged()
-            || !self.interactive_queue.is_empty()
+            || self.has_unwritten_signals()
             || paced.iter().any(|channel| channel.sender.retained() > 0 || !channel.scheduler.is_empty())
+    }
+
+    /// Whether signals wait to be written to the interactive log.
+    fn has_unwritten_signals(&self) -> bool {
+        !self.interactive_queue.is_empty() || !self.deferred.is_empty()
     }
 
     /// Whether an application would notice a delay. Most sessions of a failed relay are idle, and can wait for the others.
@@ -213,9 +224,10 @@ impl Session {
         let is_bypassed = |other: &Subflow| {
             other.is_reported || matches!(other.state, SubflowState::Suspect(since) if subflow.answered_at >= since)
         };
-        self.channels[INTERACTIVE].sender.retained() <= MAX_COPY_SIZE
-            || self.has_hedge_won
-            || self.subflows[..index].iter().all(is_bypassed)
+        subflow.count_unanswered() < subflow::MAX_UNANSWERED_COUNT
+            && (self.channels[INTERACTIVE].sender.retained() <= MAX_COPY_SIZE
+                || self.has_hedge_won
+                || self.subflows[..index].iter().all(is_bypassed))
     }
 
     /// Returns the delay with which the subflow at `index` carries interactive data, if it does.
@@ -234,18 +246,19 @@ impl Session {
         self.subflows.sort_by_key(|subflow| order.iter().position(|&id| id == subflow.id).unwrap_or(usize::MAX));
     }
 
-    /// Drops the signal only if memory is short and the far end has left more than a log's floor unacknowledged.
-    fn push_report(&mut self, signal: &Signal) {
-        if self.try_reserve(MAX_REPORT_SIZE)
-            || self.channels[INTERACTIVE].sender.retained() < MIN_LOG_SIZE + 8 * MAX_REPORT_SIZE
-        {
-            self.channels[INTERACTIVE].sender.push_signal(signal);
-        }
+    /// Returns the bytes of the channels' logs above their floors, with `additional` more in that of `lane`.
+    fn count_excess_bytes(&self, lane: Lane, additional: usize) -> usize {
+        let mut sizes = self.channels.each_ref().map(|channel| channel.sender.retained());
+        sizes[lane as usize] += additional;
+        sizes.into_iter().map(|size| size.saturating_sub(MIN_LOG_SIZE)).sum()
     }
 
-    /// Reserves memory for the channels' logs and `additional` more bytes. Returns whether they may grow by that much.
-    fn try_reserve(&mut self, additional: usize) -> bool {
-        let size = (self.count_retained_bytes() + additional).saturating_sub(Lane::ALL.len() * MIN_LOG_SIZE);
+    /// Reserves memory for `additional` more bytes in the log of `lane`. Returns whether it may grow by that much.
+    fn try_reserve(&mut self, lane: Lane, additional: usize) -> bool {
+        if self.channels[lane as usize].sender.retained() + additional <= MIN_LOG_SIZE {
+            return true;
+        }
+        let size = self.count_excess_bytes(lane, additional);
         // Steps of an eighth keep the shared counters out of most segments.
         size <= self.memory.size()
             || (size <= 4 * self.memory.get_max_size() && self.memory.try_resize(size + size / 8))
@@ -272,7 +285,7 @@ impl Engine {
             subflows: Vec::new(),
             routing: Routing::default(),
             outage: None,
-            memory: account.create_holding(Lane::ALL.len() * MIN_LOG_SIZE)?,
+            memory: account.create_holding(Lane::ALL.len() * MIN_LOG_SIZE + CONTROL_RESERVE_SIZE)?,
             account,
             interactive_allowance: TokenBucket::new(INTERACTIVE_RATE, 2.0 * INTERACTIVE_BURST as f64),
             channels: Default::default(),
@@ -280,6 +293,7 @@ impl Engine {
             urgent_end: 0,
             answer_end: 0,
             stream_end: 0,
+            deferred: DeferredSignals::default(),
             is_routing_pending: false,
             routing_end: 0,
             is_ack_requested: false,
@@ -350,28 +364,6 @@ impl Engine {
         self.schedule_session(now, key);
     }
 
-    /// Refuses a stream that has no state. Returns `false` if the far end acknowledges so little that
-    /// the session has no memory left for it.
-    #[must_use]
-    pub(crate) fn send_refusal(&mut self, now: Instant, key: SessionKey, stream: u64, reason: Reason) -> bool {
-        let session = &mut self.sessions[key];
-        let size = (session.count_retained_bytes() + MAX_REFUSAL_SIZE).saturating_sub(Lane::ALL.len() * MIN_LOG_SIZE);
-        let is_short = session.channels[INTERACTIVE].sender.retained() < self.budget.limit() / 256;
-        let is_reserved =
-            session.try_reserve(MAX_REFUSAL_SIZE) || (is_short && session.memory.try_resize_urgently(size));
-        if !is_reserved {
-            return false;
-        }
-        session.channels[INTERACTIVE].sender.push_signal(&Signal::End {
-            stream,
-            outcome: Outcome::Refused(reason),
-            confirmed: 0,
-        });
-        session.urgent_end = session.channels[INTERACTIVE].sender.end();
-        self.schedule_session(now, key);
-        true
-    }
-
     pub(crate) fn get_stream_keys(&self, key: SessionKey) -> Vec<StreamKey> {
         self.sessions[key].streams.values().copied().collect()
     }
@@ -406,6 +398,13 @@ impl Engine {
     /// Client only: makes a stream that no service has seen ready for another session.
     pub(crate) fn restart_stream(&mut self, now: Instant, key: StreamKey) {
         self.resume_stream(now, key);
+        // If the stream returns to this session, a stale entry would send its `Open` out of order.
+        let stream = &self.streams[key];
+        if stream.is_queued[INTERACTIVE]
+            && let Some(session) = stream.session.and_then(|session| self.sessions.get_mut(session))
+        {
+            session.interactive_queue.retain(|&queued| queued != key);
+        }
         self.detach_stream(key);
         let stream = &mut self.streams[key];
         stream.restart();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{INTERACTIVE, MAX_SUBFLOW_COUNT, MIN_LOG_SIZE, SessionEvent, stall::Stall};
+use super::{INTERACTIVE, MAX_SUBFLOW_COUNT, SessionEvent, stall::Stall};
 use crate::{
     Instant,
     endpoint::{CircuitKey, Engine, SessionKey, timeouts::get_ack_delay},
@@ -158,8 +158,8 @@ impl Engine {
                 events[2] = channel.carrier.map(|circuit| SessionEvent::Stalled { circuit, lane, is_repeated });
             }
         }
-        let retained = session.count_retained_bytes().saturating_sub(Lane::ALL.len() * MIN_LOG_SIZE);
-        session.memory.shrink_to(2 * retained);
+        session.memory.shrink_to(2 * session.count_excess_bytes(Lane::Interactive, 0));
+        session.deferred.recent_refusal_count = 0;
         if self.is_client {
             self.session_events.extend(events.into_iter().flatten().map(|event| (key, event)));
         }

@@ -35,7 +35,7 @@ impl Session {
         let (channel, subflow) = (&self.channels[INTERACTIVE], &self.subflows[index]);
         let cursor = subflow.cursors[INTERACTIVE].max(channel.sender.acknowledged());
         // An answer needs no reply, but the subflows that carry copies must not leave it out.
-        cursor < self.urgent_end.max(self.answer_end) || (!self.interactive_queue.is_empty() && !channel.is_blocked)
+        cursor < self.urgent_end.max(self.answer_end) || (self.has_unwritten_signals() && !channel.is_blocked)
     }
 
     /// Returns the subflow for a paced channel. Bulk data stays on the preferred one until the client moves it.

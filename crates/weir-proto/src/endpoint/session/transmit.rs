@@ -3,13 +3,12 @@
 use super::{
     Channel, INTERACTIVE, MIN_LOG_SIZE, Session,
     receive::ACK_MARGIN,
-    subflow::MAX_UNANSWERED_COUNT,
     timers::{RTT_REFRESH_INTERVAL, TRIM_DELAY},
 };
 use crate::{
     Instant,
     endpoint::{CircuitKey, Engine, SessionKey, StreamKey, timeouts::get_ack_delay},
-    wire::{BodyWriter, CELL_SIZE, Lane, Message, Progress, Signal},
+    wire::{BodyWriter, CELL_SIZE, Lane, Message, Progress},
 };
 
 /// The length field, the kind, the offset and the flag.
@@ -37,16 +36,25 @@ impl Channel {
 }
 
 impl Session {
-    /// Returns how many bytes the channel may take so that a subflow at `cursor` can send `max_size`.
-    fn reserve_log_space(&mut self, lane: Lane, cursor: u64, max_size: usize) -> usize {
+    /// Returns how many bytes the channel may take so that a subflow at `cursor` can send `max_size`, and whether that
+    /// is too few for lack of memory.
+    fn reserve_log_space(&mut self, lane: Lane, cursor: u64, max_size: usize) -> (usize, bool) {
         let channel = &self.channels[lane as usize];
         let (size, retained) = (max_size - channel.locate_segment(cursor, max_size).1, channel.sender.retained());
-        let size =
-            if size == 0 || self.try_reserve(size) { size } else { MIN_LOG_SIZE.saturating_sub(retained).min(size) };
-        // Only an acknowledgement frees memory, and it schedules the session again.
-        self.channels[lane as usize].is_blocked =
-            max_size > 0 && size == 0 && cursor >= self.channels[lane as usize].sender.end();
-        size
+        if size == 0 || self.try_reserve(lane, size) {
+            (size, false)
+        } else {
+            (MIN_LOG_SIZE.saturating_sub(retained), true)
+        }
+    }
+
+    /// Only an acknowledgement frees memory, and the far end sends none for `Ack`s and answers unless it is asked. So
+    /// the whole log becomes urgent, which also has it repeated if the subflow at `index` fails.
+    fn block_interactive_channel(&mut self, index: usize) {
+        let channel = &mut self.channels[INTERACTIVE];
+        if !std::mem::replace(&mut channel.is_blocked, true) {
+            (self.urgent_end, self.subflows[index].due_progress) = (channel.sender.end(), Some(true));
+        }
     }
 }
 
@@ -79,12 +87,8 @@ impl Engine {
         if !subflow.is_due {
             return false;
         }
-        let max_size = match subflow.count_unanswered() {
-            ..MAX_UNANSWERED_COUNT if self.sessions[key].may_carry_data(index) => {
-                writer.remaining() - MAX_PROGRESS_SIZE - MAX_SEGMENT_HEADER_SIZE
-            }
-            _ => 0,
-        };
+        let room = writer.remaining() - MAX_PROGRESS_SIZE - MAX_SEGMENT_HEADER_SIZE;
+        let max_size = if self.sessions[key].may_carry_data(index) { room } else { 0 };
         self.fill_interactive_channel(now, key, index, max_size);
         let session = &mut self.sessions[key];
         let (channel, is_hedging) = (&session.channels[INTERACTIVE], session.subflows[0].is_suspect());
@@ -124,12 +128,8 @@ impl Engine {
         // If an answer is lost, the far end's hedge pulls it, so it needs no reply of its own.
         let is_answer = (0..session.subflows.len())
             .any(|index| session.subflows[index].is_reply_awaited && session.get_copy_delay(index).is_some());
-        if std::mem::take(&mut session.is_routing_pending) {
-            let sender = &mut session.channels[INTERACTIVE].sender;
-            sender.push_signal(&Signal::Routing(Box::new(session.routing.clone())));
-            (session.urgent_end, session.routing_end) = (sender.end(), sender.end());
-        }
-        let space =
+        let has_written_reports = session.write_pending_reports();
+        let (space, is_memory_short) =
             session.reserve_log_space(Lane::Interactive, session.subflows[index].cursors[INTERACTIVE], max_size);
         let (max_end, rtt) = (session.channels[INTERACTIVE].sender.end() + space as u64, session.rtt());
         while let session = &mut self.sessions[key]
@@ -148,8 +148,18 @@ impl Engine {
             let is_full = stream.has_output(Lane::Interactive);
             self.finish_stream_turn(now, stream_key);
             if is_full {
-                return;
+                break;
             }
+        }
+        let session = &mut self.sessions[key];
+        let has_waiting_streams = !session.interactive_queue.is_empty();
+        // Refusals may use more memory than streams, so they take turns with them.
+        let has_refusal_turn = space > 0 || !has_waiting_streams;
+        if (has_refusal_turn && !session.write_refusals(self.budget.limit()))
+            || (has_waiting_streams && is_memory_short)
+            || !has_written_reports
+        {
+            session.block_interactive_channel(index);
         }
     }
 
@@ -194,8 +204,10 @@ impl Engine {
 
     fn fill_paced_channel(&mut self, now: Instant, key: SessionKey, lane: Lane, cursor: u64, max_size: usize) {
         let session = &mut self.sessions[key];
-        let space = if max_size == 0 { 0 } else { session.reserve_log_space(lane, cursor, max_size) };
-        let max_end = session.channels[lane as usize].sender.end() + space as u64;
+        let (space, is_memory_short) = session.reserve_log_space(lane, cursor, max_size);
+        let channel = &mut session.channels[lane as usize];
+        channel.is_blocked = is_memory_short && space == 0;
+        let max_end = channel.sender.end() + space as u64;
         while let Channel { sender, scheduler, window, .. } = &mut self.sessions[key].channels[lane as usize]
             && let Some(stream_key) = scheduler.current()
         {

@@ -3,6 +3,7 @@
 mod buffers;
 mod connector_workers;
 mod duplicates;
+mod full_budget;
 mod hostile_peers;
 mod identity_limits;
 mod offsets;
