@@ -1,48 +1,66 @@
 //! Looks up a target's name with its TTL, which the system resolver does not give.
 
 use std::{
+    collections::BTreeMap,
     io,
+    net::IpAddr,
     sync::mpsc,
     time::{Duration, Instant},
 };
 
 use hickory_resolver::{
-    Hosts, Resolver,
-    config::LookupIpStrategy,
-    lookup_ip::LookupIp,
+    Hosts, Resolver, TokioResolver,
     net::NetError,
     proto::{
         op::Query,
         rr::{Name, RecordType},
     },
 };
-use tokio::runtime::Handle;
+use parking_lot::Mutex;
+use tokio::{runtime::Handle, time::timeout};
 use weir_transport::Answer;
 
 /// Also the TTL of an answer that has none.
 const MIN_TTL: Duration = Duration::from_secs(1);
 const MAX_TTL: Duration = Duration::from_secs(300);
+/// How long the addresses of one family wait for those of the other. Some servers never answer AAAA queries.
+const IPV4_WAIT: Duration = Duration::from_secs(3);
+const IPV6_WAIT: Duration = Duration::from_millis(500);
+
+/// The last answer to each query, by absolute name. It stands in for a family whose query fails.
+static LAST_ADDRESSES: Mutex<BTreeMap<(String, RecordType), Vec<IpAddr>>> = Mutex::new(BTreeMap::new());
+
+enum SearchResult {
+    Found(Answer),
+    /// DNS says that no name of the search list has an address.
+    Denied,
+    /// DNS has not said whether this absolute name exists.
+    Failed(String, NetError),
+}
 
 /// Blocks. The system's files are read each time, so that edits need no restart.
 pub fn look_up_name(runtime: &Handle, name: &str) -> io::Result<Answer> {
     let (sender, receiver) = mpsc::channel();
-    if !is_in_hosts_file(name) {
+    if !is_in_hosts_file(name)
+        && let Ok(bytes) = std::fs::read("/etc/resolv.conf")
+    {
+        let config = resolv_conf::Config::parse_with_errors(&bytes).0;
         // Unlike `block_on`, a task cannot outlive the runtime's timers.
-        let (name, sender) = (name.to_owned(), sender.clone());
-        runtime.spawn(async move { sender.send(query_dns(&name).await).is_ok() });
+        let (names, sender) = (list_search_names(name, &config), sender.clone());
+        runtime.spawn(async move { sender.send(query_dns(names, !config.no_aaaa).await).is_ok() });
     }
     drop(sender);
-    let answer = match receiver.recv().ok() {
-        Some(Ok(lookup)) => {
-            let ttl = lookup.valid_until().saturating_duration_since(Instant::now());
-            Answer { addresses: lookup.iter().collect(), ttl }
+    let answer = match receiver.recv().ok().flatten() {
+        Some(SearchResult::Found(answer)) => answer,
+        Some(SearchResult::Failed(_, NetError::Timeout)) => {
+            return Err(io::Error::new(io::ErrorKind::TimedOut, "no DNS server answers"));
         }
-        Some(Err(NetError::Timeout)) => return Err(io::Error::new(io::ErrorKind::TimedOut, "no DNS server answers")),
-        // The system may have other sources, such as mDNS.
-        Some(Err(error)) if error.is_no_records_found() => {
+        // The system may have other sources, such as mDNS. It searches no domain for an absolute name.
+        Some(SearchResult::Failed(absolute_name, _)) => Answer::query_system(&absolute_name)?,
+        Some(SearchResult::Denied) => {
             Answer::query_system(name).unwrap_or(Answer { addresses: Vec::new(), ttl: MIN_TTL })
         }
-        _ => Answer::query_system(name)?,
+        None => Answer::query_system(name)?,
     };
     Ok(Answer { ttl: answer.ttl.clamp(MIN_TTL, MAX_TTL), ..answer })
 }
@@ -54,8 +72,78 @@ fn is_in_hosts_file(name: &str) -> bool {
     has_entry(RecordType::A) || has_entry(RecordType::AAAA)
 }
 
-async fn query_dns(name: &str) -> Result<LookupIp, NetError> {
-    let mut builder = Resolver::builder_tokio()?;
-    builder.options_mut().ip_strategy = LookupIpStrategy::Ipv4AndIpv6;
-    builder.build()?.lookup_ip(name).await
+/// Returns the absolute names that `name` may mean, in the order of resolv.conf(5).
+fn list_search_names(name: &str, config: &resolv_conf::Config) -> Vec<String> {
+    if name.ends_with('.') {
+        return vec![name.into()];
+    }
+    let mut domains: Vec<_> = config.get_last_search_or_domain().cloned().collect();
+    if domains.is_empty() {
+        domains.extend(config.get_system_domain());
+    }
+    let names = domains.iter().map(|domain| format!("{name}.{}.", domain.trim_end_matches('.')));
+    let mut names: Vec<_> = names.filter(|name| !name.ends_with("..") && name.parse::<Name>().is_ok()).collect();
+    let index = if name.matches('.').count() >= config.ndots as usize { 0 } else { names.len() };
+    names.insert(index, format!("{name}."));
+    names
+}
+
+/// Only a denial leads to the next name, which is another host. The library's own search goes on after any error.
+async fn query_dns(names: Vec<String>, has_ipv6: bool) -> Option<SearchResult> {
+    let resolver = Resolver::builder_tokio().ok()?.build().ok()?;
+    for name in names {
+        let results = match has_ipv6 {
+            true => query_both_families(&resolver, &name).await?.into(),
+            false => vec![query_family(resolver.clone(), name.clone(), RecordType::A).await],
+        };
+        let is_found = results.iter().any(has_addresses);
+        let is_denied = results.iter().any(|result| result.as_ref().is_err_and(NetError::is_nx_domain));
+        let mut answer = Answer { addresses: Vec::new(), ttl: MAX_TTL };
+        for (result, record_type) in results.into_iter().zip([RecordType::A, RecordType::AAAA]) {
+            match result {
+                Ok(family) => answer.ttl = answer.ttl.min(family.ttl),
+                Err(error) if is_denied || error.is_no_records_found() => {}
+                Err(error) if !is_found => return Some(SearchResult::Failed(name, error)),
+                Err(_) if record_type == RecordType::A => answer.ttl = MIN_TTL,
+                Err(_) => {}
+            }
+            answer.addresses.extend(LAST_ADDRESSES.lock().get(&(name.clone(), record_type)).into_iter().flatten());
+        }
+        if is_found {
+            return Some(SearchResult::Found(answer));
+        }
+    }
+    Some(SearchResult::Denied)
+}
+
+/// Returns the results for A and AAAA. A query that is too late goes on, and its answer serves the next lookup.
+async fn query_both_families(resolver: &TokioResolver, name: &str) -> Option<[Result<Answer, NetError>; 2]> {
+    let [mut ipv4, mut ipv6] = [RecordType::A, RecordType::AAAA]
+        .map(|record_type| tokio::spawn(query_family(resolver.clone(), name.into(), record_type)));
+    let (first, is_ipv4_first) = tokio::select! {
+        result = &mut ipv4 => (result.ok()?, true),
+        result = &mut ipv6 => (result.ok()?, false),
+    };
+    let (other, wait) = if is_ipv4_first { (ipv6, IPV6_WAIT) } else { (ipv4, IPV4_WAIT) };
+    let is_decided = has_addresses(&first) || first.as_ref().is_err_and(NetError::is_nx_domain);
+    let second = timeout(if is_decided { wait } else { Duration::MAX }, other).await;
+    let second = second.unwrap_or(Ok(Err(NetError::Timeout))).ok()?;
+    Some(if is_ipv4_first { [first, second] } else { [second, first] })
+}
+
+async fn query_family(resolver: TokioResolver, name: String, record_type: RecordType) -> Result<Answer, NetError> {
+    let result = resolver.lookup(name.as_str(), record_type).await.map(|lookup| Answer {
+        addresses: lookup.answers().iter().filter_map(|record| record.data.ip_addr()).collect(),
+        ttl: lookup.valid_until().saturating_duration_since(Instant::now()),
+    });
+    match &result {
+        Ok(answer) => LAST_ADDRESSES.lock().insert((name, record_type), answer.addresses.clone()),
+        Err(error) if error.is_no_records_found() => LAST_ADDRESSES.lock().remove(&(name, record_type)),
+        Err(_) => None,
+    };
+    result
+}
+
+fn has_addresses(result: &Result<Answer, NetError>) -> bool {
+    result.as_ref().is_ok_and(|answer| !answer.addresses.is_empty())
 }

@@ -90,6 +90,63 @@ fn answers_are_cached_for_their_ttl_and_outlast_a_dns_outage() {
     (0..20).for_each(|_| drop(open_echo_stream(&client)));
 }
 
+/// Answers each query with the response code and the address that `get_reply` gives for its name and for whether it
+/// asks for IPv4, or not at all. The TTL is 1 s.
+fn serve_dns(connector: &HostedNode, get_reply: impl Fn(&[u8], bool) -> Option<(u8, Vec<u8>)> + Send + 'static) {
+    let (socket, mut query) = (connector.host.run(|| UdpSocket::bind("127.0.0.1:53").unwrap()), [0; 512]);
+    thread::spawn(move || {
+        while let Ok((_, peer)) = socket.recv_from(&mut query) {
+            let end = 12 + query[12..].iter().position(|&byte| byte == 0).unwrap();
+            let Some((code, address)) = get_reply(&query[12..end], query[end + 2] == 1) else { continue };
+            let header = [0x81, 0x80 | code, 0, 1, 0, u8::from(!address.is_empty()), 0, 0, 0, 0];
+            let mut reply = [&query[..2], &header, &query[12..end + 5]].concat();
+            if !address.is_empty() {
+                reply.extend(
+                    [&[0xc0, 12], &query[end + 1..end + 5], &[0, 0, 0, 1, 0, address.len() as u8], &address].concat(),
+                );
+            }
+            socket.send_to(&reply, peer).unwrap();
+        }
+    });
+}
+
+#[test]
+fn failed_queries_lead_to_no_other_search_domain_and_drop_no_address() {
+    const SERVER_FAILURE: u8 = 2;
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    // Whether the queries for the first domain fail, for IPv6 and for IPv4.
+    let failures = Arc::new(Mutex::new([false; 2]));
+    let server_failures = failures.clone();
+    serve_dns(&deployment.connector, move |name, is_ipv4| {
+        Some(match (name == b"\x04echo\x04site\x04test", is_ipv4) {
+            (true, _) if server_failures.lock().unwrap()[usize::from(is_ipv4)] => (SERVER_FAILURE, Vec::new()),
+            // The service listens on this address only.
+            (true, true) => (0, vec![127, 0, 0, 1]),
+            (false, true) => (0, vec![127, 0, 0, 2]),
+            (_, false) => (0, Ipv6Addr::LOCALHOST.octets().into()),
+        })
+    });
+    let settings = "nameserver 127.0.0.1\nsearch site.test other.test\n";
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
+    set_echo_target(&mut deployment, &format!("echo:{ECHO_PORT}"));
+    let client = deployment.start_client("laptop");
+    for state in [[false, false], [true, true], [false, true]] {
+        *failures.lock().unwrap() = state;
+        thread::sleep(Duration::from_millis(1100));
+        open_echo_stream(&client);
+    }
+}
+
+#[test]
+fn unanswered_ipv6_queries_refuse_no_stream() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    serve_dns(&deployment.connector, |_, is_ipv4| is_ipv4.then(|| (0, vec![127, 0, 0, 1])));
+    set_echo_target(&mut deployment, &format!("echo.site.test:{ECHO_PORT}"));
+    open_echo_stream(&deployment.start_client("laptop"));
+}
+
 #[test]
 fn streams_that_wait_for_a_silent_resolver_share_one_thread() {
     require_lab!();
