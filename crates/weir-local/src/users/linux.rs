@@ -18,6 +18,8 @@ const TYPE_OFFSET: usize = 4;
 const STATE_OFFSET: usize = 17;
 const USER_OFFSET: usize = 80;
 const INODE_OFFSET: usize = 84;
+/// Of the negated `errno` in a reply of another type.
+const ERROR_OFFSET: usize = 16;
 
 pub struct OwnerFinder(Mutex<Socket>);
 
@@ -30,24 +32,57 @@ impl OwnerFinder {
     }
 
     pub(super) fn find_owner(&self, local: SocketAddr, remote: SocketAddr) -> Owner {
+        let (local, remote) = (canonicalize_address(local), canonicalize_address(remote));
+        // A socket that is bound to a device is found only under that device's index.
+        let find_bound_owner = || {
+            let mut owners = list_interface_indexes()?.into_iter().map(|index| self.query_owner(local, remote, index));
+            owners.find(|owner| !matches!(owner, Ok(Owner::Unknown))).unwrap_or(Ok(Owner::Unknown))
+        };
+        match self.query_owner(local, remote, 0) {
+            Ok(Owner::Unknown) => find_bound_owner(),
+            result => result,
+        }
+        .unwrap_or_else(|error| {
+            tracing::warn!(event = "user_check_unavailable", %error);
+            Owner::Other
+        })
+    }
+
+    fn query_owner(&self, local: SocketAddr, remote: SocketAddr, interface_index: u32) -> io::Result<Owner> {
         let (socket, mut reply) = (self.0.lock().expect("no code panics while it holds the socket"), [0; 1024]);
-        let request = encode_request(canonicalize_address(local), canonicalize_address(remote));
-        let is_found = socket.send(&request).and_then(|_| (&*socket).read(&mut reply)).is_ok()
-            && reply[TYPE_OFFSET..].starts_with(&SOCK_DIAG_BY_FAMILY.to_ne_bytes())
-            && reply[STATE_OFFSET] != TCP_LISTEN;
+        socket.send(&encode_request(local, remote, interface_index)).and_then(|_| (&*socket).read(&mut reply))?;
         let read_field = |offset: usize| u32::from_ne_bytes(std::array::from_fn(|index| reply[offset + index]));
-        match (read_field(USER_OFFSET), read_field(INODE_OFFSET)) {
-            _ if !is_found => Owner::Unknown,
+        if !reply[TYPE_OFFSET..].starts_with(&SOCK_DIAG_BY_FAMILY.to_ne_bytes()) {
+            return match read_field(ERROR_OFFSET).cast_signed().wrapping_neg() {
+                libc::ENOENT => Ok(Owner::Unknown),
+                code => Err(io::Error::from_raw_os_error(code)),
+            };
+        }
+        Ok(match (read_field(USER_OFFSET), read_field(INODE_OFFSET)) {
+            _ if reply[STATE_OFFSET] == TCP_LISTEN => Owner::Unknown,
             // A closed socket has no inode, and may show root whoever owned it.
             (0, 0) => Owner::Unknown,
             (user_id, _) if user_id == 0 || user_id == get_own_user_id() => Owner::Trusted,
             _ => Owner::Other,
-        }
+        })
     }
 }
 
-/// `struct nlmsghdr`, then `struct inet_diag_req_v2` for any state, interface and cookie.
-fn encode_request(local: SocketAddr, remote: SocketAddr) -> Vec<u8> {
+fn list_interface_indexes() -> io::Result<Vec<u32>> {
+    // SAFETY: a list that is not null ends with an entry whose index is 0, and is freed after its last use.
+    unsafe {
+        let list = libc::if_nameindex();
+        if list.is_null() {
+            return Err(io::Error::last_os_error());
+        }
+        let indexes = (0..).map(|offset| (*list.add(offset)).if_index).take_while(|&index| index != 0).collect();
+        libc::if_freenameindex(list);
+        Ok(indexes)
+    }
+}
+
+/// `struct nlmsghdr`, then `struct inet_diag_req_v2` for any state and cookie.
+fn encode_request(local: SocketAddr, remote: SocketAddr, interface_index: u32) -> Vec<u8> {
     let encode_ip = |address: SocketAddr| match address.ip() {
         IpAddr::V4(ip) => (u128::from(ip.to_bits()) << 96).to_be_bytes(),
         IpAddr::V6(ip) => ip.octets(),
@@ -64,14 +99,15 @@ fn encode_request(local: SocketAddr, remote: SocketAddr) -> Vec<u8> {
         &remote.port().to_be_bytes(),
         &encode_ip(local),
         &encode_ip(remote),
-        &[0; 4],
+        &interface_index.to_ne_bytes(),
         &[0xff; 8],
     ];
     fields.concat()
 }
 
-/// Whether another person has a process running.
+/// Whether another person may have a process running. A `/proc` that hides other users' processes hides the first one.
 pub fn has_other_users() -> bool {
     let is_foreign = |entry: std::fs::DirEntry| entry.metadata().is_ok_and(|metadata| is_other_person(metadata.uid()));
-    std::fs::read_dir("/proc").map_or(true, |entries| entries.flatten().any(is_foreign))
+    std::fs::metadata("/proc/1").is_err()
+        || std::fs::read_dir("/proc").map_or(true, |entries| entries.flatten().any(is_foreign))
 }

@@ -18,6 +18,9 @@ use self::linux::{OwnerFinder, has_other_users};
 #[cfg(not(target_os = "linux"))]
 use self::portable::{OwnerFinder, has_other_users};
 
+const NO_OWNER_MESSAGE: &str =
+    "the system does not name the owner of a local socket; client.allow_other_users = true accepts every local user";
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Owner {
     /// The client's user, or the system, which can read the client's keys anyway and mounts file shares.
@@ -37,23 +40,31 @@ fn get_own_user_id() -> u32 {
 #[cfg(unix)]
 fn is_other_person(user_id: u32) -> bool {
     let first_id = if cfg!(target_os = "macos") { 500 } else { 1000 };
-    (first_id..1 << 31).contains(&user_id) && !(60_000..=65_535).contains(&user_id) && user_id != get_own_user_id()
+    (first_id..1 << 31).contains(&user_id) && !(61_184..=65_535).contains(&user_id) && user_id != get_own_user_id()
 }
 
-/// `None` allows everyone.
-pub struct UserPolicy(Option<std::sync::Arc<OwnerFinder>>);
+pub struct UserPolicy {
+    allows_everyone: bool,
+    finder: Option<std::sync::Arc<OwnerFinder>>,
+}
 
 impl UserPolicy {
     pub fn new(allows_everyone: bool) -> Self {
         let finder = (!allows_everyone).then(create_working_finder).and_then(|result| {
             result.inspect_err(|error| tracing::warn!(event = "user_check_unavailable", %error)).ok()
         });
-        Self(finder.map(Into::into))
+        Self { allows_everyone, finder: finder.map(Into::into) }
     }
 
     /// A refusal is logged.
     pub async fn allows_peer(&self, socket: &TcpStream) -> bool {
-        let Some(finder) = self.0.clone() else { return true };
+        if self.allows_everyone {
+            return true;
+        }
+        let Some(finder) = self.finder.clone() else {
+            tracing::warn!(event = "user_check_unavailable", error = NO_OWNER_MESSAGE);
+            return false;
+        };
         let addresses = socket.peer_addr().ok().zip(socket.local_addr().ok());
         let find_owner = move || addresses.map_or(Owner::Unknown, |(peer, own)| finder.find_owner(peer, own));
         let owner = match cfg!(target_os = "linux") {
@@ -78,7 +89,7 @@ fn create_working_finder() -> io::Result<OwnerFinder> {
     let socket = std::net::TcpStream::connect(listener.local_addr()?)?;
     match finder.find_owner(socket.local_addr()?, socket.peer_addr()?) {
         Owner::Trusted => Ok(finder),
-        _ => Err(io::Error::other("the system does not name the owner of a local socket")),
+        _ => Err(io::Error::other(NO_OWNER_MESSAGE)),
     }
 }
 

@@ -116,6 +116,20 @@ fn other_users_are_refused_unless_they_are_allowed() {
 }
 
 #[test]
+fn owner_of_a_socket_that_is_bound_to_a_device_is_checked() {
+    const DAEMON_USER_ID: u32 = 33;
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("Not root: no other user is available.");
+    }
+    let fixture = Fixture::start(&[]);
+    let mut curl = Command::new("curl");
+    curl.uid(DAEMON_USER_ID).args(["-qsi", "--max-time", "10", "--interface", "lo", "http://app/", "--proxy"]);
+    let response = read_output(curl.arg(fixture.client.http.to_string()));
+    assert!(response.starts_with("HTTP/1.1 403"), "{response}");
+    assert_eq!(fixture.get_client_node().wait_for_events("other_user_refused", 1)[0]["is_owner_known"], true);
+}
+
+#[test]
 fn control_api_needs_the_token_and_refuses_pages() {
     let fixture = Fixture::start(&[]);
     let (address, token) = fixture.read_control_file();
