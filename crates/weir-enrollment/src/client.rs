@@ -60,6 +60,17 @@ impl<'a> Client<'a> {
         body: &(impl Serialize + Sync),
         timeout: Duration,
     ) -> Result<T, Error> {
+        self.send_observed_request(path, body, timeout, &|| ()).await
+    }
+
+    /// Calls `record_progress` when a connection is ready for the request, and for each part of the reply.
+    pub(crate) async fn send_observed_request<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &(impl Serialize + Sync),
+        timeout: Duration,
+        record_progress: &(dyn Fn() + Sync),
+    ) -> Result<T, Error> {
         let body = Bytes::from(weir_directory::encode(body));
         let mut remaining = self.addresses.clone();
         let mut error = Error::NoController;
@@ -69,7 +80,9 @@ impl<'a> Client<'a> {
                 Err(dial_error) => return Err(select_error(error, dial_error)),
             };
             let address = remaining.remove(index);
-            let reply = tokio::time::timeout(timeout, self.exchange_messages(stream, path, body.clone())).await;
+            let reply =
+                tokio::time::timeout(timeout, self.exchange_messages(stream, path, body.clone(), record_progress))
+                    .await;
             let next_error = match reply.unwrap_or_else(|_| Err(format!("no reply within {timeout:?}").into())) {
                 Ok(Ok(value)) => return Ok(value),
                 Ok(Err(refusal)) => Error::Refused(refusal),
@@ -102,7 +115,9 @@ impl<'a> Client<'a> {
         stream: TlsStream<Socket>,
         path: &str,
         body: Bytes,
+        record_progress: &(dyn Fn() + Sync),
     ) -> Result<Result<T, Refusal>, BoxedError> {
+        record_progress();
         let mut request = Request::post(path).header(header::HOST, "controller").header(header::CONNECTION, "close");
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
@@ -111,7 +126,7 @@ impl<'a> Client<'a> {
         let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
         let read_reply = async move {
             let body = Limited::new(sender.send_request(request).await?.into_body(), MAX_REPLY_SIZE);
-            Ok::<_, BoxedError>(body.collect().await?.to_bytes())
+            Ok::<_, BoxedError>(body.inspect_frame(|_| record_progress()).collect().await?.to_bytes())
         };
         // An error of the connection also ends `read_reply`, and one that follows a complete reply does not matter.
         let drive_connection = async {

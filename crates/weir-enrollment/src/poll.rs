@@ -1,11 +1,12 @@
 //! Long polling for the directory, by relays and connectors.
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
+use tokio::sync::Notify;
 
 use weir_directory::{Directory, Identity, Scope, Update};
 use weir_transport::Dialer;
@@ -19,6 +20,10 @@ use crate::{
 /// Allowed on top of the wait, for the transfer of a whole directory.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 const REPLICA_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How much longer than its wait a poll may be silent before another one starts beside it.
+const SILENCE_MARGIN: Duration = Duration::from_millis(500);
+/// Keeps a slow controller from getting more polls than a healthy one.
+const MIN_SILENCE: Duration = Duration::from_secs(2);
 
 /// Waits up to `wait` for a directory newer than `current`. `None` means that a controller confirms `current` is the
 /// newest. The caller verifies the update by applying it, and after an error calls again within 2 seconds, because a
@@ -41,7 +46,7 @@ pub async fn poll_directory(
             active_count.fetch_add(1, Relaxed);
         }
         let replica = Client { addresses: vec![client.addresses[index].clone()], ..client.clone() };
-        (index, poll_replica(replica, current, wait).await)
+        (index, poll_with_hedges(&replica, current, wait).await)
     };
     let mut polls: FuturesUnordered<_> = (0..client.addresses.len()).map(|index| poll_address(index, false)).collect();
     let mut error = Error::NoController;
@@ -58,18 +63,53 @@ pub async fn poll_directory(
     Err(error)
 }
 
-async fn poll_replica(
-    client: Client<'_>,
+/// What the polls of one address tell each other.
+#[derive(Default)]
+struct Activity {
+    progress: Notify,
+    /// The kernel's buffers hide the progress of an upload.
+    is_uploading: AtomicBool,
+}
+
+/// A connection can die without a reset: a firewall forgets it, or a load balancer leaves it at a frozen replica. So a
+/// silent poll gets another on a new connection. It goes on too, because the controller may only be slow.
+async fn poll_with_hedges(
+    client: &Client<'_>,
     current: Option<&Directory>,
     wait: Duration,
 ) -> Result<Option<Update>, Error> {
+    let activity = Activity::default();
+    let (mut first_poll, mut hedges) =
+        (Box::pin(poll_replica(client, current, wait, &activity)), FuturesUnordered::new());
+    loop {
+        tokio::select! {
+            result = &mut first_poll => return result,
+            Some(result) = hedges.next() => if matches!(result, Ok(_) | Err(Error::Refused(_))) {
+                return result;
+            },
+            () = activity.progress.notified() => {}
+            () = tokio::time::sleep((wait + SILENCE_MARGIN).max(MIN_SILENCE)) => if !activity.is_uploading.load(Relaxed) {
+                hedges.push(poll_replica(client, current, Duration::ZERO, &activity));
+            },
+        }
+    }
+}
+
+async fn poll_replica(
+    client: &Client<'_>,
+    current: Option<&Directory>,
+    wait: Duration,
+    activity: &Activity,
+) -> Result<Option<Update>, Error> {
     let held = current.map(|directory| (directory.version(), directory.head().compute_digest()));
     let mut request = PollRequest { held, upload: None, wait: wait.min(MAX_POLL_WAIT) };
+    let (timeout, record_progress) = (request.wait + TRANSFER_TIMEOUT, || activity.progress.notify_one());
     loop {
-        match (client.send_request(POLL_PATH, &request, request.wait + TRANSFER_TIMEOUT).await?, current) {
+        match (client.send_observed_request(POLL_PATH, &request, timeout, &record_progress).await?, current) {
             (PollReply::Unchanged, _) => return Ok(None),
             (PollReply::Changed(update), _) => return Ok(Some(*update)),
             (PollReply::UploadRequired, Some(directory)) if request.upload.is_none() => {
+                activity.is_uploading.store(true, Relaxed);
                 request.upload = Some(Box::new(directory.create_update(0, Scope::Full)));
             }
             (PollReply::UploadRequired, _) => {

@@ -20,7 +20,10 @@ use weir_transport::Dialer;
 
 use crate::directory_cache::DirectoryCache;
 
-const POLL_WAIT: Duration = Duration::from_secs(25);
+/// A poll's reply is the only sign that its connection works, so this bounds how late a revocation can arrive.
+const POLL_WAIT: Duration = Duration::from_secs(2);
+/// A controller that has answered no poll for this long counts as unreachable.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(8);
 /// A controller that has just started waits 3 s for the relays to report their directories.
 const MAX_POLL_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The first retries come soon, because the controller may only just be starting too.
@@ -259,7 +262,16 @@ impl ControlPlane {
     /// while a crash of every node could lose it.
     async fn fetch_update(&self, current: Option<&Directory>, wait: Duration) -> Result<Option<Update>, Error> {
         let identity = self.identity.borrow().clone();
-        let update = poll_directory(&self.dialer, &identity, current, wait).await?;
+        let mut poll = std::pin::pin!(poll_directory(&self.dialer, &identity, current, wait));
+        let update = match tokio::time::timeout(CONTACT_TIMEOUT, &mut poll).await {
+            Ok(result) => result?,
+            Err(_) => {
+                if *self.contact.borrow() == Contact::Confirmed {
+                    self.contact.send_replace(Contact::Unreachable);
+                }
+                poll.await?
+            }
+        };
         if let Some((cache, update)) = self.cache.as_ref().zip(update.as_ref())
             && let Ok(directory) = Directory::apply_update(current, &identity.chain, Scope::Full, update.clone())
         {

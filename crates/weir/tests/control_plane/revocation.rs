@@ -83,3 +83,39 @@ fn changes_are_enforced_within_five_seconds_when_one_relay_of_60_reaches_the_con
     check_enforcement(&network, "gossip");
     assert!(!network.get_node(CONNECTOR).read_events("controller_unreachable").is_empty());
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn revocation_is_enforced_although_the_open_polls_have_gone_silent() {
+    use deployment::{Deployment, DeploymentOptions};
+
+    if weir_lab::should_skip_test() {
+        return;
+    }
+    let _guard = LARGE_NETWORK_LOCK.lock();
+    let deployment = Deployment::start(DeploymentOptions { relay_count: 3, services: &[("echo", 7)], settings: "" });
+    let (controller, connector) = (&deployment.controller.host, &deployment.connector);
+    let _service = connector.host.run(|| EchoService::start_on_port(7));
+    let client = deployment.start_client("laptop");
+    let mut stream = wait_for_value("a stream opens", || client.open_stream("echo", 7).ok());
+    assert_echo(&mut stream, b"before the revocation");
+
+    // A firewall forgets the connections that are open, and passes new ones.
+    let ports = wait_for_value("every node holds a poll", || {
+        let sockets = read_output(controller.command("ss").args(["-Htn", "state", "established", "sport = :443"]));
+        let ports: Vec<_> = sockets.lines().filter_map(|line| line.trim().rsplit(':').next()).collect();
+        (ports.len() >= 4).then(|| ports.join(", "))
+    });
+    let create_filter =
+        |rule| format!("table inet silence {{ chain output {{ type filter hook output priority 0; {rule} drop; }}; }}");
+    controller.run_nftables(&create_filter(format!("oif != lo tcp dport {{ {ports} }}"))).unwrap();
+    deployment.run_admin(&["revoke", "laptop"]);
+    let revoked_at = SystemTime::now();
+    assert_reset(&mut stream);
+    assert!(revoked_at.elapsed().unwrap() < ENFORCEMENT_DEADLINE);
+
+    connector.host.run_nftables(&create_filter("oif != lo".into())).unwrap();
+    let isolated_at = SystemTime::now();
+    wait_until("the connector reports its isolation", || connector.read_metric("weir_connector_synchronized") == 0.0);
+    assert!(isolated_at.elapsed().unwrap() < 3 * ENFORCEMENT_DEADLINE);
+}
