@@ -445,7 +445,8 @@ impl LinkDriver {
         let (dialer, identity) = (self.options.dialer.clone(), self.options.identity.borrow().clone());
         let (sender, result) = oneshot::channel();
         let task = self.options.dial_runtime.spawn(async move {
-            let result = tokio::time::timeout(dial.timeout, dial_relay(&dialer, &identity, &dial)).await;
+            let timeout = dial.timeout.unwrap_or(Duration::MAX);
+            let result = tokio::time::timeout(timeout, dial_relay(&dialer, &identity, &dial)).await;
             if let Ok(Err(Some(error))) = &result {
                 tracing::debug!(event = "dial_failed", relay = %dial.relay, %error);
             }

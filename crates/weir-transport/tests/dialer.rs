@@ -192,6 +192,21 @@ async fn dropped_syns_do_not_hide_the_answer_of_the_proxy() {
 }
 
 #[tokio::test]
+async fn a_block_page_on_the_direct_route_does_not_cancel_a_slow_proxy() {
+    let (node, firewall) = (start_node().await, start_responder("HTTP/1.1 403 Forbidden\r\n\r\n").await);
+    let upstream = node.address;
+    let proxy = start_mock(move |mut stream| async move {
+        read_head(&mut stream).await?;
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        tokio::io::AsyncWriteExt::write_all(&mut stream, b"HTTP/1.1 200 OK\r\n\r\n").await?;
+        forward_stream(stream, upstream).await
+    });
+    let dialer = build_dialer(ModeSetting::Auto, Some(proxy.await.address.to_string()));
+    dial_node(&dialer, &[firewall.address]).await.unwrap();
+    assert!(dialer.get_mode().unwrap().uses_proxy());
+}
+
+#[tokio::test]
 async fn cancellation_closes_every_socket() {
     let node = start_node().await;
     let (dialer, addresses) = (build_dialer(ModeSetting::Direct, None), vec![node.address.to_string(); 2]);

@@ -25,6 +25,8 @@ const SPIN_INTERVAL: Duration = Duration::from_micros(2);
 /// From one worker to one relay, within `DIAL_WINDOW`.
 const MAX_DIAL_COUNT: usize = 25;
 const DIAL_WINDOW: Duration = Duration::from_secs(10);
+/// A simulated dial counts as one step of the real dialer.
+const DIAL_STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Between a connector's workers. Other events can come first, as they can between threads.
 const MESSAGE_DELAY: Duration = Duration::from_micros(100);
 const LAST_HANDSHAKE_FLIGHT: u8 = 3;
@@ -174,7 +176,8 @@ impl Simulation {
         self.socket_states[socket.0] = Some((worker, SocketState::Dialing(link, connection, dial.purpose)));
         self.workers[worker].sockets.insert((link, connection), socket);
         self.network.send_segment(&mut self.clock, socket, Segment::Handshake(0));
-        self.clock.schedule(self.clock.now + dial.timeout, Event::Task(worker, Task::ExpireDial(socket)));
+        let expires_at = self.clock.now + dial.timeout.unwrap_or(DIAL_STEP_TIMEOUT);
+        self.clock.schedule(expires_at, Event::Task(worker, Task::ExpireDial(socket)));
         let dials = &mut self.workers[worker].dials;
         dials.retain(|(time, _)| self.clock.now - *time < DIAL_WINDOW);
         dials.push_back((self.clock.now, relay));

@@ -9,7 +9,7 @@ use weir_directory::{ConnectorStatus, Directory, DirectoryError, Name, SignedSta
 use super::{Connector, ConnectorShared, LinkCircuitKey};
 use crate::{
     Instant,
-    endpoint::timeouts::{DIAL_TIMEOUT, UNKNOWN_RTT},
+    endpoint::timeouts::UNKNOWN_RTT,
     link::{Dial, Link, LinkId, LinkOptions, credit::CreditPolicy},
     relay::{ACTIVE_HEARTBEAT, MAX_GOSSIP_SIZE, STATUS_REFRESH_INTERVAL},
     time::Backoff,
@@ -194,7 +194,7 @@ impl Connector {
     }
 
     fn dial_link(&mut self, now: Instant, name: &Name, relay_worker_index: u8) -> Option<LinkId> {
-        let dial = Dial::new(&*self.shared.get_directory()?, name, Some(relay_worker_index), DIAL_TIMEOUT)?;
+        let dial = Dial::new(&*self.shared.get_directory()?, name, Some(relay_worker_index), None)?;
         let options = LinkOptions {
             credit: CreditPolicy::for_endpoint(),
             heartbeat_interval: ACTIVE_HEARTBEAT,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// Long enough to discover a proxy over a satellite link.
+/// A dial that gets no answer fails after this time, which is the timeout of one step of the dialer.
 pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Assumed for a relay whose region has not been measured.
 pub(crate) const UNKNOWN_RTT: Duration = Duration::from_millis(500);

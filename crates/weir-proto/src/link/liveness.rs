@@ -68,6 +68,8 @@ pub(super) struct Liveness {
     unanswered_ping: Option<UnansweredPing>,
     pub is_silent: bool,
     smoothed_rtt: Option<Duration>,
+    /// How much longer the first pong may take, because the dial was slow.
+    initial_delay: Duration,
     latest_rtt: Duration,
     pub min_rtt: WindowedMinimum,
 }
@@ -89,6 +91,7 @@ impl Liveness {
             unanswered_ping: None,
             is_silent: false,
             smoothed_rtt: None,
+            initial_delay: Duration::ZERO,
             latest_rtt: Duration::ZERO,
             min_rtt: WindowedMinimum::default(),
         }
@@ -98,6 +101,11 @@ impl Liveness {
     pub fn note_received(&mut self, now: Instant) -> bool {
         self.last_received_at = now;
         std::mem::take(&mut self.is_silent)
+    }
+
+    /// A dial takes at least two round trips, and is the only measurement of the path before the first pong.
+    pub fn record_dial_time(&mut self, dial_time: Duration) {
+        self.initial_delay = (dial_time / 2).saturating_sub(INITIAL_RTT).min(MAX_TIMEOUT);
     }
 
     /// Starts the timeout. The caller queues a ping.
@@ -115,6 +123,7 @@ impl Liveness {
     }
 
     pub fn record_rtt(&mut self, now: Instant, sample: Duration) {
+        self.initial_delay = Duration::ZERO;
         self.min_rtt.update(now, sample, MIN_RTT_WINDOW);
         (self.answered_ping_at, self.answered_interval, self.unanswered_ping) =
             (now - sample, self.heartbeat_interval, None);
@@ -144,7 +153,9 @@ impl Liveness {
     pub fn overdue_at(&self) -> Instant {
         let Some(ping) = self.unanswered_ping else { return Instant::NEVER };
         // Bytes that keep arriving without a pong may come from a peer that no longer hears.
-        (ping.queued_at.max(self.last_received_at) + REPLY_MARGIN).min(ping.queued_at + MAX_TIMEOUT) + self.rtt()
+        (ping.queued_at.max(self.last_received_at) + REPLY_MARGIN).min(ping.queued_at + MAX_TIMEOUT)
+            + self.rtt()
+            + self.initial_delay
     }
 
     /// The earliest time at which a silent link can have failed while something depended on it.
@@ -165,7 +176,7 @@ impl Liveness {
     pub fn next_deadline(&self) -> Instant {
         match self.get_quiet_start() {
             _ if self.is_silent => Instant::NEVER,
-            Some(since) => since + self.get_timeout(),
+            Some(since) => since + self.get_timeout().max(self.initial_delay + MIN_TIMEOUT / 2),
             None if self.is_passive => self.last_received_at + self.heartbeat_interval,
             None => self.answered_ping_at + self.heartbeat_interval,
         }

@@ -182,7 +182,7 @@ impl Relay {
     /// Returns a link that is open or being dialed, or `None` while the relay is known to be down.
     pub(super) fn connect_to_relay(&mut self, now: Instant, name: &Name) -> Option<LinkId> {
         if self.neighbors.get(name).is_none_or(|neighbor| neighbor.link.is_none() && neighbor.backoff.is_due(now)) {
-            let dial = Dial::new(self.directory.as_ref()?, name, Some(self.worker_index), DIAL_TIMEOUT)?;
+            let dial = Dial::new(self.directory.as_ref()?, name, Some(self.worker_index), Some(DIAL_TIMEOUT))?;
             let id = self.links.dial(now, dial, self.create_link_options(Role::Relay));
             let mut reservation = self.shared.budget().create_reservation();
             let reservation = reservation.try_resize(LINK_RESERVATION, 0).then_some(reservation);

@@ -19,8 +19,8 @@ use crate::{HandshakeError, HttpsStream, Socket, Tunnel, platform};
 /// The connection attempt delay of RFC 8305.
 const MIN_STAGGER: Duration = Duration::from_millis(250);
 const MAX_STAGGER: Duration = Duration::from_secs(4);
-/// How long an overdue step delays a known diagnosis. A network that needs a proxy usually drops direct SYNs, and
-/// waiting for their timeout would hide the proxy's answer behind the caller's timeout.
+/// How long an overdue direct connect delays a known diagnosis. A network that needs a proxy usually drops direct SYNs,
+/// and waiting for their timeout would hide the proxy's answer behind the caller's timeout.
 const DIAGNOSIS_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
@@ -80,14 +80,15 @@ impl<'a> Race<'a> {
     {
         let dialer = self.dialer;
         let mut running = FuturesUnordered::new();
-        let mut handshake_count = 0;
+        // The running steps that a diagnosis does not cancel: handshakes, and all steps through the proxy.
+        let mut awaited_count = 0;
         loop {
             if (running.is_empty() || Instant::now() >= self.leader.1)
                 && let Some((attempt, step)) = self.take_step()
             {
                 let id = self.leader.0;
                 let endpoint = if let Step::Handshake { endpoint, .. } = step { Some(endpoint) } else { None };
-                handshake_count += usize::from(endpoint.is_some());
+                awaited_count += usize::from(endpoint.is_some() || attempt.mode.uses_proxy());
                 running.push(async move {
                     let outcome = run_step(dialer, &attempt, step, handshake).await;
                     (id, attempt, endpoint, outcome)
@@ -96,14 +97,14 @@ impl<'a> Race<'a> {
             if running.is_empty() {
                 return Err(self.error);
             }
-            let is_giving_up = self.queue.is_empty() && handshake_count == 0 && self.error.is_diagnosis();
+            let is_giving_up = self.queue.is_empty() && awaited_count == 0 && self.error.is_diagnosis();
             let (id, attempt, handshake_endpoint, outcome) = tokio::select! {
                 biased;
                 Some(completed) = running.next() => completed,
                 () = sleep_until(self.leader.1), if !self.queue.is_empty() => continue,
                 () = sleep_until(self.leader.1 + DIAGNOSIS_DELAY), if is_giving_up => return Err(self.error),
             };
-            handshake_count -= usize::from(handshake_endpoint.is_some());
+            awaited_count -= usize::from(handshake_endpoint.is_some() || attempt.mode.uses_proxy());
             // Progress of an older attempt preempts the leader, unless that is a handshake.
             if id == self.leader.0 || (outcome.is_ok() && !self.is_leader_handshake) {
                 self.leader.1 = Instant::now();

@@ -86,6 +86,12 @@ impl Simulation {
         self.network.sever_connection(socket);
     }
 
+    /// Delivers a TCP reset to `socket`. Its peer gets no further packet.
+    pub fn reset_socket(&mut self, socket: SocketId) {
+        self.network.deliver_reset(&mut self.clock, socket);
+        self.network.sever_connection(socket);
+    }
+
     /// Starts another program's endless TCP transfer. [`Self::black_hole_connection`] ends it.
     pub fn start_tcp_flow(&mut self, source: HostId, destination: HostId, algorithm: TcpAlgorithm) -> SocketId {
         let socket = self.network.create_connection(&self.topology, source, destination, algorithm);

@@ -26,8 +26,9 @@ const RESTART_DIAL_STAGGER: Duration = Duration::from_secs(3);
 /// For one relay. Whatever made a new link unnecessary would otherwise do so again, once per handshake.
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_DIALS: usize = 4;
-/// A dial is replaced after this long and four round trips, once the client knows its RTT.
-const STALE_DIAL_AGE: Duration = Duration::from_secs(4);
+/// The newest dial is replaced after this long and four round trips, once the client knows its RTT. It is less than
+/// `KNOWN_OFFLINE_TIMEOUT`, so that a new dial starts before a stream is refused.
+const STALE_DIAL_AGE: Duration = Duration::from_secs(3);
 /// Sessions share links, so beyond this many they make do with those that exist.
 const MAX_RESPONSIVE_COUNT: usize = 4;
 const MAX_ENTRY_COUNT: usize = 8;
@@ -87,7 +88,11 @@ impl Client {
         if dials.len() >= self.directory.enrolled_relays().take(MAX_CONCURRENT_DIALS).count() {
             let max_age = STALE_DIAL_AGE + 4 * self.entries.last_rtt;
             let is_stale = |it: &&&Entry| self.links.get(it.link).is_some_and(|link| now - link.created_at() > max_age);
-            if let Some(entry) = dials.iter().find(is_stale).filter(|_| !self.entries.last_rtt.is_zero()) {
+            // Only the newest dial is replaced. The others run until their own timeouts, as a slower network needs.
+            if let Some(entry) = dials.last().filter(is_stale)
+                && dials.len() > 1
+                && !self.entries.last_rtt.is_zero()
+            {
                 self.links.close(entry.link, CloseReason::Idle);
             }
             return self.poll_timer.get_next_time(now);
@@ -223,7 +228,7 @@ impl Client {
     }
 
     fn dial_entry(&mut self, now: Instant, name: Name, is_urgent: bool) {
-        let Some(dial) = Dial::new(&self.directory, &name, None, DIAL_TIMEOUT) else { return };
+        let Some(dial) = Dial::new(&self.directory, &name, None, None) else { return };
         let options = LinkOptions {
             credit: CreditPolicy::for_endpoint(),
             heartbeat_interval: IDLE_HEARTBEAT,

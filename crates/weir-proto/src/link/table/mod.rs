@@ -36,14 +36,20 @@ pub struct Dial {
     pub addresses: Vec<String>,
     pub key: VerifyingKey,
     pub purpose: Purpose,
-    pub timeout: Duration,
+    /// For the whole dial. With `None`, only the dialer's timeout for each step applies.
+    pub timeout: Option<Duration>,
     /// False for a connection that no stream waits for, which an overloaded relay refuses first.
     pub is_urgent: bool,
 }
 
 impl Dial {
     /// Returns `None` unless `relay` is an enrolled relay.
-    pub fn new(directory: &Directory, relay: &Name, worker_index: Option<u8>, timeout: Duration) -> Option<Self> {
+    pub fn new(
+        directory: &Directory,
+        relay: &Name,
+        worker_index: Option<u8>,
+        timeout: Option<Duration>,
+    ) -> Option<Self> {
         let entry = directory.contents().relays.get(relay.as_str())?;
         let (key, purpose) = (entry.keys?.signing, Purpose::Link { worker_index });
         Some(Self { relay: relay.clone(), addresses: entry.addresses.clone(), key, purpose, timeout, is_urgent: true })
@@ -182,6 +188,9 @@ impl<T: Copy> LinkTable<T> {
             Connection::Bulk(_) => link.bulk.accept_connection(now, connection),
             Connection::Interactive => {
                 link.is_connected = true;
+                if link.is_dialer() && !link.silence_grace.is_zero() {
+                    link.liveness.record_dial_time(now - link.created_at());
+                }
                 link.liveness.note_received(now);
                 link.liveness.expect_reply(now);
                 link.control.ping = true;

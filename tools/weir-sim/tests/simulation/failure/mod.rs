@@ -4,6 +4,7 @@
 
 mod degraded;
 mod narrowband;
+mod roaming;
 mod timing;
 mod worldwide;
 
