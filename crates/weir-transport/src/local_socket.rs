@@ -65,6 +65,14 @@ pub fn defer_handshake_ack(socket: SockRef<'_>) -> io::Result<()> {
     }
 }
 
+/// Whether `error`, from a non-blocking `connect`, means that the handshake has started.
+pub fn is_connect_pending(error: &io::Error) -> bool {
+    #[cfg(unix)]
+    return error.raw_os_error() == Some(libc::EINPROGRESS);
+    #[cfg(not(unix))]
+    return error.kind() == io::ErrorKind::WouldBlock;
+}
+
 /// Tokio's `poll_read` takes a short read for an empty socket and waits for new data, but a read also stops at the
 /// urgent mark. This waits only after the kernel has said that the socket is empty.
 pub fn poll_read(socket: &TcpStream, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
@@ -84,7 +92,41 @@ pub fn send_fin(socket: &TcpStream) -> io::Result<()> {
     if cfg!(target_vendor = "apple") {
         socket.set_linger(None)?;
     }
-    socket.shutdown(Shutdown::Write)
+    // After a reset, `shutdown` fails with `ENOTCONN` and leaves the cause pending.
+    socket.shutdown(Shutdown::Write).map_err(|error| socket.take_error().ok().flatten().unwrap_or(error))
+}
+
+/// Takes the error that has ended the connection, which an idle socket reports in no other way. Otherwise returns
+/// whether the peer's FIN is known to have arrived, even behind unread data.
+#[cfg(target_os = "linux")]
+pub fn check_connection(socket: &TcpStream) -> io::Result<bool> {
+    let options = SockRef::from(socket);
+    let Ok(peer) = platform::get_peer_state(&options) else { return Ok(false) };
+    if peer.has_error
+        && let Some(error) = socket.take_error()?
+    {
+        // A kernel forgets a socket about a minute after a clean close, and then answers a keepalive probe with a reset.
+        let is_clean_close = error.kind() == io::ErrorKind::BrokenPipe
+            && peer.probe_count > 0
+            && platform::get_unacknowledged_bytes(socket)? == 0;
+        return if is_clean_close { Ok(true) } else { Err(error) };
+    }
+    // Linux suspends keepalive while data is unacknowledged. `TCP_USER_TIMEOUT` would cover that, but it also ends a
+    // connection whose peer answers every probe with a closed window.
+    let unanswered_count = u32::from(peer.probe_count) + u32::from(peer.retransmission_count);
+    if unanswered_count > 0 && options.keepalive()? {
+        let retry_count = options.tcp_keepalive_retries()?;
+        let timeout = options.tcp_keepalive_time()? + options.tcp_keepalive_interval()? * retry_count;
+        if unanswered_count >= retry_count && peer.silence >= timeout && socket.peer_addr().is_ok() {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+    }
+    Ok(peer.is_input_closed)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn check_connection(socket: &TcpStream) -> io::Result<bool> {
+    socket.take_error()?.map_or(Ok(false), Err)
 }
 
 /// What a kernel says about the bytes that were written to a socket.
@@ -171,6 +213,34 @@ fn is_fin_acknowledged(_: &TcpStream) -> io::Result<bool> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn unacknowledged_data_times_out_only_if_the_peer_is_silent() {
+        use std::time::{Duration, Instant};
+
+        const SECOND: Duration = Duration::from_secs(1);
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let open_connection = async || {
+            let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let keepalive = socket2::TcpKeepalive::new().with_time(SECOND).with_interval(SECOND).with_retries(3);
+            SockRef::from(&socket).set_tcp_keepalive(&keepalive).unwrap();
+            (socket, listener.accept().await.unwrap().0)
+        };
+        let (stalled_socket, _stalled_peer) = open_connection().await;
+        while stalled_socket.try_write(&[0; 1 << 16]).is_ok() {}
+        let started_at = Instant::now();
+        let (socket, silent_peer) = open_connection().await;
+        let drop_all = socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
+        SockRef::from(&silent_peer).attach_filter(&[drop_all]).unwrap();
+        socket.try_write(b"a").unwrap();
+        while check_connection(&socket).is_ok() {
+            assert!(started_at.elapsed() < 60 * SECOND, "the silent peer was not noticed");
+            tokio::time::sleep(SECOND / 10).await;
+        }
+        assert!(started_at.elapsed() > 3 * SECOND);
+        assert!(!check_connection(&stalled_socket).unwrap());
+    }
 
     #[test]
     fn no_platform_confirms_a_byte_that_its_kernel_still_holds() {

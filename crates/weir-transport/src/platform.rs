@@ -19,6 +19,23 @@ pub struct SocketMemory {
     pub send_limit: usize,
 }
 
+/// What Linux knows about the peer of a TCP connection.
+#[cfg(target_os = "linux")]
+pub(crate) struct PeerState {
+    /// An error has ended the connection. `SO_ERROR` alone also returns ICMP errors that the connection survives.
+    pub has_error: bool,
+    /// A FIN has arrived, or the connection has ended.
+    pub is_input_closed: bool,
+    /// Keepalive and window probes since the last acknowledgement.
+    pub probe_count: u8,
+    pub retransmission_count: u8,
+    /// The time since the last data or acknowledgement.
+    pub silence: std::time::Duration,
+}
+
+#[cfg(target_os = "linux")]
+pub(crate) use system::get_peer_state;
+
 /// Sets `TCP_NODELAY`, [`UNSENT_LIMIT`] and the congestion control. Call it before `connect` or `listen`.
 ///
 /// Only Linux can choose the algorithm. Without `congestion_control` it is Reno, which stays out of the way of Weir's
@@ -60,6 +77,21 @@ pub fn set_tcp_unsent_limit(socket: SockRef<'_>, bytes: usize) -> io::Result<()>
 /// other, so each call scans 14,000 ports once that many connections lead to one address. It needs Linux 6.8.
 pub fn use_all_local_ports(socket: SockRef<'_>) -> io::Result<()> {
     system::use_all_local_ports(&socket)
+}
+
+/// Caps the interval between retransmissions and between window probes, which otherwise grows to 120 s. It needs
+/// Linux 6.15.
+pub fn limit_retransmission_timeout(socket: SockRef<'_>, max_timeout: std::time::Duration) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        const TCP_RTO_MAX_MS: libc::c_int = 44;
+        unix::set_option(&socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, max_timeout.as_millis() as u32)
+    }
+    #[cfg(not(target_os = "linux"))]
+    {
+        let _ = (socket, max_timeout);
+        Ok(())
+    }
 }
 
 /// Fixes the sizes of the kernel's buffers, which ends their autotuning.
@@ -169,6 +201,22 @@ mod system {
         const IP_LOCAL_PORT_RANGE: libc::c_int = 51;
         // Any range turns the parity rule off. The kernel narrows this one, 1 to 65,535, to `ip_local_port_range`.
         unix::set_option(socket, libc::IPPROTO_IP, IP_LOCAL_PORT_RANGE, 0xffff_0001)
+    }
+
+    pub fn get_peer_state(socket: &SockRef<'_>) -> io::Result<PeerState> {
+        let mut entry = libc::pollfd { fd: socket.as_raw_fd(), events: libc::POLLRDHUP, revents: 0 };
+        // SAFETY: `entry` is one valid `pollfd`.
+        unix::check_status(unsafe { libc::poll(&raw mut entry, 1, 0) })?;
+        let words: [u32; size_of::<libc::tcp_info>() / 4] = unix::get_option(socket, libc::SOL_TCP, libc::TCP_INFO)?;
+        // SAFETY: the structure has only integer fields.
+        let info: libc::tcp_info = unsafe { std::mem::transmute(words) };
+        Ok(PeerState {
+            has_error: entry.revents & libc::POLLERR != 0,
+            is_input_closed: entry.revents & libc::POLLRDHUP != 0,
+            probe_count: info.tcpi_probes,
+            retransmission_count: info.tcpi_retransmits,
+            silence: std::time::Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into()),
+        })
     }
 
     fn query_queue(socket: &SockRef<'_>, request: libc::Ioctl) -> io::Result<usize> {

@@ -18,7 +18,7 @@ use weir_runtime::{Clock, LinkDriver, Worker};
 
 use crate::{
     metrics::WorkerStatistics,
-    pump::{Attachment, BULK_BYTES_PER_ROUND, ConnectResult, Owner, PumpContext, StreamPump},
+    pump::{Attachment, BULK_BYTES_PER_ROUND, ConnectResult, PumpContext, StreamPump},
     targets::Targets,
 };
 
@@ -157,14 +157,13 @@ impl SessionSockets {
         result: ConnectResult,
     ) {
         let (ConnectResult { key, service, socket, thread_index }, now) = (result, context.clock.now());
-        let socket = match socket {
-            Ok(socket) => socket,
+        let attachment = match socket {
+            Ok(attachment) => attachment,
             Err(error) => return session.refuse_stream(now, key, targets.record_failure(now, service, &error)),
         };
         targets.record_health(&service, true);
         session.accept_stream(now, key);
         let Some(mut report) = session.engine().describe_stream(now, key) else { return };
-        let attachment = Attachment::new(socket, Owner { is_open: true, ..Owner::default() });
         self.pump.attach(context, key, Attachment { rate_limited_service: Some(service), ..attachment }, thread_index);
         (report.kind, report.cause) = (ReportKind::Active, None);
         self.pump.publish_report(context, key, &report);

@@ -50,17 +50,14 @@ impl Application {
         receive_buffer: ReceiveBuffer,
         thread_index: u8,
     ) -> Self {
-        let Attachment { socket, initial_data, success_reply, input_filter, owner, rate_limited_service } = attachment;
+        let Attachment { socket, socket_error, initial_data, success_reply, input_filter, owner, rate_limited_service } =
+            attachment;
         let (addresses, socket_waker) = (socket.get_addresses(), waker.context().waker().clone());
+        let mut connection =
+            Connection::new(socket, initial_data, success_reply, input_filter, socket_waker, receive_buffer);
+        socket_error.iter().for_each(|error| connection.record_failure(error));
         Self {
-            connection: Connection::new(
-                socket,
-                initial_data,
-                success_reply,
-                input_filter,
-                socket_waker,
-                receive_buffer,
-            ),
+            connection,
             thread_index,
             owner,
             addresses,
@@ -107,6 +104,7 @@ impl Application {
         let plan = Plan {
             is_open,
             has_fin: first.len() + second.len() <= write_limit && has_fin,
+            has_output: !output[0].is_empty(),
             is_check_due: std::mem::take(&mut self.is_check_due),
             read_capacity: send_capacity.min(read_limit),
         };
@@ -138,7 +136,9 @@ impl Application {
         if transfer.has_read_fin {
             engine.finish_stream(now, key);
         }
-        if transfer.is_aborted {
+        // A failure that follows a FIN waits for the far application to get that FIN, however slowly it reads.
+        let is_fin_confirmed = || self.connection.has_read_fin() && engine.is_stream_confirmed(key);
+        if transfer.is_aborted || (transfer.has_failed_after_fin && is_fin_confirmed()) {
             self.is_aborted = true;
             engine.abort_stream(now, key);
         } else if transfer.has_failed {

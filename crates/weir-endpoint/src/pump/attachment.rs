@@ -24,6 +24,8 @@ pub enum Verdict {
 
 pub(crate) struct Attachment {
     pub socket: ApplicationSocket,
+    /// An error that has already been taken from `socket`, which may still hold input.
+    pub socket_error: Option<std::io::Error>,
     /// Sent before anything that is read from the socket.
     pub initial_data: Vec<u8>,
     /// Written to the socket when the service has accepted, before any of its data.
@@ -36,7 +38,7 @@ pub(crate) struct Attachment {
 impl Attachment {
     pub fn new(socket: ApplicationSocket, owner: Owner) -> Self {
         let (initial_data, success_reply, input_filter, rate_limited_service) = Default::default();
-        Self { socket, initial_data, success_reply, input_filter, owner, rate_limited_service }
+        Self { socket, socket_error: None, initial_data, success_reply, input_filter, owner, rate_limited_service }
     }
 }
 

@@ -39,7 +39,7 @@ const INTERACTIVE_SIZE: usize = 16 << 10;
 /// With its tags and headers, this still fits one write to a link.
 pub(crate) const BULK_BYTES_PER_ROUND: usize = weir_runtime::SCRATCH_SIZE / 8 * 7;
 
-pub(crate) type ConnectFuture = Pin<Box<dyn Future<Output = Result<ApplicationSocket, ConnectError>> + Send>>;
+pub(crate) type ConnectFuture = Pin<Box<dyn Future<Output = Result<Attachment, ConnectError>> + Send>>;
 
 struct PendingConnect {
     service: Name,
@@ -51,7 +51,7 @@ struct PendingConnect {
 pub(crate) struct ConnectResult {
     pub key: StreamKey,
     pub service: Name,
-    pub socket: Result<ApplicationSocket, ConnectError>,
+    pub socket: Result<Attachment, ConnectError>,
     /// The thread that started the connect.
     pub thread_index: u8,
 }

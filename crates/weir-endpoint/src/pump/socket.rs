@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, IoSlice, Read},
+    net::SocketAddr,
     pin::Pin,
     sync::atomic::Ordering::Relaxed,
     task::{Context, Poll, ready},
@@ -31,13 +32,19 @@ pub(crate) enum ApplicationSocket {
 impl ApplicationSocket {
     /// `socket` must have the options of [`local_socket::configure_socket`].
     pub fn from_tcp(socket: TcpStream) -> Self {
+        let peer_address = socket.peer_addr().ok();
+        Self::with_peer_address(socket, peer_address)
+    }
+
+    /// Like [`Self::from_tcp`]. A socket that has been reset no longer reports `peer_address`.
+    pub fn with_peer_address(socket: TcpStream, peer_address: Option<SocketAddr>) -> Self {
         let options = SockRef::from(&socket);
         let _ = options.set_tcp_nodelay(true);
         if cfg!(windows) {
             let _ = options.set_send_buffer_size(BLIND_BUFFER_SIZE);
         }
         let _ = platform::set_tcp_unsent_limit(options, UNSENT_LIMIT);
-        let addresses = socket.local_addr().ok().zip(socket.peer_addr().ok());
+        let addresses = socket.local_addr().ok().zip(peer_address);
         if addresses.is_some_and(|(_, peer)| peer.ip().to_canonical().is_loopback()) {
             let _ = platform::disable_kernel_pacing(SockRef::from(&socket));
         }
@@ -108,13 +115,13 @@ impl ApplicationSocket {
         if let Self::Tcp(socket, _) = self { local_socket::count_unconfirmed(socket, has_sent_fin) } else { Ok(0) }
     }
 
-    /// Takes a pending error, which an idle socket reports in no other way.
-    pub fn take_error(&self) -> Option<io::Error> {
+    /// See [`local_socket::check_connection`].
+    pub fn check_connection(&self) -> io::Result<bool> {
         match self {
-            Self::Tcp(socket, _) => socket.take_error().ok().flatten(),
+            Self::Tcp(socket, _) => local_socket::check_connection(socket),
             Self::Pipe(pipe) => {
-                let is_dropped = std::sync::Arc::strong_count(&pipe.flags) == 1;
-                (is_dropped && pipe.flags.is_aborted.load(Relaxed)).then(|| io::ErrorKind::ConnectionReset.into())
+                let is_reset = std::sync::Arc::strong_count(&pipe.flags) == 1 && pipe.flags.is_aborted.load(Relaxed);
+                if is_reset { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(false) }
             }
         }
     }

@@ -14,6 +14,8 @@ pub(super) struct Plan {
     pub is_open: bool,
     /// The far end's FIN follows the output.
     pub has_fin: bool,
+    /// The engine holds data for the application, even if this transfer may write none of it.
+    pub has_output: bool,
     /// Asks the socket for its error and its unconfirmed bytes, even if there is nothing to write.
     pub is_check_due: bool,
     /// The engine has reserved this much for input.
@@ -31,9 +33,11 @@ pub(super) struct Transfer {
     pub unconfirmed_size: Option<u64>,
     pub read_size: usize,
     pub has_read_fin: bool,
-    /// The socket has failed, although it may still hold input.
+    /// The socket has failed after the application's FIN, and has lost nothing that the far end wrote.
+    pub has_failed_after_fin: bool,
+    /// The socket has failed in any other way, although it may still hold input.
     pub has_failed: bool,
-    /// The socket has failed, and nothing more can be read from it.
+    /// `has_failed` is set, and nothing more can be read from the socket.
     pub is_aborted: bool,
 }
 
@@ -45,6 +49,8 @@ pub(super) struct Connection {
     input_filter: Option<InputFilter>,
     waker: Waker,
     receive_buffer: ReceiveBuffer,
+    /// A check has found the application's FIN, which may be behind unread data.
+    has_received_fin: bool,
     has_read_fin: bool,
     has_sent_fin: bool,
     /// According to the last check.
@@ -71,6 +77,7 @@ impl Connection {
             input_filter,
             waker,
             receive_buffer,
+            has_received_fin: false,
             has_read_fin,
             has_sent_fin,
             has_unconfirmed_bytes,
@@ -89,10 +96,11 @@ impl Connection {
     /// Writes `output` and then reads into `buffer`, each as far as the socket allows without blocking.
     pub fn transfer(&mut self, plan: Plan, output: [&[u8]; 2], buffer: &mut [u8]) -> Transfer {
         let mut transfer = Transfer::default();
-        if plan.is_check_due
-            && let Some(error) = self.socket.take_error()
-        {
-            self.record_failure(&error);
+        if plan.is_check_due && self.failure.is_none() {
+            match self.socket.check_connection() {
+                Ok(has_received_fin) => self.has_received_fin = has_received_fin,
+                Err(error) => self.record_failure(&error),
+            }
         }
         if plan.is_open && self.failure.is_none() {
             match self.write_output(output, plan.has_fin, &mut transfer) {
@@ -119,9 +127,22 @@ impl Connection {
         {
             self.check_confirmation(&mut transfer);
         }
-        transfer.has_failed = self.failure.is_some();
-        transfer.is_aborted = transfer.has_failed && is_drained;
+        if self.failure == Some(true) && !plan.has_output && self.is_output_confirmed() {
+            // A socket that has closed needs no FIN.
+            transfer.has_sent_fin |= plan.has_fin;
+            (transfer.has_failed_after_fin, transfer.unconfirmed_size) = (true, Some(0));
+        } else {
+            transfer.has_failed = self.failure.is_some();
+            transfer.is_aborted = transfer.has_failed && is_drained;
+        }
         transfer
+    }
+
+    /// Whether the application's kernel accepted all written data before the socket failed.
+    fn is_output_confirmed(&self) -> bool {
+        // Only Linux keeps the count through a reset.
+        (cfg!(target_os = "linux") || !self.has_unconfirmed_bytes)
+            && self.socket.count_unconfirmed(self.has_sent_fin).is_ok_and(|size| size <= self.has_sent_fin.into())
     }
 
     fn check_confirmation(&mut self, transfer: &mut Transfer) {
@@ -194,10 +215,10 @@ impl Connection {
     }
 
     /// The kernel reports a reset once. After that a read returns EOF, which must not be taken for the application's.
-    fn record_failure(&mut self, error: &io::Error) {
+    pub fn record_failure(&mut self, error: &io::Error) {
         // Linux reports a broken pipe only if the peer's FIN came before its reset. A pipe keeps its own flag.
         let is_eof_real = error.kind() == io::ErrorKind::BrokenPipe
             && (cfg!(target_os = "linux") || matches!(self.socket, ApplicationSocket::Pipe(_)));
-        self.failure.get_or_insert(is_eof_real);
+        self.failure.get_or_insert(is_eof_real || self.has_received_fin || self.has_read_fin);
     }
 }

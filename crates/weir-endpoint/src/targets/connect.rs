@@ -6,7 +6,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::{
-    net::{TcpSocket, TcpStream},
+    net::TcpStream,
     time::{sleep, timeout},
 };
 use weir_transport::{Address, Resolver, local_socket, platform};
@@ -15,9 +15,10 @@ use super::Target;
 
 /// The connection attempt delay of RFC 8305.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
-/// A vanished host is noticed after 60 s.
+const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// A vanished host is noticed after 60 s. [`local_socket::check_connection`] applies that to unacknowledged data too.
 const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(10)).with_retries(3);
+    TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(PROBE_INTERVAL).with_retries(3);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectError {
@@ -48,6 +49,14 @@ pub enum Purpose {
     Probe,
 }
 
+/// A connection whose handshake has completed, so the service may have accepted it.
+pub struct ServiceSocket {
+    pub socket: TcpStream,
+    pub address: SocketAddr,
+    /// The service has already reset the connection. What it wrote before can still be read.
+    pub error: Option<io::Error>,
+}
+
 pub struct TargetDialer {
     pub target: Target,
     address: Option<Address>,
@@ -61,7 +70,7 @@ impl TargetDialer {
         Self { address: Address::parse(&target.address), target, resolver, preferred_address: Mutex::default() }
     }
 
-    pub async fn connect(&self, purpose: Purpose) -> Result<TcpStream, ConnectError> {
+    pub async fn connect(&self, purpose: Purpose) -> Result<ServiceSocket, ConnectError> {
         let connect = async {
             // A scoped IPv6 address is no URL host.
             if let Ok(address) = self.target.address.parse() {
@@ -71,19 +80,18 @@ impl TargetDialer {
             let mut addresses = self.resolver.resolve(address, self.target.connect_timeout).await?;
             let preferred_address = *self.preferred_address.lock();
             addresses.sort_by_key(|&address| Some(address) != preferred_address);
-            let (address, socket) = race_addresses(addresses, purpose).await?;
-            *self.preferred_address.lock() = Some(address);
+            let socket = race_addresses(addresses, purpose).await?;
+            *self.preferred_address.lock() = Some(socket.address);
             Ok(socket)
         };
         timeout(self.target.connect_timeout, connect).await.map_err(io::Error::from)?
     }
 }
 
-async fn race_addresses(addresses: Vec<SocketAddr>, purpose: Purpose) -> Result<(SocketAddr, TcpStream), ConnectError> {
+async fn race_addresses(addresses: Vec<SocketAddr>, purpose: Purpose) -> Result<ServiceSocket, ConnectError> {
     let (mut addresses, mut attempts, mut failure) = (addresses.into_iter(), FuturesUnordered::new(), None);
     loop {
-        let connect = async |address| connect_to_address(address, purpose).await.map(|socket| (address, socket));
-        attempts.extend(addresses.next().map(connect));
+        attempts.extend(addresses.next().map(|address| connect_to_address(address, purpose)));
         let result = tokio::select! {
             biased;
             result = attempts.next() => result,
@@ -99,8 +107,8 @@ async fn race_addresses(addresses: Vec<SocketAddr>, purpose: Purpose) -> Result<
     }
 }
 
-async fn connect_to_address(address: SocketAddr, purpose: Purpose) -> Result<TcpStream, ConnectError> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+async fn connect_to_address(address: SocketAddr, purpose: Purpose) -> Result<ServiceSocket, ConnectError> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     let holder_count = if let Purpose::Stream(stream_count) = purpose { stream_count } else { usize::MAX };
     if local_socket::is_descriptor_reserved(SockRef::from(&socket), holder_count) {
         return Err(ConnectError::Shortage(io::Error::other("the last descriptors are kept for links")));
@@ -113,10 +121,35 @@ async fn connect_to_address(address: SocketAddr, purpose: Purpose) -> Result<Tcp
     }
     // An older kernel lacks the option, and connects all the same.
     let _ = platform::use_all_local_ports(SockRef::from(&socket));
-    socket.connect(address).await.map_err(|error| match error.kind() {
+    complete_handshake(socket, address).await.map_err(|error| match error.kind() {
         io::ErrorKind::AddrNotAvailable if !lacks_source_address(address) => ConnectError::NoPort,
         _ => error.into(),
     })
+}
+
+/// Tokio's `connect` would take a reset that closely follows the handshake for a failed connect, and close the socket.
+async fn complete_handshake(socket: Socket, address: SocketAddr) -> io::Result<ServiceSocket> {
+    socket.set_nonblocking(true)?;
+    match socket.connect(&address.into()) {
+        Err(error) if !local_socket::is_connect_pending(&error) => return Err(error),
+        _ => {}
+    }
+    let socket = TcpStream::from_std(socket.into())?;
+    // With no listener on an ephemeral port, the kernel may choose that port as the source, and the socket then
+    // completes a simultaneous open with itself.
+    let source = socket.local_addr()?;
+    if source.port() == address.port() && (source.ip() == address.ip() || address.ip().is_unspecified()) {
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
+    socket.writable().await?;
+    // Without the option, a host that vanishes behind a closed window is noticed later.
+    let _ = platform::limit_retransmission_timeout(SockRef::from(&socket), PROBE_INTERVAL);
+    match socket.take_error()? {
+        Some(error) if !matches!(error.kind(), io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe) => {
+            Err(error)
+        }
+        error => Ok(ServiceSocket { socket, address, error }),
+    }
 }
 
 /// `EADDRNOTAVAIL` means that no port is free, or that the host has no address of the family. UDP has its own ports,

@@ -22,12 +22,12 @@ use weir_transport::Resolver;
 
 pub(crate) use self::connect::ConnectError;
 use self::{
-    connect::{Purpose, TargetDialer},
+    connect::{Purpose, ServiceSocket, TargetDialer},
     health::HealthMonitor,
 };
 use crate::{
     BackgroundRuntime,
-    pump::{ApplicationSocket, ConnectFuture},
+    pump::{ApplicationSocket, Attachment, ConnectFuture, Owner},
 };
 
 /// With no local port left, each `connect` searches them all, which takes milliseconds. It is tried this often.
@@ -103,7 +103,14 @@ impl Targets {
             return Err(Reason::ServiceLimit);
         }
         let purpose = Purpose::Stream(self.connector.count_open_streams());
-        Ok(Box::pin(async move { dialer.connect(purpose).await.map(ApplicationSocket::from_tcp) }))
+        Ok(Box::pin(async move {
+            let ServiceSocket { socket, address, error } = dialer.connect(purpose).await?;
+            let socket = ApplicationSocket::with_peer_address(socket, Some(address));
+            Ok(Attachment {
+                socket_error: error,
+                ..Attachment::new(socket, Owner { is_open: true, ..Owner::default() })
+            })
+        }))
     }
 
     pub fn record_health(&self, service: &Name, is_healthy: bool) {

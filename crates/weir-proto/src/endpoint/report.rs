@@ -130,6 +130,11 @@ impl Engine {
         Some(self.create_report(now, key, kind, cause))
     }
 
+    /// Whether the far end has confirmed all that the application has written, and its FIN if it has sent one.
+    pub fn is_stream_confirmed(&self, key: StreamKey) -> bool {
+        self.streams.get(key).is_some_and(|stream| stream.send.is_confirmed())
+    }
+
     fn create_report(
         &self,
         now: Instant,

@@ -19,4 +19,5 @@ mod exhaustion;
 mod fixture;
 mod programs;
 mod proxies;
+mod service_sockets;
 mod targets;

@@ -1,0 +1,113 @@
+//! Errors of a service's socket that must lose no data and give no wrong answer.
+
+use std::{
+    io::{ErrorKind, Read, Write},
+    net::{Shutdown, TcpListener},
+    thread,
+    time::Duration,
+};
+
+use rustix::net::sockopt::set_socket_linger;
+
+use crate::{
+    fixture::*,
+    support::{deployment::*, *},
+};
+
+const SHELL_PORT: u16 = 22;
+
+fn bind_shell_port(deployment: &Deployment) -> TcpListener {
+    deployment.connector.host.run(|| TcpListener::bind(("127.0.0.1", SHELL_PORT)).unwrap())
+}
+
+/// Returns what `ss` says about the sockets in `state` that match `filter` on the connector's host.
+fn list_sockets(deployment: &Deployment, state: &str, filter: &str) -> String {
+    read_output(deployment.connector.host.command("ss").args(["-Htni", "state", state, filter]))
+}
+
+#[test]
+fn response_and_fin_wait_for_a_paused_reader_after_the_service_socket_has_failed() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    deployment.connector.host.set_sysctl("net.ipv4.tcp_fin_timeout", "1").unwrap();
+    let (listener, client) = (bind_shell_port(&deployment), deployment.start_client("laptop"));
+    client.host.set_sysctl("net.ipv4.tcp_rmem", "4096 16384 16384").unwrap();
+    let response = vec![7; 150_000];
+    let applications = [false, true].map(|is_reset_after_fin| {
+        let application = client.open_stream("shell", SHELL_PORT).unwrap();
+        let (mut service, _) = listener.accept().unwrap();
+        service.write_all(&response).and_then(|()| service.shutdown(Shutdown::Write)).unwrap();
+        wait_until("the FIN is acknowledged", || list_sockets(&deployment, "fin-wait-1", "sport = :22").is_empty());
+        set_socket_linger(&service, is_reset_after_fin.then_some(Duration::ZERO)).unwrap();
+        application
+    });
+    wait_until("keepalive draws a reset", || list_sockets(&deployment, "close-wait", "dport = :22").is_empty());
+    // The connector checks an idle socket every 2 s.
+    thread::sleep(Duration::from_secs(5));
+    for mut application in &applications {
+        let mut received = Vec::new();
+        application.read_to_end(&mut received).unwrap();
+        assert!(received == response, "received {} bytes", received.len());
+    }
+    // Only the service's own reset is passed on.
+    deployment.connector.wait_for_events("stream_reset", 1);
+    drop(applications);
+    deployment.connector.wait_for_events("stream_closed", 1);
+}
+
+#[test]
+fn greeting_arrives_if_the_service_resets_before_the_connector_sees_the_handshake() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let (listener, client) = (bind_shell_port(&deployment), deployment.start_client("laptop"));
+    let connector = &deployment.connector;
+    let rule = "table ip fault { chain input { type filter hook input priority 0; tcp dport 22 drop; }; }";
+    connector.host.run_nftables(rule).unwrap();
+    thread::scope(|scope| {
+        let application = scope.spawn(|| client.open_stream("shell", SHELL_PORT));
+        connector.wait_for_metric("weir_connector_streams", 1.0);
+        wait_until("a SYN has left", || !list_sockets(&deployment, "syn-sent", "dport = :22").is_empty());
+        connector.pause();
+        connector.host.run_nftables("delete table ip fault").unwrap();
+        // A health probe may be connecting too.
+        let is_connecting = |state| !list_sockets(&deployment, state, "dport = :22 or sport = :22").is_empty();
+        wait_until("the handshakes are complete", || !["syn-sent", "syn-recv"].into_iter().any(is_connecting));
+        listener.set_nonblocking(true).unwrap();
+        while let Ok((mut service, _)) = listener.accept() {
+            service.write_all(b"421 busy").unwrap();
+            set_socket_linger(&service, Some(Duration::ZERO)).unwrap();
+        }
+        connector.resume();
+        let mut received = Vec::new();
+        let error = application.join().unwrap().unwrap().read_to_end(&mut received).unwrap_err();
+        assert_eq!((&received[..], error.kind()), (&b"421 busy"[..], ErrorKind::ConnectionReset));
+    });
+    assert_eq!(connector.wait_for_events("stream_opened", 1)[0]["peer_address"], "127.0.0.1:22");
+}
+
+#[test]
+fn socket_that_connects_to_itself_is_no_service() {
+    require_lab!();
+    const PORT: u16 = 50_051;
+    let services = &[("stopped", PORT)];
+    let deployment = Deployment::start(DeploymentOptions { relay_count: 3, services, ..Default::default() });
+    let client = deployment.start_client("laptop");
+    let refusal_code = client.open_stream("stopped", PORT).unwrap_err();
+    deployment.connector.host.set_sysctl("net.ipv4.ip_local_port_range", &format!("{PORT} {PORT}")).unwrap();
+    assert_eq!(client.open_stream("stopped", PORT).err(), Some(refusal_code));
+}
+
+#[test]
+fn stream_survives_icmp_errors_from_the_service_host() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let client = deployment.start_client("laptop");
+    let mut stream = open_echo_stream(&client);
+    let rule = "type filter hook input priority 0; tcp dport 7 reject with icmp type host-unreachable;";
+    deployment.connector.host.run_nftables(&format!("table ip fault {{ chain input {{ {rule} }}; }}")).unwrap();
+    stream.write_all(b"a").unwrap();
+    thread::sleep(Duration::from_secs(2));
+    deployment.connector.host.run_nftables("delete table ip fault").unwrap();
+    stream.read_exact(&mut [0]).unwrap();
+    assert_echo(&mut stream, b"b");
+}

@@ -1,0 +1,19 @@
+# data-11: a service that greets and resets is connected twice, or its line is lost
+
+Status: fixed
+
+Found by model testers of the connector, the client and streams.
+
+**How it showed.** 400 streams made 555 connections, and some were refused as `service_down` without the greeting.
+
+**Cause.** Tokio's `connect` returns any pending socket error and closes the socket. A reset that followed the handshake therefore counted as a failed connect, which the client retries at a replica.
+
+**Fix.** The connector completes the handshake itself. `ECONNRESET` and `EPIPE` prove that the handshake completed, so the stream opens, the socket is read to its end, and the reset follows. The audit line keeps both addresses.
+
+**Failed attempts.** None.
+
+**Test.** `networks::service_sockets::greeting_arrives_if_the_service_resets_before_the_connector_sees_the_handshake`, which fails with cdf109b.
+
+**Rerun.** Not yet run.
+
+**Cost.** None expected. Not measured.
