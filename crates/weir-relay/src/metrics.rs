@@ -66,6 +66,9 @@ pub(crate) async fn collect_metrics(relay: &Relay) -> Registry {
     let is_member = relay.control_plane.is_member(sum(|it| it.linked_relay_count) > 0);
     let is_synchronized = relay.shared.is_synchronized() && is_member;
     metrics.add_gauge("synchronized", "1 while the directory is known to be current", is_synchronized);
+    let has_other_relays = relay.shared.get_directory().is_some_and(|directory| directory.mesh().relay_count() > 1);
+    let is_isolated = has_other_relays && sum(|it| it.linked_relay_count) == 0;
+    metrics.add_gauge("isolated", "1 while none of the other relays has a link to this one", is_isolated);
     metrics.add_gauge("draining", "1 while the relay shuts down", relay.shared.is_draining());
     let cpu_percent = relay.workers.iter().map(|worker| worker.get_cpu_percent()).max().unwrap_or(0);
     metrics.add_gauge("worker_busy_percent", "How busy the busiest worker was in the last second", cpu_percent);

@@ -57,3 +57,21 @@ fn alerts_and_dashboard_use_only_metrics_that_exist() {
         });
     }
 }
+
+#[test]
+fn readiness_script_fails_in_time_for_a_frozen_node_and_an_isolated_relay() {
+    let network = start_network(&["--relays=3"]);
+    let run_script = |name: &str| {
+        // The script's own clock runs 30 times as fast.
+        let mut command = std::process::Command::new("sh");
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/weir-wait-ready");
+        command.args(["-c", r#"date() { echo $((30 * $(command date +%s))); }; . "$0""#, script]);
+        Process::spawn(command.arg(network.get_node(name).metrics.to_string())).wait_for_exit().code()
+    };
+    assert_eq!(run_script("relay-0"), Some(0));
+    network.get_node("relay-1").pause();
+    assert_eq!(run_script("relay-1"), Some(1));
+    ["relay-1", "relay-2"].iter().for_each(|name| network.get_node(name).kill());
+    wait_until("the links have closed", || network.get_node("relay-0").read_role_metric("unreachable_relays") == 2);
+    assert_eq!(run_script("relay-0"), Some(1));
+}
