@@ -5,8 +5,12 @@ mod queue;
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io::{self, Seek, Write},
     path::Path,
+    sync::{
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
     thread::{self, Thread},
     time::{Duration, Instant, SystemTime},
 };
@@ -27,11 +31,12 @@ use crate::config::LogSettings;
 /// Writes are at least this far apart, so that a busy node's lines share a write and a wakeup. It is also the longest
 /// that a line waits for the writer, and so what SIGKILL can lose.
 const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(1);
-/// How long a process that ends waits for an output that is slow but not blocked.
+/// How long a process that ends waits for a slow output, or with audit lines for a blocked one.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 const PRINT_TIMEOUT: Duration = Duration::from_secs(2);
 
 static QUEUE: LineQueue = LineQueue::new();
+static IS_FILE: AtomicBool = AtomicBool::new(false);
 
 /// Starts logging to the configured file, or to standard error.
 pub fn start(settings: &LogSettings) -> Result<()> {
@@ -40,6 +45,7 @@ pub fn start(settings: &LogSettings) -> Result<()> {
         None => Box::new(io::stderr()),
     };
     let is_file = settings.file.is_some();
+    IS_FILE.store(is_file, Relaxed);
     let writer_thread = thread::Builder::new().name("log".into()).spawn(move || run_writer(&QUEUE, output, is_file))?;
     let layer = JsonLines(writer_thread.thread().clone());
     let filter = Targets::new().with_default(settings.level.min(LevelFilter::WARN)).with_target("weir", settings.level);
@@ -76,21 +82,40 @@ pub fn collect_metrics() -> Registry {
     registry
 }
 
-/// Returns once every line that has been logged is written, or the output has turned out to be blocked.
-pub fn flush() {
+/// Waits until every line that has been logged is written. What a blocked `log.file` does not take goes to standard
+/// error. Returns false if audit lines are lost.
+pub fn flush() -> bool {
     let deadline = Instant::now() + FLUSH_TIMEOUT;
-    while !QUEUE.is_empty() && !QUEUE.is_stalled() && Instant::now() < deadline {
+    while !QUEUE.is_empty() {
+        let (is_stalled, is_late) = (QUEUE.is_stalled(), Instant::now() >= deadline);
+        let has_audit_lines = QUEUE.has_audit_lines();
+        if (is_stalled && is_late) || ((is_stalled || is_late) && !has_audit_lines) {
+            return (IS_FILE.load(Relaxed) && print_lines(QUEUE.copy_unwritten_lines())) || !has_audit_lines;
+        }
         thread::sleep(MIN_WRITE_INTERVAL);
     }
+    true
+}
+
+/// Returns whether standard error has taken `lines` in time.
+fn print_lines(lines: Vec<u8>) -> bool {
+    let (sender, receiver) = mpsc::channel();
+    _ = thread::Builder::new().spawn(move || sender.send(io::stderr().write_all(&lines).is_ok()));
+    receiver.recv_timeout(FLUSH_TIMEOUT).unwrap_or(false)
 }
 
 /// Ends the process after the log and `print_error`, even if standard error is blocked.
 pub fn exit_with_error(status: i32, print_error: impl FnOnce()) -> ! {
+    let exit_after = |delay| {
+        _ = thread::Builder::new().spawn(move || {
+            thread::sleep(delay);
+            std::process::exit(status)
+        });
+    };
+    // After a panic, other threads may go on logging.
+    exit_after(2 * FLUSH_TIMEOUT + PRINT_TIMEOUT);
     flush();
-    _ = thread::Builder::new().spawn(move || {
-        thread::sleep(PRINT_TIMEOUT);
-        std::process::exit(status)
-    });
+    exit_after(PRINT_TIMEOUT);
     print_error();
     std::process::exit(status)
 }
@@ -104,9 +129,33 @@ pub fn install_panic_hook() {
     }));
 }
 
-fn open_file(path: &Path) -> io::Result<File> {
+fn open_file(path: &Path) -> io::Result<LineFile> {
     path.parent().map_or(Ok(()), fs::create_dir_all)?;
-    File::options().create(true).append(true).open(path)
+    File::options().create(true).append(true).open(path).map(LineFile)
+}
+
+/// Takes whole lines only. A full disk cuts a line, and the rotation that frees the disk would separate its halves.
+struct LineFile(File);
+
+impl Write for LineFile {
+    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
+        let size = self.0.write(lines)?;
+        let whole_size = lines[..size].iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
+        let mut remove_partial_line = || {
+            let end = self.0.stream_position()?.saturating_sub((size - whole_size) as u64);
+            self.0.set_len(end.min(self.0.metadata()?.len()))
+        };
+        match whole_size {
+            // A pipe cannot be truncated.
+            _ if whole_size == size || remove_partial_line().is_err() => Ok(size),
+            0 => Err(io::ErrorKind::StorageFull.into()),
+            _ => Ok(whole_size),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
 }
 
 /// Queues lines for the thread that it holds.

@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, Write},
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
     thread,
     time::{Duration, Instant},
 };
@@ -21,6 +21,8 @@ pub struct LineQueue(Mutex<State>);
 
 struct State {
     lines: Vec<u8>,
+    /// The lines that are being written.
+    batch: Option<Arc<Vec<u8>>>,
     /// These two include the batch that is being written.
     unwritten_size: usize,
     audit_size: usize,
@@ -33,6 +35,7 @@ impl LineQueue {
     pub const fn new() -> Self {
         Self(Mutex::new(State {
             lines: Vec::new(),
+            batch: None,
             unwritten_size: 0,
             audit_size: 0,
             dropped_count: 0,
@@ -65,6 +68,16 @@ impl LineQueue {
         self.lock_state().unwritten_size == 0
     }
 
+    pub fn has_audit_lines(&self) -> bool {
+        self.lock_state().audit_size > 0
+    }
+
+    pub fn copy_unwritten_lines(&self) -> Vec<u8> {
+        let state = self.lock_state();
+        let batch = state.batch.as_deref().map_or(&[][..], Vec::as_slice);
+        [&batch[batch.len() + state.lines.len() - state.unwritten_size..], &state.lines].concat()
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.lock_state().waiting_since.is_some_and(|since| since.elapsed() >= STALL_TIMEOUT)
     }
@@ -77,7 +90,8 @@ impl LineQueue {
     /// Writes the queued lines, and retries until `output` has taken them. `report_error` gets the first error.
     pub fn write_lines(&self, output: &mut impl Write, report_error: impl FnOnce(io::Error)) {
         let mut state = self.lock_state();
-        let (lines, audit_size) = (std::mem::take(&mut state.lines), state.audit_size);
+        let (lines, audit_size) = (Arc::new(std::mem::take(&mut state.lines)), state.audit_size);
+        state.batch = Some(lines.clone());
         drop(state);
         let (mut rest, mut report_error) = (lines.as_slice(), Some(report_error));
         while !rest.is_empty() {
@@ -98,7 +112,9 @@ impl LineQueue {
                 }
             }
         }
-        self.lock_state().audit_size -= audit_size;
+        let mut state = self.lock_state();
+        state.audit_size -= audit_size;
+        state.batch = None;
     }
 }
 

@@ -102,3 +102,25 @@ fn replica_takes_the_streams_of_a_connector_that_cannot_log_and_that_one_still_s
         drop(tunnels);
     }
 }
+
+#[test]
+fn audit_lines_that_a_full_file_does_not_take_go_to_standard_error_at_exit() {
+    const STREAM_COUNT: usize = 40;
+    let fixture = Fixture::start(&[]);
+    let connector = fixture.network.get_node("connector-0");
+    connector.kill();
+    fs::remove_file(&connector.log).unwrap();
+    // A write across the limit of 8 KiB is cut short, as on a full disk.
+    let mut command = Command::new("bash");
+    command.args(["-c", r#"trap '' XFSZ; ulimit -f 8; exec "$@""#, "bash"]).args(&connector.command);
+    let mut process = Process::spawn(command.stderr(Stdio::piped()));
+    let open_stream = || Some((fixture.network.open_stream(0, "app").ok()?, fixture.app.accept_connection()));
+    wait_for_value("a stream opens", open_stream);
+    let opened_count = 1 + std::iter::from_fn(open_stream).take(STREAM_COUNT).count();
+    process.send_signal(Signal::TERM);
+    let printed = String::from_utf8(read_until_eof(process.0.stderr.as_mut().unwrap())).unwrap();
+    assert!(process.wait_for_exit().success());
+    let saved = fs::read_to_string(&connector.log).unwrap();
+    assert!(saved.ends_with('\n'));
+    assert_eq!((saved + &printed).matches(r#""event":"stream_opened""#).count(), opened_count);
+}
