@@ -50,11 +50,47 @@ impl Default for LocalConfig {
 }
 
 impl LocalConfig {
+    /// Checks that every address is allowed, and that no two conflict.
+    pub fn check_addresses(&self) -> Result<(), BindError> {
+        let proxies = [("control", self.control), ("socks", self.socks), ("http", self.http)];
+        let proxies = proxies.into_iter().filter_map(|(key, address)| Some((key.to_owned(), address?)));
+        let forwards = self.forwards.iter().map(|(destination, &address)| (format!("forwards.{destination}"), address));
+        let settings: Vec<_> = proxies.chain(forwards).collect();
+        for (index, (key, address)) in settings.iter().enumerate() {
+            self.check_address(key, *address)?;
+            if let Some((other_key, _)) = settings[..index].iter().find(|(_, other)| is_same_port(*address, *other)) {
+                return Err(BindError::SharedPort {
+                    key: key.clone(),
+                    address: *address,
+                    other_key: other_key.clone(),
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the forward that cannot listen beside `address`.
+    pub fn find_conflicting_forward(&self, address: SocketAddr) -> Option<&Destination> {
+        self.forwards.iter().find(|(_, other)| is_same_port(address, **other)).map(|(destination, _)| destination)
+    }
+
     /// `key` names the setting in the error.
     pub fn check_address(&self, key: &str, address: SocketAddr) -> Result<(), BindError> {
         let is_allowed = self.allow_remote || address.ip().to_canonical().is_loopback();
         if is_allowed { Ok(()) } else { Err(BindError::NotLoopback { key: key.into(), address }) }
     }
+}
+
+/// Whether only one of two listeners could be bound. `[::]` takes IPv4 too.
+pub(crate) fn is_same_port(first: SocketAddr, second: SocketAddr) -> bool {
+    let includes = |outer: IpAddr, inner: IpAddr| {
+        outer == inner
+            || (outer.is_unspecified() && (outer.is_ipv4() == inner.is_ipv4() || (outer.is_ipv6() && cfg!(unix))))
+    };
+    let (first_ip, second_ip) = (first.ip().to_canonical(), second.ip().to_canonical());
+    first.port() != 0
+        && first.port() == second.port()
+        && (includes(first_ip, second_ip) || includes(second_ip, first_ip))
 }
 
 fn parse_host_patterns<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {

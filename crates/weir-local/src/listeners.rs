@@ -31,6 +31,8 @@ pub enum BindError {
     NotLoopback { key: String, address: SocketAddr },
     #[error("cannot listen on {key} = \"{address}\": {error}")]
     Listen { key: String, address: SocketAddr, error: io::Error },
+    #[error("{key} = \"{address}\" has the port of {other_key}")]
+    SharedPort { key: String, address: SocketAddr, other_key: String },
     #[error("another client is running with the state directory {}", path.display())]
     AlreadyRunning { path: PathBuf },
     #[error("cannot write {}: {error}", path.display())]
@@ -75,6 +77,7 @@ impl Listeners {
             listeners.push((Interface::Control(publication), listener));
             addresses.control = Some(address);
         }
+        config.check_addresses()?;
         let mut add_listener = |key: &str, interface, address| {
             let (listener, address) = bind_key(key, address)?;
             listeners.push((interface, listener));

@@ -1,10 +1,12 @@
 //! `weir client install`: runs the client whenever its user is logged in, through the system's service manager.
 
-use std::{env, fs, path::PathBuf, process::Command};
+use std::{env, fs, path::PathBuf, process::Command, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use directories::BaseDirs;
+use tokio::time::{sleep, timeout};
 use weir_directory::write_private_file;
+use weir_local::ControlClient;
 
 use crate::config::Config;
 
@@ -13,6 +15,10 @@ const LAUNCHD_LABEL: &str = "weir.client";
 const WINDOWS_RUN_KEY: &str = r"HKCU\Software\Microsoft\Windows\CurrentVersion\Run";
 /// With the proxy's, these decide how a client runs. A service manager does not have the shell's.
 const OTHER_VARIABLES: [&str; 4] = ["NO_PROXY", "no_proxy", "XDG_CONFIG_HOME", "XDG_STATE_HOME"];
+const START_TIMEOUT: Duration = Duration::from_secs(15);
+const START_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A client that cannot bind its ports exits within this time.
+const START_FAILURE_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
 pub enum InstallCommand {
@@ -22,7 +28,7 @@ pub enum InstallCommand {
     Uninstall,
 }
 
-pub fn run_command(command: InstallCommand, config: &Config) -> Result<()> {
+pub async fn run_command(command: InstallCommand, config: &Config) -> Result<()> {
     let InstallCommand::Install = command else { return uninstall_service() };
     let state_directory = config.get_state_directory()?;
     ensure!(state_directory.load_identity()?.is_some(), "this computer is not enrolled; run `weir enroll TOKEN` first");
@@ -38,6 +44,7 @@ pub fn run_command(command: InstallCommand, config: &Config) -> Result<()> {
         let line = format!("conhost --headless {}", quoted.join(" "));
         run_program("reg", &["add", WINDOWS_RUN_KEY, "/v", "Weir", "/f", "/d", &line])?;
         Command::new("conhost").arg("--headless").args(&arguments).spawn().context("cannot start the client")?;
+        wait_for_client(config).await?;
         println!("The client starts now and at each login. Set log.file to keep its log.");
         return Ok(());
     }
@@ -55,7 +62,27 @@ pub fn run_command(command: InstallCommand, config: &Config) -> Result<()> {
             run_program("systemctl", &[&["--user"], arguments].concat())?;
         }
     }
+    wait_for_client(config).await?;
     println!("The client starts now and at each login, as {} defines.", path.display());
+    Ok(())
+}
+
+/// A service manager reports success as soon as the process exists.
+async fn wait_for_client(config: &Config) -> Result<()> {
+    let state_directory = config.get_state_directory()?;
+    let is_running = if config.client.local.control.is_some() {
+        let get_status = async || ControlClient::locate(&state_directory)?.get_status().await;
+        let poll_status = async {
+            while get_status().await.is_err() {
+                sleep(START_POLL_INTERVAL).await;
+            }
+        };
+        timeout(START_TIMEOUT, poll_status).await.is_ok()
+    } else {
+        sleep(START_FAILURE_DELAY).await;
+        !cfg!(target_os = "linux") || run_program("systemctl", &["--user", "is-active", SYSTEMD_UNIT]).is_ok()
+    };
+    ensure!(is_running, "the service is installed, but the client does not start; `weir client` prints the cause");
     Ok(())
 }
 

@@ -73,12 +73,15 @@ enum Command {
 
 fn main() -> ExitCode {
     logging::install_panic_hook();
-    let exit_code = run_command(CommandLine::parse()).unwrap_or_else(|error| {
+    let command_line = CommandLine::try_parse().unwrap_or_else(|error| {
+        _ = error.print();
+        std::process::exit(error.use_stderr().into())
+    });
+    let exit_code = run_command(command_line).unwrap_or_else(|error| {
         tracing::error!(event = "failed", error = format!("{error:#}"));
         logging::exit_with_error(1, || _ = writeln!(io::stderr(), "error: {error:#}"))
     });
-    logging::flush();
-    exit_code
+    if logging::flush() { exit_code } else { ExitCode::FAILURE }
 }
 
 fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Result<ExitCode> {
@@ -88,7 +91,9 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
         Command::Dev(args) => run_single_threaded(dev::run_network(args))?,
         Command::Enroll { token, replace } => run_single_threaded(enroll_node(load_config()?, &token, replace))?,
         Command::Client { command: None } => run_single_threaded(node::run_client(load_config()?))?,
-        Command::Client { command: Some(command) } => install::run_command(command, &load_config()?)?,
+        Command::Client { command: Some(command) } => {
+            run_single_threaded(install::run_command(command, &load_config()?))?
+        }
         Command::Forward(command) => run_single_threaded(forward::run_command(command, load_config()?))?,
         Command::Local(command) => {
             let config = load_config()?;
@@ -116,10 +121,14 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
             };
             run_single_threaded(async { Ok(weir_controller::admin::run(args, &context, &mut io::stdout()).await?) })?;
         }
-        Command::CheckConfig => match load_config()?.path {
-            Some(path) => println!("{} is valid.", path.display()),
-            None => println!("There is no configuration file, so the defaults apply."),
-        },
+        Command::CheckConfig => {
+            let config = load_config()?;
+            config.check_client_addresses()?;
+            match config.path {
+                Some(path) => println!("{} is valid.", path.display()),
+                None => println!("There is no configuration file, so the defaults apply."),
+            }
+        }
         Command::Completions { shell } => {
             // `generate` panics if its writer fails, as a closed pipe does.
             let mut script = Vec::new();

@@ -34,7 +34,8 @@ pub async fn run_client(config: Config) -> Result<()> {
     let reload_forwards = async move {
         loop {
             reload_signal.receive().await;
-            let errors = match Config::load(config.path.as_deref()) {
+            let result = Config::load(config.path.as_deref());
+            let errors = match result.and_then(|config| config.check_client_addresses().map(|()| config)) {
                 Ok(config) => interfaces
                     .replace_forwards(config.client.local.forwards)
                     .await

@@ -111,6 +111,16 @@ impl Config {
         config.validate().map(|()| config)
     }
 
+    /// Checks that a client could listen on all of its addresses. Commands still load a file that fails this, so that
+    /// `weir forward` can repair it.
+    pub fn check_client_addresses(&self) -> Result<()> {
+        self.client.local.check_addresses().map_err(|error| anyhow!("client.{error}"))?;
+        match self.metrics.listen.and_then(|address| self.client.local.find_conflicting_forward(address)) {
+            Some(destination) => Err(anyhow!("client.forwards.{destination} has the port of metrics.listen")),
+            None => Ok(()),
+        }
+    }
+
     /// Checks what the parser of a single value cannot.
     fn validate(&self) -> Result<(), KeyError> {
         match self.create_dialer() {

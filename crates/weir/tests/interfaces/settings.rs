@@ -69,3 +69,76 @@ fn install_writes_and_starts_a_user_unit() {
     let calls = fs::read_to_string(home.path().join("calls")).unwrap().replace(" weir-client.service", "");
     assert_eq!(calls, "--user daemon-reload\n--user enable\n--user restart\n--user disable --now\n");
 }
+
+#[test]
+fn install_fails_if_the_client_does_not_start() {
+    let (fixture, home) = (Fixture::start(&[]), tempfile::tempdir().unwrap());
+    fixture.get_client_node().kill();
+    std::os::unix::fs::symlink("/bin/true", home.path().join("systemctl")).unwrap();
+    let mut command = fixture.client.create_command(&["client", "install"]);
+    let error = read_error(command.env_clear().env("HOME", home.path()).env("PATH", home.path()));
+    assert!(error.contains("the client does not start"), "{error}");
+}
+
+/// Returns a directory with `weir.toml`, for commands that need no network.
+fn create_config(text: &str) -> (tempfile::TempDir, impl Fn(&str) -> std::process::Command + use<>) {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("weir.toml");
+    fs::write(&path, format!("state_directory = 'state'\n{text}")).unwrap();
+    (directory, move |line: &str| {
+        let mut command = create_command(&line.split(' ').collect::<Vec<_>>());
+        command.arg("--config").arg(&path);
+        command
+    })
+}
+
+#[test]
+fn parallel_forward_commands_are_all_saved_and_keep_the_owner() {
+    use std::os::unix::fs::{MetadataExt, chown};
+
+    let (directory, create_command) = create_config("");
+    let path = directory.path().join("weir.toml");
+    chown(&path, rustix::process::geteuid().is_root().then_some(4321), None).unwrap();
+    let user_id = fs::metadata(&path).unwrap().uid();
+    let spawn_command = |port| {
+        Process::spawn(
+            create_command(&format!("forward add service-{port} {port}")).stdout(std::process::Stdio::null()),
+        )
+    };
+    for mut process in (4000..4020).map(spawn_command).collect::<Vec<_>>() {
+        assert!(process.wait_for_exit().success());
+    }
+    assert_eq!(fs::read_to_string(&path).unwrap().matches("service-").count(), 20);
+    assert_eq!(fs::metadata(&path).unwrap().uid(), user_id);
+}
+
+#[test]
+fn addresses_with_which_the_client_cannot_start_are_refused() {
+    let (_directory, create_command) = create_config("metrics.listen = '0.0.0.0:9461'");
+    read_output(&mut create_command("forward add files 4450"));
+    for (port, other_key) in [(4450, "forwards.files"), (1080, "socks"), (9461, "metrics.listen")] {
+        let error = read_error(&mut create_command(&format!("forward add archive {port}")));
+        assert!(error.contains(other_key) && error.contains("forwards.archive"), "{error}");
+    }
+    read_output(&mut create_command("forward add archive 127.0.0.2:4450"));
+    for address in ["0.0.0.0:4450", "127.0.0.1:8118"] {
+        let (_directory, create_command) = create_config(&format!("client.forwards.files = '{address}'"));
+        assert!(read_error(&mut create_command("check-config")).contains("client.forwards.files"));
+    }
+}
+
+#[test]
+fn forward_that_cannot_be_closed_without_the_control_api_is_not_removed() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let text = format!("client.control = 'off'\nclient.forwards.files = '{}'", listener.local_addr().unwrap());
+    let (directory, create_command) = create_config(&text);
+    assert!(read_error(&mut create_command("forward remove files")).contains("client.control is off"));
+    assert!(fs::read_to_string(directory.path().join("weir.toml")).unwrap().ends_with(&text));
+}
+
+#[test]
+fn usage_errors_exit_with_status_1() {
+    for (arguments, expected) in [(&["connect", "127.0.0.1"][..], 1), (&["unknown"], 1), (&[], 1), (&["--help"], 0)] {
+        assert_eq!(create_command(arguments).output().unwrap().status.code(), Some(expected), "{arguments:?}");
+    }
+}
