@@ -13,6 +13,7 @@ mod mesh;
 mod name;
 pub mod path;
 mod report;
+mod resolution;
 mod service;
 mod status;
 mod store;

@@ -41,7 +41,7 @@ impl Placement {
     }
 }
 
-/// Indexes of the enrolled relays and of the connectors in one version of the directory.
+/// Indexes of the enrolled relays and connectors in one version of the directory.
 #[derive(Debug, Clone, Default)]
 pub struct Mesh {
     ring: Ring,
@@ -75,7 +75,7 @@ impl Mesh {
                 mesh.placements.insert(name.clone(), placement);
             }
         }
-        for (name, connector) in directory.contents().connectors.iter() {
+        for (name, connector) in directory.contents().connectors.iter().filter(|(_, it)| it.keys.is_some()) {
             mesh.connectors_by_site.entry(connector.site.clone()).or_default().push(name.clone());
         }
         mesh

@@ -127,6 +127,11 @@ impl StatusTable {
         self.entries.remove(name);
     }
 
+    /// Drops the statuses of the nodes that have no keys in `directory`, as after their revocation.
+    pub fn remove_unlisted(&mut self, directory: &Directory) {
+        self.entries.retain(|name, _| directory.get_node(name.as_str()).is_some());
+    }
+
     pub fn remove_expired(&mut self, now: Duration) {
         self.entries.retain(|_, entry| entry.expires_at > now);
     }

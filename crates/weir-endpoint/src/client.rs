@@ -1,6 +1,12 @@
 //! The client: one task that runs the protocol, and the handle that applications use.
 
-use std::{collections::HashMap, path::PathBuf, sync::Arc, task::Context, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    path::PathBuf,
+    sync::Arc,
+    task::Context,
+    time::Duration,
+};
 
 use prometheus_client::registry::Registry;
 use tokio::{
@@ -8,7 +14,7 @@ use tokio::{
     sync::{mpsc, oneshot, watch},
 };
 use weir_directory::{
-    AdmissionError, Credential, Destination, Directory, Identity, Name, Role, StateDirectory, path::Path,
+    AdmissionError, Credential, Destination, Directory, Identity, Name, PortError, Role, StateDirectory, path::Path,
 };
 use weir_proto::{
     Instant, Node,
@@ -68,6 +74,24 @@ pub struct AttachError {
     pub report: Option<Box<StreamReport>>,
     /// For an error reply. Its linger time is zero, so dropping it resets the connection.
     pub socket: Option<TcpStream>,
+}
+
+/// Why a [`Destination`] could not be looked up.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum LookupError {
+    #[error(transparent)]
+    Port(#[from] PortError),
+    #[error(transparent)]
+    Refused(#[from] Reason),
+}
+
+impl LookupError {
+    pub fn get_reason(&self) -> Reason {
+        match self {
+            Self::Port(_) => Reason::UnknownService,
+            Self::Refused(reason) => *reason,
+        }
+    }
 }
 
 /// A socket that the client is carrying. Dropping this changes nothing.
@@ -143,6 +167,7 @@ impl Client {
             state_directory,
             pings: HashMap::new(),
             next_ping_id: 0,
+            lookups: VecDeque::new(),
             was_online: true,
             measured_at: Instant::ZERO,
             renewal_requested_at: Instant::ZERO,
@@ -160,6 +185,34 @@ impl Client {
         self.directory.borrow().clone().expect("a client starts with a directory")
     }
 
+    /// Asks the entry relays for the newest directory, and returns it.
+    pub async fn fetch_directory(&self) -> Result<Arc<Directory>, Reason> {
+        let (sender, receiver) = oneshot::channel();
+        self.handle.send(move |worker| {
+            let now = worker.endpoint.context.clock.now();
+            worker.endpoint.node.start_lookup(now);
+            worker.lookups.push_back((now, sender));
+        });
+        receiver.await.unwrap_or(Err(Reason::Draining)).map(|()| self.get_directory())
+    }
+
+    /// Returns the service that lists `destination` among its `hosts`. One that is not listed may be new, so the
+    /// directory is brought up to date first.
+    pub async fn find_host(&self, destination: &Destination) -> Result<Option<Name>, LookupError> {
+        let directory = self.get_directory();
+        let is_name = !destination.may_move() || directory.contents().services.get(destination.host()).is_some();
+        match directory.find_host(destination) {
+            Ok(listed) if listed.is_some() || is_name => Ok(listed.cloned()),
+            _ => Ok(self.fetch_directory().await?.find_host(destination)?.cloned()),
+        }
+    }
+
+    /// Returns the service that `destination` means, which may still turn out not to exist.
+    pub async fn resolve_service(&self, destination: &Destination) -> Result<Name, LookupError> {
+        let listed = self.find_host(destination).await?;
+        Ok(listed.or_else(|| destination.to_service_name()).ok_or(Reason::UnknownService)?)
+    }
+
     pub fn dialer(&self) -> &Dialer {
         &self.dialer
     }
@@ -172,9 +225,8 @@ impl Client {
     /// Like [`Self::connect`]. Streams with different isolation keys use different circuits.
     pub async fn connect_isolated(&self, service: &str, isolation_key: u64) -> Result<Stream, StreamError> {
         let destination: Destination = service.parse().or(Err(Reason::UnknownService))?;
-        let listed = self.get_directory().find_host(&destination).or(Err(Reason::UnknownService))?.cloned();
-        let service = listed.or_else(|| destination.to_service_name()).ok_or(Reason::UnknownService)?;
-        let mut stream = self.open(service, isolation_key);
+        let service = self.resolve_service(&destination).await.map_err(|error| error.get_reason())?;
+        let mut stream = self.open_destination(service, Some(destination), isolation_key);
         stream.reports.wait_opened().await?;
         Ok(stream)
     }
@@ -182,17 +234,32 @@ impl Client {
     /// Returns a stream at once, so that a request can travel with the open and save a round trip. A refusal appears
     /// as an error from a read or a write.
     pub fn open(&self, service: Name, isolation_key: u64) -> Stream {
+        self.open_destination(service, None, isolation_key)
+    }
+
+    /// Like [`Self::open`], for a `service` that was resolved from `destination`. If `destination` has moved since, the
+    /// stream goes to the service that has it now.
+    pub fn open_destination(&self, service: Name, destination: Option<Destination>, isolation_key: u64) -> Stream {
         let (sender, receiver) = watch::channel(None);
         let (stream, pipe) = Stream::new(Reports(receiver));
         let attachment =
             Attachment::new(ApplicationSocket::Pipe(pipe), Owner { reports: Some(sender), ..Owner::default() });
-        self.handle.send(move |worker| worker.open_stream(service, isolation_key, attachment));
+        self.handle.send(move |worker| worker.open_stream(service, destination, isolation_key, attachment));
         stream
     }
 
     /// Carries `request.socket` to the service, and returns once the service has accepted. The socket is reset unless
     /// the stream ends cleanly, even if this process is killed.
     pub async fn attach(&self, request: AttachRequest) -> Result<Attached, AttachError> {
+        self.attach_destination(request, None).await
+    }
+
+    /// Like [`Self::attach`], with `destination` as in [`Self::open_destination`].
+    pub async fn attach_destination(
+        &self,
+        request: AttachRequest,
+        destination: Option<Destination>,
+    ) -> Result<Attached, AttachError> {
         let AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter } = request;
         let ((reports, receiver), (open_result, opened)) = (watch::channel(None), oneshot::channel());
         let owner = Owner { open_result: Some(open_result), reports: Some(reports), is_open: false };
@@ -203,7 +270,7 @@ impl Client {
         })?;
         let socket = ApplicationSocket::from_tcp(socket);
         let attachment = Attachment { initial_data, success_reply, input_filter, ..Attachment::new(socket, owner) };
-        self.handle.send(move |worker| worker.open_stream(service, isolation_key, attachment));
+        self.handle.send(move |worker| worker.open_stream(service, destination, isolation_key, attachment));
         let Err((reason, socket)) = opened.await.unwrap_or(Err((Reason::Draining, None))) else {
             return Ok(Attached(Reports(receiver)));
         };
@@ -302,6 +369,8 @@ struct ClientWorker {
     saved_mode: Option<Mode>,
     pings: HashMap<u64, oneshot::Sender<PingResult>>,
     next_ping_id: u64,
+    /// The callers of `fetch_directory`, in the order of their start times.
+    lookups: VecDeque<(Instant, oneshot::Sender<Result<(), Reason>>)>,
     was_online: bool,
     measured_at: Instant,
     renewal_requested_at: Instant,
@@ -310,9 +379,15 @@ struct ClientWorker {
 }
 
 impl ClientWorker {
-    fn open_stream(&mut self, service: Name, isolation_key: u64, attachment: Attachment) {
+    fn open_stream(
+        &mut self,
+        service: Name,
+        destination: Option<Destination>,
+        isolation_key: u64,
+        attachment: Attachment,
+    ) {
         let Endpoint { node, pump, context, .. } = &mut self.endpoint;
-        match node.open_stream(context.clock.now(), service.clone(), isolation_key) {
+        match node.open_destination(context.clock.now(), service.clone(), destination, isolation_key) {
             Ok(key) => pump.attach(context, key, attachment, 0),
             Err(reason) => context.refuse_stream(service, reason, attachment),
         }
@@ -357,6 +432,9 @@ impl ClientWorker {
             saved.into_iter().for_each(|directory| node.set_directory(Arc::new(directory)));
         }
         weir_runtime::publish_directory(&state.directory, node.directory());
+        while let Some(result) = self.lookups.front().and_then(|&(started_at, _)| node.check_lookup(now, started_at)) {
+            self.lookups.pop_front().into_iter().for_each(|(_, sender)| _ = sender.send(result));
+        }
         let is_outdated = matches!(node.refusal(), Some(AdmissionError::Expired | AdmissionError::RetiredKey));
         if is_outdated && now - self.renewal_requested_at > MIN_RENEWAL_INTERVAL {
             self.renewal_requested_at = now;

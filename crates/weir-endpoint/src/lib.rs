@@ -28,7 +28,7 @@ mod stream;
 mod targets;
 
 pub use background::BackgroundRuntime;
-pub use client::{AttachError, AttachRequest, Attached, Client, ClientOptions, ClientStatus};
+pub use client::{AttachError, AttachRequest, Attached, Client, ClientOptions, ClientStatus, LookupError};
 pub use connector::{Connector, ConnectorOptions};
 pub use events::{AUDIT_LOG_TARGET, Event};
 pub use pump::{InputFilter, Verdict};

@@ -123,7 +123,7 @@ async fn serve_connection(gateway: Gateway, users: Arc<UserPolicy>, destination:
     if users.allows_peer(&socket).await
         && let Ok(service) = gateway.resolve_service(&destination).await
     {
-        let target = Target::new(service, b"");
+        let target = Target::new(service, destination, b"");
         drop(
             gateway.attach_socket(Tunnel { target, socket, initial_data: Vec::new(), success_reply: Vec::new() }).await,
         );

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use tokio::net::TcpStream;
-use weir_directory::{DOMAIN_SUFFIX, Destination, Name, PortError};
+use weir_directory::{Destination, Name};
 use weir_endpoint::{AttachError, AttachRequest, Attached, Client, InputFilter, Reason, Verdict};
 
 use crate::{
     browser::{HeadScanner, HostPolicy},
-    diagnosis::{Diagnosis, Observation},
+    diagnosis::{Diagnosis, explain_lookup_error},
     socket::close_with_reply,
     target::Target,
 };
@@ -31,40 +31,26 @@ pub struct Tunnel {
 }
 
 impl Gateway {
-    /// Returns the service that lists `destination` among its `hosts`. One that is not listed may be new, so the
-    /// directory is brought up to date first.
-    pub async fn find_host(&self, destination: &Destination) -> Result<Option<Name>, PortError> {
-        let find_host = || self.client.get_directory().find_host(destination).map(|service| service.cloned());
-        let host = destination.host();
-        match find_host() {
-            Ok(None) if host.ends_with(DOMAIN_SUFFIX) => Ok(None),
-            Ok(None) if self.client.get_directory().contents().services.get(host).is_some() => Ok(None),
-            Ok(None) | Err(_) => {
-                Observation::take(&self.client).await;
-                find_host()
-            }
-            listed => listed,
-        }
-    }
-
     /// The service may still turn out not to exist.
     pub async fn resolve_service(&self, destination: &Destination) -> Result<Name, Diagnosis> {
-        let listed = self.find_host(destination).await.map_err(Diagnosis::from_port_error)?;
-        listed.or_else(|| destination.to_service_name()).ok_or_else(|| Diagnosis::for_unknown_service(destination))
+        match self.client.resolve_service(destination).await {
+            Ok(service) => Ok(service),
+            Err(error) => Err(explain_lookup_error(&self.client, destination, error).await),
+        }
     }
 
     /// Returns once the service has accepted. A stream that starts with a foreign page's request is reset.
     pub async fn attach_socket(&self, tunnel: Tunnel) -> Result<Attached, AttachError> {
-        let Tunnel { target: Target { service, isolation_key }, socket, initial_data, success_reply } = tunnel;
+        let Tunnel { target: Target { service, destination, isolation_key }, socket, initial_data, success_reply } =
+            tunnel;
         let (mut scanner, policy, name) = (HeadScanner::default(), self.policy.clone(), service.clone());
         let proxy_directory = (!success_reply.is_empty()).then(|| self.client.get_directory());
         let input_filter: Option<InputFilter> = Some(Box::new(move |chunk| {
             let result = scanner.scan_chunk(chunk)?.check_request(&policy, &name, proxy_directory.as_deref());
             Some(if result.is_ok() { Verdict::Allow } else { Verdict::Reset })
         }));
-        self.client
-            .attach(AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter })
-            .await
+        let request = AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter };
+        self.client.attach_destination(request, Some(destination)).await
     }
 
     /// Attaches the socket, or sends it the reply for the reason of a refusal. A stream that was cut after its data had

@@ -74,10 +74,11 @@ pub async fn serve_connection(gateway: Gateway, socket: TcpStream, is_user_allow
         Ok(Ok(_)) if !is_user_allowed => close_with_reply(socket, &ReplyCode::NotAllowed.encode()).await,
         Ok(Ok(Negotiation::Connect { destination, username })) => {
             let (initial_data, success_reply) = (reader.buffer().to_vec(), ReplyCode::Succeeded.encode());
-            let Ok(service) = gateway.resolve_service(&destination).await else {
-                return close_with_reply(socket, &ReplyCode::HostUnreachable.encode()).await;
+            let target = match gateway.client.resolve_service(&destination).await {
+                Ok(service) => Target::new(service, destination, &username),
+                Err(error) => return close_with_reply(socket, &ReplyCode::from(error.get_reason()).encode()).await,
             };
-            let tunnel = Tunnel { target: Target::new(service, &username), socket, initial_data, success_reply };
+            let tunnel = Tunnel { target, socket, initial_data, success_reply };
             gateway.open_tunnel(tunnel, |reason| std::future::ready(ReplyCode::from(reason).encode())).await;
         }
         Ok(Ok(Negotiation::Refuse(reply))) => close_with_reply(socket, &reply).await,

@@ -2,20 +2,22 @@
 
 use std::hash::{DefaultHasher, Hasher};
 
-use weir_directory::Name;
+use weir_directory::{Destination, Name};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Target {
     pub service: Name,
+    /// What the application asked for.
+    pub destination: Destination,
     pub isolation_key: u64,
 }
 
 impl Target {
     /// Distinct usernames select distinct circuits. The empty one selects the default circuit.
-    pub fn new(service: Name, username: &[u8]) -> Self {
+    pub fn new(service: Name, destination: Destination, username: &[u8]) -> Self {
         let mut hasher = DefaultHasher::new();
         hasher.write(username);
-        Self { service, isolation_key: if username.is_empty() { 0 } else { hasher.finish() } }
+        Self { service, destination, isolation_key: if username.is_empty() { 0 } else { hasher.finish() } }
     }
 }
 
@@ -25,7 +27,8 @@ mod tests {
 
     #[test]
     fn username_selects_the_isolation_key() {
-        let get_key = |username: &[u8]| Target::new("ssh".parse().unwrap(), username).isolation_key;
+        let get_key =
+            |username: &[u8]| Target::new("ssh".parse().unwrap(), "ssh".parse().unwrap(), username).isolation_key;
         assert_eq!(get_key(b""), 0);
         assert_eq!(get_key(b"a"), get_key(b"a"));
         assert_ne!(get_key(b"a"), get_key(b"b"));

@@ -63,9 +63,13 @@ impl Enrollment {
     }
 
     pub(crate) fn revoke_identity(&mut self, host: HostId) {
+        let name = self.identities[host.0].name().clone();
+        self.edit_directory(|it| it.identities.insert(name, IdentityOverride { minimum_generation: 2, groups: None }));
+    }
+
+    pub(crate) fn edit_directory(&mut self, edit: impl FnOnce(&mut Contents)) {
         let (mut contents, head) = (self.directory.contents().clone(), self.directory.head());
-        let revocation = IdentityOverride { minimum_generation: 2, groups: None };
-        contents.identities.insert(self.identities[host.0].name().clone(), revocation);
+        edit(&mut contents);
         self.directory =
             Arc::new(self.authority.sign_directory(contents, head.version + 1, head.issued_at, head.expires_at));
     }

@@ -1,7 +1,7 @@
 //! Faults of processes and of the network.
 
 use rand::{RngExt, seq::IndexedRandom};
-use weir_directory::{Role, Scope};
+use weir_directory::{Contents, Role, Scope};
 use weir_proto::{Instant, Node};
 
 use crate::{
@@ -90,13 +90,24 @@ impl Simulation {
             Fault::Revoke(host) => {
                 self.record_disturbance(host, DisturbanceKind::Revocation);
                 self.enrollment.revoke_identity(host);
-                let relays = self.topology.select_hosts(Role::Relay);
-                if let Some(relay) = relays.into_iter().find_map(|relay| self.get_relay_workers(relay).next()) {
-                    let update = self.enrollment.directory.create_update(0, Scope::Full);
-                    relay.shared().apply_update(update).map_err(|error| self.create_failure(error.to_string()))?;
-                }
+                self.publish_directory()?;
             }
             Fault::Recover(host) => self.recover_host(host)?,
+        }
+        Ok(())
+    }
+
+    /// Signs a new version of the directory and gives it to one relay.
+    pub fn edit_directory(&mut self, edit: impl FnOnce(&mut Contents)) -> Result<(), Failure> {
+        self.enrollment.edit_directory(edit);
+        self.publish_directory()
+    }
+
+    fn publish_directory(&self) -> Result<(), Failure> {
+        let relays = self.topology.select_hosts(Role::Relay);
+        if let Some(relay) = relays.into_iter().find_map(|relay| self.get_relay_workers(relay).next()) {
+            let update = self.enrollment.directory.create_update(0, Scope::Full);
+            relay.shared().apply_update(update).map_err(|error| self.create_failure(error.to_string()))?;
         }
         Ok(())
     }

@@ -31,6 +31,8 @@ use crate::{
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(300);
 const MEASUREMENT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a stopping connector without streams waits for its clients to confirm that they send no more.
+const DRAIN_REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Clients whose sessions are summarized between two rounds of the event loop.
 const SUMMARY_BATCH_SIZE: usize = 512;
 
@@ -170,6 +172,12 @@ impl Connector {
         };
         let _ = tokio::time::timeout(self.drain_timeout, wait_until_empty).await;
         flush_resets(|| ready(self.threads.use_worker(0, ConnectorWorker::reset_all_streams))).await;
+        let wait_for_clients = async {
+            while !self.shared.finish_drain() {
+                sleep(SHUTDOWN_POLL_INTERVAL).await;
+            }
+        };
+        let _ = tokio::time::timeout(DRAIN_REPLY_TIMEOUT, wait_for_clients).await;
         // The round in which another worker ended the last stream also closes its socket and logs it.
         self.threads.use_workers(|_| {});
         self.control_plane.flush_directory().await;

@@ -19,7 +19,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     sync::oneshot,
 };
-use weir_directory::{Destination, Name};
+use weir_directory::Destination;
 use weir_endpoint::StreamError;
 
 use super::{
@@ -76,12 +76,12 @@ impl ControlServer {
 
     async fn serve_connection(self: Arc<Self>, socket: TcpStream) {
         let detached = serve_requests(socket, |request, _| self.handle_request(request)).await;
-        let Some(Detached { mut socket, unread_data, value: (service, report_sender) }) = detached else { return };
+        let Some(Detached { mut socket, unread_data, value: (target, report_sender) }) = detached else { return };
         // The reply does not wait for the service, so that the caller's first bytes travel with the open.
         if socket.write_all(CONNECT_REPLY).await.is_err() {
             return;
         }
-        let target = Target::new(service.clone(), b"");
+        let service = target.service.clone();
         let tunnel = Tunnel { target, socket, initial_data: unread_data, success_reply: Vec::new() };
         let report = match self.gateway.attach_socket(tunnel).await.map_err(|error| (error.reason, error.report)) {
             Ok(attached) => Diagnosis::from_stream_end(&service, attached.wait_closed().await),
@@ -94,7 +94,7 @@ impl ControlServer {
         report_sender.into_iter().for_each(|sender| drop(sender.send(report.clone())));
     }
 
-    async fn handle_request(&self, request: Request<Incoming>) -> Reply<(Name, Option<ReportSender>)> {
+    async fn handle_request(&self, request: Request<Incoming>) -> Reply<(Target, Option<ReportSender>)> {
         if let Err(status) = self.authorize_request(&request) {
             return Reply::Response(create_status_response(status));
         }
@@ -104,7 +104,7 @@ impl ControlServer {
                 return Reply::Response(create_status_response(StatusCode::BAD_REQUEST));
             };
             return match self.gateway.resolve_service(&destination).await {
-                Ok(service) => Reply::Detach((service, report_sender)),
+                Ok(service) => Reply::Detach((Target::new(service, destination, b""), report_sender)),
                 Err(diagnosis) => Reply::Response(create_json_response(StatusCode::BAD_GATEWAY, &diagnosis)),
             };
         }

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 use weir_directory::{AdmissionError, DOMAIN_SUFFIX, Destination, Directory, Name};
-use weir_endpoint::{Client, ClientStatus, Reason, ReportKind};
+use weir_endpoint::{Client, ClientStatus, LookupError, Reason, ReportKind};
 
 pub use self::message::Diagnosis;
 
@@ -82,11 +82,18 @@ pub async fn explain_refusal(client: &Client, service: &Name, reason: Reason) ->
     Diagnosis::from_reason(service, reason)
 }
 
+pub async fn explain_lookup_error(client: &Client, destination: &Destination, error: LookupError) -> Diagnosis {
+    match error {
+        LookupError::Port(error) => Diagnosis::from_port_error(error),
+        LookupError::Refused(Reason::UnknownService) => Diagnosis::for_unknown_service(destination),
+        LookupError::Refused(_) => explain_outage(client, &client.get_status().await),
+    }
+}
+
 fn is_known_destination(directory: &Directory, destination: &Destination) -> bool {
-    let is_service = |name: Name| directory.contents().services.get(name.as_str()).is_some();
     directory
-        .find_host(destination)
-        .is_ok_and(|listed| listed.is_some() || destination.to_service_name().is_some_and(is_service))
+        .resolve_destination(destination)
+        .is_some_and(|it| directory.contents().services.get(it.as_str()).is_some())
 }
 
 /// Checks the connection, the forwards unless `service` is given, the services and the clock, and reports the first

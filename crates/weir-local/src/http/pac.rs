@@ -1,13 +1,19 @@
 //! The proxy auto-configuration file.
 
-use std::net::{IpAddr, SocketAddr};
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use serde_json::json;
 use weir_directory::{DOMAIN_SUFFIX, Directory};
+use weir_endpoint::Client;
 use weir_transport::{Dialer, ProxyException};
 
 pub const PAC_PATH: &str = "/proxy.pac";
 pub const PAC_TYPE: &str = "application/x-ns-proxy-autoconfig";
+/// A browser loads no page while it waits for the file, so an offline client answers from its cached directory.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// In the JavaScript of 1999, which is all that some systems run. It makes no DNS lookup.
 const FUNCTION: &str = r#"function FindProxyForURL(url, host) {
@@ -26,8 +32,14 @@ const FUNCTION: &str = r#"function FindProxyForURL(url, host) {
 }
 "#;
 
+/// Fetches the newest directory first, because a browser keeps the file until it restarts.
+pub async fn create_pac_file(own_address: SocketAddr, client: &Client) -> String {
+    let _ = tokio::time::timeout(FETCH_TIMEOUT, client.fetch_directory()).await;
+    format_pac_file(own_address, &client.get_directory(), client.dialer())
+}
+
 /// Sends services to `own_address`, and other hosts the way that `dialer` goes: through the user's proxy if it answers.
-pub fn format_pac_file(own_address: SocketAddr, directory: &Directory, dialer: &Dialer) -> String {
+fn format_pac_file(own_address: SocketAddr, directory: &Directory, dialer: &Dialer) -> String {
     let proxy = dialer.get_proxy().filter(|(_, exceptions)| !exceptions.contains(&ProxyException::All));
     let describe_exception = |exception: &ProxyException| match exception {
         ProxyException::All => None,

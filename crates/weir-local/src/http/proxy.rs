@@ -17,11 +17,10 @@ use hyper::{
 use hyper_util::rt::TokioIo;
 use tokio::{io::AsyncWriteExt, net::TcpStream, sync::mpsc};
 use weir_directory::{DOMAIN_SUFFIX, Destination};
-use weir_endpoint::Reason;
 
 use super::{
     create_response,
-    pac::{PAC_PATH, PAC_TYPE, format_pac_file},
+    pac::{PAC_PATH, PAC_TYPE, create_pac_file},
     pages::{create_error_page, create_refusal_page, encode_refusal},
     peer::Peer,
     server::{CONNECT_REPLY, Detached, Reply, serve_requests},
@@ -29,7 +28,7 @@ use super::{
 };
 use crate::{
     browser::Provenance,
-    diagnosis::{Diagnosis, explain_refusal},
+    diagnosis::{explain_lookup_error, explain_refusal},
     gateway::{Gateway, Tunnel},
     socket::join_streams,
     target::Target,
@@ -87,7 +86,7 @@ impl ProxyConnection<'_> {
             let is_local = authority.is_some_and(|authority| self.gateway.policy.allows_authority(authority));
             return match (is_local, request.method(), request.uri().path()) {
                 (true, &Method::GET | &Method::HEAD, PAC_PATH) => {
-                    let script = format_pac_file(self.local_address, &client.get_directory(), client.dialer());
+                    let script = create_pac_file(self.local_address, client).await;
                     Reply::Response(create_response(StatusCode::OK, PAC_TYPE, script))
                 }
                 _ => {
@@ -101,26 +100,21 @@ impl ProxyConnection<'_> {
             return refuse(StatusCode::FORBIDDEN, "This proxy belongs to another user of this computer.");
         }
         let port = request.uri().port_u16().or((request.method() != Method::CONNECT).then_some(80));
-        let destination = Destination::new(host, port).ok();
-        let listed = match &destination {
-            Some(destination) => self.gateway.find_host(destination).await,
-            None => Ok(None),
+        let refuse_host = || {
+            let message = format!("This proxy serves only NAME{DOMAIN_SUFFIX} and services' hosts, not {host}.");
+            refuse(StatusCode::FORBIDDEN, &message)
         };
-        let weir_name = destination.filter(|it| it.host().ends_with(DOMAIN_SUFFIX) || !it.host().contains('.'));
-        let service = match listed.map(|listed| listed.or_else(|| weir_name?.to_service_name())) {
-            Ok(Some(service)) => service,
-            Ok(None) => {
-                let message = format!("This proxy serves only NAME{DOMAIN_SUFFIX} and services' hosts, not {host}.");
-                return refuse(StatusCode::FORBIDDEN, &message);
-            }
+        let Ok(destination) = Destination::new(host, port) else { return refuse_host() };
+        let is_weir_name = destination.host().ends_with(DOMAIN_SUFFIX) || !destination.host().contains('.');
+        let service = match client.find_host(&destination).await {
+            Ok(listed) => listed.or_else(|| destination.to_service_name().filter(|_| is_weir_name)),
             Err(error) => {
-                return Reply::Response(create_refusal_page(
-                    Reason::UnknownService,
-                    &Diagnosis::from_port_error(error),
-                ));
+                let (reason, diagnosis) = (error.get_reason(), explain_lookup_error(client, &destination, error).await);
+                return Reply::Response(create_refusal_page(reason, &diagnosis));
             }
         };
-        let target = Target::new(service, &parse_username(request.headers()).unwrap_or_default());
+        let Some(service) = service else { return refuse_host() };
+        let target = Target::new(service, destination, &parse_username(request.headers()).unwrap_or_default());
         match (request.method() == Method::CONNECT, request.uri().scheme_str()) {
             (true, _) if request.body().is_end_stream() => Reply::Detach(Handover::Connect(target)),
             (true, _) => refuse(StatusCode::BAD_REQUEST, "A CONNECT request must not have a body."),

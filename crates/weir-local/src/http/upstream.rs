@@ -78,7 +78,11 @@ impl Upstream {
                 }
             }
         }
-        let stream = gateway.client.open(target.service.clone(), target.isolation_key);
+        let stream = gateway.client.open_destination(
+            target.service.clone(),
+            Some(target.destination.clone()),
+            target.isolation_key,
+        );
         let (reports, is_request_complete) = (stream.watch_reports(), Arc::<AtomicBool>::default());
         let classify_error = |error| get_stream_error(&reports).unwrap_or(UpstreamError::Http(error));
         let io = TokioIo::new(ServiceIo {

@@ -46,6 +46,10 @@ impl Client {
         {
             self.statuses.remove(reporter);
         }
+        // An entry relay that has been revoked reaches no other, and only another entry has the directory that says so.
+        if teardown.reason == Reason::RelayUnreachable && teardown.reporter.as_ref() == path.map(|it| &it.relays[0]) {
+            self.entries.request_directories();
+        }
         let (suspects, duration): (Vec<&Name>, _) = match teardown.reason {
             Reason::RelayLinkLost | Reason::ConnectorLinkLost if self.has_reported_another(now, teardown) => {
                 (teardown.reporter.iter().collect(), FAILURE_PENALTY)

@@ -110,9 +110,11 @@ impl Client {
         state.next_subflow_id = state.next_subflow_id.wrapping_add(1);
         state.builds.push(key);
         self.build_count += 1;
-        // A refusal rests on a new query or on the one in flight, never on a cached answer.
+        // A refusal or a choice of last resort rests on a new query or on the one in flight, never on a cached answer.
+        let is_pinned = self.engine.sessions[session].peer.is_some();
+        let has_candidate = self.rank_connectors(now, session).any(|(rank, _)| is_pinned || rank == (false, false));
+        let max_age = if has_candidate { STATUS_MAX_AGE } else { Duration::ZERO };
         let site = &self.sessions[session].route.site;
-        let max_age = if self.get_attached_connectors(site).next().is_none() { Duration::ZERO } else { STATUS_MAX_AGE };
         self.entries.request_statuses(now, link, site, max_age);
         self.links.check_liveness(now, link);
         Ok(key)
@@ -184,6 +186,9 @@ impl Client {
         self.engine.probe_subflow(now, circuit);
         // The token shows that the session lives, and the connector holds it for this circuit's first cell.
         self.engine.end_outage(now, key);
+        if self.has_connector_left(key) {
+            self.reroute_streams(now, key);
+        }
         self.maintain_session(now, key);
     }
 
@@ -258,20 +263,25 @@ impl Client {
         model.select_path(&self.links.get(link)?.peer().name, connector, &entries, rng)
     }
 
-    /// Spreads sessions over a site's replicas by spare capacity.
-    fn select_connector(&mut self, now: Instant, session: SessionKey, entry: &Name) -> Option<Name> {
+    /// Iterates over the connectors that the session may use, with whether each is penalized, and is unsuitable.
+    fn rank_connectors(&self, now: Instant, session: SessionKey) -> impl Iterator<Item = ((bool, bool), &Name)> {
         let state = &self.sessions[session];
         let first_stream = self.engine.sessions[session].streams.values().next();
         let service = first_stream.map(|&stream| &self.engine.streams[stream].service);
+        let connectors = self.get_attached_connectors(&state.route.site);
+        connectors.filter(|name| !state.excluded_connectors.contains(name)).map(move |name| {
+            let is_unsuitable = service.is_some_and(|service| !self.is_connector_suitable(name, service));
+            ((self.is_penalized(now, name), is_unsuitable), name)
+        })
+    }
+
+    /// Spreads sessions over a site's replicas by spare capacity.
+    fn select_connector(&mut self, now: Instant, session: SessionKey, entry: &Name) -> Option<Name> {
         let mut candidates = Vec::new();
-        for name in self.get_attached_connectors(&state.route.site) {
-            if !state.excluded_connectors.contains(name) {
-                let is_unsuitable = service.is_some_and(|service| !self.is_connector_suitable(name, service));
-                let load_percent = self.statuses.get(name.as_str()).map_or(0, |status| status.load_percent);
-                let has_no_path = !self.statuses.iter().any(|it| it.name != *entry && has_connector(it, name));
-                let rank = (self.is_penalized(now, name), is_unsuitable, has_no_path);
-                candidates.push((rank, load_percent, name.clone()));
-            }
+        for (rank, name) in self.rank_connectors(now, session) {
+            let load_percent = self.statuses.get(name.as_str()).map_or(0, |status| status.load_percent);
+            let has_no_path = !self.statuses.iter().any(|it| it.name != *entry && has_connector(it, name));
+            candidates.push(((rank, has_no_path), load_percent, name.clone()));
         }
         let best = candidates
             .into_iter()

@@ -6,6 +6,7 @@ mod copies;
 mod entries;
 mod failures;
 mod inspect;
+mod lookups;
 mod moves;
 mod overload;
 mod planning;
@@ -24,6 +25,7 @@ use self::{
     entries::Entries,
     failures::add_transit_time,
     inspect::Ping,
+    lookups::Lookups,
     overload::{Overload, PollTimer},
     requests::{Request, Route},
     sessions::SessionState,
@@ -90,8 +92,9 @@ pub struct Client {
     routes: BTreeMap<Route, Vec<SessionKey>>,
     /// Streams that have not opened yet.
     requests: SecondaryMap<StreamKey, Request>,
-    /// Streams whose service is not in the directory, waiting for a relay's newer one.
+    /// Streams without a session, whose refusal a relay's newer directory may prevent.
     unresolved_streams: Vec<StreamKey>,
+    lookups: Lookups,
     /// Relays and connectors to avoid, and until when.
     penalties: BTreeMap<Name, Instant>,
     /// Relays that may be slow, and until when other paths are preferred.
@@ -111,6 +114,9 @@ pub struct Client {
     pings: Vec<Ping>,
     subflow_statistics: SubflowStatistics,
     tick_at: Instant,
+    advanced_at: Instant,
+    /// When this process last continued after a suspension.
+    resumed_at: Instant,
 }
 
 impl Client {
@@ -135,6 +141,7 @@ impl Client {
             routes: BTreeMap::new(),
             requests: SecondaryMap::new(),
             unresolved_streams: Vec::new(),
+            lookups: Lookups::default(),
             penalties: BTreeMap::new(),
             suspects: BTreeMap::new(),
             offline_sites: BTreeMap::new(),
@@ -147,6 +154,8 @@ impl Client {
             pings: Vec::new(),
             subflow_statistics: SubflowStatistics::default(),
             tick_at: Instant::ZERO,
+            advanced_at: Instant::ZERO,
+            resumed_at: Instant::ZERO,
             config,
         }
     }
@@ -189,7 +198,15 @@ impl Client {
         self.penalties.get(name).is_some_and(|&until| now < until)
     }
 
+    /// A running client advances at least once in each `SETTLED_TICK_INTERVAL`.
+    fn detect_suspension(&mut self, now: Instant) {
+        if now - std::mem::replace(&mut self.advanced_at, now) > SETTLED_TICK_INTERVAL + TIMEOUT_CHECK_INTERVAL {
+            self.resumed_at = now;
+        }
+    }
+
     fn run_tick(&mut self, now: Instant) {
+        self.apply_directory(now);
         self.penalties.retain(|_, until| now < *until);
         self.offline_sites.retain(|_, until| now < *until);
         self.statuses.remove_expired(crate::relay::get_uptime(now));
@@ -197,13 +214,14 @@ impl Client {
         self.update_heartbeats(now);
         self.record_session_use(now);
         let entries_due_at = self.maintain_entries(now);
-        let is_settled = self.maintain_requests(now) & self.maintain_pings(now);
+        let requests_due_at = self.maintain_requests(now);
+        let is_settled = self.maintain_lookups(now) & self.maintain_pings(now);
         self.tick_at = match is_settled {
             false => self.poll_timer.get_next_time(now),
             true if now < self.overload.ends_at() => self.overload.ends_at().min(now + SETTLED_TICK_INTERVAL),
             true => now + SETTLED_TICK_INTERVAL,
         }
-        .min(entries_due_at);
+        .min(entries_due_at.min(requests_due_at));
     }
 
     /// Something that any session may be waiting for has changed.
@@ -272,6 +290,7 @@ impl Node for Client {
     }
 
     fn advance(&mut self, now: Instant) -> bool {
+        self.detect_suspension(now);
         self.links.handle_timeout(now);
         self.process_link_events(now);
         self.engine.handle_timeout(now);
@@ -366,10 +385,8 @@ impl Client {
     }
 
     pub fn poll_stream_event(&mut self) -> Option<StreamEvent> {
-        let event = self.engine.poll_event()?;
-        if let StreamEvent::Opened(key) | StreamEvent::Closed(key, ..) = event {
-            self.requests.remove(key);
-        }
+        let mut event = self.engine.poll_event()?;
+        self.finish_request(&mut event);
         Some(event)
     }
 }

@@ -2,22 +2,26 @@
 
 use std::time::Duration;
 
-use weir_directory::{AdmissionError, Name};
+use weir_directory::{AdmissionError, Destination, Name};
 
-use super::Client;
+use super::{Client, failures::SITE_OFFLINE_TIMEOUT};
 use crate::{
     Instant,
-    endpoint::{Phase, SessionKey, StreamKey},
+    endpoint::{Phase, SessionKey, StreamEvent, StreamKey},
     wire::{Outcome, Reason},
 };
 
 /// Covers a cold start over a satellite link and the connector's connect timeout.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a stream waits while no relay at all can be reached, and the same once several dials have failed.
 const OFFLINE_TIMEOUT: Duration = Duration::from_secs(12);
 pub(super) const KNOWN_OFFLINE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long it waits for a renewal when relays refuse the credential.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a connector and the entry relays may hold different versions of the directory.
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The delay before a site's connectors are tried again. It doubles with each round.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Streams share a circuit only if they have the same route.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,29 +32,52 @@ pub(super) struct Route {
 
 pub(super) struct Request {
     isolation_key: u64,
+    /// Timeouts count from this time, which a suspension or an outage advances.
     created_at: Instant,
-    /// The connectors that have refused the stream, and the last reason.
+    /// The service and its site, as the directory last had them.
+    target: Option<(Name, Name)>,
+    attempts: Attempts,
+    /// A stream without a session waits for the answer to a query that is sent from this time on.
+    lookup_at: Instant,
+}
+
+/// The refusals of a stream by the connectors of its current target.
+#[derive(Default)]
+struct Attempts {
+    /// The connectors that have refused the stream in this round.
     refusals: Vec<Name>,
-    last_refusal: Option<Reason>,
+    last_refusal: Option<(Reason, Name)>,
+    /// The first temporary refusal, and the time after which no further round starts.
+    retry_period: Option<(Instant, Instant)>,
 }
 
 impl Client {
     /// Opens a stream. An `Opened` or a `Closed` event follows, and data may be written before that. Streams with
     /// different isolation keys use different circuits.
     pub fn open_stream(&mut self, now: Instant, service: Name, isolation_key: u64) -> Result<StreamKey, Reason> {
+        self.open_destination(now, service, None, isolation_key)
+    }
+
+    /// Like [`Self::open_stream`], for a `service` that was resolved from `destination`. The connector checks that
+    /// against its own directory, and the stream goes to another service if `destination` has moved.
+    pub fn open_destination(
+        &mut self,
+        now: Instant,
+        service: Name,
+        destination: Option<Destination>,
+        isolation_key: u64,
+    ) -> Result<StreamKey, Reason> {
+        self.detect_suspension(now);
         let key =
             self.engine.create_stream(now, service, Phase::Unsent, &self.memory_account).ok_or(Reason::BufferLimit)?;
-        self.engine.streams[key].deadline = Some((now + OPEN_TIMEOUT, Reason::Timeout));
-        self.engine.schedule_stream(now, key);
-        self.requests.insert(key, Request { isolation_key, created_at: now, refusals: Vec::new(), last_refusal: None });
+        self.engine.streams[key].destination = destination.filter(Destination::may_move).map(Box::new);
+        let (target, attempts) = Default::default();
+        self.requests.insert(key, Request { isolation_key, created_at: now, target, attempts, lookup_at: now });
         if !self.is_online() {
             self.shorten_backoffs(now);
             self.request_tick();
         }
-        if !self.route_stream(now, key) {
-            self.unresolved_streams.push(key);
-            self.request_tick();
-        }
+        self.route_stream(now, key);
         Ok(key)
     }
 
@@ -59,17 +86,30 @@ impl Client {
         let _ = self.find_session(now, service, isolation_key, Vec::new());
     }
 
-    /// Returns `false` if the service is not in the directory.
-    fn route_stream(&mut self, now: Instant, key: StreamKey) -> bool {
-        let (Some(request), Some(stream)) = (self.requests.get(key), self.engine.streams.get(key)) else { return true };
-        let (service, excluded_connectors) = (stream.service.clone(), request.refusals.clone());
-        let session = match self.find_session(now, &service, request.isolation_key, excluded_connectors) {
+    /// Returns the service that the stream's name means in the current directory, and its site.
+    fn resolve_target(&self, key: StreamKey) -> Option<(Name, Name)> {
+        let stream = &self.engine.streams[key];
+        let service = match &stream.destination {
+            Some(destination) => self.directory.resolve_destination(destination)?,
+            None => stream.service.clone(),
+        };
+        let site = self.directory.contents().services.get(service.as_str())?.site.clone();
+        Some((service, site))
+    }
+
+    /// Attaches a stream that has no session, or defers it if its name is not in the directory.
+    fn route_stream(&mut self, now: Instant, key: StreamKey) {
+        let (target, request) = (self.resolve_target(key), &mut self.requests[key]);
+        if request.target != target {
+            (request.target, request.attempts) = (target.clone(), Attempts::default());
+        }
+        let Some((service, _)) = target else { return self.defer_stream(key, now) };
+        let (isolation_key, excluded_connectors) = (request.isolation_key, request.attempts.refusals.clone());
+        let session = self.find_session(now, &service, isolation_key, excluded_connectors);
+        self.engine.streams[key].service = service;
+        let session = match session {
             Ok(session) => session,
-            Err(Reason::UnknownService) => return false,
-            Err(reason) => {
-                self.engine.end_stream(now, key, Outcome::Refused(reason));
-                return true;
-            }
+            Err(reason) => return self.engine.end_stream(now, key, Outcome::Refused(reason)),
         };
         self.engine.attach_stream(now, key, session, self.engine.sessions[session].next_stream_index);
         if let Some(subflow) = self.engine.sessions[session].preferred() {
@@ -78,7 +118,12 @@ impl Client {
         if self.engine.sessions[session].streams.len() == 1 {
             self.wake_session(session, now + super::SETTLED_TICK_INTERVAL);
         }
-        true
+    }
+
+    fn defer_stream(&mut self, key: StreamKey, lookup_at: Instant) {
+        self.requests[key].lookup_at = lookup_at;
+        self.unresolved_streams.push(key);
+        self.request_tick();
     }
 
     /// Finds or creates a session for `service`.
@@ -110,31 +155,49 @@ impl Client {
         Ok(key)
     }
 
-    /// A relay has answered a query sent at `queried_at`, so the directory is at least that recent.
-    pub(super) fn resolve_streams(&mut self, now: Instant, queried_at: Instant) {
+    /// Returns the latest time from which a deferred stream needs a query.
+    pub(super) fn get_latest_lookup_time(&self, now: Instant) -> Option<Instant> {
+        let requests = self.unresolved_streams.iter().filter_map(|&key| self.requests.get(key));
+        requests.map(|request| request.lookup_at).filter(|&time| time <= now).max()
+    }
+
+    /// Routes or refuses the deferred streams whose target has changed, or whose lookup has finished.
+    pub(super) fn resolve_streams(&mut self, now: Instant) {
         for key in std::mem::take(&mut self.unresolved_streams) {
-            if self.route_stream(now, key) {
+            if !self.engine.streams.contains_key(key) {
                 continue;
             }
-            if self.requests[key].created_at <= queried_at {
-                self.engine.end_stream(now, key, Outcome::Refused(Reason::UnknownService));
-            } else {
+            let (target, request) = (self.resolve_target(key), &self.requests[key]);
+            if target.is_some() && target != request.target {
+                self.route_stream(now, key);
+            } else if !self.is_directory_current(request.lookup_at) {
                 self.unresolved_streams.push(key);
-                self.request_tick();
+            } else if target.is_none() {
+                self.engine.end_stream(now, key, Outcome::Refused(Reason::UnknownService));
+            } else if self.has_untried_replica(key) {
+                self.route_stream(now, key);
+            } else {
+                self.finish_round(now, key);
             }
         }
     }
 
-    /// Fails the streams that have waited too long for the network. Returns whether none is waiting.
-    pub(super) fn maintain_requests(&mut self, now: Instant) -> bool {
-        self.unresolved_streams.retain(|&key| self.engine.streams.contains_key(key));
-        if self.is_online() {
-            if !self.unresolved_streams.is_empty() {
-                self.select_any_entry(now).into_iter().for_each(|link| self.entries.request_directory(link));
-            }
-            return self.unresolved_streams.is_empty();
+    /// Moves the streams whose `Open` has not left, and whose name has another target in a new directory.
+    pub(super) fn retarget_streams(&mut self, now: Instant) {
+        let has_moved = |(key, request): &(StreamKey, &Request)| {
+            self.engine.streams.get(*key).is_some_and(|it| it.phase == Phase::Unsent && it.session.is_some())
+                && self.resolve_target(*key) != request.target
+        };
+        for key in self.requests.iter().filter(has_moved).map(|(key, _)| key).collect::<Vec<_>>() {
+            self.restart_stream(now, key);
         }
-        let (timeout, reason) = match self.refusal() {
+        self.resolve_streams(now);
+    }
+
+    /// Returns how long a request waits while no relay can be heard, and why it then fails. `None` while online.
+    pub(super) fn get_offline_timeout(&self) -> Option<(Duration, Reason)> {
+        Some(match self.refusal() {
+            _ if self.is_online() => return None,
             None if let Some(error) = self.entries.refusals.get_any() => (REFUSAL_TIMEOUT, Reason::Refused(error)),
             None if self.have_dials_failed() => (KNOWN_OFFLINE_TIMEOUT, Reason::NetworkUnavailable),
             None => (OFFLINE_TIMEOUT, Reason::NetworkUnavailable),
@@ -142,21 +205,55 @@ impl Client {
                 (REFUSAL_TIMEOUT, Reason::Refused(error))
             }
             Some(error) => (Duration::ZERO, Reason::Refused(error)),
-        };
-        let is_expired = |(key, request): &(StreamKey, &Request)| {
-            now - request.created_at >= timeout
-                && self.engine.streams.get(*key).is_some_and(|it| it.phase == Phase::Unsent)
-        };
-        for key in self.requests.iter().filter(is_expired).map(|(key, _)| key).collect::<Vec<_>>() {
-            self.engine.end_stream(now, key, Outcome::Refused(reason));
+        })
+    }
+
+    /// Fails the streams that have waited too long. Returns when to check again.
+    pub(super) fn maintain_requests(&mut self, now: Instant) -> Instant {
+        self.resolve_streams(now);
+        let (offline_timeout, mut check_at) = (self.get_offline_timeout(), Instant::NEVER);
+        for (key, request) in &mut self.requests {
+            let Some(stream) = self.engine.streams.get(key).filter(|it| it.is_live() && it.phase != Phase::Open) else {
+                continue;
+            };
+            let session = stream.session.and_then(|session| self.engine.sessions.get(session));
+            // The service may have accepted the stream, which then lasts as long as its session, like an open one.
+            let is_interrupted = stream.phase == Phase::Opening && session.is_some_and(|it| it.outage.is_some());
+            request.created_at = request.created_at.max(if is_interrupted { now } else { self.resumed_at });
+            match offline_timeout.filter(|_| stream.phase == Phase::Unsent) {
+                Some((timeout, reason)) if now - request.created_at >= timeout => {
+                    self.engine.end_stream(now, key, Outcome::Refused(reason));
+                }
+                _ if now - request.created_at >= OPEN_TIMEOUT => {
+                    self.engine.end_stream(now, key, Outcome::Reset(Reason::Timeout));
+                }
+                _ => check_at = check_at.min(request.created_at + OPEN_TIMEOUT),
+            }
         }
-        self.requests.is_empty()
+        let is_waiting =
+            !self.unresolved_streams.is_empty() || (offline_timeout.is_some() && !self.requests.is_empty());
+        if is_waiting { self.poll_timer.get_next_time(now) } else { check_at }
     }
 
     /// Refuses the streams of a session that never reached a connector.
     pub(super) fn fail_requests(&mut self, now: Instant, session: SessionKey, reason: Reason) {
         for key in self.engine.get_stream_keys(session) {
-            let reason = self.requests.get(key).and_then(|request| request.last_refusal).unwrap_or(reason);
+            if self.requests.get(key).is_some_and(|request| request.attempts.last_refusal.is_some()) {
+                self.engine.restart_stream(now, key);
+                self.finish_round(now, key);
+            } else {
+                self.engine.end_stream(now, key, Outcome::Refused(reason));
+            }
+        }
+    }
+
+    /// No connector is left to try. A temporary refusal starts another round, and any other becomes final.
+    fn finish_round(&mut self, now: Instant, key: StreamKey) {
+        let attempts = &mut self.requests[key].attempts;
+        if let Some((started_at, ends_at)) = attempts.retry_period.filter(|&(_, ends_at)| now < ends_at) {
+            attempts.refusals.clear();
+            self.defer_stream(key, (now + MIN_RETRY_DELAY.max(now - started_at)).min(ends_at));
+        } else if let Some((reason, _)) = attempts.last_refusal {
             self.engine.end_stream(now, key, Outcome::Refused(reason));
         }
     }
@@ -173,12 +270,10 @@ impl Client {
 
     fn restart_stream(&mut self, now: Instant, key: StreamKey) {
         self.engine.restart_stream(now, key);
-        if !self.route_stream(now, key) {
-            self.engine.end_stream(now, key, Outcome::Refused(Reason::UnknownService));
-        }
+        self.route_stream(now, key);
     }
 
-    /// Tries another replica if one connector has refused a stream. Returns whether it did.
+    /// Starts a refused stream again if a replica or a newer directory may change the result. Returns whether it did.
     pub(super) fn retry_refused_stream(
         &mut self,
         now: Instant,
@@ -187,23 +282,47 @@ impl Client {
         outcome: Outcome,
     ) -> bool {
         let Outcome::Refused(reason) = outcome else { return false };
-        if !reason.is_specific_to_connector() {
-            return false;
-        }
+        let retry_timeout = match reason {
+            // The connector may be restarting, or a replica's status may be on its way.
+            Reason::Draining => Some(SITE_OFFLINE_TIMEOUT),
+            Reason::UnknownService => Some(PROPAGATION_TIMEOUT),
+            _ if reason.is_specific_to_connector() => None,
+            _ => return false,
+        };
         let session = &self.engine.sessions[session_key];
         let Some(&key) = session.streams.get(&index) else { return false };
         let stream = &self.engine.streams[key];
-        let (Phase::Opening, Some(request)) = (stream.phase, self.requests.get_mut(key)) else { return false };
-        request.refusals.extend(session.peer.clone());
-        request.last_refusal = Some(reason);
-        let site = &self.sessions[session_key].route.site;
-        let mut replicas =
-            self.directory.contents().connectors.iter().filter(|(_, it)| it.site == *site && it.keys.is_some());
-        if !replicas.any(|(name, _)| !request.refusals.contains(name)) {
+        let (Phase::Opening, Some(Request { attempts, .. })) = (stream.phase, self.requests.get_mut(key)) else {
             return false;
+        };
+        attempts.refusals.extend(session.peer.clone());
+        attempts.last_refusal = session.peer.clone().map(|connector| (reason, connector));
+        attempts.retry_period = attempts.retry_period.or(retry_timeout.map(|timeout| (now, now + timeout)));
+        self.engine.restart_stream(now, key);
+        if reason == Reason::Draining && self.sessions[session_key].is_accepting {
+            self.stop_accepting(now, session_key);
         }
-        drop(replicas);
-        self.restart_stream(now, key);
+        if reason != Reason::UnknownService && self.has_untried_replica(key) {
+            self.route_stream(now, key);
+        } else {
+            self.defer_stream(key, now);
+        }
         true
+    }
+
+    fn has_untried_replica(&self, key: StreamKey) -> bool {
+        let Request { target, attempts, .. } = &self.requests[key];
+        let mut replicas = target.iter().flat_map(|(_, site)| self.directory.mesh().get_connectors(site));
+        replicas.any(|name| !attempts.refusals.contains(name))
+    }
+
+    /// Forgets the request of a stream that has opened or closed.
+    pub(super) fn finish_request(&mut self, event: &mut StreamEvent) {
+        let (StreamEvent::Opened(key) | StreamEvent::Closed(key, ..)) = *event else { return };
+        let refusal = self.requests.remove(key).and_then(|request| request.attempts.last_refusal);
+        // The stream has left the session of the connector that refused it.
+        if let (StreamEvent::Closed(_, _, report), Some((_, connector))) = (event, refusal) {
+            report.peer.get_or_insert(connector);
+        }
     }
 }

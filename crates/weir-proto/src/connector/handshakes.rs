@@ -38,6 +38,10 @@ impl Connector {
         if request.hop_index != CONNECTOR_HOP_INDEX {
             return Err(CloseReason::Protocol(Violation::UnexpectedFrame));
         }
+        if self.shared.is_refusing_circuits() {
+            self.links.refuse_circuit(link, id, &self.shared.create_teardown(Reason::Draining));
+            return Ok(());
+        }
         // A draining connector still takes circuits, because its open streams may need to resume.
         let is_available = self.shared.is_synchronized() && self.handshakes.has_room(request);
         let create_circuit = |key| {

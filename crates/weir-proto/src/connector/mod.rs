@@ -6,6 +6,7 @@
 
 mod attachments;
 mod dispatcher;
+mod drain;
 mod handshakes;
 mod inbox;
 mod open_throttle;
@@ -41,7 +42,6 @@ use crate::{
     Instant, Node,
     budget::Reservation,
     endpoint::CircuitKey,
-    handshake::CONNECTOR_HOP_INDEX,
     handshake_queue::{HandshakeQueue, HandshakeRequest},
     link::{Attachment, Connection, Fill, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
     node::CellSource,
@@ -108,7 +108,7 @@ pub struct Connector {
     worker_index: u8,
     rng: StdRng,
     pending_renewal: Option<renewal::PendingRenewal>,
-    has_announced_drain: bool,
+    drain_announced_at: Option<Instant>,
     links: LinkTable<LinkCircuitKey>,
     circuits: SlotMap<LinkCircuitKey, LinkCircuit>,
     dispatcher: Dispatcher,
@@ -126,7 +126,7 @@ impl Connector {
             worker_index,
             rng: StdRng::from_seed(seed),
             pending_renewal: None,
-            has_announced_drain: false,
+            drain_announced_at: None,
             links: LinkTable::for_connector(shared.allowances.clone(), shared.gossip_budget.clone()),
             circuits: SlotMap::with_key(),
             dispatcher: Dispatcher::new(worker_index),
@@ -225,11 +225,7 @@ impl Connector {
     }
 
     fn run_tick(&mut self, now: Instant) {
-        if self.shared.is_draining() && !std::mem::replace(&mut self.has_announced_drain, true) {
-            for circuit in self.circuits.values() {
-                self.links.send_notice(circuit.attachment, Notice::Draining { hop_index: CONNECTOR_HOP_INDEX });
-            }
-        }
+        self.maintain_drain(now);
         if self.worker_index == 0 {
             self.maintain_shared_state(now);
             self.shared.services.lock().release_deferred(now);

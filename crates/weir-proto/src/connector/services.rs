@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use weir_directory::{AdmissionError, Name, ServiceHealth};
+use weir_directory::{AdmissionError, Destination, Name, ServiceHealth};
 
 use super::{
     ConnectorShared, Session,
@@ -99,20 +99,33 @@ impl Services {
 
 impl Session {
     /// Returns the reason if the stream is refused.
-    pub(super) fn handle_open(&mut self, now: Instant, index: u64, service: Name, granted: u64) -> Result<(), Reason> {
+    pub(super) fn handle_open(
+        &mut self,
+        now: Instant,
+        index: u64,
+        service: Name,
+        destination: Option<Box<Destination>>,
+        granted: u64,
+    ) -> Result<(), Reason> {
         self.engine.sessions[self.key].next_stream_index = index + 1;
-        let result = self.authorize_service(&service).and_then(|()| self.admit_stream(now, &service));
+        let result =
+            self.authorize_service(&service, destination.as_deref()).and_then(|()| self.admit_stream(now, &service));
         let peer = &self.signed_credential.credential.name;
         let key = result
             .inspect_err(|reason| tracing::info!(event = "stream_refused", %peer, %service, reason = reason.code()))?;
+        self.engine.streams[key].destination = destination;
         self.engine.streams[key].send.apply_grant(granted);
         self.engine.attach_stream(now, key, self.key, index);
         Ok(())
     }
 
-    pub(super) fn authorize_service(&self, service: &Name) -> Result<(), Reason> {
+    /// The client may have resolved `destination` in an older directory.
+    pub(super) fn authorize_service(&self, service: &Name, destination: Option<&Destination>) -> Result<(), Reason> {
         let directory = self.shared.get_directory().filter(|it| self.shared.get_unix_time() < it.head().expires_at);
         let directory = directory.ok_or(Reason::Refused(AdmissionError::DirectoryExpired))?;
+        if destination.is_some_and(|destination| !directory.is_destination_of(destination, service)) {
+            return Err(Reason::UnknownService);
+        }
         let groups = directory.get_groups(&self.signed_credential.credential);
         let site = &directory.authorize(groups, service.as_str())?.site;
         let own_entry = directory.contents().connectors.get(self.shared.identity.name().as_str());

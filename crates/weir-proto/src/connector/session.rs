@@ -18,6 +18,7 @@ use weir_directory::{AdmissionError, SignedCredential};
 
 use super::{
     ConnectorShared, LinkCircuitKey,
+    drain::DRAINING_NOTICE,
     inbox::{LinkCommand, SessionAddress},
     shared::ClientState,
 };
@@ -153,6 +154,9 @@ impl Session {
         while let Some(body) = self.engine.read_body(key, &mut run)? {
             if self.engine.circuits[key].session.is_none() {
                 self.join_circuit(now, key)?;
+                if self.shared.is_draining() {
+                    links.send_notice(self.engine.circuits[key].attachment, DRAINING_NOTICE);
+                }
             }
             let mut rest = &*body.bytes;
             while let Some((message, bytes)) = read_message(&mut rest)? {
@@ -216,7 +220,8 @@ impl Session {
             return self.end_session(now, Reason::Refused(AdmissionError::Revoked));
         }
         for stream in self.engine.get_stream_keys(self.key) {
-            if let Err(reason) = self.authorize_service(&self.engine.streams[stream].service) {
+            let state = &self.engine.streams[stream];
+            if let Err(reason) = self.authorize_service(&state.service, state.destination.as_deref()) {
                 self.engine.end_stream(now, stream, Outcome::Reset(reason));
             }
         }
@@ -249,10 +254,10 @@ impl SignalHandler for Session {
         if let Signal::Routing(routing) = &signal {
             self.remove_dropped_subflows(now, routing);
         }
-        let Signal::Open { stream, service, granted } = signal else { return Some(signal) };
+        let Signal::Open { stream, service, granted, destination } = signal else { return Some(signal) };
         if stream < self.engine.sessions[session].next_stream_index || stream == u64::MAX {
             self.fail_session(now, session, Violation::UnexpectedMessage);
-        } else if let Err(reason) = self.handle_open(now, stream, service, granted)
+        } else if let Err(reason) = self.handle_open(now, stream, service, destination, granted)
             && !self.engine.send_refusal(now, session, stream, reason)
         {
             self.fail_session(now, session, Violation::ReplyBacklog);

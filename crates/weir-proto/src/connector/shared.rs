@@ -3,7 +3,7 @@
 //! A thread locks one session at most. With it, it may take any lock here, and with one of these it locks no session.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed},
@@ -54,6 +54,8 @@ pub struct ConnectorShared {
     directory: RwLock<Option<Arc<Directory>>>,
     directory_observer: OnceLock<DirectoryObserver>,
     is_draining: AtomicBool,
+    /// `Some` once the drain has no stream left: the indexes of the workers whose clients have all replied.
+    pub(super) drained_workers: Mutex<Option<BTreeSet<u8>>>,
     unix_time: AtomicU64,
     /// By worker.
     pub(super) cpu_percents: Box<[AtomicU8]>,
@@ -102,6 +104,7 @@ impl ConnectorShared {
             directory: RwLock::new(directory),
             directory_observer: OnceLock::new(),
             is_draining: AtomicBool::new(false),
+            drained_workers: Mutex::default(),
             unix_time: AtomicU64::new(now.as_micros() / 1_000_000),
             cpu_percents: (0..config.worker_count).map(|_| AtomicU8::new(0)).collect(),
             config,

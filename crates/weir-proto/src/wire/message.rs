@@ -3,8 +3,8 @@
 //! Both are sequences of items. An item is a 16-bit length, an encoded enumeration and raw bytes. A receiver skips an
 //! item of an unknown kind and the unknown fields at the end of a known one.
 
-use serde::{Deserialize, Serialize};
-use weir_directory::{Name, SignedCredential};
+use serde::{Deserialize, Deserializer, Serialize};
+use weir_directory::{Destination, Name, SignedCredential};
 
 use super::{Lane, Outcome, Teardown, Violation};
 
@@ -77,6 +77,9 @@ pub enum Signal {
         stream: u64,
         service: Name,
         granted: u64,
+        /// What the application asked for, if a directory can give that to another service.
+        #[serde(deserialize_with = "deserialize_appended")]
+        destination: Option<Box<Destination>>,
     },
     End {
         stream: u64,
@@ -107,6 +110,11 @@ pub enum Signal {
     },
     #[serde(other)]
     Unknown,
+}
+
+/// Decodes an optional last field, before which the item of an earlier release ends.
+fn deserialize_appended<'de, D: Deserializer<'de>, T: Deserialize<'de>>(input: D) -> Result<Option<T>, D::Error> {
+    Ok(Option::deserialize(input).unwrap_or(None))
 }
 
 /// The client's choice among a session's subflows, which both ends follow.

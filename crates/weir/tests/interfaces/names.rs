@@ -1,6 +1,6 @@
 //! The names by which a service can be asked for.
 
-use std::{fs, io::Write};
+use std::{fs, io::Write, net::TcpStream};
 
 use super::fixture::*;
 use crate::support::*;
@@ -58,6 +58,53 @@ fn every_interface_resolves_hosts_by_port() {
     let names: Vec<_> = rows.flat_map(str::split_whitespace).chain(["app.corp.example"]).collect();
     assert_eq!(names.len(), 11, "{status}");
     names.iter().for_each(|name| drop(read_output(&mut client.create_command(&["ping", name]))));
+}
+
+/// Returns when every relay and connector has the change. The client is not told.
+fn assign_host(fixture: &Fixture, host: &str, name: &str) {
+    let nodes =
+        fixture.network.nodes.iter().filter(|node| node.name.starts_with("relay") || node.name == "connector-0");
+    let count_updates = |node: &Node| node.read_events("directory_updated").len();
+    let update_counts: Vec<_> = nodes.map(|node| (node, count_updates(node))).collect();
+    edit_topology(fixture, |services| {
+        for service in services {
+            let hosts = Vec::from_iter((service["name"].as_str() == Some(name)).then_some(host));
+            service.as_table_mut().unwrap().insert("hosts".into(), hosts.into());
+        }
+    });
+    wait_until("all have the directory", || update_counts.iter().all(|&(node, count)| count_updates(node) > count));
+}
+
+#[test]
+fn every_interface_follows_a_host_to_another_service() {
+    const HOST: &str = "tickets.example:80";
+    const REQUEST: &str = "POST http://tickets.example/ HTTP/1.1\r\nContent-Length: 0\r\n\r\n";
+    let fixture = Fixture::start(&[]);
+    let client = &fixture.client;
+    assign_host(&fixture, HOST, "app");
+    let mut pac_request = send_request(client.http, "GET /proxy.pac HTTP/1.1\r\nHost: localhost\r\n\r\n");
+    assert!(read_response(&mut pac_request).1.contains(HOST));
+    let output = read_output(&mut client.create_command(&["forward", "add", HOST, "0"]));
+    let forward = output.split(' ').next().unwrap().parse().unwrap();
+    let interfaces: [&dyn Fn() -> TcpStream; 4] = [
+        &|| connect_socks(client.socks, "tickets.example", 80).unwrap(),
+        &|| send_request(client.http, format!("CONNECT {HOST} HTTP/1.1\r\n\r\n")),
+        &|| connect_tcp(client.http).unwrap(),
+        &|| connect_tcp(forward).unwrap(),
+    ];
+    let mut previous = None;
+    let services = [("other", &fixture.other), ("app", &fixture.app)].into_iter().cycle();
+    for (connect, (name, service)) in interfaces.into_iter().zip(services) {
+        assign_host(&fixture, HOST, name);
+        // A connection that is kept alive would carry further requests to the previous service.
+        previous.iter_mut().for_each(|(_, connection)| drop(read_until_reset(connection)));
+        let mut application = connect();
+        application.write_all(REQUEST.as_bytes()).unwrap();
+        let mut connection = service.accept_connection();
+        assert!(read_head(&mut connection).starts_with("POST"));
+        previous = Some((application, connection));
+    }
+    assert!(fixture.app.try_accept_connection().or(fixture.other.try_accept_connection()).is_none());
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod memory;
 mod paths;
 mod rate_control;
 mod robustness;
+mod routing;
 mod saturation;
 mod seeds;
 mod shares;

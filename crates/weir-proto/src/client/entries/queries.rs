@@ -38,6 +38,16 @@ impl Entries {
         }
     }
 
+    /// Asks every entry relay for its directory, so that a failed one delays nothing.
+    pub fn request_directories(&mut self) {
+        self.list
+            .iter()
+            .map(|entry| entry.link)
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|it| self.request_directory(it));
+    }
+
     pub fn is_awaiting_statuses(&self, link: LinkId, site: &Name) -> bool {
         self.find(link).is_some_and(|entry| {
             entry.sent_query.as_ref().is_some_and(|(sites, _)| sites.contains(site))
@@ -76,6 +86,7 @@ impl Client {
             }
         }
         insert_statuses(&mut self.statuses, &self.directory, &mut gossip, now);
+        self.apply_directory(now);
         for name in &gossip.unreachable_relays {
             // This client has its own evidence about its entry relays.
             if self.directory.get_node(name.as_str()).is_some() && !self.entries.contains_relay(name) {
@@ -88,7 +99,7 @@ impl Client {
         entry.is_retiring |= gossip.is_draining;
         if let Some((sites, sent_at)) = entry.sent_query.take() {
             entry.answered_sites.extend(sites.into_iter().map(|site| (site, now)));
-            self.resolve_streams(now, sent_at);
+            self.record_answer(now, sent_at);
         }
         self.continue_waiting_builds(now, id);
         self.continue_reviews(now);

@@ -6,7 +6,7 @@ mod timers;
 
 use std::time::Duration;
 
-use weir_directory::Name;
+use weir_directory::{Destination, Name};
 
 use super::{
     Engine, MemoryAccount, SessionKey, StreamEvent, StreamId, StreamKey,
@@ -61,6 +61,8 @@ pub(crate) struct Stream {
     pub session: Option<SessionKey>,
     pub id: StreamId,
     pub service: Name,
+    /// What `service` was resolved from, if a directory can give that to another service.
+    pub destination: Option<Box<Destination>>,
     pub phase: Phase,
     pub send: SendHalf,
     pub receive: ReceiveHalf,
@@ -200,6 +202,7 @@ impl Engine {
             session: None,
             id: StreamId::default(),
             service,
+            destination: None,
             phase,
             send: SendHalf::default(),
             receive: ReceiveHalf::default(),

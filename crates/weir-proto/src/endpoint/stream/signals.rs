@@ -32,7 +32,8 @@ impl Stream {
         let (stream, mut is_urgent) = (self.id.index, false);
         if std::mem::take(&mut self.pending.open) {
             let granted = self.grant_credit(now, rtt);
-            sender.push_signal(&Signal::Open { stream, service: self.service.clone(), granted });
+            let (service, destination) = (self.service.clone(), self.destination.clone());
+            sender.push_signal(&Signal::Open { stream, service, granted, destination });
             (self.phase, is_urgent) = (Phase::Opening, true);
         }
         if let Some(total) = self.pending.returned.take() {

@@ -1,0 +1,74 @@
+//! Brings the directory up to date before a refusal becomes final, and applies each new version.
+
+use super::{Client, requests::OPEN_TIMEOUT};
+use crate::{Instant, endpoint::SessionKey, wire::Reason};
+
+#[derive(Default)]
+pub(super) struct Lookups {
+    /// When the newest unfinished lookup started.
+    requested_at: Option<Instant>,
+    /// When the newest query that a relay has answered was sent.
+    answered_at: Instant,
+    /// The directory version that the statuses, sessions and requests were last checked against.
+    applied_version: u64,
+}
+
+impl Client {
+    /// Starts to fetch the newest directory. [`Self::check_lookup`] has the result.
+    pub fn start_lookup(&mut self, now: Instant) {
+        self.lookups.requested_at = self.lookups.requested_at.max(Some(now));
+        self.shorten_backoffs(now);
+        self.request_tick();
+    }
+
+    /// Returns `Ok` once the directory is at least as recent as `started_at`, and `None` while the lookup continues.
+    pub fn check_lookup(&self, now: Instant, started_at: Instant) -> Option<Result<(), Reason>> {
+        if self.is_directory_current(started_at) {
+            return Some(Ok(()));
+        }
+        let (timeout, reason) = self.get_offline_timeout().unwrap_or((OPEN_TIMEOUT, Reason::Timeout));
+        (now - started_at.max(self.resumed_at) >= timeout).then_some(Err(reason))
+    }
+
+    pub(super) fn is_directory_current(&self, since: Instant) -> bool {
+        self.lookups.answered_at >= since
+    }
+
+    /// A relay has answered a query that was sent at `sent_at`.
+    pub(super) fn record_answer(&mut self, now: Instant, sent_at: Instant) {
+        self.lookups.answered_at = self.lookups.answered_at.max(sent_at);
+        self.resolve_streams(now);
+        self.maintain_lookups(now);
+    }
+
+    /// Queries the entry relays for the lookups and the deferred streams. Returns whether none is waiting.
+    pub(super) fn maintain_lookups(&mut self, now: Instant) -> bool {
+        self.lookups.requested_at = self.lookups.requested_at.filter(|&time| self.check_lookup(now, time).is_none());
+        let since = self.lookups.requested_at.max(self.get_latest_lookup_time(now));
+        if since.is_some() {
+            self.entries.request_directories();
+        }
+        since.is_none()
+    }
+
+    /// Stops using the nodes and the resolved names that a new directory no longer has.
+    pub(super) fn apply_directory(&mut self, now: Instant) {
+        let version = self.directory.version();
+        if std::mem::replace(&mut self.lookups.applied_version, version) == version {
+            return;
+        }
+        self.statuses.remove_unlisted(&self.directory);
+        for key in self.sessions.keys().filter(|&key| self.has_connector_left(key)).collect::<Vec<_>>() {
+            self.reroute_streams(now, key);
+        }
+        self.retarget_streams(now);
+        // The tick closes the links to relays that are no longer listed.
+        self.request_tick();
+    }
+
+    /// Whether the session's connector has been revoked, or has moved to another site.
+    pub(super) fn has_connector_left(&self, key: SessionKey) -> bool {
+        let connectors = self.directory.mesh().get_connectors(&self.sessions[key].route.site);
+        self.engine.sessions[key].peer.as_ref().is_some_and(|peer| !connectors.contains(peer))
+    }
+}

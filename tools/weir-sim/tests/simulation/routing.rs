@@ -1,0 +1,202 @@
+//! New streams reach a connector that can serve them, whatever the client has cached.
+
+use weir_directory::{Contents, Name, Role};
+use weir_proto::wire::{Outcome, Reason};
+use weir_sim::{
+    AccessLink, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StreamHandle, StreamPlan, Topology,
+    get_service_name,
+};
+
+use crate::support::*;
+
+/// Site 0 has two connectors and site 1 has one. Idle sessions outlast each test.
+fn create_replicated_topology(relay_count: usize) -> Topology {
+    let mut topology = create_topology(relay_count);
+    topology.client_config.idle_circuit_timeout = seconds(900);
+    topology.add_connector(0, 0);
+    topology.add_connector(0, 1);
+    topology
+}
+
+fn create_request(client: HostId, site: usize) -> StreamPlan {
+    StreamPlan { is_optimistic: true, ..StreamPlan::new(client, site, Source::Bytes(100), Source::Bytes(100)) }
+}
+
+fn get_outcome(simulation: &Simulation, handle: StreamHandle) -> Option<Outcome> {
+    simulation.get_stream(handle).client.as_ref()?.outcome
+}
+
+#[track_caller]
+fn wait_for_outcome(simulation: &mut Simulation, handle: StreamHandle) -> Result<Outcome, Failure> {
+    run_until(simulation, seconds(25), |it| get_outcome(it, handle).is_some())?;
+    Ok(get_outcome(simulation, handle).unwrap())
+}
+
+/// Returns the connector that has served the request.
+#[track_caller]
+fn complete_request(simulation: &mut Simulation, client: HostId, site: usize) -> Result<HostId, Failure> {
+    let handle = simulation.add_stream(create_request(client, site));
+    assert_eq!(wait_for_outcome(simulation, handle)?, Outcome::Complete);
+    Ok(simulation.get_stream(handle).service.as_ref().unwrap().host)
+}
+
+/// Returns a network whose client has an idle session to site 0, the client, and the session's connector.
+fn start_idle_session(topology: Topology, seed: u64) -> Result<(Simulation, HostId, HostId), Failure> {
+    let (mut simulation, client) = start_simulation(topology, seed)?;
+    let connector = complete_request(&mut simulation, client, 0)?;
+    simulation.run_for(seconds(60))?;
+    Ok((simulation, client, connector))
+}
+
+fn get_site_name(index: usize) -> Name {
+    format!("site-{index}").parse().unwrap()
+}
+
+#[test]
+fn a_drain_ends_only_after_the_opens_in_transit_have_been_refused() -> TestResult {
+    for (access, worker_count) in [(AccessLink::BROADBAND, 1), (AccessLink::SATELLITE, 3)] {
+        let mut topology = create_replicated_topology(6);
+        topology.connector_config.worker_count = worker_count;
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], access);
+        let (mut simulation, client, connector) = start_idle_session(topology, 1)?;
+        // Every second stream needs a new circuit, so that the drain meets each stage of a build.
+        for index in 0..80 {
+            let (start_delay, isolation_key) = (access.rtt * index / 8, (index % 2 * index).into());
+            simulation.add_stream(StreamPlan { start_delay, isolation_key, ..create_request(client, 0) });
+        }
+        simulation.run_for(7 * access.rtt)?;
+        simulation.inject_fault(Fault::Drain(connector))?;
+        run_until(&mut simulation, seconds(5), |it| {
+            it.get_connector(connector).is_some_and(|it| it.count_open_streams() == 0 && it.finish_drain())
+        })?;
+        simulation.inject_fault(Fault::Crash(connector))?;
+        simulation.run_until_closed(seconds(25))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "{access:?}");
+        assert_eq!(count_interruptions(&simulation), 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_drain_sends_streams_to_a_replica_that_has_just_restarted() -> TestResult {
+    for gap in [millis(0), millis(500), seconds(5)] {
+        let (mut simulation, client, first) = start_idle_session(create_replicated_topology(6), 1)?;
+        simulation.inject_fault(Fault::Crash(first))?;
+        simulation.run_for(seconds(1))?;
+        let second = complete_request(&mut simulation, client, 0)?;
+        simulation.run_for(seconds(11))?;
+        simulation.inject_fault(Fault::Recover(first))?;
+        simulation.run_for(gap)?;
+        simulation.inject_fault(Fault::Drain(second))?;
+        assert_eq!(complete_request(&mut simulation, client, 0)?, first);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stream_waits_two_seconds_for_the_restart_of_a_draining_connector() -> TestResult {
+    for (drain_time, expected) in [(1, Outcome::Complete), (3, Outcome::Refused(Reason::Draining))] {
+        let (mut simulation, client, connector) = start_idle_session(create_topology(6), 1)?;
+        simulation.inject_fault(Fault::Drain(connector))?;
+        simulation.schedule_fault(seconds(drain_time) - millis(100), Fault::Crash(connector));
+        simulation.schedule_fault(seconds(drain_time), Fault::Recover(connector));
+        let handle = simulation.add_stream(create_request(client, 0));
+        assert_eq!(wait_for_outcome(&mut simulation, handle)?, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stream_follows_a_service_that_has_moved_to_another_site() -> TestResult {
+    let (mut simulation, client, _) = start_idle_session(create_replicated_topology(6), 1)?;
+    let connector = simulation.topology().select_hosts(Role::Connector)[2];
+    simulation.get_connector(connector).unwrap().set_services([(get_service_name(0), Default::default())].into());
+    simulation.edit_directory(|contents| {
+        let service = contents.services.get(get_service_name(1).as_str()).unwrap().clone();
+        contents.services.insert(get_service_name(0), service);
+    })?;
+    simulation.run_for(seconds(1))?;
+    assert_eq!(complete_request(&mut simulation, client, 0)?, connector);
+    Ok(())
+}
+
+fn edit_connector(simulation: &mut Simulation, host: HostId, edit: fn(&mut weir_directory::Connector)) -> TestResult {
+    let name = simulation.topology().get_name(host).clone();
+    simulation.edit_directory(|contents| {
+        let mut connector = contents.connectors.get(name.as_str()).unwrap().clone();
+        edit(&mut connector);
+        contents.connectors.insert(name, connector);
+    })?;
+    simulation.run_for(seconds(1))
+}
+
+#[test]
+fn streams_leave_a_connector_that_has_moved_to_another_site() -> TestResult {
+    let (mut simulation, client, connector) = start_idle_session(create_replicated_topology(6), 1)?;
+    edit_connector(&mut simulation, connector, |it| it.site = get_site_name(1))?;
+    assert_ne!(complete_request(&mut simulation, client, 0)?, connector);
+    let handle = simulation.add_stream(create_request(client, 0));
+    simulation.run_for(millis(1))?;
+    assert_ne!(simulation.get_path(handle).unwrap()[3], connector);
+    Ok(())
+}
+
+#[test]
+fn a_refused_stream_tries_a_replica_that_only_a_newer_directory_lists() -> TestResult {
+    let (mut simulation, client, _) = start_idle_session(create_replicated_topology(6), 1)?;
+    complete_request(&mut simulation, client, 1)?;
+    simulation.run_for(seconds(60))?;
+    let replica = simulation.topology().select_hosts(Role::Connector)[0];
+    simulation.get_connector(replica).unwrap().set_services([(get_service_name(1), Default::default())].into());
+    edit_connector(&mut simulation, replica, |it| it.site = get_site_name(1))?;
+    let handle = simulation.add_stream(StreamPlan { refusal_count: 1, ..create_request(client, 1) });
+    assert_eq!(wait_for_outcome(&mut simulation, handle)?, Outcome::Complete);
+    Ok(())
+}
+
+fn revoke_relay(contents: &mut Contents, name: Name) {
+    let relay = weir_directory::Relay { keys: None, ..contents.relays.get(name.as_str()).unwrap().clone() };
+    contents.relays.insert(name, relay);
+}
+
+#[test]
+fn new_circuits_avoid_a_revoked_relay() -> TestResult {
+    for index in 0..4 {
+        let (mut simulation, client, _) = start_idle_session(create_replicated_topology(4), 1)?;
+        simulation.edit_directory(|contents| revoke_relay(contents, format!("relay-{index}").parse().unwrap()))?;
+        simulation.run_for(seconds(25))?;
+        for isolation_key in 0..8 {
+            simulation.add_stream(StreamPlan { isolation_key, ..create_request(client, 1) });
+        }
+        simulation.run_for(millis(150))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "relay {index}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_site_whose_only_connector_is_revoked_is_offline() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(30), 1)?;
+    simulation.expectation = Expectation::Safety;
+    let connector = complete_request(&mut simulation, client, 0)?;
+    edit_connector(&mut simulation, connector, |it| it.keys = None)?;
+    let handle = simulation.add_stream(StreamPlan { isolation_key: 1, ..create_request(client, 0) });
+    simulation.run_for(seconds(3))?;
+    assert_eq!(get_outcome(&simulation, handle), Some(Outcome::Refused(Reason::SiteOffline)));
+    Ok(())
+}
+
+#[test]
+fn an_accepted_stream_survives_an_outage_before_the_answer_to_its_open() -> TestResult {
+    for create_fault in [Fault::Pause, |host| Fault::Cut(host, Direction::Both)] {
+        let (mut simulation, client, _) = start_idle_session(create_replicated_topology(6), 1)?;
+        let handle = simulation.add_stream(create_request(client, 0));
+        run_until(&mut simulation, seconds(1), |it| it.get_stream(handle).service.is_some())?;
+        simulation.inject_fault(create_fault(client))?;
+        simulation.inject_fault(Fault::ChangeAddress(client))?;
+        simulation.run_for(seconds(50))?;
+        simulation.inject_fault(Fault::Recover(client))?;
+        assert_eq!(wait_for_outcome(&mut simulation, handle)?, Outcome::Complete);
+    }
+    Ok(())
+}
