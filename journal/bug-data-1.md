@@ -14,6 +14,6 @@ Found by model testers of the connector, the client and the request history.
 
 **Test.** `networks::service_sockets::response_and_fin_wait_for_a_paused_reader_after_the_service_socket_has_failed`, which fails with cdf109b.
 
-**Rerun.** Not yet run.
+**Rerun.** `history/closed_service_keepalive.py`, `connector/closed_service_truncates.py`, `client/download_cut_after_clean_close.py` and `client/paused_curl_download_cut.py` hold, once each.
 
 **Cost.** Two system calls instead of one for each periodic check of a socket. Not measured.

@@ -14,6 +14,6 @@ Found by model testers of the connector, the client and streams.
 
 **Test.** `networks::service_sockets::greeting_arrives_if_the_service_resets_before_the_connector_sees_the_handshake`, which fails with cdf109b.
 
-**Rerun.** Not yet run.
+**Rerun.** `connector/greeting_before_reset.py`, `streams/early_reset.py side=service connectors=2` and `client/greeting_lost_and_dialed_twice.py` hold, once each: 2,700 streams made 2,700 connections, and none lost its line.
 
 **Cost.** None expected. Not measured.

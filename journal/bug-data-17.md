@@ -14,6 +14,6 @@ Found by a model tester of the connector.
 
 **Test.** `networks::service_sockets::stream_survives_icmp_errors_from_the_service_host`, which fails with cdf109b.
 
-**Rerun.** Not yet run.
+**Rerun.** `connector/service_link_flap.py` holds with `fault=icmp` and `fault=link`.
 
 **Cost.** That of data-1.

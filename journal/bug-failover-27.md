@@ -14,6 +14,6 @@ Found by a model tester of the connector.
 
 **Test.** `local_socket::tests::unacknowledged_data_times_out_only_if_the_peer_is_silent` covers a silent peer and one that does not read. It calls a new function, so it was not run against cdf109b.
 
-**Rerun.** Not yet run.
+**Rerun.** `connector/vanished_host_with_data.py` holds: the reset came after 60.0 s.
 
 **Cost.** An outage of over 60 s between connector and service now ends busy streams, as it already ended idle ones.

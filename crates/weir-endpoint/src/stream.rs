@@ -3,24 +3,20 @@
 use std::{
     fmt, io,
     pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
     task::{Context, Poll, ready},
 };
 
 use tokio::{
-    io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf},
+    io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::watch,
+    task::coop,
 };
 use weir_proto::{
     endpoint::{ReportKind, StreamReport},
     wire::Reason,
 };
 
-/// Plays the part of a socket's kernel buffers.
-const PIPE_CAPACITY: usize = 256 << 10;
+use crate::pump::Pipe;
 
 /// Why a stream did not open, or was cut.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -87,39 +83,27 @@ impl Reports {
     }
 }
 
-/// The engine's end of a [`Stream`].
-pub(crate) struct Pipe {
-    pub duplex: DuplexStream,
-    pub flags: Arc<PipeFlags>,
-}
-
-/// A duplex pipe shows every close as EOF. These flags tell a clean one from a cut one, in each direction.
-#[derive(Debug, Default)]
-pub(crate) struct PipeFlags {
-    pub is_fin_delivered: AtomicBool,
-    pub is_aborted: AtomicBool,
-}
-
 /// A stream to a service. It behaves like a TCP stream, and a relay failure only pauses it.
 ///
 /// A read returns EOF only after the service has closed its side. A cut stream gives an [`io::Error`] that holds a
-/// [`StreamError`]. Dropping the stream closes it as dropping a socket does, except during a panic, which resets it.
+/// [`StreamError`]. Dropping the stream closes it as dropping a socket does: with a reset if data is unread or the
+/// thread is panicking, and otherwise with a FIN.
 #[derive(Debug)]
 pub struct Stream {
-    duplex: DuplexStream,
-    flags: Arc<PipeFlags>,
+    pipe: Pipe,
     pub(crate) reports: Reports,
 }
 
 impl Stream {
     pub(crate) fn new(reports: Reports) -> (Self, Pipe) {
-        let ((duplex, engine_end), flags) = (tokio::io::duplex(PIPE_CAPACITY), Arc::<PipeFlags>::default());
-        (Self { duplex, flags: flags.clone(), reports }, Pipe { duplex: engine_end, flags })
+        let [pipe, mut engine_end] = Pipe::create_pair();
+        engine_end.resets_on_drop = true;
+        (Self { pipe, reports }, engine_end)
     }
 
     /// Makes the coming drop reset the stream, so that the service cannot take a partial upload for a whole one.
     pub fn reset_on_drop(&mut self) {
-        self.flags.is_aborted.store(true, Relaxed);
+        self.pipe.resets_on_drop = true;
     }
 
     /// Follows the stream's reports: opened, interrupted, resumed, and how it ended. A slow reader sees the latest.
@@ -143,21 +127,22 @@ impl Drop for Stream {
 }
 
 impl AsyncRead for Stream {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let room = buffer.remaining();
-        ready!(Pin::new(&mut self.duplex).poll_read(context, buffer))?;
-        let is_cut = room > 0 && buffer.remaining() == room && !self.flags.is_fin_delivered.load(Relaxed);
-        Poll::Ready(if is_cut { Err(self.reports.get_error().into()) } else { Ok(()) })
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let task_budget = ready!(coop::poll_proceed(context));
+        // An empty read would return at once, and a larger one would initialize more of `buffer` than it fills.
+        let free_space = buffer.initialize_unfilled_to(buffer.remaining().min(self.pipe.count_input_bytes().max(1)));
+        let size = ready!(self.pipe.poll_read(context, free_space)).map_err(|_| self.reports.get_error())?;
+        task_budget.made_progress();
+        buffer.advance(size);
+        Poll::Ready(Ok(()))
     }
 }
 
 impl AsyncWrite for Stream {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let result = ready!(Pin::new(&mut self.duplex).poll_write(context, bytes));
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let task_budget = ready!(coop::poll_proceed(context));
+        let result = ready!(self.pipe.poll_write(context, bytes));
+        task_budget.made_progress();
         let stream_error = result.is_err().then(|| self.reports.get_error()).filter(|error| error.report.is_some());
         Poll::Ready(stream_error.map_or(result, |error| Err(error.into())))
     }
@@ -166,7 +151,8 @@ impl AsyncWrite for Stream {
         Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.duplex).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.pipe.send_fin();
+        Poll::Ready(Ok(()))
     }
 }

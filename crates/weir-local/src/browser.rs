@@ -147,11 +147,13 @@ impl Provenance {
     }
 }
 
-/// Finds the head of an HTTP request at the start of a stream. It holds no byte back, so that it cannot stall any
-/// protocol, and its memory is constant, so that padding does not get a request past it.
+/// Finds the head of an HTTP request at the start of a stream. Its memory is constant, so that padding does not get a
+/// request past it.
 #[derive(Debug, Default)]
 pub struct HeadScanner {
     is_in_headers: bool,
+    /// The first line's bytes from its first ` /` on.
+    path_size: usize,
     request_line_suffix: [u8; REQUEST_LINE_SUFFIX.len()],
     line_prefix: Vec<u8>,
     provenance: Provenance,
@@ -163,6 +165,11 @@ impl HeadScanner {
         chunk.iter().any(|&byte| self.scan_byte(byte)).then_some(&self.provenance)
     }
 
+    /// Whether the bytes so far may be a part of a browser's request. Keystrokes of a first line are not.
+    pub fn is_within_request(&self) -> bool {
+        self.is_in_headers || self.path_size > MAX_LINE_PREFIX
+    }
+
     /// Returns whether the scan is complete.
     fn scan_byte(&mut self, byte: u8) -> bool {
         match (self.is_in_headers, byte) {
@@ -170,6 +177,7 @@ impl HeadScanner {
             (false, b'\r' | b' '..=b'~') => {
                 self.request_line_suffix.rotate_left(1);
                 self.request_line_suffix[REQUEST_LINE_SUFFIX.len() - 1] = byte;
+                self.path_size += usize::from(self.path_size > 0 || self.request_line_suffix.ends_with(b" /"));
             }
             (false, _) => return true,
             (true, b'\n') if self.line_prefix.trim_ascii().is_empty() => return true,

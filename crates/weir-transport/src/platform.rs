@@ -3,7 +3,6 @@
 use std::io;
 
 use socket2::SockRef;
-use tokio::net::TcpStream;
 
 use crate::Socket;
 
@@ -106,8 +105,19 @@ pub fn set_buffer_limits(socket: &Socket, send: usize, receive: usize) -> io::Re
 /// Returns how many written bytes the peer's kernel has not acknowledged, sent or not. Linux counts a FIN as one byte.
 ///
 /// Windows has no such query (`SIO_TCP_INFO` omits unsent bytes) and returns [`io::ErrorKind::Unsupported`].
-pub fn get_unacknowledged_bytes(stream: &TcpStream) -> io::Result<usize> {
-    system::get_unacknowledged_bytes(&SockRef::from(stream))
+pub fn get_unacknowledged_bytes<'a>(socket: impl Into<SockRef<'a>>) -> io::Result<usize> {
+    system::get_unacknowledged_bytes(&socket.into())
+}
+
+/// Resets a connection without closing its descriptor, on which other threads may be blocked. Only Linux can.
+pub fn disconnect_socket(socket: SockRef<'_>) -> io::Result<()> {
+    if !cfg!(target_os = "linux") {
+        return Err(io::ErrorKind::Unsupported.into());
+    }
+    let storage = socket2::SockAddrStorage::zeroed();
+    let length = storage.size_of();
+    // SAFETY: zeroed storage is a valid address of the family `AF_UNSPEC`.
+    socket.connect(&unsafe { socket2::SockAddr::new(storage, length) })
 }
 
 /// Returns the socket's kernel memory. Outside Linux, both buffers are reported as full.

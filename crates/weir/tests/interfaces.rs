@@ -10,6 +10,7 @@ mod interfaces {
     mod fixture;
     mod guards;
     mod http_proxy;
+    mod library;
     #[cfg(target_os = "linux")]
     mod load_generator;
     mod names;

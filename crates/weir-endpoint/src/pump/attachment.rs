@@ -12,14 +12,16 @@ use super::ApplicationSocket;
 /// The result of opening a stream for a socket. A refusal gives the socket back, for an error reply.
 pub(crate) type OpenResult = Result<(), (Reason, Option<ApplicationSocket>)>;
 
-/// Sees each chunk of an application's data before it is sent, until it returns a verdict.
+/// Sees each chunk of an application's data before it is sent, until it returns `Allow` or `Reset`.
 pub type InputFilter = Box<dyn FnMut(&[u8]) -> Option<Verdict> + Send>;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Verdict {
     Allow,
-    /// Discards the chunk and resets the stream.
+    /// Discards the chunk and any held ones, and resets the stream.
     Reset,
+    /// Holds the chunk back for up to 3 s, until the filter gives another answer to a later one.
+    Hold,
 }
 
 pub(crate) struct Attachment {

@@ -5,6 +5,8 @@
 
 mod application;
 mod attachment;
+mod input;
+mod pipe;
 mod rate_limit;
 mod receive_buffer;
 mod socket;
@@ -29,6 +31,7 @@ pub use self::attachment::{InputFilter, Verdict};
 use self::{application::Application, receive_buffer::ReceiveBuffer};
 pub(crate) use self::{
     attachment::{Attachment, Owner},
+    pipe::Pipe,
     rate_limit::RateLimits,
     socket::ApplicationSocket,
 };
@@ -144,6 +147,9 @@ impl StreamPump {
 
     /// The runtime of the thread at `thread_index` watches the socket.
     pub fn attach(&mut self, context: &PumpContext, key: StreamKey, attachment: Attachment, thread_index: u8) {
+        if let ApplicationSocket::Pipe(pipe) = &attachment.socket {
+            pipe.set_budget(&context.receive_buffer_budget);
+        }
         let (waker, buffer) = (self.ready.create_waker(key), ReceiveBuffer::new(&context.receive_buffer_budget));
         self.applications.insert(key, Box::new(Application::new(attachment, waker, buffer, thread_index)));
         self.queue_interactive(key);

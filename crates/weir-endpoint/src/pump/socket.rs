@@ -4,14 +4,13 @@ use std::{
     io::{self, IoSlice, Read},
     net::SocketAddr,
     pin::Pin,
-    sync::atomic::Ordering::Relaxed,
-    task::{Context, Poll, ready},
+    task::{Context, Poll},
     time::Duration,
 };
 
 use socket2::SockRef;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncWrite, ReadBuf},
     net::TcpStream,
 };
 use weir_transport::{
@@ -19,7 +18,8 @@ use weir_transport::{
     platform,
 };
 
-use crate::{events::Addresses, stream::Pipe};
+use super::Pipe;
+use crate::events::Addresses;
 
 /// Without a limit, the kernel holds up to 4 MiB for each application that has stopped reading, outside any budget.
 const UNSENT_LIMIT: usize = 64 << 10;
@@ -62,14 +62,13 @@ impl ApplicationSocket {
     }
 
     pub fn poll_read(&mut self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
-        let mut buffer = ReadBuf::new(buffer);
         match self {
-            Self::Tcp(socket, _) => ready!(local_socket::poll_read(socket, context, &mut buffer))?,
-            Self::Pipe(pipe) => ready!(Pin::new(&mut pipe.duplex).poll_read(context, &mut buffer))?,
+            Self::Tcp(socket, _) => {
+                let mut buffer = ReadBuf::new(buffer);
+                local_socket::poll_read(socket, context, &mut buffer).map_ok(|()| buffer.filled().len())
+            }
+            Self::Pipe(pipe) => pipe.poll_read(context, buffer),
         }
-        let is_aborted =
-            buffer.filled().is_empty() && matches!(self, Self::Pipe(pipe) if pipe.flags.is_aborted.load(Relaxed));
-        Poll::Ready(if is_aborted { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(buffer.filled().len()) })
     }
 
     /// Like [`Self::poll_read`], but asks the kernel even if the runtime has not seen the socket become readable.
@@ -90,39 +89,34 @@ impl ApplicationSocket {
                 Pin::new(socket).poll_write(context, &parts[0][..length])
             }
             Self::Tcp(socket, _) => Pin::new(socket).poll_write_vectored(context, &parts.map(IoSlice::new)),
-            Self::Pipe(pipe) => Pin::new(&mut pipe.duplex).poll_write_vectored(context, &parts.map(IoSlice::new)),
+            Self::Pipe(pipe) => pipe.poll_write(context, parts[0]),
         }
     }
 
-    pub fn send_fin(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+    pub fn send_fin(&mut self) -> io::Result<()> {
         match self {
             Self::Tcp(socket, _) => local_socket::send_fin(socket),
             Self::Pipe(pipe) => {
-                // The pipe's lock orders this store before the reader's EOF.
-                pipe.flags.is_fin_delivered.store(true, Relaxed);
-                Pin::new(&mut pipe.duplex)
-                    .poll_shutdown(context)
-                    .map(drop)
-                    .is_ready()
-                    .then_some(())
-                    .ok_or(io::ErrorKind::WouldBlock.into())
+                pipe.send_fin();
+                Ok(())
             }
         }
     }
 
     /// Returns how many written bytes, counting a FIN as one, a reset would discard.
     pub fn count_unconfirmed(&self, has_sent_fin: bool) -> io::Result<u64> {
-        if let Self::Tcp(socket, _) = self { local_socket::count_unconfirmed(socket, has_sent_fin) } else { Ok(0) }
+        match self {
+            Self::Tcp(socket, _) => local_socket::count_unconfirmed(socket, has_sent_fin),
+            // What a pipe holds stays readable after a reset.
+            Self::Pipe(pipe) => pipe.check_reset().map(|()| 0),
+        }
     }
 
     /// See [`local_socket::check_connection`].
     pub fn check_connection(&self) -> io::Result<bool> {
         match self {
             Self::Tcp(socket, _) => local_socket::check_connection(socket),
-            Self::Pipe(pipe) => {
-                let is_reset = std::sync::Arc::strong_count(&pipe.flags) == 1 && pipe.flags.is_aborted.load(Relaxed);
-                if is_reset { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(false) }
-            }
+            Self::Pipe(pipe) => pipe.check_reset().map(|()| pipe.has_input_fin()),
         }
     }
 

@@ -5,7 +5,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use super::{ApplicationSocket, InputFilter, Verdict, receive_buffer::ReceiveBuffer};
+use super::{ApplicationSocket, InputFilter, input::InitialInput, receive_buffer::ReceiveBuffer};
 
 /// What the engine allows a transfer to do, apart from its data.
 #[derive(Debug, Clone, Copy, Default)]
@@ -44,9 +44,8 @@ pub(super) struct Transfer {
 /// An application's socket, and how far each of its directions has come.
 pub(super) struct Connection {
     pub socket: ApplicationSocket,
-    initial_data: Vec<u8>,
+    initial_input: InitialInput,
     success_reply: Vec<u8>,
-    input_filter: Option<InputFilter>,
     waker: Waker,
     receive_buffer: ReceiveBuffer,
     /// A check has found the application's FIN, which may be behind unread data.
@@ -72,9 +71,8 @@ impl Connection {
         let (has_read_fin, has_sent_fin, has_unconfirmed_bytes, failure) = Default::default();
         Self {
             socket,
-            initial_data,
+            initial_input: InitialInput::new(initial_data, input_filter),
             success_reply,
-            input_filter,
             waker,
             receive_buffer,
             has_received_fin: false,
@@ -166,7 +164,7 @@ impl Connection {
             };
         }
         if has_fin && !self.has_sent_fin {
-            self.socket.send_fin(&mut context)?;
+            self.socket.send_fin()?;
             (self.has_sent_fin, transfer.has_sent_fin) = (true, true);
         }
         Poll::Ready(Ok(()))
@@ -195,30 +193,21 @@ impl Connection {
     }
 
     fn read_once(&mut self, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
-        let size = if self.initial_data.is_empty() {
-            // A write can see a reset before the runtime has seen the data that came just before it.
-            let poll_read =
-                if self.failure.is_some() { ApplicationSocket::poll_read_now } else { ApplicationSocket::poll_read };
-            std::task::ready!(poll_read(&mut self.socket, &mut Context::from_waker(&self.waker), buffer))?
-        } else {
-            let size = self.initial_data.len().min(buffer.len());
-            buffer[..size].copy_from_slice(&self.initial_data[..size]);
-            self.initial_data = self.initial_data.split_off(size);
-            size
-        };
-        match self.input_filter.as_mut().and_then(|filter| filter(&buffer[..size])) {
-            Some(Verdict::Allow) => self.input_filter = None,
-            Some(Verdict::Reset) => return Poll::Ready(Err(io::ErrorKind::PermissionDenied.into())),
-            None => {}
-        }
-        Poll::Ready(Ok(size))
+        // A write can see a reset before the runtime has seen the data that came just before it.
+        let poll_read =
+            if self.failure.is_some() { ApplicationSocket::poll_read_now } else { ApplicationSocket::poll_read };
+        let mut context = Context::from_waker(&self.waker);
+        self.initial_input
+            .poll_read(&mut context, buffer, |context, buffer| poll_read(&mut self.socket, context, buffer))
     }
 
     /// The kernel reports a reset once. After that a read returns EOF, which must not be taken for the application's.
     pub fn record_failure(&mut self, error: &io::Error) {
-        // Linux reports a broken pipe only if the peer's FIN came before its reset. A pipe keeps its own flag.
-        let is_eof_real = error.kind() == io::ErrorKind::BrokenPipe
-            && (cfg!(target_os = "linux") || matches!(self.socket, ApplicationSocket::Pipe(_)));
+        // Linux reports a broken pipe only if the peer's FIN came before its reset.
+        let is_eof_real = match &self.socket {
+            ApplicationSocket::Pipe(pipe) => pipe.has_input_fin(),
+            _ => cfg!(target_os = "linux") && error.kind() == io::ErrorKind::BrokenPipe,
+        };
         self.failure.get_or_insert(is_eof_real || self.has_received_fin || self.has_read_fin);
     }
 }

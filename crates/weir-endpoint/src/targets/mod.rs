@@ -128,7 +128,11 @@ impl Targets {
             }
             ConnectError::Shortage(_) => {}
         }
-        if let ConnectError::Service(_) = error { Reason::ServiceDown } else { Reason::ServiceLimit }
+        match error {
+            ConnectError::Service(error) if error.kind() == io::ErrorKind::TimedOut => Reason::Timeout,
+            ConnectError::Service(_) => Reason::ServiceDown,
+            ConnectError::NoPort | ConnectError::Shortage(_) => Reason::ServiceLimit,
+        }
     }
 
     /// Called about once a second.

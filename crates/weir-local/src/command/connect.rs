@@ -3,13 +3,19 @@
 use std::{
     io::{self, IsTerminal, Read, Write},
     net::{Shutdown, TcpStream},
-    sync::Arc,
+    pin::pin,
+    sync::{Arc, Mutex, MutexGuard},
 };
 
+use futures_util::FutureExt;
 use tokio::sync::oneshot;
 use weir_directory::Destination;
+use weir_transport::platform;
 
-use super::{CommandError, stdio::StandardStream};
+use super::{
+    CommandError,
+    stdio::{OutputSocket, StandardStream},
+};
 use crate::{
     control::{ControlClient, ControlError, OpenTunnel},
     socket::CopyError,
@@ -17,30 +23,95 @@ use crate::{
 
 const BUFFER_SIZE: usize = 256 * 1024;
 
-/// Succeeds only if both applications have all data. Each direction has a blocking thread.
-pub async fn copy_standard_streams(control: &ControlClient, service: &Destination) -> Result<(), CommandError> {
+/// The connection to the client, which both threads use.
+struct TunnelSocket {
+    socket: TcpStream,
+    /// A write has taken the error of a reset that no FIN preceded. Each write holds the lock.
+    is_reset: Mutex<bool>,
+}
+
+impl TunnelSocket {
+    fn lock_reset_flag(&self) -> MutexGuard<'_, bool> {
+        self.is_reset.lock().expect("no code panics while it holds the flag")
+    }
+}
+
+impl Read for &TunnelSocket {
+    /// Once a write has taken the socket's error, a read returns EOF, which must not pass for the service's.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match (&self.socket).read(buffer)? {
+            // No write blocks on a connection that has ended.
+            0 if self.socket.peer_addr().is_err() && *self.lock_reset_flag() => {
+                Err(io::ErrorKind::ConnectionReset.into())
+            }
+            size => Ok(size),
+        }
+    }
+}
+
+impl Write for &TunnelSocket {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        let mut is_reset = self.lock_reset_flag();
+        (&self.socket).write(data).inspect_err(|error| *is_reset |= error.kind() == io::ErrorKind::ConnectionReset)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Succeeds only if both applications have all data. Each direction has a blocking thread. `hangup` cuts the stream.
+pub async fn copy_standard_streams(
+    control: &ControlClient,
+    service: &Destination,
+    hangup: impl Future<Output = ()>,
+) -> Result<(), CommandError> {
     let input = StandardStream::open_input().map_err(CommandError::Input)?;
     let output = StandardStream::open_output().map_err(CommandError::Output)?;
-    let OpenTunnel { socket, initial_data, report } = control.open_tunnel(service).await?;
+    let (output_socket, mut hangup) = (OutputSocket::reset_on_close(&output), pin!(hangup));
+    let OpenTunnel { socket, initial_data, report } = tokio::select! {
+        tunnel = control.open_tunnel(service) => tunnel?,
+        () = &mut hangup => return Err(CommandError::Hangup(None)),
+    };
     // The socket must outlive both threads: closing it is a reset, which discards the unsent end of the upload.
-    let socket = Arc::new(socket);
+    let socket = Arc::new(TunnelSocket { socket, is_reset: Mutex::new(false) });
     let (upload_socket, download_socket) = (socket.clone(), socket.clone());
     let upload = spawn_thread(move || upload_input(input, &upload_socket));
     let download = spawn_thread(move || download_output(&initial_data, &download_socket, output));
+    let report = report.receive_report().map(Result::ok).shared();
     let finish = async {
         // The far end counts what reached this socket as confirmed, so all of it is written before a break is reported.
         let is_download_complete = download.await.expect("the download thread does not panic")?;
-        let report = report.receive_report().await.map_err(|_| CommandError::ClientStopped(service.clone()))?;
-        match (report.is_ok(), is_download_complete) {
-            (true, true) => Ok(()),
-            (true, false) => Err(CommandError::ClientStopped(service.clone())),
-            (false, _) => Err(ControlError::Failed(report).into()),
+        let is_complete = is_download_complete && report.clone().await.is_some_and(|report| report.is_ok());
+        if let Some(output_socket) = output_socket.as_ref().filter(|_| !is_complete) {
+            output_socket.wait_for_delivery().await;
+        }
+        Ok(is_complete)
+    };
+    let watch_upload = async {
+        match (upload.await.expect("the upload thread does not panic")?, &output_socket) {
+            // Only the exit resets a TCP peer that is blocked in a write, and that therefore does not read.
+            (false, Some(output_socket)) => output_socket.wait_for_stall().await,
+            _ => std::future::pending().await,
+        }
+        Ok(false)
+    };
+    let result: Result<bool, CommandError> = tokio::select! {
+        result = finish => result,
+        result = watch_upload => result,
+        () = hangup => {
+            platform::disconnect_socket((&socket.socket).into()).or(Err(CommandError::Hangup(None)))?;
+            return Err(CommandError::Hangup(report.clone().await.filter(|report| !report.is_ok()).map(|report| report.message)));
         }
     };
-    tokio::select! {
-        result = finish => result,
-        Ok(Err(error)) = upload => Err(error),
+    if result? {
+        output_socket.into_iter().for_each(OutputSocket::allow_clean_close);
+        return Ok(());
     }
+    Err(match report.await.filter(|report| !report.is_ok()) {
+        Some(report) => ControlError::Failed(report).into(),
+        None => CommandError::ClientStopped(service.clone()),
+    })
 }
 
 /// The runtime would wait for its own blocking threads at exit, and a read of standard input may never return.
@@ -50,24 +121,29 @@ fn spawn_thread<T: Send + 'static>(run: impl FnOnce() -> T + Send + 'static) -> 
     receiver
 }
 
-/// An error of the socket is left to the stream's report.
-fn upload_input(input: StandardStream, socket: &TcpStream) -> Result<(), CommandError> {
-    match copy_bytes(input, socket) {
-        Ok(()) => drop(socket.shutdown(Shutdown::Write)),
+/// Returns whether the input reached EOF. An error of the socket is left to the stream's report.
+fn upload_input(mut input: StandardStream, tunnel: &TunnelSocket) -> Result<bool, CommandError> {
+    match copy_bytes(&mut input, tunnel) {
+        Ok(()) => drop(tunnel.socket.shutdown(Shutdown::Write)),
         Err(CopyError::Read(error)) => return Err(CommandError::Input(error)),
-        Err(CopyError::Write(_)) => {}
+        // The input's writer may read no output until its write returns.
+        Err(CopyError::Write(_)) => return input.close_input().map(|()| false).map_err(CommandError::Input),
     }
-    Ok(())
+    Ok(true)
 }
 
-/// Returns whether the socket reached EOF. That alone proves nothing, because a write may have taken its error.
-fn download_output(initial_data: &[u8], socket: &TcpStream, mut output: StandardStream) -> Result<bool, CommandError> {
-    match copy_bytes(initial_data.chain(socket), &mut output) {
+/// Returns whether the socket reached EOF.
+fn download_output(
+    initial_data: &[u8],
+    tunnel: &TunnelSocket,
+    mut output: StandardStream,
+) -> Result<bool, CommandError> {
+    match copy_bytes(initial_data.chain(tunnel), &mut output) {
         Ok(()) => {
             output.close_output().map_err(CommandError::Output)?;
             // A person at a terminal should not have to type EOF to a service that has finished.
             if io::stdin().is_terminal() {
-                let _ = socket.shutdown(Shutdown::Write);
+                let _ = tunnel.socket.shutdown(Shutdown::Write);
             }
             Ok(true)
         }

@@ -85,6 +85,9 @@ enum CommandError {
     Output(io::Error),
     #[error("The stream to {0} was reset: the client stopped [reason=client_stopped confirmed_offset=unknown]")]
     ClientStopped(Destination),
+    /// With the message of the stream's report.
+    #[error("SIGHUP cut the stream. {}", .0.as_deref().unwrap_or("[reason=hangup confirmed_offset=unknown]"))]
+    Hangup(Option<String>),
     #[error("the client has stopped, or has dropped this subscriber for falling behind")]
     EventsEnded,
 }
@@ -114,10 +117,8 @@ impl Session {
             Command::Connect { mut service, port } => {
                 service.port = port.or(service.port);
                 let control = self.locate_or_start_client().await?;
-                tokio::select! {
-                    result = connect::copy_standard_streams(&control, &service) => result.map(|()| true)?,
-                    () = wait_for_hangup() => false,
-                }
+                connect::copy_standard_streams(&control, &service, wait_for_hangup()).await?;
+                true
             }
             Command::Status { all, json } => {
                 let status = ControlClient::locate(&self.context.state_directory)?.get_status().await?;
@@ -185,12 +186,24 @@ impl Session {
 /// ssh sends SIGHUP as it exits, with its last message possibly unread. The grace lets the stream finish cleanly.
 async fn wait_for_hangup() {
     #[cfg(unix)]
-    if let Ok(mut signals) = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::hangup()) {
+    if !is_hangup_ignored()
+        && let Ok(mut signals) = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::hangup())
+    {
         const HANGUP_GRACE: std::time::Duration = std::time::Duration::from_secs(2);
         signals.recv().await;
         return tokio::time::sleep(HANGUP_GRACE).await;
     }
     std::future::pending().await
+}
+
+/// Whether the parent, such as `nohup`, has made this process ignore SIGHUP. A handler would undo that.
+#[cfg(unix)]
+fn is_hangup_ignored() -> bool {
+    // SAFETY: zero is valid for every field, and without a new action the call only writes the current one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGHUP, std::ptr::null(), &raw mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
+    }
 }
 
 fn print_value<T: Serialize>(value: &T, is_json: bool, format_text: impl Fn(&T) -> String) -> Result<(), CommandError> {

@@ -3,10 +3,58 @@
 use std::{
     fs::File,
     io::{self, Read, Write},
+    time::Duration,
 };
+
+use socket2::Socket;
+use tokio::time::sleep;
+use weir_transport::platform;
 
 /// A pipe is enlarged only for bulk data, because its size counts against a limit for all pipes of the user.
 const BULK_THRESHOLD: u64 = 16 << 20;
+const DELIVERY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a peer that writes to a reset stream may leave the output unread.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Standard output as a TCP socket, as under inetd or socket activation.
+pub struct OutputSocket(Socket);
+
+impl OutputSocket {
+    /// Makes the exit a reset, even if this process is killed. Returns `None` if `output` is no TCP socket.
+    pub fn reset_on_close(output: &StandardStream) -> Option<Self> {
+        let socket = system::duplicate_socket(&output.file)?;
+        socket.local_addr().ok()?.as_socket()?;
+        socket.set_linger(Some(Duration::ZERO)).ok().map(|()| Self(socket))
+    }
+
+    pub fn allow_clean_close(self) {
+        // macOS refuses once both directions are shut down, and `close_output` has cleared the option there.
+        let _ = self.0.set_linger(None);
+    }
+
+    /// A connection that the peer has reset has no peer address.
+    fn count_undelivered(&self) -> usize {
+        self.0.peer_addr().and_then(|_| platform::get_unacknowledged_bytes(&self.0)).unwrap_or(0)
+    }
+
+    /// Waits until a reset would discard nothing.
+    pub async fn wait_for_delivery(&self) {
+        while self.count_undelivered() > 0 {
+            sleep(DELIVERY_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until the peer has stopped taking data.
+    pub async fn wait_for_stall(&self) {
+        let wait_for_progress = async || {
+            let size = self.count_undelivered();
+            while self.count_undelivered() == size {
+                sleep(DELIVERY_POLL_INTERVAL).await;
+            }
+        };
+        while tokio::time::timeout(STALL_TIMEOUT, wait_for_progress()).await.is_ok() {}
+    }
+}
 
 pub struct StandardStream {
     file: File,
@@ -29,6 +77,11 @@ impl StandardStream {
     /// Gives EOF to the reader of the process's standard output.
     pub fn close_output(self) -> io::Result<()> {
         system::close_output(self.file)
+    }
+
+    /// Makes further writes to the process's standard input fail, unless it is a TCP socket.
+    pub fn close_input(self) -> io::Result<()> {
+        system::close_input(self.file)
     }
 
     fn transfer_bytes(
@@ -93,12 +146,27 @@ mod system {
         Ok(stream.as_fd().try_clone_to_owned()?.into())
     }
 
+    pub fn duplicate_socket(file: &File) -> Option<Socket> {
+        socket2::SockRef::from(file).try_clone().ok()
+    }
+
     pub fn close_output(output: File) -> io::Result<()> {
+        if cfg!(target_vendor = "apple") {
+            let _ = socket2::SockRef::from(&output).set_linger(None);
+        }
+        close_stream(output, Shutdown::Write, libc::STDOUT_FILENO)
+    }
+
+    pub fn close_input(input: File) -> io::Result<()> {
+        close_stream(input, Shutdown::Read, libc::STDIN_FILENO)
+    }
+
+    fn close_stream(duplicate: File, direction: Shutdown, descriptor: libc::c_int) -> io::Result<()> {
         // Input and output may be one socket, which stays open. For anything else this call fails harmlessly.
-        let _ = socket2::SockRef::from(&output).shutdown(Shutdown::Write);
-        let null_device = File::options().write(true).open("/dev/null")?;
-        // SAFETY: both descriptors are open, and `dup2` leaves standard output open.
-        if unsafe { libc::dup2(null_device.as_raw_fd(), libc::STDOUT_FILENO) } < 0 {
+        let _ = socket2::SockRef::from(&duplicate).shutdown(direction);
+        let null_device = File::options().read(true).write(true).open("/dev/null")?;
+        // SAFETY: both descriptors are open, and `dup2` leaves `descriptor` open.
+        if unsafe { libc::dup2(null_device.as_raw_fd(), descriptor) } < 0 {
             return Err(io::Error::last_os_error());
         }
         Ok(())
@@ -126,6 +194,16 @@ mod system {
         // SAFETY: the handle is open, because it was duplicated, and `weir connect` never uses it again.
         drop(unsafe { OwnedHandle::from_raw_handle(io::stdout().as_raw_handle()) });
         Ok(())
+    }
+
+    pub fn close_input(_duplicate: File) -> io::Result<()> {
+        // SAFETY: the handle is open, because it was duplicated, and `weir connect` never reads it again.
+        drop(unsafe { OwnedHandle::from_raw_handle(io::stdin().as_raw_handle()) });
+        Ok(())
+    }
+
+    pub fn duplicate_socket(_: &File) -> Option<Socket> {
+        None
     }
 
     /// Standard handles always block on Windows.

@@ -126,7 +126,14 @@ impl Reason {
         use Reason::*;
         matches!(
             self,
-            ServiceDown | ServiceLimit | ServiceNotConfigured | BufferLimit | Busy | Draining | AuditLogBlocked
+            ServiceDown
+                | Timeout
+                | ServiceLimit
+                | ServiceNotConfigured
+                | BufferLimit
+                | Busy
+                | Draining
+                | AuditLogBlocked
         )
     }
 

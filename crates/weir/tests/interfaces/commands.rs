@@ -4,7 +4,7 @@ use std::{
     io::{BufRead, BufReader, Write},
     net::{Shutdown, TcpStream},
     os::{fd::OwnedFd, unix::net::UnixStream},
-    process::{ChildStdin, ChildStdout, Stdio},
+    process::{ChildStdin, ChildStdout, Command, Stdio},
     thread,
 };
 
@@ -22,7 +22,10 @@ struct ConnectProcess {
 
 impl ConnectProcess {
     fn start(fixture: &Fixture) -> Self {
-        let mut command = fixture.client.create_command(&["connect", "App.weir"]);
+        Self::start_command(fixture, fixture.client.create_command(&["connect", "App.weir"]))
+    }
+
+    fn start_command(fixture: &Fixture, mut command: Command) -> Self {
         let mut process = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()));
         let (input, output) = (process.0.stdin.take(), process.0.stdout.take().unwrap());
         Self { process, input, output, service: fixture.app.accept_connection() }
@@ -98,6 +101,63 @@ fn connect_accepts_one_non_blocking_socket_as_input_and_output() {
     parent.write_all(b"last").and_then(|()| parent.shutdown(Shutdown::Write)).unwrap();
     assert_eq!(read_until_eof(&mut service), b"last");
     assert!(process.wait_for_exit().success());
+}
+
+#[test]
+fn connect_passes_a_fin_or_a_reset_to_a_tcp_socket() {
+    let (fixture, payload) = (Fixture::start(&[]), create_payload(5000));
+    for is_reset in [false, true] {
+        let mut parent = connect_tcp(fixture.other.address()).unwrap();
+        let child = OwnedFd::from(fixture.other.accept_connection());
+        let mut command = fixture.client.create_command(&["connect", "app"]);
+        let mut process = Process::spawn(command.stdin(child.try_clone().unwrap()).stdout(child));
+        drop(command);
+        let mut service = fixture.app.accept_connection();
+        service.write_all(&payload).unwrap();
+        let received = if is_reset {
+            reset_connection(service);
+            read_until_reset(&mut parent)
+        } else {
+            drop(service);
+            parent.shutdown(Shutdown::Write).unwrap();
+            read_until_eof(&mut parent)
+        };
+        assert!(received == payload && process.wait_for_exit().success() != is_reset);
+    }
+}
+
+#[test]
+fn connect_fails_a_blocked_write_to_its_input_after_a_break() {
+    let fixture = Fixture::start(&[]);
+    let mut connect = ConnectProcess::start(&fixture);
+    fill_buffers(&mut connect.service);
+    fixture.network.get_node("connector-0").kill();
+    let mut input = connect.input.take().unwrap();
+    let writer = thread::spawn(move || while input.write_all(&[0; 1 << 16]).is_ok() {});
+    wait_until("the write fails", || writer.is_finished());
+}
+
+#[test]
+fn connect_ignores_a_hangup_under_nohup_and_otherwise_reports_its_offset() {
+    let fixture = Fixture::start(&[]);
+    let weir = fixture.client.create_command(&["connect", "app"]);
+    // The test itself may run under `nohup`.
+    let mut connects = ["--ignore-signal=HUP", "--default-signal=HUP"].map(|option| {
+        let mut command = Command::new("env");
+        command.arg(option).arg(weir.get_program()).args(weir.get_args());
+        command.envs(weir.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        ConnectProcess::start_command(&fixture, command)
+    });
+    for connect in &mut connects {
+        connect.exchange_data();
+        connect.process.send_signal(Signal::HUP);
+    }
+    let [mut protected, unprotected] = connects;
+    let (code, error) = unprotected.wait_for_exit();
+    assert!(code == Some(1) && error.contains("SIGHUP") && error.contains(" confirmed_offset=7 "), "{error}");
+    protected.upload_and_close(b"after");
+    protected.download_and_close(b"after");
+    assert_eq!(protected.wait_for_exit(), (Some(0), String::new()));
 }
 
 #[test]

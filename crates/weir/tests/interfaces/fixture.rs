@@ -106,6 +106,13 @@ impl Fixture {
         (application, self.app.accept_connection())
     }
 
+    /// Starts the library's client with the identity of the running one.
+    pub async fn start_library_client(&self) -> weir_endpoint::Client {
+        let mut options = weir_endpoint::ClientOptions::new(self.client.config.with_file_name("state")).unwrap();
+        options.dialer = raw_client::create_dialer();
+        weir_endpoint::Client::start(options).await.unwrap()
+    }
+
     /// Waits until the client has learned of the change.
     pub fn remove_client_groups(&self) {
         self.network.run_admin(&["set-groups", &self.client.name, "--none"]);
@@ -168,6 +175,13 @@ pub fn read_response(stream: &mut TcpStream) -> (u16, String) {
     let mut body = vec![0; length.parse().unwrap()];
     stream.read_exact(&mut body).unwrap();
     (head[9..12].parse().unwrap(), String::from_utf8(body).unwrap())
+}
+
+/// Writes until every buffer on the way to the reader is full.
+pub fn fill_buffers(stream: &mut TcpStream) {
+    stream.set_write_timeout(Some(std::time::Duration::from_millis(500))).unwrap();
+    while stream.write(&[0; 16 << 10]).is_ok() {}
+    stream.set_write_timeout(Some(TIMEOUT)).unwrap();
 }
 
 pub fn reset_connection(stream: TcpStream) {

@@ -15,6 +15,7 @@ use crate::{
 };
 
 const SHELL_PORT: u16 = 22;
+const DROP_RULE: &str = "table ip fault { chain input { type filter hook input priority 0; tcp dport 22 drop; }; }";
 
 fn bind_shell_port(deployment: &Deployment) -> TcpListener {
     deployment.connector.host.run(|| TcpListener::bind(("127.0.0.1", SHELL_PORT)).unwrap())
@@ -61,8 +62,7 @@ fn greeting_arrives_if_the_service_resets_before_the_connector_sees_the_handshak
     let deployment = start_deployment(3);
     let (listener, client) = (bind_shell_port(&deployment), deployment.start_client("laptop"));
     let connector = &deployment.connector;
-    let rule = "table ip fault { chain input { type filter hook input priority 0; tcp dport 22 drop; }; }";
-    connector.host.run_nftables(rule).unwrap();
+    connector.host.run_nftables(DROP_RULE).unwrap();
     thread::scope(|scope| {
         let application = scope.spawn(|| client.open_stream("shell", SHELL_PORT));
         connector.wait_for_metric("weir_connector_streams", 1.0);
@@ -110,4 +110,19 @@ fn stream_survives_icmp_errors_from_the_service_host() {
     deployment.connector.host.run_nftables("delete table ip fault").unwrap();
     stream.read_exact(&mut [0]).unwrap();
     assert_echo(&mut stream, b"b");
+}
+
+#[test]
+fn unanswered_connect_is_refused_as_a_timeout() {
+    require_lab!();
+    const TIMEOUT_CODE: u8 = 6;
+    let mut deployment = start_deployment(3);
+    let connector = &mut deployment.connector;
+    let text = std::fs::read_to_string(&connector.config).unwrap();
+    let text = text.replace("'127.0.0.1:22'", "{ target = '127.0.0.1:22', connect_timeout = '1s' }");
+    std::fs::write(&connector.config, text).unwrap();
+    connector.host.run_nftables(DROP_RULE).unwrap();
+    connector.start();
+    connector.wait_for_metric("weir_connector_attached_relays", 3.0);
+    assert_eq!(deployment.start_client("laptop").open_stream("shell", SHELL_PORT).err(), Some(TIMEOUT_CODE));
 }
