@@ -37,10 +37,11 @@ impl Admission {
         self.shared.record_link_wait(self.clock.now(), incoming.queue_delay);
         let Ok(mut connection) = self.tls.accept(incoming).await else { return };
         let Ok(record) = connection.read_record().await else { return };
-        let hello = Hello::decode(&record);
-        let peer_name = hello.as_ref().ok().map(|hello| hello.signed_credential.credential.name.clone());
-        let hello =
-            hello.and_then(|hello| self.shared.admit(&hello.signed_credential, connection.peer_key).map(|()| hello));
+        let hello = Hello::decode_with_head(&record);
+        let peer_name = hello.as_ref().ok().map(|(hello, _)| hello.signed_credential.credential.name.clone());
+        let hello = hello.and_then(|(hello, head)| {
+            self.shared.admit_with_head(&hello.signed_credential, connection.peer_key, head).map(|()| hello)
+        });
         let (reason, connection) = match hello {
             Ok(hello) => match self.hand_over(hello, connection).await {
                 Some(refusal) => refusal,

@@ -520,7 +520,7 @@ async fn dial_relay(dialer: &Dialer, identity: &Identity, dial: &Dial) -> DialRe
     let mut connection = dialer.dial(&dial.addresses, |socket| tls.connect(socket, dial.key)).await?;
     // Only the winner of the race says hello, because that has an effect at the relay.
     let hello = Hello { signed_credential: identity.signed_credential.clone(), purpose: dial.purpose };
-    connection.write_record(&hello.encode()).await.map_err(|_| None)?;
+    connection.write_record(&hello.encode_with_head(dial.directory_head.as_ref())).await.map_err(|_| None)?;
     Ok((connection.socket.detach().map_err(|_| None)?, connection.records, connection.received))
 }
 

@@ -23,6 +23,9 @@ const IDLE_HEARTBEAT: Duration = Duration::from_secs(5);
 const MAX_CLIENT_HEARTBEAT: Duration = Duration::from_secs(60);
 /// Shorter than a stream's resume deadline, so that a client learns in time that it must choose another relay.
 const DIAL_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A relay that returns with an old disk cannot dial the relays that were added since. They must reach it before it
+/// takes the relays that it knows for a majority.
+const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
 /// A link between relays that carries neither circuits nor gossip closes after this many sweeps.
 const MAX_IDLE_SWEEPS: u32 = 300;
 /// For the smallest write on each connection, which must be possible however full the budget is, and a client's query.
@@ -82,7 +85,11 @@ impl Relay {
         }
         self.refresh_directory(now);
         if let (Some(directory), Some(signed)) = (&self.directory, &peer.signed_credential) {
-            directory.check_revocation(signed).map_err(CloseReason::Refused)?;
+            match directory.check_revocation(signed) {
+                // A node leaves the directory only with a revocation, so this one was admitted for its newer head.
+                Ok(()) | Err(AdmissionError::NotListed) => {}
+                Err(error) => return Err(CloseReason::Refused(error)),
+            }
         }
         let mut reservation = self.shared.budget().create_reservation();
         let headroom = if peer.role == Role::Client { self.shared.credit_pool.get_admission_headroom() } else { 0 };
@@ -183,6 +190,7 @@ impl Relay {
     pub(super) fn connect_to_relay(&mut self, now: Instant, name: &Name) -> Option<LinkId> {
         if self.neighbors.get(name).is_none_or(|neighbor| neighbor.link.is_none() && neighbor.backoff.is_due(now)) {
             let dial = Dial::new(self.directory.as_ref()?, name, Some(self.worker_index), Some(DIAL_TIMEOUT))?;
+            let dial = Dial { directory_head: self.directory.as_deref().map(Directory::get_signed_head), ..dial };
             let id = self.links.dial(now, dial, self.create_link_options(Role::Relay));
             let mut reservation = self.shared.budget().create_reservation();
             let reservation = reservation.try_resize(LINK_RESERVATION, 0).then_some(reservation);
@@ -259,7 +267,7 @@ impl Relay {
             neighbor.is_down = false;
         } else if reason != CloseReason::Idle {
             neighbor.is_down = true;
-            neighbor.backoff.record_failure(now, Duration::from_millis(100), Duration::from_secs(5), &mut self.rng);
+            neighbor.backoff.record_failure(now, Duration::from_millis(100), MAX_REDIAL_DELAY, &mut self.rng);
         }
     }
 

@@ -10,8 +10,8 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use weir_directory::{
-    AdmissionError, Directory, DirectoryError, Identity, Name, Role, Scope, SignedCredential, UnixSeconds, Update,
-    VerifyingKey,
+    AdmissionError, Directory, DirectoryError, Identity, Name, Role, Scope, SignedCredential, SignedHead, UnixSeconds,
+    Update, VerifyingKey,
     health::{HealthView, Impairment},
 };
 
@@ -53,6 +53,7 @@ pub struct RelayShared {
     pub(super) renewed_credential: Mutex<Option<Arc<SignedCredential>>>,
     started_at: Instant,
     directory_observer: OnceLock<DirectoryObserver>,
+    has_started_with_directory: bool,
     synchronization: Mutex<Synchronization>,
     /// A copy of the decision in `synchronization`, to read without its lock.
     is_synchronized: AtomicBool,
@@ -88,6 +89,7 @@ impl RelayShared {
             renewed_credential: Mutex::default(),
             started_at: now,
             directory_observer: OnceLock::new(),
+            has_started_with_directory: reporter.is_some(),
             synchronization: Mutex::new(Synchronization::new(now, reporter)),
             is_synchronized: AtomicBool::new(false),
             is_draining: AtomicBool::new(false),
@@ -113,9 +115,21 @@ impl RelayShared {
         let directory = Directory::apply_update(current.as_deref(), &self.identity.chain, Scope::Full, update)?;
         tracing::info!(event = "directory_updated", version = directory.version());
         let directory = Arc::new(directory);
-        self.directory_observer.get().into_iter().for_each(|observe| observe(&directory));
         *parking_lot::RwLockUpgradableReadGuard::upgrade(current) = Some(directory);
+        self.notify_directory_observer();
         Ok(())
+    }
+
+    /// A saved directory is a vote, in the next start and for a restored controller. So a relay that started without
+    /// one withholds its copy, which may be of an old disk, until it has caught up.
+    fn notify_directory_observer(&self) {
+        // The lock orders the calls, and orders them with the end of the catch-up.
+        let synchronization = self.synchronization.lock();
+        if (self.has_started_with_directory || synchronization.is_synchronized())
+            && let Some((observe, directory)) = self.directory_observer.get().zip(self.get_directory())
+        {
+            observe(&directory);
+        }
     }
 
     pub(super) fn create_update(&self, directory: &Directory, base_version: u64, scope: Scope) -> Update {
@@ -124,7 +138,7 @@ impl RelayShared {
         last.get_or_insert_with(|| directory.create_update(base_version, scope)).clone()
     }
 
-    /// Calls `observer` with each directory that the relay adopts, on the thread that adopts it. It must not block.
+    /// Calls `observer` with each directory that the relay adopts and may save. It must not block.
     pub fn set_directory_observer(&self, observer: impl Fn(&Arc<Directory>) + Send + Sync + 'static) {
         self.directory_observer.get_or_init(|| Box::new(observer));
     }
@@ -149,7 +163,11 @@ impl RelayShared {
     ) -> T {
         let (directory, mut synchronization) = (self.get_directory(), self.synchronization.lock());
         let result = edit(&mut synchronization, directory.as_deref());
-        self.is_synchronized.store(synchronization.is_synchronized(), Relaxed);
+        let has_caught_up = synchronization.is_synchronized() && !self.is_synchronized.swap(true, Relaxed);
+        drop(synchronization);
+        if has_caught_up {
+            self.notify_directory_observer();
+        }
         result
     }
 
@@ -261,12 +279,36 @@ impl RelayShared {
     /// Decides whether a dialer that proved `tls_key` may have a link. It verifies a signature, so a driver calls it
     /// off the workers' threads.
     pub fn admit(&self, signed: &SignedCredential, tls_key: VerifyingKey) -> Result<(), CloseReason> {
-        let credential = &signed.credential;
-        let verdict = match self.get_directory() {
+        self.admit_with_head(signed, tls_key, None)
+    }
+
+    /// Like [`Self::admit`], for a dialer that may have shown the head of its directory. A newer one may list that relay
+    /// or connector, or its signing key, so the link is opened to bring it. The update then decides whether it stays.
+    pub fn admit_with_head(
+        &self,
+        signed: &SignedCredential,
+        tls_key: VerifyingKey,
+        head: Option<SignedHead>,
+    ) -> Result<(), CloseReason> {
+        let (credential, directory) = (&signed.credential, self.get_directory());
+        let (version, chain) =
+            directory.as_ref().map_or((0, &self.identity.chain), |it| (it.version(), &it.head().chain));
+        let newer = head.filter(|it| credential.role != Role::Client && it.head.version > version && it.verify(chain));
+        if let Some(newer) = &newer {
+            self.with_synchronization(|it, _| it.record_version(newer.head.version));
+        }
+        let verdict = match (directory, newer) {
             _ if credential.keys.signing != tls_key => Err(AdmissionError::KeyMismatch),
-            Some(directory) => directory.admit(signed, self.unix_time()),
+            (_, Some(newer)) if signed.key_index < newer.head.oldest_key_index => Err(AdmissionError::RetiredKey),
+            (directory, Some(newer)) => signed.verify(&newer.head.chain).and_then(|()| {
+                match directory.map_or(Ok(()), |it| it.admit_verified(signed, self.unix_time())) {
+                    Err(AdmissionError::NotListed) => Ok(()),
+                    verdict => verdict,
+                }
+            }),
+            (Some(directory), None) => directory.admit(signed, self.unix_time()),
             // A relay with no directory must still let a peer bring it one.
-            None => signed.verify(&self.identity.chain),
+            (None, None) => signed.verify(&self.identity.chain),
         };
         let is_available = match credential.role {
             Role::Client => self.is_synchronized() && !self.is_draining(),

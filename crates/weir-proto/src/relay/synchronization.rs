@@ -9,12 +9,17 @@ use std::{collections::BTreeSet, time::Duration};
 use serde::{Deserialize, Serialize};
 use weir_directory::{Directory, KeyChain, Name, SignedHead};
 
-use crate::{Instant, wire::Gossip};
+use crate::{
+    Instant,
+    wire::{Gossip, HOP_COUNT},
+};
 
 /// How long a node waits for a controller or a newer directory before it accepts one peer's confirmation.
 const PEER_DELAY: Duration = Duration::from_secs(1);
 /// How long a majority waits for the other relays, one of which may hold a revocation that the majority has lost.
-pub(super) const MAJORITY_DELAY: Duration = Duration::from_secs(3);
+pub(super) const MAJORITY_DELAY: Duration = Duration::from_secs(4);
+/// The last hop of a circuit is the connector.
+const MIN_RELAY_COUNT: usize = HOP_COUNT - 1;
 
 /// What a relay tells a neighbor that has not caught up.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -85,10 +90,15 @@ impl Synchronization {
             _ if head.head.version > self.known_version
                 && head.verify(directory.map_or(chain, |it| &it.head().chain)) =>
             {
-                self.known_version = head.head.version;
+                self.record_version(head.head.version);
             }
             _ => {}
         }
+    }
+
+    /// The signature of `version` has been verified.
+    pub fn record_version(&mut self, version: u64) {
+        self.known_version = self.known_version.max(version);
     }
 
     pub fn create_evidence(&self, directory: &Directory) -> Box<CatchUpEvidence> {
@@ -107,11 +117,13 @@ impl Synchronization {
         let (version, uptime) = (directory.version(), now - self.started_at);
         let relay_count = directory.enrolled_relays().count();
         let reported_count = directory.enrolled_relays().filter(|(name, _)| self.reporters.contains(*name)).count();
+        // A directory with too few relays for a path dates from the network's setup.
+        let has_majority = relay_count >= MIN_RELAY_COUNT && 2 * reported_count > relay_count;
         let source = if self.is_confirmed_by_controller {
             "controller"
         } else if uptime >= PEER_DELAY && self.peer_version.is_some_and(|peer_version| peer_version <= version) {
             "peer"
-        } else if uptime >= MAJORITY_DELAY && 2 * reported_count > relay_count {
+        } else if uptime >= MAJORITY_DELAY && has_majority {
             "majority"
         } else {
             return;

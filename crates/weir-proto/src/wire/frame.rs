@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_directory::{GroupId, Name, SignedCredential, SignedStatus, Update};
+use weir_directory::{GroupId, Name, SignedCredential, SignedHead, SignedStatus, Update};
 
 use super::{
     CELL_SIZE, CircuitId, CloseReason, Delays, Lane, Payload, RUN_HEADER_SIZE, RecordHeader, RunHeader, Teardown,
@@ -38,10 +38,22 @@ impl Hello {
         weir_directory::encode(&(super::PROTOCOL_VERSION, self))
     }
 
+    /// Appends the head of the dialer's directory, unless its key chain is too long for a record.
+    pub fn encode_with_head(&self, head: Option<&SignedHead>) -> Vec<u8> {
+        let record = head.map(|head| [self.encode(), weir_directory::encode(head)].concat());
+        record.filter(|record| record.len() <= MAX_RECORD_SIZE).unwrap_or_else(|| self.encode())
+    }
+
     pub fn decode(record: &[u8]) -> Result<Self, CloseReason> {
+        Self::decode_with_head(record).map(|(hello, _)| hello)
+    }
+
+    pub fn decode_with_head(record: &[u8]) -> Result<(Self, Option<SignedHead>), CloseReason> {
         match record.split_first() {
             Some((&super::PROTOCOL_VERSION, rest)) => {
-                decode_prefix(rest).ok_or(CloseReason::Protocol(Violation::MalformedFrame))
+                let (hello, rest) =
+                    postcard::take_from_bytes(rest).or(Err(CloseReason::Protocol(Violation::MalformedFrame)))?;
+                Ok((hello, decode_prefix(rest)))
             }
             _ => Err(CloseReason::UnsupportedVersion),
         }

@@ -159,6 +159,58 @@ fn half_of_the_relays_with_old_disks_admit_nobody_until_they_hear_from_another()
 }
 
 #[test]
+fn old_disks_take_the_directory_of_relays_and_a_signing_key_that_they_do_not_list() {
+    let mut network = start_network(&["--relays=7", "--clients=2"]);
+    let relays: Vec<_> = network.select_nodes("relay").into_iter().cloned().collect();
+    let (restored, added) = relays.split_at(3);
+    let version = added.iter().map(|relay| network.change_directory(&["revoke", &relay.name])).max().unwrap();
+    restored.iter().for_each(|relay| relay.wait_for_saved_directory(version));
+    network.select_infrastructure().iter().for_each(Node::kill);
+    network.run_admin(&["rotate-key"]);
+    for relay in added {
+        let token = network.run_admin(&["invite", &relay.name, "--re-enroll"]);
+        read_output(&mut relay.create_command(&["enroll", token.trim()]));
+        network.restart_node(&relay.name);
+    }
+    let version = network.change_directory(&["revoke", "client-1"]);
+    added.iter().for_each(|relay| relay.wait_for_saved_directory(version));
+    network.get_node(CONTROLLER).kill();
+    // The delay between the added relays' dials reaches its maximum.
+    thread::sleep(Duration::from_secs(7));
+
+    restored.iter().for_each(|relay| network.restart_node(&relay.name));
+    let revoked = network.get_node("client-1").load_identity();
+    restored.iter().for_each(|relay| wait_for_link_refusal(relay, &revoked));
+}
+
+#[test]
+fn copy_of_an_old_directory_is_no_vote_after_a_restart() {
+    let mut network = start_network(&["--relays=5", "--clients=2"]);
+    let (restored, empty) = (["relay-0", "relay-1", "relay-2", CONTROLLER], ["relay-1", "relay-2"]);
+    let snapshots = restored.map(|name| save_snapshot(network.get_node(name)));
+    let (revoked, _) = revoke_client(&network);
+    ["relay-3", "relay-4", CONNECTOR].iter().for_each(|name| network.get_node(name).kill());
+    for (name, path) in restored.iter().zip(&snapshots) {
+        restore_snapshot(network.get_node(name), path, |file| file != "directory" || !empty.contains(name));
+    }
+    restored.iter().for_each(|name| network.restart_node(name));
+    for name in empty {
+        let relay = network.get_node(name);
+        wait_until("the relay copies the old directory", || relay.read_role_metric("directory_version") > 0);
+        relay.send_signal(Signal::TERM);
+        relay.wait_for_exit();
+        network.restart_node(name);
+    }
+    thread::sleep(Duration::from_secs(6));
+    let refusal = RawClient::connect(network.get_node("relay-0"), &revoked).err();
+    assert!(matches!(refusal, Some(Refusal::Link(CloseReason::Unavailable { .. }))), "{refusal:?}");
+
+    ["relay-3", "relay-4", CONNECTOR].iter().for_each(|name| network.restart_node(name));
+    wait_for_link_refusal(network.get_node("relay-0"), &revoked);
+    network.wait_for_saved_directories(network.get_node("relay-0").read_role_metric("directory_version"));
+}
+
+#[test]
 fn directory_is_saved_before_it_is_enforced_and_a_failed_save_is_repeated() {
     let network = start_network(&["--relays=3"]);
     let (mut stream, nodes) = (network.open_echo_stream(0), network.select_infrastructure());

@@ -8,7 +8,7 @@ mod timers;
 use std::{collections::VecDeque, time::Duration};
 
 use slotmap::{Key, KeyData, SlotMap};
-use weir_directory::{Directory, Name, Role, VerifyingKey};
+use weir_directory::{Directory, Name, Role, SignedHead, VerifyingKey};
 
 pub(super) use self::deferral::{Deferral, MAX_DEFERRED_COUNT};
 use self::timers::COARSE_TIMER_STEP;
@@ -40,6 +40,8 @@ pub struct Dial {
     pub timeout: Option<Duration>,
     /// False for a connection that no stream waits for, which an overloaded relay refuses first.
     pub is_urgent: bool,
+    /// Shows a relay with an older directory that this dialer can bring a newer one. A client's copy is incomplete.
+    pub directory_head: Option<SignedHead>,
 }
 
 impl Dial {
@@ -52,7 +54,15 @@ impl Dial {
     ) -> Option<Self> {
         let entry = directory.contents().relays.get(relay.as_str())?;
         let (key, purpose) = (entry.keys?.signing, Purpose::Link { worker_index });
-        Some(Self { relay: relay.clone(), addresses: entry.addresses.clone(), key, purpose, timeout, is_urgent: true })
+        Some(Self {
+            relay: relay.clone(),
+            addresses: entry.addresses.clone(),
+            key,
+            purpose,
+            timeout,
+            is_urgent: true,
+            directory_head: None,
+        })
     }
 }
 
@@ -414,7 +424,7 @@ fn start_bulk_dial<T>(actions: &mut VecDeque<Action>, now: Instant, id: LinkId, 
         actions.push_back(Action::Dial(
             id,
             purpose.into(),
-            Box::new(Dial { purpose, is_urgent: false, ..Dial::clone(dial) }),
+            Box::new(Dial { purpose, is_urgent: false, directory_head: None, ..Dial::clone(dial) }),
         ));
     }
 }
