@@ -4,17 +4,19 @@ use std::{
     collections::BTreeMap,
     io,
     net::IpAddr,
-    sync::mpsc,
+    sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
 
 use hickory_resolver::{
     Hosts, Resolver, TokioResolver,
+    config::ResolverConfig,
     net::NetError,
     proto::{
         op::Query,
         rr::{Name, RecordType},
     },
+    system_conf::read_system_conf,
 };
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, time::timeout};
@@ -67,7 +69,12 @@ pub fn look_up_name(runtime: &Handle, name: &str) -> io::Result<Answer> {
 
 /// For such a name the library would still ask DNS about the family that the file lacks.
 fn is_in_hosts_file(name: &str) -> bool {
-    let Some((hosts, name)) = Hosts::from_system().ok().zip(name.parse::<Name>().ok()) else { return false };
+    let (mut hosts, bytes) = (Hosts::default(), std::fs::read("/etc/hosts").unwrap_or_default());
+    let Some(((), name)) =
+        hosts.read_hosts_conf(String::from_utf8_lossy(&bytes).as_bytes()).ok().zip(name.parse::<Name>().ok())
+    else {
+        return false;
+    };
     let has_entry = |record_type| hosts.lookup_static_host(&Query::query(name.clone(), record_type)).is_some();
     has_entry(RecordType::A) || has_entry(RecordType::AAAA)
 }
@@ -90,11 +97,11 @@ fn list_search_names(name: &str, config: &resolv_conf::Config) -> Vec<String> {
 
 /// Only a denial leads to the next name, which is another host. The library's own search goes on after any error.
 async fn query_dns(names: Vec<String>, has_ipv6: bool) -> Option<SearchResult> {
-    let resolver = Resolver::builder_tokio().ok()?.build().ok()?;
+    let resolvers = create_resolvers().ok()?;
     for name in names {
         let results = match has_ipv6 {
-            true => query_both_families(&resolver, &name).await?.into(),
-            false => vec![query_family(resolver.clone(), name.clone(), RecordType::A).await],
+            true => query_both_families(&resolvers, &name).await?.into(),
+            false => vec![query_family(resolvers.clone(), name.clone(), RecordType::A).await],
         };
         let is_found = results.iter().any(has_addresses);
         let is_denied = results.iter().any(|result| result.as_ref().is_err_and(NetError::is_nx_domain));
@@ -116,10 +123,22 @@ async fn query_dns(names: Vec<String>, has_ipv6: bool) -> Option<SearchResult> {
     Some(SearchResult::Denied)
 }
 
+/// Returns a resolver for each attempt, in order. The library would race the servers, and a fallback may have another
+/// view of a zone.
+fn create_resolvers() -> Result<Arc<[TokioResolver]>, NetError> {
+    let (config, mut options) = read_system_conf()?;
+    let round_count = std::mem::take(&mut options.attempts).max(1);
+    let servers = std::iter::repeat_n(config.name_servers(), round_count).flatten();
+    let configs = servers.map(|server| ResolverConfig::from_parts(None, Vec::new(), vec![server.clone()]));
+    configs
+        .map(|config| Resolver::builder_with_config(config, Default::default()).with_options(options.clone()).build())
+        .collect()
+}
+
 /// Returns the results for A and AAAA. A query that is too late goes on, and its answer serves the next lookup.
-async fn query_both_families(resolver: &TokioResolver, name: &str) -> Option<[Result<Answer, NetError>; 2]> {
+async fn query_both_families(resolvers: &Arc<[TokioResolver]>, name: &str) -> Option<[Result<Answer, NetError>; 2]> {
     let [mut ipv4, mut ipv6] = [RecordType::A, RecordType::AAAA]
-        .map(|record_type| tokio::spawn(query_family(resolver.clone(), name.into(), record_type)));
+        .map(|record_type| tokio::spawn(query_family(resolvers.clone(), name.into(), record_type)));
     let (first, is_ipv4_first) = tokio::select! {
         result = &mut ipv4 => (result.ok()?, true),
         result = &mut ipv6 => (result.ok()?, false),
@@ -131,8 +150,19 @@ async fn query_both_families(resolver: &TokioResolver, name: &str) -> Option<[Re
     Some(if is_ipv4_first { [first, second] } else { [second, first] })
 }
 
-async fn query_family(resolver: TokioResolver, name: String, record_type: RecordType) -> Result<Answer, NetError> {
-    let result = resolver.lookup(name.as_str(), record_type).await.map(|lookup| Answer {
+async fn query_family(
+    resolvers: Arc<[TokioResolver]>,
+    name: String,
+    record_type: RecordType,
+) -> Result<Answer, NetError> {
+    let mut result = Err(NetError::Timeout);
+    for resolver in resolvers.iter() {
+        result = resolver.lookup(name.as_str(), record_type).await;
+        if result.as_ref().err().is_none_or(NetError::is_no_records_found) {
+            break;
+        }
+    }
+    let result = result.map(|lookup| Answer {
         addresses: lookup.answers().iter().filter_map(|record| record.data.ip_addr()).collect(),
         ttl: lookup.valid_until().saturating_duration_since(Instant::now()),
     });

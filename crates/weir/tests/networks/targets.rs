@@ -92,8 +92,12 @@ fn answers_are_cached_for_their_ttl_and_outlast_a_dns_outage() {
 
 /// Answers each query with the response code and the address that `get_reply` gives for its name and for whether it
 /// asks for IPv4, or not at all. The TTL is 1 s.
-fn serve_dns(connector: &HostedNode, get_reply: impl Fn(&[u8], bool) -> Option<(u8, Vec<u8>)> + Send + 'static) {
-    let (socket, mut query) = (connector.host.run(|| UdpSocket::bind("127.0.0.1:53").unwrap()), [0; 512]);
+fn serve_dns(
+    connector: &HostedNode,
+    ip: &str,
+    get_reply: impl Fn(&[u8], bool) -> Option<(u8, Vec<u8>)> + Send + 'static,
+) {
+    let (socket, mut query) = (connector.host.run(|| UdpSocket::bind((ip, 53)).unwrap()), [0; 512]);
     thread::spawn(move || {
         while let Ok((_, peer)) = socket.recv_from(&mut query) {
             let end = 12 + query[12..].iter().position(|&byte| byte == 0).unwrap();
@@ -118,7 +122,7 @@ fn failed_queries_lead_to_no_other_search_domain_and_drop_no_address() {
     // Whether the queries for the first domain fail, for IPv6 and for IPv4.
     let failures = Arc::new(Mutex::new([false; 2]));
     let server_failures = failures.clone();
-    serve_dns(&deployment.connector, move |name, is_ipv4| {
+    serve_dns(&deployment.connector, "127.0.0.1", move |name, is_ipv4| {
         Some(match (name == b"\x04echo\x04site\x04test", is_ipv4) {
             (true, _) if server_failures.lock().unwrap()[usize::from(is_ipv4)] => (SERVER_FAILURE, Vec::new()),
             // The service listens on this address only.
@@ -139,10 +143,41 @@ fn failed_queries_lead_to_no_other_search_domain_and_drop_no_address() {
 }
 
 #[test]
+fn target_has_the_address_that_the_system_resolver_would_give() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    // The service listens on 127.0.0.1 only. The first server is the slower one.
+    serve_dns(&deployment.connector, "127.0.0.1", |name, is_ipv4| {
+        thread::sleep(Duration::from_millis(50));
+        let last_byte = if name == b"\x04echo\x04site\x04test" { 1 } else { 2 };
+        Some((0, if is_ipv4 { vec![127, 0, 0, last_byte] } else { Vec::new() }))
+    });
+    serve_dns(&deployment.connector, "127.0.0.9", |_, is_ipv4| is_ipv4.then(|| (0, vec![127, 0, 0, 2])));
+    deployment.connector.host.run(|| {
+        let settings = "nameserver 127.0.0.1\nnameserver 127.0.0.9\ndomain other.test\nsearch site.test\n";
+        fs::write("/etc/resolv.conf", settings).unwrap();
+        fs::write(
+            "/etc/hosts",
+            [&fs::read("/etc/hosts").unwrap(), &b"\n# K\xf6ln\n127.0.0.1 listed.test\n"[..]].concat(),
+        )
+        .unwrap();
+    });
+    let client = deployment.start_client("laptop");
+    for host in ["echo.site.test", "echo", "listed.test"] {
+        set_echo_target(&mut deployment, &format!("{host}:{ECHO_PORT}"));
+        wait_until(host, || {
+            let code = client.open_stream("echo", ECHO_PORT).err();
+            assert_ne!(code, Some(SERVICE_DOWN_CODE), "{host}");
+            code.is_none()
+        });
+    }
+}
+
+#[test]
 fn unanswered_ipv6_queries_refuse_no_stream() {
     require_lab!();
     let mut deployment = start_deployment(3);
-    serve_dns(&deployment.connector, |_, is_ipv4| is_ipv4.then(|| (0, vec![127, 0, 0, 1])));
+    serve_dns(&deployment.connector, "127.0.0.1", |_, is_ipv4| is_ipv4.then(|| (0, vec![127, 0, 0, 1])));
     set_echo_target(&mut deployment, &format!("echo.site.test:{ECHO_PORT}"));
     open_echo_stream(&deployment.start_client("laptop"));
 }
