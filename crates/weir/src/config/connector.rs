@@ -44,7 +44,18 @@ pub struct ConnectorSettings {
     pub share_threads: bool,
     pacing: bool,
     bulk_connection: bool,
+    #[serde(deserialize_with = "parse_services")]
     services: BTreeMap<Name, ServiceEntry>,
+}
+
+fn parse_services<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<BTreeMap<Name, ServiceEntry>, D::Error> {
+    let mut services = BTreeMap::new();
+    for (key, entry) in BTreeMap::<String, ServiceEntry>::deserialize(deserializer)? {
+        if services.insert(key.parse().map_err(serde::de::Error::custom)?, entry).is_some() {
+            return Err(serde::de::Error::custom(format!("the service {key:?} is listed twice; names ignore case")));
+        }
+    }
+    Ok(services)
 }
 
 impl Default for ConnectorSettings {

@@ -127,3 +127,16 @@ fn connector_has_a_worker_for_each_cpu_unless_a_setting_says_otherwise() {
         assert_eq!(connector.count_workers(cpu_count), expected_count, "{settings:?} on {cpu_count} CPUs");
     }
 }
+
+#[test]
+fn ambiguous_targets_are_refused() {
+    for (entries, expected) in [
+        ("plc = '127.000.000.010:80'", "without leading zeros"),
+        ("plc = '127.0.8:80'", "four decimal numbers"),
+        ("plc = { target = '0x7f.0.0.1:80' }", "four decimal numbers"),
+        ("plc = 'a:1'\nPLC = 'b:1'", "listed twice"),
+    ] {
+        let error = Config::parse(&format!("[connector.services]\n{entries}")).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}

@@ -79,6 +79,11 @@ impl FromStr for HostPort {
         let is_name = |host: &str| {
             !host.is_empty() && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
         };
+        // The dialer would read `10.0.0.010` as octal, and `10.0.8` as `10.0.0.8`.
+        let is_ip_address = weir_transport::Address::parse(text).is_some_and(|address| address.ip().is_some());
+        if is_ip_address && text.parse::<std::net::SocketAddr>().is_err() {
+            return Err("expected an IPv4 address of four decimal numbers without leading zeros");
+        }
         text.rsplit_once(':')
             .filter(|(host, _)| is_name(host) || text.parse::<std::net::SocketAddr>().is_ok())
             .and_then(|(host, port)| Some(Self { host: host.into(), port: port.parse().ok()? }))
