@@ -1,12 +1,11 @@
 //! JSON-line logs, written by a background thread so that a slow or blocked output delays no stream.
 
+mod file;
 mod json;
 mod queue;
 
 use std::{
-    fs::{self, File},
-    io::{self, Seek, Write},
-    path::Path,
+    io::{self, Write},
     sync::{
         atomic::{AtomicBool, Ordering::Relaxed},
         mpsc,
@@ -25,7 +24,7 @@ use tracing_subscriber::{
 };
 use weir_endpoint::AUDIT_LOG_TARGET;
 
-use self::queue::LineQueue;
+use self::{file::open_file, queue::LineQueue};
 use crate::config::LogSettings;
 
 /// Writes are at least this far apart, so that a busy node's lines share a write and a wakeup. It is also the longest
@@ -129,35 +128,6 @@ pub fn install_panic_hook() {
     }));
 }
 
-fn open_file(path: &Path) -> io::Result<LineFile> {
-    path.parent().map_or(Ok(()), fs::create_dir_all)?;
-    File::options().create(true).append(true).open(path).map(LineFile)
-}
-
-/// Takes whole lines only. A full disk cuts a line, and the rotation that frees the disk would separate its halves.
-struct LineFile(File);
-
-impl Write for LineFile {
-    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
-        let size = self.0.write(lines)?;
-        let whole_size = lines[..size].iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
-        let mut remove_partial_line = || {
-            let end = self.0.stream_position()?.saturating_sub((size - whole_size) as u64);
-            self.0.set_len(end.min(self.0.metadata()?.len()))
-        };
-        match whole_size {
-            // A pipe cannot be truncated.
-            _ if whole_size == size || remove_partial_line().is_err() => Ok(size),
-            0 => Err(io::ErrorKind::StorageFull.into()),
-            _ => Ok(whole_size),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
-    }
-}
-
 /// Queues lines for the thread that it holds.
 struct JsonLines(Thread);
 
@@ -223,7 +193,7 @@ mod tests {
         let mut command = std::process::Command::new(std::env::current_exe().unwrap());
         let output = command.arg("panic_on_another_thread").env(FILE_VARIABLE, &path).output().unwrap();
         assert_eq!(output.status.code(), Some(101));
-        let text = fs::read_to_string(path).unwrap();
+        let text = std::fs::read_to_string(path).unwrap();
         let lines: Vec<serde_json::Value> = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
         assert_eq!(lines.len(), LINE_COUNT + 2);
         assert!(lines[..LINE_COUNT].iter().enumerate().all(|(index, line)| line["index"] == index));

@@ -1,0 +1,86 @@
+//! The output of `log.file`.
+
+use std::{
+    fs::{self, File},
+    io::{self, Seek, Write},
+    path::{Path, PathBuf},
+    time::Instant,
+};
+
+#[cfg_attr(not(unix), allow(dead_code))]
+pub struct LineFile {
+    file: File,
+    path: PathBuf,
+    /// When a write first found no file at `path`.
+    missing_since: Option<Instant>,
+}
+
+pub fn open_file(path: &Path) -> io::Result<LineFile> {
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    let file = File::options().create(true).append(true).open(path)?;
+    Ok(LineFile { file, path: path.into(), missing_since: None })
+}
+
+#[cfg(unix)]
+impl LineFile {
+    /// Opens `path` again once the file has been renamed or removed.
+    fn follow_rotation(&mut self) -> io::Result<()> {
+        use std::{os::unix::fs::MetadataExt, time::Duration};
+
+        /// logrotate expects to create the new file itself.
+        const CREATION_DELAY: Duration = Duration::from_secs(1);
+        let is_replaced = match fs::metadata(&self.path) {
+            Ok(listed) => {
+                self.file.metadata().is_ok_and(|open| (open.dev(), open.ino()) != (listed.dev(), listed.ino()))
+            }
+            Err(_) => {
+                self.file.metadata()?.nlink() == 0
+                    || self.missing_since.get_or_insert_with(Instant::now).elapsed() >= CREATION_DELAY
+            }
+        };
+        if is_replaced {
+            *self = open_file(&self.path)?;
+        }
+        Ok(())
+    }
+}
+
+impl Write for LineFile {
+    /// Takes whole lines only. A full disk cuts a line, and the rotation that frees the disk would separate its halves.
+    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
+        // Until the new file can be opened, the old one loses nothing.
+        #[cfg(unix)]
+        let _ = self.follow_rotation();
+        let size = self.file.write(lines)?;
+        let whole_size = lines[..size].iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
+        let mut remove_partial_line = || {
+            let end = self.file.stream_position()?.saturating_sub((size - whole_size) as u64);
+            self.file.set_len(end.min(self.file.metadata()?.len()))
+        };
+        match whole_size {
+            // A pipe cannot be truncated.
+            _ if whole_size == size || remove_partial_line().is_err() => Ok(size),
+            0 => Err(io::ErrorKind::StorageFull.into()),
+            _ => Ok(whole_size),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rotation_by_renaming_loses_no_line() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, rotated_path] = ["log", "log.1"].map(|name| directory.path().join(name));
+        let mut file = open_file(&path).unwrap();
+        fs::rename(&path, &rotated_path).and_then(|()| file.write_all(b"first\n")).unwrap();
+        File::create_new(&path).and_then(|_| file.write_all(b"second\n")).unwrap();
+        assert_eq!([rotated_path, path].map(|path| fs::read_to_string(path).unwrap()), ["first\n", "second\n"]);
+    }
+}
