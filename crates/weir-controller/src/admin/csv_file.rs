@@ -13,6 +13,8 @@ use crate::{error::refuse_input, identities::join_names};
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// In order of preference.
 const NAME_HEADERS: [&str; 6] = ["name", "username", "user", "technician", "email", "emailaddress"];
+/// The name headers that are also common values.
+const JOB_TITLES: [&str; 2] = ["user", "technician"];
 const GROUP_HEADERS: [&str; 2] = ["groups", "group"];
 /// How many rows, such as a title, may come before the header.
 const MAX_HEADER_INDEX: usize = 20;
@@ -26,6 +28,21 @@ struct Layout {
 }
 
 impl Layout {
+    /// Whether the row reads like `User:,jsmith`, as a report's title does.
+    fn is_label(&self) -> bool {
+        self.header[self.name_column].ends_with(':')
+            && self.header.iter().any(|it| !it.is_empty() && !it.ends_with(':'))
+    }
+
+    /// Without a groups column, only one word marks the header. Returns a later row that may be the real one.
+    fn find_rival_header(&self, text: &str) -> Option<StringRecord> {
+        let is_title = |title: String| NAME_HEADERS.contains(&title.as_str()) && !JOB_TITLES.contains(&title.as_str());
+        let mut rows = read_rows(text, self.delimiter).take(MAX_HEADER_INDEX).skip(self.header_index + 1).flatten();
+        rows.find(|row| {
+            self.group_columns.is_empty() && *row != self.header && row.iter().map(normalize_header).any(is_title)
+        })
+    }
+
     /// In a personnel export, `Name` is a surname or a full name. Returns the header that suggests this is one.
     fn find_rival_column(&self) -> Option<&str> {
         let is_rival = |title: String| {
@@ -52,6 +69,12 @@ pub(super) fn parse_roster(text: &str, name_header: Option<&str>, common_groups:
             "beside {other:?}, the column {:?} may hold people's names; --name-column selects the column of identities",
             &layout.header[layout.name_column]
         );
+        return Err(refuse_input(find_line(text, layout.header.position()), message));
+    }
+    if let Some(row) = layout.find_rival_header(text).filter(|_| name_header.is_none()) {
+        let line = find_line(text, row.position()).unwrap_or_default();
+        let message =
+            format!("this line or line {line} may be the header; --name-column selects the column of identities");
         return Err(refuse_input(find_line(text, layout.header.position()), message));
     }
     let mut roster = Roster { invitees: Vec::new(), errors: find_stray_quotes(text, &layout) };
@@ -138,8 +161,9 @@ fn find_layout(text: &str, name_header: Option<&str>) -> Result<Layout, Refusal>
         let rows = read_rows(text, delimiter).take(MAX_HEADER_INDEX).enumerate();
         rows.filter_map(move |(index, row)| create_layout(delimiter, index, row.ok()?))
     });
-    let best = layouts
-        .min_by_key(|layout| (layout.group_columns.is_empty(), layout.header_index, usize::MAX - layout.header.len()));
+    let best = layouts.min_by_key(|layout| {
+        (layout.group_columns.is_empty(), layout.is_label(), layout.header_index, usize::MAX - layout.header.len())
+    });
     best.ok_or_else(|| {
         let expected = name_header.unwrap_or("name");
         refuse_input(Some(1), format!("expected a header with the columns {expected:?} and \"groups\""))
@@ -197,6 +221,18 @@ mod tests {
         ] {
             assert_eq!(summarize_rows(text).unwrap(), ["ada: field ops", "bo: "], "{text:?}");
         }
+    }
+
+    #[test]
+    fn title_row_is_not_taken_for_a_header_without_groups() {
+        let parse_names = |text| {
+            let roster = parse_roster(text, None, &["field".parse().unwrap()]).map_err(|error| error.to_string())?;
+            Ok::<Vec<_>, String>(roster.invitees.iter().map(|invitee| invitee.name.to_string()).collect())
+        };
+        for text in ["User:,jsmith\n\nID,Email\n1001,ada\n", "Email:,Job:\nada,Technician\n"] {
+            assert_eq!(parse_names(text).unwrap(), ["ada"], "{text:?}");
+        }
+        assert!(parse_names("User,jsmith\nID,Email\n1001,ada\n").unwrap_err().contains("line 2 may be the header"));
     }
 
     #[test]
