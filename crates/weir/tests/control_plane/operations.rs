@@ -214,6 +214,13 @@ fn page_leads_from_nothing_to_a_network_and_maintains_it() {
             deployment.run_step(step);
             assert_response(stream);
         }
+        if step.text.contains("psql")
+            && let Some(command) = step.text.trim_end().strip_suffix(" weir")
+        {
+            let query = "psql --command 'SELECT name FROM enrollments' replacement";
+            let script = format!("createdb --owner weir replacement\n{command} replacement\n{query}");
+            assert!(deployment.run_script("database", "postgres", &script).contains("ada"));
+        }
         stream = wait_for_value("a stream opens", || deployment.open_stream().ok());
     }
     assert_eq!(last_step.section, "Revocation");
