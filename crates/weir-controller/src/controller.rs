@@ -1,6 +1,9 @@
 //! One replica's view of a network, kept in step with the database.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
 
 use sqlx::{AnyConnection, Row, any::AnyRow};
 use tokio::sync::{Mutex, watch};
@@ -13,6 +16,7 @@ use crate::{
     database::{Database, get_encoded, get_unsigned},
     error::Error,
     key_file::KeyFile,
+    poll_contacts::PollContacts,
 };
 
 /// The audit log's actor for changes made in-process. It is not a valid name, so no admin can have it.
@@ -34,6 +38,9 @@ pub struct Controller {
     pub(crate) catch_up: watch::Sender<Option<CatchUp>>,
     /// Only a serving replica catches up, so only its writes show other replicas that the database is current.
     pub(crate) is_serving: bool,
+    /// The database's, as this replica last saw it. It is written only while `replica` is locked.
+    pub(crate) write_count: AtomicU64,
+    pub(crate) poll_contacts: PollContacts,
 }
 
 /// Locked for each transaction and refresh, so that the database's counters are observed in order.
@@ -41,8 +48,6 @@ pub(crate) struct Replica {
     pub key_file: KeyFile,
     /// False while the file on disk is older than `key_file`.
     is_key_file_saved: bool,
-    /// The highest that this replica has seen.
-    pub write_count: u64,
 }
 
 impl Replica {
@@ -83,9 +88,11 @@ impl Controller {
         let controller = Self {
             database: Database::open(&config, &state_directory).await?,
             snapshot: watch::Sender::new(Arc::new(Snapshot::create_empty(&key_file.authority))),
-            replica: Mutex::new(Replica { key_file, is_key_file_saved: true, write_count: 0 }),
+            replica: Mutex::new(Replica { key_file, is_key_file_saved: true }),
             catch_up: watch::Sender::new(None),
             is_serving: false,
+            write_count: AtomicU64::new(0),
+            poll_contacts: PollContacts::default(),
             config,
             state_directory,
         };
@@ -132,13 +139,14 @@ impl Controller {
     ) -> Result<(), Error> {
         let (write_count, version) =
             (get_unsigned(network, "write_count")?, get_unsigned(network, "directory_version")?);
-        let snapshot = self.get_snapshot();
-        if write_count < replica.write_count || version < snapshot.directory.version() {
-            tracing::error!(event = "database_rolled_back", write_count, previous_write_count = replica.write_count);
+        let (snapshot, previous_write_count) = (self.get_snapshot(), self.write_count.load(Ordering::Relaxed));
+        if write_count < previous_write_count || version < snapshot.directory.version() {
+            self.database.check_primary(connection).await?;
+            tracing::error!(event = "database_rolled_back", write_count, previous_write_count);
             let heartbeat_count = get_unsigned(network, "heartbeat_count")?;
             self.catch_up.send_replace(Some(CatchUp::new(Some(snapshot.directory.clone()), heartbeat_count, true)));
         }
-        replica.write_count = write_count;
+        self.write_count.store(write_count, Ordering::Relaxed);
         if version != snapshot.directory.version() {
             let snapshot = load_snapshot(connection, &replica.key_file).await?;
             self.install_snapshot(replica, Arc::new(snapshot));

@@ -1,6 +1,6 @@
 //! Connections to SQLite or PostgreSQL, and the bulk statements that both accept.
 
-use std::{fs::OpenOptions, path::Path, time::Duration};
+use std::{fs::OpenOptions, path::Path, sync::Arc, time::Duration};
 
 use serde::de::DeserializeOwned;
 use sqlx::{
@@ -13,7 +13,7 @@ use weir_directory::{Name, StateDirectory};
 use crate::{
     config::{ControllerConfig, DatabaseLocation},
     error::Error,
-    postgresql::{tunnel::Tunnel, url::PostgreSqlUrl},
+    postgresql::{primary::Primary, tunnel::Tunnel, url::PostgreSqlUrl},
 };
 
 pub(crate) type Query<'q> = sqlx::query::Query<'q, Any, AnyArguments>;
@@ -41,6 +41,7 @@ const BATCH_SIZE: usize = 128;
 pub(crate) struct Database {
     pub pool: AnyPool,
     pub is_sqlite: bool,
+    primary: Arc<Primary>,
     _tunnel: Option<Tunnel>,
 }
 
@@ -50,6 +51,7 @@ impl Database {
         sqlx::any::install_default_drivers();
         let location = config.locate_database()?;
         let (is_sqlite, mut tunnel) = (matches!(location, DatabaseLocation::Sqlite(_)), None);
+        let primary = Arc::<Primary>::default();
         let options = match location {
             DatabaseLocation::Sqlite(path) => {
                 prepare_sqlite_file(&path.unwrap_or(state_directory.path().join(SQLITE_FILE)))?
@@ -58,17 +60,25 @@ impl Database {
                 PostgreSqlUrl { driver_url, server: None } => AnyConnectOptions::from_url(&driver_url)?,
                 PostgreSqlUrl { driver_url, server: Some(server) } => {
                     let operation = format!("cannot connect to the database at {}:{}", server.address, server.port);
-                    let opened = Tunnel::open(driver_url, server).await.map_err(Error::from_io(operation))?;
+                    let opened =
+                        Tunnel::open(driver_url, server, primary.clone()).await.map_err(Error::from_io(operation))?;
                     tunnel.insert(opened).connect_options.clone()
                 }
             },
         };
         let settings = if is_sqlite { SQLITE_SETTINGS } else { POSTGRESQL_SETTINGS };
+        let pool_primary = (!is_sqlite).then(|| primary.clone());
         let pool = AnyPoolOptions::new()
             .max_connections(8)
             .acquire_timeout(Duration::from_secs(5))
             .after_connect(move |connection, _| {
-                Box::pin(async move { sqlx::raw_sql(settings).execute(connection).await.map(drop) })
+                let primary = pool_primary.clone();
+                Box::pin(async move {
+                    if let Some(primary) = primary {
+                        primary.check_new_connection(connection).await?;
+                    }
+                    sqlx::raw_sql(settings).execute(connection).await.map(drop)
+                })
             })
             .connect_with(options.disable_statement_logging())
             .await?;
@@ -78,7 +88,12 @@ impl Database {
         if !is_sqlite {
             sqlx::raw_sql(STOP_LOGGING_SESSIONS).execute(&pool).await?;
         }
-        Ok(Self { pool, is_sqlite, _tunnel: tunnel })
+        Ok(Self { pool, is_sqlite, primary, _tunnel: tunnel })
+    }
+
+    /// Fails if `connection` leads to a server that may lack committed writes without having lost them.
+    pub async fn check_primary(&self, connection: &mut AnyConnection) -> Result<(), Error> {
+        if self.is_sqlite { Ok(()) } else { Ok(self.primary.check_connection(connection).await?) }
     }
 
     /// Runs `task`, and meanwhile rolls back the write of any replica that holds the lock and has been silent for 1 s.

@@ -14,6 +14,7 @@ use weir_enrollment::{
 
 use crate::{
     controller::{Controller, LOCAL_ACTOR, Snapshot},
+    edit_versions::Field,
     error::Error,
     identities::Invitee,
     records::{Enrollment, Invitation, Kind, Record, Subject, load_record, save_enrollments},
@@ -83,7 +84,12 @@ impl Controller {
             }
             Some(used) if used.subject.generation >= subject.generation => return Err(Refusal::TokenUsed.into()),
             _ if transaction.now >= invitation.expires_at => return Err(Refusal::TokenExpired.into()),
-            _ => transaction.start_generation(subject, keys, Some(&record)),
+            _ => {
+                let enrollment = transaction.start_generation(subject, keys, Some(&record));
+                // Only the directory can tell a restored database that the token is used and the credential exists.
+                transaction.publish_generation(&enrollment.subject);
+                enrollment
+            }
         };
         let (mut grant, snapshot) = transaction.commit_grant(enrollment).await?;
         let role = grant.signed_credential.credential.role;
@@ -125,23 +131,31 @@ impl Controller {
 }
 
 impl Transaction<'_> {
-    /// Enrolls a new generation and revokes the older ones. An enrollment that is known to be a technician's first
-    /// leaves the directory as is.
+    /// Enrolls a new generation, and revokes the older ones unless it is known to be the name's first.
     pub fn start_generation(&mut self, subject: Subject, keys: PublicKeys, record: Option<&Record>) -> Enrollment {
         let name = &subject.name;
         let is_replacement = record.is_some_and(|record| record.enrollment.is_some())
-            || self.contents().identities.get(name.as_str()).is_some();
-        let invitation = record.and_then(|record| record.invitation.as_ref());
-        if is_replacement || self.restoration.is_recent(self.now) || invitation.is_some_and(|row| row.is_replacement) {
-            // With the groups, a restored database can tell a replaced laptop from a revoked one.
-            let groups = (subject.kind == Kind::Technician).then(|| subject.groups.clone());
-            let identity = IdentityOverride { minimum_generation: subject.generation, groups };
-            self.contents_mut().identities.insert(name.clone(), identity);
+            || self.contents().get_minimum_generation(name.as_str()) > 0;
+        let published = self.contents().identities.get(name.as_str());
+        let (is_published, previous_groups) = (published.is_some(), record.and_then(|it| it.get_groups(published)));
+        if previous_groups.is_some_and(|groups| groups != subject.groups) {
+            self.record_edit(Field::Memberships(name));
+        }
+        let is_requested = record.and_then(|it| it.invitation.as_ref()).is_some_and(|row| row.is_replacement);
+        if is_replacement || is_published || is_requested || self.restoration.is_recent(self.now) {
+            self.publish_generation(&subject);
         }
         self.set_node_keys(name, Some(keys));
         self.record_audit(if is_replacement { "re-enroll" } else { "enroll" }, name.as_str(), subject.kind.as_str());
         let expires_at = self.now + self.controller.config.credential_lifetime.as_secs();
         Enrollment { subject, keys, key_index: self.authority.chain().newest_index(), expires_at }
+    }
+
+    fn publish_generation(&mut self, subject: &Subject) {
+        // With the groups, a restored database can tell an enrolled laptop from a revoked one.
+        let groups = (subject.kind == Kind::Technician).then(|| subject.groups.clone());
+        let identity = IdentityOverride { minimum_generation: subject.generation, groups };
+        self.contents_mut().identities.insert(subject.name.clone(), identity);
     }
 
     fn extend_enrollment(&self, mut enrollment: Enrollment) -> Result<Enrollment, Refusal> {

@@ -14,6 +14,7 @@ use weir_enrollment::{
 
 use crate::{
     controller::Controller,
+    edit_versions::Field,
     error::{Error, refuse_input},
     records::{Kind, Record, Restoration, Subject, load_records, load_unfinished_ids, save_records},
     transaction::{Transaction, create_serial_number},
@@ -90,13 +91,17 @@ pub struct IdentitySummary {
 }
 
 impl Controller {
+    pub(crate) async fn load_restoration(&self) -> Result<Restoration, Error> {
+        Restoration::new(&sqlx::query("SELECT * FROM network").fetch_one(&self.database.pool).await?, &self.config)
+    }
+
     /// In name order.
     pub(crate) async fn list_identities(&self) -> Result<Vec<IdentitySummary>, Error> {
+        let restoration = self.load_restoration().await?;
         let mut connection = self.database.pool.acquire().await?;
-        let network = sqlx::query("SELECT * FROM network").fetch_one(&mut *connection).await?;
         let (records, unfinished_ids) =
             (load_records(&mut connection, None).await?, load_unfinished_ids(&mut connection).await?);
-        let (snapshot, restoration) = (self.get_snapshot(), Restoration::new(&network, &self.config)?);
+        let snapshot = self.get_snapshot();
         Ok(summarize_identities(
             records,
             snapshot.directory.contents(),
@@ -141,19 +146,30 @@ impl Transaction<'_> {
             }
             let groups =
                 resolve_groups(self.contents(), group_names).map_err(|message| refuse_input(*line, message))?;
-            let has_only_token =
-                record.enrollment.is_none() && record.invitation.as_ref().is_some_and(|it| !it.is_void());
-            let published = self.contents().identities.get(name.as_str());
+            let has_credential = record.has_credential(self.contents().identities.get(name.as_str()));
+            let token = record.invitation.as_ref().filter(|_| !has_credential);
+            self.publish_groups(name, token.map(|row| row.subject.generation), &groups);
+            self.record_edit(Field::Memberships(name));
             edited.push(record.with_groups(&groups));
-            // An entry would make the name's first enrollment publish a directory too.
-            if !has_only_token || published.is_some() || self.restoration.is_recent(self.now) {
-                let minimum_generation = published.map_or(0, |identity| identity.minimum_generation);
-                let identity = IdentityOverride { minimum_generation, groups: Some(groups) };
-                self.contents_mut().identities.insert(name.clone(), identity);
-            }
             self.record_audit("set-groups", name.as_str(), join_names(group_names));
         }
         save_records(self.connection(), edited).await
+    }
+
+    /// Records a change of a technician's groups in the directory, so that a restoration cannot undo it.
+    /// `token_generation` is `None` if the name has a credential.
+    pub fn publish_groups(&mut self, name: &Name, token_generation: Option<u64>, groups: &[GroupId]) {
+        let minimum_generation = self.contents().get_minimum_generation(name.as_str());
+        let identity = match token_generation {
+            // Groups beside a generation mean that it has enrolled. A reinstated name gets a new revocation below its
+            // token instead, on which a restored database forgets the groups.
+            Some(generation) if minimum_generation > 0 => {
+                let minimum_generation = generation.clamp(minimum_generation, minimum_generation + 1);
+                IdentityOverride { minimum_generation, groups: None }
+            }
+            _ => IdentityOverride { minimum_generation, groups: Some(groups.to_vec()) },
+        };
+        self.contents_mut().identities.insert(name.clone(), identity);
     }
 
     /// Revokes every credential and token of `names`. They are all in the directory, so relays preserve them.
@@ -276,6 +292,9 @@ fn summarize_identities(
             (Some(_), _) if restoration.is_recent(now) => (IdentityState::Unknown, 0),
             (Some(row), _) => (IdentityState::Expired, row.expires_at),
             _ if nodes.get(&name).is_some_and(Option::is_some) => (IdentityState::Enrolled, 0),
+            // A restoration has lost the enrollment, and the credential has not been renewed since.
+            _ if record.has_credential(identity) && restoration.is_recent(now) => (IdentityState::Unknown, 0),
+            _ if record.has_credential(identity) && restoration.has_occurred() => (IdentityState::Expired, 0),
             (_, Some(row)) if unfinished_ids.contains(&row.request_id) => (IdentityState::NotInvited, 0),
             (_, Some(row)) if row.expires_at > now => (IdentityState::Invited, row.expires_at),
             (_, Some(row)) if !row.is_void() => (IdentityState::TokenExpired, row.expires_at),

@@ -1,17 +1,17 @@
 //! Issues tokens.
 //!
 //! A request is validated whole and then written in batches, so that a revocation waits for one batch at most. The
-//! caller gets no token unless every batch commits. The tokens of a request that never finished are therefore held by
-//! nobody, and do not keep their names from being invited again.
+//! request is unfinished until its caller has saved the tokens. Another request for the same names waits for that during
+//! a short lease, and then gets the same tokens again. So neither an interruption nor an overlap loses or voids one.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     time::Duration,
 };
 
-use rand::RngExt;
+use aws_lc_rs::{hkdf, hmac};
 use sqlx::Row;
-use weir_directory::{Contents, GroupId, Name, UnixSeconds};
+use weir_directory::{Contents, GroupId, Name, UnixSeconds, encode};
 use weir_enrollment::{
     Token,
     api::{LineError, Refusal},
@@ -22,14 +22,27 @@ use crate::{
     compatibility::{check_nodes_can_read, find_unreadable_name},
     config::check_lifetime,
     controller::Controller,
+    edit_versions::Field,
     error::{Error, refuse_input},
-    identities::{GroupNames, InviteReply, InviteRequest, Invitee, IssuedToken, Roster, join_names, resolve_invitee},
-    records::{Invitation, Kind, Record, Subject, load_records, load_unfinished_ids, save_invitations},
+    identities::{
+        GroupNames, InviteReply, InviteRequest, Invitee, IssuedToken, Roster, is_active_technician, join_names,
+        resolve_invitee,
+    },
+    records::{
+        Invitation, Kind, Record, Subject, UNKNOWN_GROUPS, finish_request, load_leased_ids, load_records,
+        load_unfinished_ids, renew_lease, save_invitations,
+    },
+    request_order::RequestContext,
     transaction::Transaction,
 };
 
 /// About 0.1 s of the write lock.
 pub(crate) const BATCH_SIZE: usize = 2048;
+/// The audit log's action for a token that is delivered again, unchanged.
+pub(crate) const REPEAT_ACTION: &str = "repeat-invite";
+const MIN_LEASE_SECONDS: u64 = 3;
+/// The tokens that a link of about 8 Mbit/s carries in a second.
+const TOKENS_PER_LEASE_SECOND: u64 = 5000;
 
 /// What the batches of one request share.
 pub(crate) struct Terms {
@@ -40,12 +53,18 @@ pub(crate) struct Terms {
     pub reenrolled: HashSet<Name>,
     /// An invitee without groups gets those that the name has.
     pub keeps_groups: bool,
+    /// A name that was invited after its revocation counts as new.
+    pub includes_reinstated: bool,
 }
 
 impl Controller {
-    pub(crate) async fn invite(&self, actor: &str, request: InviteRequest) -> Result<InviteReply, Error> {
+    pub(crate) async fn invite(
+        &self,
+        context: &mut RequestContext,
+        request: InviteRequest,
+    ) -> Result<InviteReply, Error> {
         let InviteRequest { roster, lifetime, allow_reissue, allow_reenrollment } = request;
-        let terms = self.create_terms(lifetime)?;
+        let terms = self.create_terms(context, lifetime)?;
         let reenrolled = || roster.invitees.iter().filter(|_| allow_reenrollment);
         let ungrouped: Vec<_> = reenrolled().filter(|it| it.groups.is_empty()).map(|it| it.name.clone()).collect();
         let records = load_records(&mut *self.database.pool.acquire().await?, Some(&ungrouped)).await?;
@@ -57,25 +76,26 @@ impl Controller {
             is_unknown.then(|| format!("the groups of {name:?} are not known, so --re-enroll needs --group"))
         };
         let invitees = self.validate_roster(roster, check_groups).await?;
-        self.issue_tokens(actor, invitees, Terms { allow_reissue, reenrolled, ..terms }).await
+        self.issue_tokens(context, invitees, Terms { allow_reissue, reenrolled, ..terms }).await
     }
 
-    pub(crate) fn create_terms(&self, lifetime: Option<Duration>) -> Result<Terms, Refusal> {
+    pub(crate) fn create_terms(&self, context: &RequestContext, lifetime: Option<Duration>) -> Result<Terms, Refusal> {
         let lifetime = lifetime.unwrap_or(self.config.token_lifetime);
         check_lifetime("the token lifetime", lifetime).map_err(Refusal::InvalidRequest)?;
         Ok(Terms {
-            request_id: rand::rng().random_range(1..=i64::MAX),
+            request_id: context.command_id.unwrap_or_else(|| rand::random_range(1..=i64::MAX)),
             expires_at: get_unix_seconds() + lifetime.as_secs(),
             allow_reissue: false,
             reenrolled: HashSet::new(),
             keeps_groups: true,
+            includes_reinstated: false,
         })
     }
 
     /// A new token voids the name's previous one.
     pub(crate) async fn issue_tokens(
         &self,
-        actor: &str,
+        context: &mut RequestContext,
         invitees: Vec<Invitee>,
         terms: Terms,
     ) -> Result<InviteReply, Error> {
@@ -84,14 +104,16 @@ impl Controller {
         sorted.sort_unstable_by_key(|(_, invitee)| &invitee.name);
         let (mut tokens, batch_count) = (vec![None; invitees.len()], sorted.len().div_ceil(BATCH_SIZE));
         for (batch_index, batch) in sorted.chunks(BATCH_SIZE).enumerate() {
-            let mut transaction = self.begin_transaction(actor).await?;
+            let mut transaction = self.begin_transaction(context.actor.as_str()).await?;
             transaction.invite_batch(batch, &terms, &mut tokens).await?;
-            let statement = match batch_index + 1 < batch_count {
-                true => "INSERT INTO unfinished_requests VALUES ($1) ON CONFLICT DO NOTHING",
-                false => "DELETE FROM unfinished_requests WHERE id = $1",
-            };
-            sqlx::query(statement).bind(terms.request_id).execute(transaction.connection()).await?;
-            transaction.commit().await?;
+            if context.command_id.is_none() && batch_index + 1 == batch_count {
+                finish_request(transaction.connection(), terms.request_id).await?;
+            } else if batch.iter().any(|(index, _)| tokens[*index].is_some()) {
+                let lease = MIN_LEASE_SECONDS + invitees.len() as u64 / TOKENS_PER_LEASE_SECOND;
+                let now = transaction.now;
+                renew_lease(transaction.connection(), terms.request_id, now, now + lease).await?;
+            }
+            transaction.commit_request(context).await?;
         }
         let skipped = invitees.into_iter().zip(&tokens).filter(|(_, token)| token.is_none());
         let skipped = skipped.map(|(invitee, _)| invitee.name).collect();
@@ -126,7 +148,7 @@ impl Controller {
             }
             distinct.extend((index == distinct.len()).then_some(invitee));
         }
-        // Such a name enters the directory only with its revocation, which must then be possible.
+        // Such a name enters the directory with its enrollment or revocation, which must then be possible.
         if let Some(name) = distinct.iter().find_map(|invitee| find_unreadable_name(&invitee.name)) {
             check_nodes_can_read(&mut *self.database.pool.acquire().await?, snapshot.directory.contents(), &name)
                 .await?;
@@ -152,40 +174,51 @@ impl Transaction<'_> {
         tokens: &mut [Option<IssuedToken>],
     ) -> Result<(), Error> {
         let Terms { request_id, expires_at, allow_reissue, keeps_groups, .. } = *terms;
-        let unfinished_ids = load_unfinished_ids(self.connection()).await?;
+        let (unfinished_ids, token_key) = (load_unfinished_ids(self.connection()).await?, self.derive_token_key());
+        let now = self.now;
+        let leased_ids = load_leased_ids(self.connection(), now).await?;
         let names: Vec<_> = batch.iter().map(|(_, invitee)| invitee.name.clone()).collect();
-        let (records, mut invitations) = (load_records(self.connection(), Some(&names)).await?, Vec::new());
+        let (mut records, mut invitations) = (load_records(self.connection(), Some(&names)).await?, Vec::new());
         let base = self.base.clone();
         let group_names = GroupNames::new(base.directory.contents());
         for &(index, invitee) in batch {
-            let (record, allow_reenrollment) = (records.get(&invitee.name), terms.reenrolled.contains(&invitee.name));
-            let mut subject = self.create_subject(invitee, record)?;
-            if keeps_groups && subject.kind == Kind::Technician && subject.groups.is_empty() {
-                subject.groups = find_groups(self.contents(), &invitee.name, record).unwrap_or_default();
-            }
-            let is_usable = |row: &Invitation| {
-                row.expires_at > self.now
-                    && !row.subject.is_revoked(self.contents())
-                    && !unfinished_ids.contains(&row.request_id)
-            };
-            let is_allowed = if self.has_enrolled_or_is_revoked(&subject, record) {
-                allow_reenrollment
-            } else {
-                allow_reissue || !record.and_then(|record| record.invitation.as_ref()).is_some_and(is_usable)
-            };
-            if !is_allowed {
+            let record = &records.remove(&invitee.name).unwrap_or_default();
+            let mut subject = self.create_subject(invitee, Some(record))?;
+            let (needs_reenrollment, allow_reenrollment) =
+                (self.has_enrolled_or_is_revoked(&subject, record, terms), terms.reenrolled.contains(&invitee.name));
+            let is_valid = |row: &&Invitation| row.expires_at > self.now && !row.subject.is_revoked(self.contents());
+            let kept = record.invitation.as_ref().filter(is_valid).filter(|_| !needs_reenrollment && !allow_reissue);
+            if (needs_reenrollment && !allow_reenrollment)
+                || kept.is_some_and(|row| !unfinished_ids.contains(&row.request_id))
+            {
                 continue;
             }
+            if kept.is_some_and(|row| row.request_id != request_id && leased_ids.contains(&row.request_id)) {
+                return Err(Refusal::Superseded.into());
+            }
+            match subject.kind {
+                Kind::Technician if keeps_groups && subject.groups.is_empty() => {
+                    subject.groups = find_groups(self.contents(), &invitee.name, Some(record)).unwrap_or_default();
+                }
+                Kind::Technician => self.record_invited_groups(&subject, record),
+                _ => {}
+            }
+            // A token of an earlier release or signing key cannot be derived again.
+            let undelivered =
+                kept.filter(|row| Token::hash_secret(&derive_secret(&token_key, &row.subject)) == row.secret_hash);
+            subject.generation = undelivered.map_or(subject.generation, |row| row.subject.generation);
+            let is_repeated = undelivered.is_some_and(|row| row.subject.groups == subject.groups);
+
             let (name, groups, kind) = (invitee.name.clone(), group_names.get_names(&subject.groups), subject.kind);
-            let previous = record.and_then(|record| record.invitation.as_ref());
-            let is_replacement = allow_reenrollment || previous.is_some_and(|row| row.is_replacement);
+            let is_replacement = allow_reenrollment || record.invitation.as_ref().is_some_and(|row| row.is_replacement);
             let token = Token {
                 name: name.clone(),
                 controllers: self.authority.controllers.clone(),
                 pinned_key: self.authority.chain().newest_key(),
-                secret: rand::rng().random(),
+                secret: derive_secret(&token_key, &subject),
             };
-            self.record_audit("invite", name.as_str(), format!("{} {}", kind.as_str(), join_names(&groups)).trim_end());
+            let detail = format!("{} {}", kind.as_str(), join_names(&groups));
+            self.record_audit(if is_repeated { REPEAT_ACTION } else { "invite" }, name.as_str(), detail.trim_end());
             tokens[index] = Some(IssuedToken { name, kind, groups, expires_at, token: token.to_string() });
             invitations.push(Invitation {
                 subject,
@@ -198,18 +231,55 @@ impl Transaction<'_> {
         save_invitations(self.connection(), &invitations).await
     }
 
-    fn has_enrolled_or_is_revoked(&self, subject: &Subject, record: Option<&Record>) -> bool {
+    /// Records the groups that an admin gave with a technician's invitation. A name that has a credential keeps its
+    /// groups until the token is used.
+    fn record_invited_groups(&mut self, Subject { name, groups, generation, .. }: &Subject, record: &Record) {
+        let published = self.contents().identities.get(name.as_str());
+        let previous = published.and_then(|it| it.groups.as_deref()).or(record.get_groups(published));
+        let is_changed = previous.is_some_and(|previous| previous != groups);
+        if record.has_credential(published) {
+            if !is_changed {
+                self.record_edit(Field::Memberships(name));
+            }
+            return;
+        }
+        // An earlier release published no enrollments, so a restoration may have lost one with other groups.
+        if is_changed || (published.is_none() && self.restoration.is_recent(self.now)) {
+            self.publish_groups(name, Some(*generation), groups);
+        }
+        self.record_edit(Field::Memberships(name));
+    }
+
+    fn has_enrolled_or_is_revoked(&self, subject: &Subject, record: &Record, terms: &Terms) -> bool {
         let name = subject.name.as_str();
         if subject.kind != Kind::Technician {
             return self.base.directory.get_node(name).is_some();
         }
-        // A name with an override and no record was in the part of the history that a restoration lost.
-        record.map_or(self.contents().identities.get(name).is_some(), |record| {
-            record.enrollment.is_some() || record.get_active_kind(self.contents()).is_none()
-        })
+        let published = self.contents().identities.get(name);
+        if record.has_credential(published) {
+            // An enrollment that a restoration lost is replaced like a token.
+            return record.enrollment.is_some() || !terms.allow_reissue;
+        }
+        match is_active_technician(self.contents(), &subject.name, record) {
+            true => record.enrollment.is_some() && !terms.includes_reinstated,
+            false => published.is_some(),
+        }
+    }
+
+    /// It depends on the signing key, so that a rotation also keeps later tokens from whoever has the previous key.
+    fn derive_token_key(&self) -> hmac::Key {
+        let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(&encode(self.authority.signing_key()));
+        secret.expand(&[b"weir/2 token"], hmac::HMAC_SHA256).expect("one hash is within HKDF's limit").into()
     }
 }
 
+/// Each token of a name has its own generation.
+fn derive_secret(key: &hmac::Key, subject: &Subject) -> [u8; 24] {
+    let tag = hmac::sign(key, &encode(&(&subject.name, subject.generation)));
+    *tag.as_ref().first_chunk().expect("an HMAC has 32 bytes")
+}
+
 fn find_groups(contents: &Contents, name: &Name, record: Option<&Record>) -> Option<Vec<GroupId>> {
-    record.unwrap_or(&Record::default()).get_groups(contents.identities.get(name.as_str())).map(<[_]>::to_vec)
+    let published = contents.identities.get(name.as_str());
+    record.unwrap_or(&Record::default()).get_groups(published).filter(|it| *it != UNKNOWN_GROUPS).map(<[_]>::to_vec)
 }

@@ -106,6 +106,9 @@ impl Invitation {
 /// recorded that restoration raises it to this.
 const VOID_EXPIRY: UnixSeconds = 1;
 
+/// Replaces the groups of a row if a restoration may have lost a change to them. No group has this id.
+pub(crate) const UNKNOWN_GROUPS: &[GroupId] = &[GroupId(0)];
+
 /// Everything that the database holds about one name.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Record {
@@ -126,11 +129,18 @@ impl Record {
         let is_active = |subject: &&Subject| published.is_none_or(|it| subject.generation >= it.minimum_generation);
         let enrolled = self.enrollment.as_ref().map(|row| &row.subject).filter(is_active);
         let invited = self.invitation.as_ref().filter(|row| !row.is_void()).map(|row| &row.subject).filter(is_active);
-        if let (None, Some(subject)) = (enrolled, invited) {
+        if let (false, Some(subject)) = (self.has_credential(published), invited) {
             return Some(&subject.groups);
         }
         let stored = enrolled.or(self.get_newest_subject()).map(|subject| &subject.groups[..]);
         published.and_then(|it| it.groups.as_deref()).or(stored)
+    }
+
+    /// Returns whether the name has an unrevoked credential, which after a restoration only `published` may show.
+    pub fn has_credential(&self, published: Option<&IdentityOverride>) -> bool {
+        let minimum_generation = published.map_or(0, |it| it.minimum_generation);
+        self.enrollment.as_ref().is_some_and(|row| row.subject.generation >= minimum_generation)
+            || published.is_some_and(|it| it.minimum_generation > 0 && it.groups.is_some())
     }
 
     pub fn with_groups(mut self, groups: &[GroupId]) -> Self {
@@ -231,7 +241,37 @@ pub(crate) async fn save_invitations(connection: &mut AnyConnection, rows: &[Inv
     .await
 }
 
-/// Returns the ids of the invitation requests whose last batch has not committed. Nobody holds their tokens.
+/// Records that the invitation request `id` is unfinished, and that its caller should save the tokens by `expires_at`.
+pub(crate) async fn renew_lease(
+    connection: &mut AnyConnection,
+    id: i64,
+    now: UnixSeconds,
+    expires_at: UnixSeconds,
+) -> Result<(), Error> {
+    let query = sqlx::query("INSERT INTO unfinished_requests VALUES ($1) ON CONFLICT DO NOTHING");
+    query.bind(id).execute(&mut *connection).await?;
+    let query = sqlx::query("DELETE FROM delivery_leases WHERE request_id = $1 OR expires_at <= $2");
+    query.bind(id).bind(now as i64).execute(&mut *connection).await?;
+    sqlx::query("INSERT INTO delivery_leases VALUES ($1, $2)")
+        .bind(id)
+        .bind(expires_at as i64)
+        .execute(connection)
+        .await?;
+    Ok(())
+}
+
+pub(crate) async fn load_leased_ids(connection: &mut AnyConnection, now: UnixSeconds) -> Result<Vec<i64>, Error> {
+    let query = sqlx::query_scalar("SELECT request_id FROM delivery_leases WHERE expires_at > $1");
+    Ok(query.bind(now as i64).fetch_all(connection).await?)
+}
+
+/// Records that the caller of the invitation request `id` holds its tokens.
+pub(crate) async fn finish_request(connection: &mut AnyConnection, id: i64) -> Result<(), Error> {
+    sqlx::query("DELETE FROM unfinished_requests WHERE id = $1").bind(id).execute(connection).await?;
+    Ok(())
+}
+
+/// Returns the ids of the invitation requests whose callers may not hold their tokens.
 pub(crate) async fn load_unfinished_ids(connection: &mut AnyConnection) -> Result<HashSet<i64>, Error> {
     let rows = sqlx::query("SELECT id FROM unfinished_requests").fetch_all(connection).await?;
     Ok(rows.iter().map(|row| row.try_get(0)).collect::<Result<_, _>>()?)
@@ -252,9 +292,13 @@ impl Restoration {
         Ok(Self { restored_at: get_unsigned(network, "restored_at")?, credential_lifetime })
     }
 
+    pub fn has_occurred(self) -> bool {
+        self.restored_at > 0
+    }
+
     /// Returns whether a credential that the database has forgotten may still be valid.
     pub fn is_recent(self, now: UnixSeconds) -> bool {
-        self.restored_at > 0 && now < self.restored_at + self.credential_lifetime
+        self.has_occurred() && now < self.restored_at + self.credential_lifetime
     }
 }
 

@@ -1,6 +1,6 @@
 //! Recovery from a database that is behind the network: the catch-up, and merging the directories that nodes hold.
 
-use std::{collections::HashMap, time::Duration};
+use std::time::Duration;
 
 use weir_directory::{Directory, KeyChain, Name, Scope, Update};
 use weir_enrollment::api::Refusal;
@@ -8,8 +8,9 @@ use weir_enrollment::api::Refusal;
 use crate::{
     catch_up::CatchUp,
     controller::{CONTROLLER_ACTOR, Controller},
-    database::get_unsigned,
+    edit_versions::EditVersions,
     error::Error,
+    merge::Merge,
     records::{has_unrecorded_restoration, record_restoration},
     transaction::Transaction,
 };
@@ -64,6 +65,7 @@ impl Controller {
         if let Err(state) = self.check_caught_up() {
             transaction.record_audit("skip-catch-up", "", state.to_string());
             if transaction.base.directory.version() == 0 {
+                transaction.record_restoration(0).await?;
                 transaction.require_signature();
             }
             transaction.commit().await?;
@@ -104,24 +106,24 @@ impl Controller {
     }
 
     async fn commit_merge(mut transaction: Transaction<'_>, other: &Directory, source: &str) -> Result<(), Error> {
-        let mut merges = HashMap::new();
-        for row in sqlx::query("SELECT * FROM merges").fetch_all(transaction.connection()).await? {
-            merges.insert(get_unsigned(&row, "version")?, get_unsigned(&row, "merged_version")?);
-        }
-        let base = transaction.base.clone();
+        let (base, clock) = (transaction.base.clone(), transaction.load_edit_clock().await?);
+        let versions = EditVersions::load(transaction.connection(), &clock).await?;
         let is_newer = other.version() > base.directory.version();
         let (newer, older) = if is_newer { (other, &base.directory) } else { (&base.directory, other) };
         let mut contents = newer.contents().clone();
-        contents.merge_branch(older, &|version| merges.get(&version).copied().unwrap_or(version));
+        // This makes the result reachable by a delta from either branch, and `Merge` then decides its values.
+        contents.merge_branch(older, &|version| versions.resolve_merge(version));
+        let merge = Merge { transaction: &mut transaction, versions: &versions, own: &base.directory, other };
+        merge.merge_fields(&mut contents).await?;
 
         let authority = &mut transaction.authority;
-        authority.controllers = newer.head().controllers.clone();
         authority.oldest_key_index = authority.oldest_key_index.max(other.head().oldest_key_index);
         let is_fork = contents.has_edits()
+            || authority.controllers != newer.head().controllers
             || older.head().oldest_key_index > newer.head().oldest_key_index
             || (older.version() == newer.version() && older.head() != newer.head());
         let directory = if is_fork {
-            let merged = transaction.sign_directory(contents, newer.version());
+            let merged = transaction.sign_directory(contents, newer.version().max(clock.latest_version));
             let query = sqlx::query("INSERT INTO merges VALUES ($1, $2)");
             query.bind(merged.version() as i64).bind(older.version() as i64).execute(transaction.connection()).await?;
             Some(merged)

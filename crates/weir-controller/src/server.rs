@@ -1,6 +1,11 @@
 //! The HTTPS API: accepts connections, authenticates callers and dispatches requests.
 
-use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Response, StatusCode, body::Bytes, header::AUTHORIZATION, server::conn::http1, service::service_fn};
@@ -21,7 +26,7 @@ use weir_enrollment::{
 use weir_transport::{HandshakePermit, Incoming, Listener, ListenerConfig};
 
 use crate::{
-    admin::api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminResponse},
+    admin::api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminResponse, COMMAND_ID_PREFIX},
     config::ControllerConfig,
     controller::Controller,
     error::{Error, refuse_input},
@@ -117,14 +122,16 @@ struct Caller<'a> {
     address: Option<SocketAddr>,
     /// Held until the caller has shown a credential or a token, so that the listener bounds anonymous connections.
     permit: HandshakePermit,
+    /// The controller's, from before the TLS handshake.
+    write_count: u64,
 }
 
 async fn serve_connection(shared: &Shared, incoming: Incoming, permit: HandshakePermit) {
     let (controller, address) = (&*shared.controller, incoming.socket.peer_address().ok());
-    let snapshot = controller.get_snapshot();
+    let (snapshot, write_count) = (controller.get_snapshot(), controller.write_count.load(Ordering::Relaxed));
     let Ok((stream, tls_key)) = accept_caller(incoming, &snapshot.authority).await else { return };
     drop(snapshot);
-    let caller = &Caller { shared, controller, tls_key, address, permit };
+    let caller = &Caller { shared, controller, tls_key, address, permit, write_count };
     let service = service_fn(|request| async move { Ok::<_, Infallible>(caller.route_request(request).await) });
     let connection =
         http1::Builder::new().keep_alive(false).max_buf_size(64 << 10).serve_connection(TokioIo::new(stream), service);
@@ -185,8 +192,11 @@ impl Caller<'_> {
         self.controller.check_token(&request).await?;
         self.permit.release();
         self.controller.wait_for_startup().await?;
-        let _queue_slot = self.shared.node_writes.acquire().await;
-        self.controller.enroll(request).await
+        let queue_slot = self.shared.node_writes.acquire().await;
+        let grant = self.controller.enroll(request).await?;
+        drop(queue_slot);
+        self.controller.poll_contacts.wait_for_relay(self.controller.get_snapshot().directory.version()).await;
+        Ok(grant)
     }
 
     async fn handle_renew(&self, request: Request) -> Result<Grant, Error> {
@@ -203,7 +213,8 @@ impl Caller<'_> {
             return Err(AdmissionError::WrongRole.into());
         }
         let request: PollRequest = read_body(request, MAX_AUTHENTICATED_REQUEST_SIZE).await?;
-        self.controller.answer_poll(&signed.credential, request).await
+        let answer_poll = |request| self.controller.answer_poll(&signed.credential, request);
+        self.controller.poll_contacts.track_poll(&signed.credential, request, answer_poll).await
     }
 
     async fn handle_report(&self, request: Request) -> Result<(), Error> {
@@ -220,9 +231,15 @@ impl Caller<'_> {
         let certificate = read_authorization(&request)?;
         self.controller.authenticate_admin(&certificate, self.tls_key).await?;
         self.permit.release();
-        self.controller
-            .handle_admin_request(&certificate, read_body(request, MAX_AUTHENTICATED_REQUEST_SIZE).await?)
-            .await
+        let command_id = request.uri().query().and_then(|query| query.strip_prefix(COMMAND_ID_PREFIX)?.parse().ok());
+        let request = read_body(request, MAX_AUTHENTICATED_REQUEST_SIZE).await?;
+        let previous_version = self.controller.get_snapshot().directory.version();
+        let response =
+            self.controller.handle_admin_request(&certificate, request, command_id, self.write_count).await?;
+        if response.status.directory_version > previous_version {
+            self.controller.poll_contacts.wait_for_relay(response.status.directory_version).await;
+        }
+        Ok(response)
     }
 
     /// Checks what a restored database cannot get wrong: the signature, possession of the key, and known revocations.

@@ -2,15 +2,18 @@
 
 use std::{collections::HashSet, time::Duration};
 
+use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
-use weir_directory::Name;
+use weir_directory::{Name, encode};
 
 use crate::{
     controller::Controller,
+    edit_versions::Field,
     error::{Error, refuse_input},
     identities::{IdentityState, Invitee, IssuedToken, Roster, join_names},
     invitation::{BATCH_SIZE, Terms},
-    records::Kind,
+    records::{Kind, Record},
+    request_order::RequestContext,
     topology::{Change, create_change},
 };
 
@@ -50,17 +53,18 @@ impl Controller {
     /// Writes in batches, as an invitation does, and withdraws access first. Repeating it completes an interrupted run.
     pub(crate) async fn sync_staff(
         &self,
-        actor: &str,
+        context: &mut RequestContext,
         request: SyncRequest,
         is_approved: impl FnOnce(&Vec<Change>) -> bool,
     ) -> Result<SyncReply, Error> {
         let SyncRequest { roster, lifetime, allow_reinstatement, max_revocations } = request;
-        let terms = Terms { keeps_groups: false, ..self.create_terms(lifetime)? };
+        let terms = Terms { keeps_groups: false, includes_reinstated: true, ..self.create_terms(context, lifetime)? };
         let staff = self.validate_roster(roster, |invitee, kind| {
             let message = format!("{:?} is {}, not a technician", invitee.name, kind.get_noun_phrase());
             (kind != Kind::Technician).then_some(message)
         });
         let staff = staff.await?;
+        context.staff_digest = Some(digest(&SHA256, &encode(&staff)).as_ref().to_vec());
         let Plan { joiners, reinstated, regrouped, leavers, mut reply } =
             self.plan_sync(staff, allow_reinstatement).await?;
         if !is_approved(&reply.changes) {
@@ -72,17 +76,22 @@ impl Controller {
             return Err(refuse_input(None, message).into());
         }
         let batch_size = BATCH_SIZE.max((leavers.len() + regrouped.len()).div_ceil(MAX_BATCH_COUNT));
+        // This write supersedes abandoned requests, even if the list changes nothing.
+        self.begin_urgent_transaction(context.actor.as_str()).await?.commit_request(context).await?;
         for batch in leavers.chunks(batch_size) {
-            let mut transaction = self.begin_urgent_transaction(actor).await?;
+            let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
             transaction.revoke(batch, false).await?;
-            transaction.commit().await?;
+            transaction.commit_request(context).await?;
         }
         for batch in regrouped.chunks(batch_size) {
-            let mut transaction = self.begin_urgent_transaction(actor).await?;
+            let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
             transaction.set_groups(batch).await?;
-            transaction.commit().await?;
+            transaction.commit_request(context).await?;
         }
-        reply.tokens = self.issue_tokens(actor, joiners, Terms { reenrolled: reinstated, ..terms }).await?.tokens;
+        let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
+        transaction.record_edit(Field::Staff);
+        transaction.commit_request(context).await?;
+        reply.tokens = self.issue_tokens(context, joiners, Terms { reenrolled: reinstated, ..terms }).await?.tokens;
         Ok(SyncReply { is_applied: true, ..reply })
     }
 
@@ -95,8 +104,10 @@ impl Controller {
             let index = identities.binary_search_by_key(&&invitee.name, |identity| &identity.name);
             let identity = index.ok().map(|index| &identities[index]);
             // `revoke --force` leaves a name in the directory alone.
-            let is_published = snapshot.directory.contents().identities.get(invitee.name.as_str()).is_some();
-            let (list, before) = match identity.map(|it| it.state).or(is_published.then_some(IdentityState::Revoked)) {
+            let published = snapshot.directory.contents().identities.get(invitee.name.as_str());
+            let has_credential =
+                identity.is_some_and(|it| it.key_index.is_some()) || Record::default().has_credential(published);
+            let (list, before) = match identity.map(|it| it.state).or(published.map(|_| IdentityState::Revoked)) {
                 Some(IdentityState::Revoked) if !allow_reinstatement => {
                     plan.reply.revoked.push(invitee.name);
                     continue;
@@ -106,6 +117,8 @@ impl Controller {
                     (&mut plan.joiners, None)
                 }
                 None | Some(IdentityState::NotInvited | IdentityState::TokenExpired) => (&mut plan.joiners, None),
+                // A restoration has voided the token.
+                Some(IdentityState::Unknown) if !has_credential => (&mut plan.joiners, None),
                 _ if identity.is_some_and(|it| it.groups == invitee.groups) => continue,
                 _ => (&mut plan.regrouped, identity.and_then(|it| describe_groups(&it.groups))),
             };

@@ -1,7 +1,8 @@
 //! A write: rows, audit entries and at most one new directory, committed together under the network's write lock.
 
 use std::{
-    sync::Arc,
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, atomic::Ordering},
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -14,8 +15,11 @@ use crate::{
     audit::{AuditEntry, append_audit_entries},
     compatibility::{check_nodes_can_read, find_unreadable_entry},
     controller::{Controller, Replica, Snapshot},
+    edit_versions::{EditClock, Field},
     error::Error,
+    invitation::REPEAT_ACTION,
     records::Restoration,
+    request_order::RequestContext,
 };
 
 /// Dropping it rolls everything back.
@@ -31,6 +35,8 @@ pub(crate) struct Transaction<'a> {
     edited_contents: Option<Contents>,
     is_signature_required: bool,
     audit_entries: Vec<AuditEntry>,
+    /// By field key. `None` stands for the version of this write.
+    edit_versions: BTreeMap<String, Option<u64>>,
 }
 
 impl Controller {
@@ -70,6 +76,7 @@ impl Controller {
             edited_contents: None,
             is_signature_required: false,
             audit_entries: Vec::new(),
+            edit_versions: BTreeMap::new(),
         })
     }
 }
@@ -103,6 +110,31 @@ impl Transaction<'_> {
         });
     }
 
+    /// Records that this write sets `field`, whether or not its value changes.
+    pub fn record_edit(&mut self, field: Field<'_>) {
+        self.edit_versions.insert(field.to_key(), None);
+    }
+
+    /// Records that another branch of the directory set `field` at `version`.
+    pub fn record_merged_edit(&mut self, field: Field<'_>, version: u64) {
+        self.edit_versions.insert(field.to_key(), Some(version));
+    }
+
+    pub async fn load_edit_clock(&mut self) -> Result<EditClock, Error> {
+        EditClock::load(&mut self.sql, self.base.directory.version()).await
+    }
+
+    /// Commits a write of an admin's request, unless a concurrent request has superseded it.
+    pub async fn commit_request(mut self, context: &mut RequestContext) -> Result<(), Error> {
+        let changes = self.audit_entries.iter().filter(|entry| entry.action != REPEAT_ACTION);
+        let mut subjects: BTreeSet<_> = changes.map(|entry| entry.subject.clone()).collect();
+        // A file that changes nothing has no audit entry.
+        subjects.extend(Some(Field::Topology.to_key()).filter(|key| self.edit_versions.contains_key(key)));
+        let write_count = self.controller.write_count.load(Ordering::Relaxed) + 1;
+        context.record_write(&mut self.sql, write_count, subjects).await?;
+        self.commit().await.map(drop)
+    }
+
     /// Returns once the write is durable.
     pub async fn commit(mut self) -> Result<Arc<Snapshot>, Error> {
         let is_edited = self.is_signature_required || self.edited_contents.as_ref().is_some_and(Contents::has_edits);
@@ -113,11 +145,12 @@ impl Transaction<'_> {
         {
             check_nodes_can_read(&mut self.sql, contents, &entry).await?;
         }
-        let directory = is_edited.then(|| {
-            let contents = std::mem::take(self.contents_mut());
-            self.sign_directory(contents, self.base.directory.version())
-        });
-        self.commit_directory(directory).await
+        if !is_edited {
+            return self.commit_directory(None).await;
+        }
+        let (contents, clock) = (std::mem::take(self.contents_mut()), self.load_edit_clock().await?);
+        let directory = self.sign_directory(contents, clock.latest_version);
+        self.commit_directory(Some(directory)).await
     }
 
     pub fn sign_directory(&self, contents: Contents, previous_version: u64) -> Directory {
@@ -127,11 +160,14 @@ impl Transaction<'_> {
 
     pub async fn commit_directory(mut self, directory: Option<Directory>) -> Result<Arc<Snapshot>, Error> {
         append_audit_entries(&mut self.sql, &self.replica.key_file.derive_audit_key(), &mut self.audit_entries).await?;
+        if directory.is_some() || !self.edit_versions.is_empty() {
+            self.store_edit_versions(directory.as_ref().map(Directory::version)).await?;
+        }
         if let Some(directory) = &directory {
             self.store_directory(directory).await?;
         }
         self.sql.commit().await?;
-        self.replica.write_count += 1;
+        self.controller.write_count.fetch_add(1, Ordering::Relaxed);
         if let Some(directory) = directory {
             tracing::info!(event = "directory_published", version = directory.version(), actor = self.actor);
             self.controller
@@ -144,6 +180,15 @@ impl Transaction<'_> {
         let query = sqlx::query("INSERT INTO known_directories VALUES ($1) ON CONFLICT DO NOTHING");
         query.bind(directory.head().compute_digest().to_vec()).execute(self.connection()).await?;
         Ok(())
+    }
+
+    /// `new_version` is that of the directory that this write stores, if it stores one.
+    async fn store_edit_versions(&mut self, new_version: Option<u64>) -> Result<(), Error> {
+        let clock = self.load_edit_clock().await?;
+        let write_version = new_version.unwrap_or_else(|| create_serial_number(clock.latest_version));
+        let edits = std::mem::take(&mut self.edit_versions).into_iter();
+        let edits = edits.map(|(key, version)| (key, version.unwrap_or(write_version))).collect();
+        clock.save_edits(&mut self.sql, edits, new_version.unwrap_or(self.base.directory.version())).await
     }
 
     async fn store_directory(&mut self, directory: &Directory) -> Result<(), Error> {

@@ -36,6 +36,18 @@ impl<V: Clone + PartialEq> Table<V> {
         self.entries.iter().filter_map(|(name, entry)| Some((name, entry.value.as_ref()?)))
     }
 
+    /// Returns the version at which `name` was last set or removed, or 0 if it never was.
+    pub fn get_version(&self, name: &Name) -> u64 {
+        self.entries.get(name).map_or(0, |entry| entry.version)
+    }
+
+    /// Iterates over the name, version and value of each entry that `other` does not have in the same form, including
+    /// removed ones.
+    pub fn iter_differences<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (&'a Name, u64, Option<&'a V>)> {
+        let entries = self.entries.iter().filter(|(name, entry)| other.entries.get(*name) != Some(entry));
+        entries.map(|(name, entry)| (name, entry.version, entry.value.as_ref()))
+    }
+
     pub fn insert(&mut self, name: Name, value: V) {
         self.set_value(name, Some(value));
     }

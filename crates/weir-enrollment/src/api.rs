@@ -100,6 +100,9 @@ pub enum Refusal {
     /// The errors in the caller's input file.
     #[error("{}", .0.iter().map(LineError::to_string).collect::<Vec<_>>().join("\n"))]
     InvalidLines(Vec<LineError>),
+    /// An admin's request overlaps one that may be later. The caller sends it again.
+    #[error("other commands changed the same names while this one ran; repeat it")]
+    Superseded,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -17,6 +17,9 @@ pub use crate::{
 
 /// [`AdminRequest`] to [`AdminResponse`], with an [`AdminCertificate`] as the authorization.
 pub(crate) const ADMIN_PATH: &str = "/v1/admin";
+/// Starts a query with the command's random id. With it, the tokens of a reply count as undelivered until
+/// [`AdminRequest::ConfirmDelivery`], and the reply may be [`AdminReply::WithWarning`]. Earlier releases ignore it.
+pub(crate) const COMMAND_ID_PREFIX: &str = "command=";
 pub(crate) const ADMIN_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -39,6 +42,7 @@ pub enum AdminRequest {
     ListNodes,
     ListServices,
     ListSessions { name: Option<Name> },
+    ConfirmDelivery { command_id: i64 },
 }
 
 /// What an admin has agreed to. A request that would do anything else changes nothing, and its reply is a preview.
@@ -86,6 +90,7 @@ pub enum AdminReply {
     Nodes(Vec<NodeEntry>),
     Services(Vec<ServiceEntry>),
     Sessions(Vec<SessionEntry>),
+    WithWarning { reply: Box<AdminReply>, warning: String },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

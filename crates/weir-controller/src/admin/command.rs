@@ -7,14 +7,14 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use weir_directory::{Name, SigningKey, StateDirectory, write_private_file};
+use weir_directory::{Name, SigningKey, StateDirectory};
 use weir_enrollment::api::Refusal;
 use weir_transport::Dialer;
 
 use super::{
     api::{
-        AdminReply, AdminRequest, AdminResponse, Approval, AuditVerification, InviteRequest, Invitee, Kind, Roster,
-        SyncRequest,
+        ADMIN_PATH, AdminReply, AdminRequest, AdminResponse, Approval, AuditVerification, COMMAND_ID_PREFIX,
+        InviteRequest, Invitee, IssuedToken, Kind, Roster, SyncRequest,
     },
     arguments::{AdminArgs, AdminCommand, ApprovalArgs, InviteArgs, RosterArgs, SyncArgs},
     credential::AdminCredential,
@@ -23,6 +23,7 @@ use super::{
         abbreviate_names, format_change_count, format_changes, format_json, format_losses, format_rows,
         format_staff_totals, format_status, format_time,
     },
+    output_file::{check_creatable, create_file, write_file},
 };
 use crate::{
     config::ControllerConfig,
@@ -56,20 +57,28 @@ pub struct AdminContext {
 
 /// Writes the command's result to `output`, and remarks that a script should not parse to standard error.
 pub async fn run(args: AdminArgs, context: &AdminContext, output: &mut (dyn Write + Send)) -> Result<(), Error> {
-    let text = Session { context, is_json: args.json }.execute_command(args.command).await?;
+    let command_id = rand::random_range(1..=i64::MAX);
+    let mut session = Session { context, is_json: args.json, command_id, has_tokens_in_output: false };
+    let text = session.execute_command(args.command).await?;
     match output.write_all(text.as_bytes()).and_then(|()| output.flush()) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => result.map_err(Error::from_io("cannot write the output")),
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe && !session.has_tokens_in_output => {}
+        result => result.map_err(Error::from_io("cannot write the output"))?,
     }
+    if session.has_tokens_in_output {
+        session.confirm_delivery().await;
+    }
+    Ok(())
 }
 
 struct Session<'a> {
     context: &'a AdminContext,
     is_json: bool,
+    command_id: i64,
+    has_tokens_in_output: bool,
 }
 
 impl Session<'_> {
-    async fn execute_command(&self, command: AdminCommand) -> Result<String, Error> {
+    async fn execute_command(&mut self, command: AdminCommand) -> Result<String, Error> {
         let (request, confirmation) = match command {
             AdminCommand::Init { addresses, name } => return self.create_network(addresses, name).await,
             AdminCommand::Apply { file, approval } => return self.apply_file(&file, approval).await,
@@ -168,7 +177,7 @@ impl Session<'_> {
         Ok(format_changes(&changes) + &format_losses(&losses) + &summary)
     }
 
-    async fn invite(&self, args: InviteArgs) -> Result<String, Error> {
+    async fn invite(&mut self, args: InviteArgs) -> Result<String, Error> {
         let RosterArgs { groups, lifetime, output, .. } = &args.common;
         output.as_deref().map_or(Ok(()), check_creatable)?;
         let file = args.csv.as_deref().unwrap_or(Path::new(""));
@@ -197,9 +206,10 @@ impl Session<'_> {
         let ungrouped = reply.tokens.iter().filter(|token| token.kind == Kind::Technician && token.groups.is_empty());
         warn_about_names(UNGROUPED_WARNING, ungrouped.map(|token| &token.name));
         if let Some(path) = output {
-            write_file(path, format_tokens(&reply.tokens).as_bytes())?;
+            self.save_tokens(path, &reply.tokens).await?;
             return Ok(self.confirm_file(&format!("Tokens issued: {}. File", reply.tokens.len()), path));
         }
+        self.has_tokens_in_output = !reply.tokens.is_empty();
         Ok(match (&reply.tokens[..], &args.names[..]) {
             _ if self.is_json => format_json(&reply),
             ([issued], [_]) => {
@@ -211,7 +221,7 @@ impl Session<'_> {
         })
     }
 
-    async fn sync_staff(&self, args: SyncArgs) -> Result<String, Error> {
+    async fn sync_staff(&mut self, args: SyncArgs) -> Result<String, Error> {
         let RosterArgs { lifetime, output, .. } = &args.common;
         output.as_deref().map_or(Ok(()), check_creatable)?;
         let (roster, mut approval) = (read_roster(&args.file, &args.common)?, args.approval.to_approval());
@@ -241,11 +251,29 @@ impl Session<'_> {
             None => text += &format_rows(&reply.tokens, false),
             Some(path) => {
                 let tokens = std::mem::take(&mut reply.tokens);
-                write_file(path, format_tokens(&tokens).as_bytes())?;
+                self.save_tokens(path, &tokens).await?;
                 text += &format!("Tokens issued: {}. File: {}\n", tokens.len(), path.display());
             }
         }
+        self.has_tokens_in_output = !reply.tokens.is_empty();
         Ok(if self.is_json { format_json(&reply) } else { text })
+    }
+
+    async fn save_tokens(&self, path: &Path, tokens: &[IssuedToken]) -> Result<(), Error> {
+        write_file(path, format_tokens(tokens).as_bytes())?;
+        self.confirm_delivery().await;
+        Ok(())
+    }
+
+    /// The tokens are valid and saved, so a failure here does not fail the command.
+    async fn confirm_delivery(&self) {
+        let confirm = async {
+            let credential = self.select_controllers(AdminCredential::load(&self.get_credential_path())?);
+            Ok::<_, Error>(credential.confirm_delivery(&self.context.dialer, self.command_id).await?)
+        };
+        if let Err(error) = confirm.await {
+            eprintln!("The tokens are valid, but their delivery is not recorded, so a later run repeats them: {error}");
+        }
     }
 
     async fn add_admin(&self, name: Name, path: &Path, is_offline: bool) -> Result<String, Error> {
@@ -263,7 +291,7 @@ impl Session<'_> {
                 controllers: response.status.controllers,
             }
         };
-        credential.save(path)?;
+        create_file(path, |temporary| credential.save(temporary))?;
         Ok(self.confirm_file("Admin credential", path))
     }
 
@@ -279,11 +307,13 @@ impl Session<'_> {
     async fn send_request(&self, request: AdminRequest) -> Result<AdminResponse, Error> {
         let path = self.get_credential_path();
         let stored = AdminCredential::load(&path)?;
-        let mut credential = stored.clone();
-        if !self.context.admin.controllers.is_empty() {
-            credential.controllers = self.context.admin.controllers.clone();
+        let target = format!("{ADMIN_PATH}?{COMMAND_ID_PREFIX}{}", self.command_id);
+        let credential = self.select_controllers(stored.clone());
+        let mut response = credential.post_request(&self.context.dialer, &target, &request).await?;
+        if let AdminReply::WithWarning { reply, warning } = response.reply {
+            eprintln!("{warning}");
+            response.reply = *reply;
         }
-        let response = credential.send_request(&self.context.dialer, &request).await?;
         // Following rotations keeps a stolen older key from posing as the controller.
         let (pinned_key, controllers) = (response.newest_key, response.status.controllers.clone());
         let certificate = response.renewed_certificate.clone().unwrap_or_else(|| stored.certificate.clone());
@@ -293,6 +323,13 @@ impl Session<'_> {
             eprintln!("The credential file could not be renewed, and will expire: {error}");
         }
         Ok(response)
+    }
+
+    fn select_controllers(&self, mut credential: AdminCredential) -> AdminCredential {
+        if !self.context.admin.controllers.is_empty() {
+            credential.controllers = self.context.admin.controllers.clone();
+        }
+        credential
     }
 
     fn get_credential_path(&self) -> PathBuf {
@@ -347,19 +384,6 @@ fn warn_about_names<'a>(warning: &str, names: impl Iterator<Item = &'a Name>) {
     if !names.is_empty() {
         eprintln!("{warning}: {}.", abbreviate_names(names.into_iter()));
     }
-}
-
-fn write_file(path: &Path, contents: &[u8]) -> Result<(), Error> {
-    write_private_file(path, contents).map_err(Error::from_io(format!("cannot write {}", path.display())))
-}
-
-fn check_creatable(path: &Path) -> Result<(), Error> {
-    if path.exists() {
-        return Err(Error::FileExists(path.into()));
-    }
-    // The secrets of a reply cannot be fetched again, so a failure to write them must come before the request.
-    let create_file = || write_private_file(path, &[]).and_then(|()| std::fs::remove_file(path));
-    create_file().map_err(Error::from_io(format!("cannot write {}", path.display())))
 }
 
 fn name_file(path: &Path) -> impl FnOnce(Error) -> Error {

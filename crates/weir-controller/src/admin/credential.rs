@@ -1,10 +1,17 @@
 //! An admin's credential file.
 
-use std::path::Path;
+use std::{
+    path::Path,
+    time::{Duration, Instant},
+};
 
 use serde::{Deserialize, Serialize};
 use weir_directory::{Name, SigningKey, StateDirectory, VerifyingKey};
-use weir_enrollment::{Client, api::encode_authorization, get_unix_seconds};
+use weir_enrollment::{
+    Client,
+    api::{Refusal, encode_authorization},
+    get_unix_seconds,
+};
 use weir_transport::Dialer;
 
 use super::{
@@ -12,6 +19,9 @@ use super::{
     certificate::AdminCertificate,
 };
 use crate::{error::Error, key_file::KeyFile, transaction::create_serial_number};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The contents of an admin's credential file.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -55,9 +65,46 @@ impl AdminCredential {
         dialer: &Dialer,
         request: &AdminRequest,
     ) -> Result<AdminResponse, weir_enrollment::Error> {
+        self.post_request(dialer, ADMIN_PATH, request).await
+    }
+
+    /// `target` is [`ADMIN_PATH`] with an optional query.
+    pub(super) async fn post_request(
+        &self,
+        dialer: &Dialer,
+        target: &str,
+        request: &AdminRequest,
+    ) -> Result<AdminResponse, weir_enrollment::Error> {
         let (addresses, authorization) = (self.controllers.clone(), Some(encode_authorization(&self.certificate)));
         let client = Client { dialer, addresses, key: &self.key, pinned_key: self.pinned_key, authorization };
-        client.send_request(ADMIN_PATH, request, ADMIN_TIMEOUT).await
+        let (deadline, mut retry_delay) = (Instant::now() + ADMIN_TIMEOUT, MIN_RETRY_DELAY);
+        loop {
+            match client.send_request(target, request, ADMIN_TIMEOUT).await {
+                Err(weir_enrollment::Error::Refused(Refusal::Superseded)) if Instant::now() < deadline => {}
+                result => return result,
+            }
+            tokio::time::sleep(retry_delay.mul_f64(rand::random())).await;
+            retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+        }
+    }
+
+    /// Reports that the tokens of the command `command_id` are saved.
+    pub(super) async fn confirm_delivery(
+        &self,
+        dialer: &Dialer,
+        command_id: i64,
+    ) -> Result<(), weir_enrollment::Error> {
+        let single_addresses = self.controllers.iter().map(|address| vec![address.clone()]);
+        let attempts: Vec<_> = std::iter::once(self.controllers.clone()).chain(single_addresses).collect();
+        for controllers in attempts {
+            let credential = Self { controllers, ..self.clone() };
+            match credential.send_request(dialer, &AdminRequest::ConfirmDelivery { command_id }).await {
+                // A replica of an earlier release does not know the request, and its own tokens need none.
+                Err(weir_enrollment::Error::Refused(Refusal::InvalidRequest(_))) => {}
+                result => return result.map(drop),
+            }
+        }
+        Ok(())
     }
 }
 

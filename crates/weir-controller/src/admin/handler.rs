@@ -1,6 +1,7 @@
 //! The controller's side of the admin API.
 
 use weir_directory::SigningKey;
+use weir_enrollment::get_unix_seconds;
 
 use super::api::{
     AdminCertificate, AdminReply, AdminRequest, AdminResponse, IdentityState, Invitee, NetworkStatus, TopologyEntry,
@@ -10,15 +11,23 @@ use crate::{
     controller::Controller,
     error::{Error, refuse_input},
     key_file,
+    records::finish_request,
+    request_order::RequestContext,
     topology::{Topology, describe_contents},
     transaction::Transaction,
 };
 
+const RESTORATION_WARNING: &str = "The database was restored recently. It cannot list a leaver whom an earlier release \
+    enrolled after the backup; `revoke --force NAME` ends such a credential.";
+
 impl Controller {
+    /// See [`RequestContext`] for `command_id` and `write_count`.
     pub(crate) async fn handle_admin_request(
         &self,
         certificate: &AdminCertificate,
         request: AdminRequest,
+        command_id: Option<i64>,
+        write_count: u64,
     ) -> Result<AdminResponse, Error> {
         // The admin may have been revoked through another replica.
         self.database.preempt_stalled_writers(self.refresh_snapshot()).await?;
@@ -42,7 +51,8 @@ impl Controller {
                 // The catch-up may have brought its revocation.
                 self.record_admin(self.check_admin(certificate).await?).await?;
                 let is_key_change = matches!(request, AdminRequest::RotateKey | AdminRequest::RetireKeys { .. });
-                let reply = self.execute_request(actor, request).await?;
+                let mut context = RequestContext::new(certificate.body.name.clone(), command_id, write_count);
+                let reply = self.execute_request(&mut context, request).await?;
                 if is_key_change {
                     self.flush_key_file().await.map_err(describe_unsaved_key)?;
                 }
@@ -63,8 +73,9 @@ impl Controller {
         Ok(AdminResponse { status, newest_key: snapshot.authority.chain().newest_key(), renewed_certificate, reply })
     }
 
-    async fn execute_request(&self, actor: &str, request: AdminRequest) -> Result<AdminReply, Error> {
-        let begin = || self.begin_urgent_transaction(actor);
+    async fn execute_request(&self, context: &mut RequestContext, request: AdminRequest) -> Result<AdminReply, Error> {
+        let actor = context.actor.clone();
+        let begin = || self.begin_urgent_transaction(actor.as_str());
         let (transaction, reply) = match request {
             AdminRequest::GetStatus | AdminRequest::SkipCatchUp => return Ok(AdminReply::Done),
             AdminRequest::GetTopology => {
@@ -90,9 +101,16 @@ impl Controller {
                 return Ok(AdminReply::Sessions(self.list_sessions(name.as_ref()).await?));
             }
             AdminRequest::Sync { request, approval } => {
-                return Ok(AdminReply::Synced(
-                    self.sync_staff(actor, request, |changes| approval.allows(changes)).await?,
-                ));
+                let reply =
+                    AdminReply::Synced(self.sync_staff(context, request, |changes| approval.allows(changes)).await?);
+                if context.command_id.is_some() && self.load_restoration().await?.is_recent(get_unix_seconds()) {
+                    return Ok(AdminReply::WithWarning { reply: Box::new(reply), warning: RESTORATION_WARNING.into() });
+                }
+                return Ok(reply);
+            }
+            AdminRequest::ConfirmDelivery { command_id } => {
+                finish_request(&mut *self.database.pool.acquire().await?, command_id).await?;
+                return Ok(AdminReply::Done);
             }
             AdminRequest::VerifyAudit => {
                 let key = self.replica.lock().await.key_file.derive_audit_key();
@@ -114,7 +132,7 @@ impl Controller {
                 }
                 (transaction, reply)
             }
-            AdminRequest::Invite(request) => return Ok(AdminReply::Invited(self.invite(actor, request).await?)),
+            AdminRequest::Invite(request) => return Ok(AdminReply::Invited(self.invite(context, request).await?)),
             AdminRequest::SetGroups { name, groups } => {
                 let mut transaction = begin().await?;
                 transaction.set_groups(&[Invitee { name, groups, line: None }]).await?;
@@ -153,7 +171,7 @@ impl Controller {
             }
             AdminRequest::Backup => return Err(refuse_input(None, "the database is PostgreSQL; use pg_dump").into()),
         };
-        transaction.commit().await?;
+        transaction.commit_request(context).await?;
         Ok(reply)
     }
 
@@ -164,7 +182,14 @@ impl Controller {
             matches!(identity.state, IdentityState::Enrolled | IdentityState::Unknown)
                 && identity.key_index != Some(newest_index)
         });
-        let Some(example) = unrenewed.first() else { return Ok(()) };
+        let Some(example) = unrenewed.first() else {
+            if self.load_restoration().await?.is_recent(get_unix_seconds()) {
+                let message = "the database was restored less than one credential lifetime ago, and may not list every \
+                               credential signed by an older key; --force locks their holders out until they enroll again";
+                return Err(refuse_input(None, message).into());
+            }
+            return Ok(());
+        };
         let message = format!(
             "credentials signed by an older key: {}, among them {:?}; --force cuts nodes off until they renew, and admins for good",
             unrenewed.len(),

@@ -9,6 +9,7 @@ mod credential;
 mod csv_file;
 mod handler;
 mod output;
+mod output_file;
 
 pub use arguments::{AdminArgs, AdminCommand};
 pub use command::{AdminConfig, AdminContext, run};

@@ -3,7 +3,7 @@
 use std::{fs::Permissions, io, os::unix::fs::PermissionsExt, sync::Arc, time::Duration};
 
 use rustls::pki_types::ServerName;
-use sqlx::{AnyConnection, ConnectOptions, Row, any::AnyConnectOptions};
+use sqlx::{AnyConnection, ConnectOptions, Connection, any::AnyConnectOptions};
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -14,13 +14,15 @@ use tokio::{
 };
 use url::Url;
 
-use super::{tls::TlsMode, url::Server};
+use super::{primary::Primary, tls::TlsMode, url::Server};
 
 /// The message that asks a server to start TLS: its length and its request code.
 const SSL_REQUEST: [u32; 2] = [8, 80_877_103];
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The probe takes no lock, so only a failed server or network needs this long.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Only a new connection shows that the name has moved away from a server that still runs.
+const DIAL_INTERVAL: Duration = Duration::from_secs(2);
 
 trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 
@@ -35,7 +37,7 @@ pub(crate) struct Tunnel {
 
 impl Tunnel {
     /// Dials the server once first, because the driver could report a failure only as a closed socket.
-    pub async fn open(mut driver_url: Url, server: Server) -> io::Result<Self> {
+    pub async fn open(mut driver_url: Url, server: Server, primary: Arc<Primary>) -> io::Result<Self> {
         server.connect().await?;
         // Whoever can open the socket has the client certificate's rights.
         let directory =
@@ -44,9 +46,9 @@ impl Tunnel {
         driver_url.query_pairs_mut().append_pair("host", &directory.path().to_string_lossy());
         driver_url.query_pairs_mut().append_pair("sslmode", "disable");
         let connect_options = AnyConnectOptions::from_url(&driver_url).map_err(io::Error::other)?;
-        let (resets, mut tasks) = (watch::Sender::new(()), JoinSet::new());
-        tasks.spawn(accept_connections(listener, Arc::new(server), resets.subscribe()));
-        tasks.spawn(monitor_server(connect_options.clone().disable_statement_logging(), resets));
+        let mut tasks = JoinSet::new();
+        tasks.spawn(accept_connections(listener, Arc::new(server), primary.resets.subscribe()));
+        tasks.spawn(monitor_server(connect_options.clone().disable_statement_logging(), primary));
         Ok(Self { connect_options, _tasks: tasks, _directory: directory })
     }
 }
@@ -74,29 +76,42 @@ async fn forward_connection(mut driver: UnixStream, server: Arc<Server>) {
 }
 
 /// After a failover, each old connection would otherwise cost its next user a timeout, or stay on a read-only server.
-async fn monitor_server(options: AnyConnectOptions, resets: watch::Sender<()>) {
-    loop {
-        // It connects at once, so that no connection of the pool leads to an older server than this one does.
-        let Ok(Ok(mut connection)) = timeout(2 * PROBE_TIMEOUT, options.connect()).await else {
-            sleep(PROBE_INTERVAL).await;
-            continue;
-        };
-        let reason = loop {
-            sleep(PROBE_INTERVAL).await;
-            match timeout(PROBE_TIMEOUT, is_standby(&mut connection)).await {
-                Ok(Ok(false)) => {}
-                Ok(Ok(true)) => break "the server is a standby".into(),
-                Ok(Err(error)) => break error.to_string(),
-                Err(_) => break format!("no answer within {PROBE_TIMEOUT:?}"),
+async fn monitor_server(options: AnyConnectOptions, primary: Arc<Primary>) {
+    let probe_connection = async {
+        loop {
+            // It connects at once, so that no connection of the pool leads to an older server than this one does.
+            let Some(mut connection) = connect_to_primary(&options, &primary).await else {
+                sleep(PROBE_INTERVAL).await;
+                continue;
+            };
+            let reason = loop {
+                sleep(PROBE_INTERVAL).await;
+                match timeout(PROBE_TIMEOUT, primary.check_connection(&mut connection)).await {
+                    Ok(Ok(())) => {}
+                    Ok(Err(error)) => break error.to_string(),
+                    Err(_) => break format!("no answer within {PROBE_TIMEOUT:?}"),
+                }
+            };
+            primary.reset_connections(&reason);
+        }
+    };
+    let probe_name = async {
+        loop {
+            sleep(DIAL_INTERVAL).await;
+            if let Some(connection) = connect_to_primary(&options, &primary).await {
+                let _ = timeout(PROBE_TIMEOUT, connection.close()).await;
             }
-        };
-        tracing::warn!(event = "database_connections_reset", reason);
-        resets.send_replace(());
-    }
+        }
+    };
+    tokio::join!(probe_connection, probe_name);
 }
 
-async fn is_standby(connection: &mut AnyConnection) -> sqlx::Result<bool> {
-    sqlx::query("SELECT pg_is_in_recovery()").fetch_one(connection).await?.try_get(0)
+async fn connect_to_primary(options: &AnyConnectOptions, primary: &Primary) -> Option<AnyConnection> {
+    let connect = async {
+        let mut connection = options.connect().await?;
+        primary.check_new_connection(&mut connection).await.map(|()| connection)
+    };
+    timeout(2 * PROBE_TIMEOUT, connect).await.ok()?.ok()
 }
 
 impl Server {

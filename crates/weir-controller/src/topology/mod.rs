@@ -12,9 +12,10 @@ pub(crate) use file::{Topology, check_addresses};
 
 use crate::{
     controller::{Controller, LOCAL_ACTOR},
+    edit_versions::Field,
     error::Error,
     identities::{GroupNames, is_active_technician, join_names},
-    records::{Kind, load_records},
+    records::{Kind, Record, UNKNOWN_GROUPS, load_records},
     transaction::Transaction,
 };
 
@@ -59,11 +60,15 @@ impl Transaction<'_> {
         for name in topology.groups.keys() {
             let id = match previous.groups.get(name.as_str()) {
                 Some(id) => *id,
-                None => self.allocate_group_id().await?,
+                None => {
+                    self.record_edit(Field::GroupCreation(name));
+                    self.allocate_group_id().await?
+                }
             };
             groups.insert(name.clone(), id);
         }
         replace_contents(self.contents_mut(), topology, groups);
+        self.record_topology_edits(previous, topology);
 
         let mut changes = compare_contents(previous, self.contents());
         if let Some(controllers) = topology.controllers.as_ref().filter(|list| **list != self.authority.controllers) {
@@ -79,6 +84,26 @@ impl Transaction<'_> {
             );
         }
         Ok(changes)
+    }
+
+    /// The file also sets the fields that it leaves as they are.
+    fn record_topology_edits(&mut self, previous: &Contents, topology: &Topology<'_>) {
+        self.record_edit(Field::Topology);
+        if topology.controllers.is_some() {
+            self.record_edit(Field::Controllers);
+        }
+        for name in previous.groups.iter().map(|(name, _)| name).chain(topology.groups.keys()) {
+            self.record_edit(Field::Group(name));
+            if !topology.groups.contains_key(name) {
+                self.record_edit(Field::GroupId(name));
+            }
+        }
+        for name in previous.relays.iter().map(|(name, _)| name).chain(topology.relays.keys()) {
+            self.record_edit(Field::Relay(name));
+        }
+        for name in previous.connectors.iter().map(|(name, _)| name).chain(topology.connectors.keys()) {
+            self.record_edit(Field::Connector(name));
+        }
     }
 
     /// Describes what applying `topology` would destroy.
@@ -115,7 +140,8 @@ impl Transaction<'_> {
         for (name, offset) in &topology.nodes {
             let kind = if topology.relays.contains_key(name) { Kind::Relay } else { Kind::Connector };
             let current_kind = Kind::find_in_topology(self.contents(), name.as_str())
-                .or_else(|| records.get(name)?.get_active_kind(self.contents()));
+                .or_else(|| records.get(name)?.get_active_kind(self.contents()))
+                .or(is_active_technician(self.contents(), name, &Record::default()).then_some(Kind::Technician));
             if let Some(other) = current_kind.filter(|current| *current != kind) {
                 let message = format!("{name:?} is already the name of {}", other.get_noun_phrase());
                 return Err(topology.refuse_at(*offset, message).into());
@@ -125,15 +151,19 @@ impl Transaction<'_> {
     }
 
     /// Ids are random, because a counter would repeat the ids that a restored database has forgotten.
-    async fn allocate_group_id(&mut self) -> Result<GroupId, Error> {
+    pub async fn allocate_group_id(&mut self) -> Result<GroupId, Error> {
         loop {
             let id = GroupId(rand::rng().random());
-            let query =
-                sqlx::query("INSERT INTO used_group_ids VALUES ($1) ON CONFLICT DO NOTHING").bind(i64::from(id.0));
-            if query.execute(self.connection()).await?.rows_affected() == 1 {
+            if !UNKNOWN_GROUPS.contains(&id) && self.reserve_group_id(id).await? {
                 return Ok(id);
             }
         }
+    }
+
+    /// Returns false if the database has seen `id` before.
+    pub async fn reserve_group_id(&mut self, id: GroupId) -> Result<bool, Error> {
+        let query = sqlx::query("INSERT INTO used_group_ids VALUES ($1) ON CONFLICT DO NOTHING").bind(i64::from(id.0));
+        Ok(query.execute(self.connection()).await?.rows_affected() == 1)
     }
 }
 

@@ -18,10 +18,9 @@ async fn enrolls_every_role_and_applies_policy() {
     let network = Network::start().await;
     let (mut relay, connector) = (network.add_node("relay-0").await, network.add_node("york-0").await);
     relay.synchronize_directory().await;
-    let version = network.get_version().await;
     let (field, ops) = (network.add_node("Ada --group field").await, network.add_node("bo --group ops").await);
 
-    assert_eq!(network.get_version().await, version, "a technician's enrollment needs no directory");
+    assert!(relay.directory.version() < field.directory.version(), "admission needs no directory with the enrollment");
     assert_eq!(connector.identity.credential().role, Role::Connector);
     for node in [&relay, &connector, &field, &ops] {
         assert_eq!(relay.admit_node(node), Ok(()));
@@ -94,6 +93,7 @@ async fn revocation_and_regrouping_answer_a_waiting_poll() {
     let network = Network::start().await;
     let mut relay = network.add_node("relay-0").await;
     let mut ada = network.add_node("ada --group ops").await;
+    assert!(relay.poll_directory(Duration::ZERO).await.unwrap(), "the enrollment is published");
     assert!(!relay.poll_directory(Duration::from_millis(50)).await.unwrap());
 
     let (changed, _) =

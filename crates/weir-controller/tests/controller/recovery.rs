@@ -166,3 +166,26 @@ async fn old_database_does_not_undo_a_key_retirement() {
     ada.renew_identity().await.unwrap();
     assert_eq!((ada.identity.signed_credential.key_index, relay.admit_node(&ada)), (1, Ok(())));
 }
+
+#[tokio::test]
+async fn revocation_just_after_a_start_is_confirmed_only_once_a_relay_holds_it() {
+    let mut network = Network::start().await;
+    let (mut relay, ada) = (network.add_node("relay-0").await, network.add_node("ada").await);
+    network.stop_replica(0).await;
+    network.start_replica(0).await;
+    // The refused poll ends the catch-up, and the relay waits before it polls again.
+    if relay.poll_directory(Duration::ZERO).await.is_ok() {
+        relay.poll_directory(Duration::from_millis(1)).await.unwrap();
+    }
+    let follow_controller = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        loop {
+            relay.poll_directory(Duration::from_secs(1)).await.unwrap();
+        }
+    };
+    tokio::select! {
+        result = network.run_admin("revoke ada") => result.unwrap(),
+        never = follow_controller => never,
+    };
+    assert_eq!(relay.admit_node(&ada), Err(AdmissionError::Revoked));
+}

@@ -5,7 +5,7 @@ use weir_directory::AdmissionError;
 
 use crate::support::*;
 
-async fn sync_rows(network: &Network, rows: &str, options: &str) -> Result<Value, String> {
+pub async fn sync_rows(network: &Network, rows: &str, options: &str) -> Result<Value, String> {
     fs::write(network.get_path("staff.csv"), format!("email,groups\n{rows}")).unwrap();
     network.run_admin(&format!("sync @staff.csv --json {options}")).await.map(|text| text.parse().unwrap())
 }
@@ -78,4 +78,16 @@ async fn truncated_file_revokes_nobody_in_an_unattended_run() {
     assert_eq!(network.get_state("user-1").await, "invited");
     sync_rows(&network, "user-0,field", "--yes --max-revocations 11").await.unwrap();
     assert_eq!(network.get_state("user-1").await, "revoked");
+}
+
+#[tokio::test]
+async fn reinstated_name_is_invited_again_after_its_token_expires() {
+    let network = Network::start().await;
+    network.add_node("ada --group ops").await;
+    network.run_admin("revoke ada").await.unwrap();
+    sync_rows(&network, "ada,field", "--yes --reinstate --lifetime 1s").await.unwrap();
+    wait_until("the token expires", async || network.get_state("ada").await == "token-expired").await;
+
+    let reply = sync_rows(&network, "ada,field", "--yes").await.unwrap();
+    network.enroll(reply["tokens"][0]["token"].as_str().unwrap(), "laptop").await.unwrap();
 }

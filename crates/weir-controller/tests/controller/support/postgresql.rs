@@ -19,6 +19,41 @@ pub struct PostgreSql {
 
 impl PostgreSql {
     pub fn start(address: SocketAddr) -> Self {
+        let server = Self::create_directory(address);
+        server.run_program("initdb", &["--pgdata=data", "--username=weir", "--auth=trust", "--no-sync"]);
+        server.start_server();
+        server
+    }
+
+    /// Starts a standby that has flushed each later commit when it is confirmed, and replays none until its promotion.
+    pub fn start_lagging_standby(&self, address: SocketAddr) -> Self {
+        let (standby, source) = (Self::create_directory(address), format!("--dbname={}", self.get_url()));
+        let arguments = ["--pgdata=data", "--write-recovery-conf", "--checkpoint=fast", "--no-sync", &source];
+        standby.run_program("pg_basebackup", &arguments);
+        standby.start_server();
+        self.execute_sql("ALTER SYSTEM SET synchronous_standby_names = '*'");
+        self.execute_sql("SELECT pg_reload_conf()");
+        while self.execute_sql("SELECT sync_state FROM pg_stat_replication") != "sync" {}
+        standby.execute_sql("SELECT pg_wal_replay_pause()");
+        standby
+    }
+
+    pub fn promote_standby(&self) {
+        self.run_program("pg_ctl", &["promote", "--pgdata=data", "--wait"]);
+    }
+
+    pub fn stop_server(&self) {
+        self.run_program("pg_ctl", &["stop", "--pgdata=data", "--mode=immediate"]);
+    }
+
+    /// Returns the rows, with `|` between columns.
+    pub fn execute_sql(&self, statement: &str) -> String {
+        let output = self.get_output("psql", &["--no-align", "--tuples-only", "--command", statement, &self.get_url()]);
+        assert!(output.status.success(), "{statement}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap().trim().into()
+    }
+
+    fn create_directory(address: SocketAddr) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let get_id = |flag| {
             let output = Command::new("id").args([flag, "postgres"]).output().unwrap();
@@ -26,10 +61,7 @@ impl PostgreSql {
         };
         let owner = (directory.path().metadata().unwrap().uid() == 0).then(|| (get_id("-u"), get_id("-g")));
         std::os::unix::fs::chown(directory.path(), owner.map(|(user, _)| user), None).unwrap();
-        let server = Self { directory, address, owner };
-        server.run_program("initdb", &["--pgdata=data", "--username=weir", "--auth=trust", "--no-sync"]);
-        server.start_server();
-        server
+        Self { directory, address, owner }
     }
 
     pub fn get_url(&self) -> String {
@@ -38,7 +70,7 @@ impl PostgreSql {
 
     /// Stops the server without a checkpoint, so that it restarts from its write-ahead log.
     pub fn crash_and_restart(&self) {
-        self.run_program("pg_ctl", &["stop", "--pgdata=data", "--mode=immediate"]);
+        self.stop_server();
         self.start_server();
     }
 
@@ -65,10 +97,8 @@ impl PostgreSql {
 
     /// Returns the network's write count and directory version.
     pub fn query_counters(&self) -> (u64, u64) {
-        let command = "--command=SELECT write_count, directory_version FROM network";
-        let output = self.get_output("psql", &["--no-align", "--tuples-only", command, &self.get_url()]);
-        let row = String::from_utf8(output.stdout).unwrap();
-        let (write_count, version) = row.trim().split_once('|').unwrap();
+        let row = self.execute_sql("SELECT write_count, directory_version FROM network");
+        let (write_count, version) = row.split_once('|').unwrap();
         (write_count.parse().unwrap(), version.parse().unwrap())
     }
 

@@ -1,0 +1,287 @@
+//! Merges another branch of the directory into the stored one, field by field.
+//!
+//! The result is what the commands of both branches would have given in the order of their versions, except that a
+//! topology file removes no group or node that its branch did not know. Where the order cannot be told, access stays
+//! withdrawn.
+
+use std::collections::{BTreeMap, HashMap};
+
+use weir_directory::{Connector, Contents, Directory, GroupId, IdentityOverride, Name, PublicKeys, Relay, Table};
+
+use crate::{
+    edit_versions::{EditVersions, Field},
+    error::Error,
+    identities::{GroupNames, is_active_technician},
+    records::{Kind, Record, UNKNOWN_GROUPS, load_records, save_records},
+    transaction::Transaction,
+};
+
+pub(crate) struct Merge<'a, 'b> {
+    pub transaction: &'a mut Transaction<'b>,
+    /// Those of `own`. The other branch has only the versions of its entries.
+    pub versions: &'a EditVersions,
+    pub own: &'a Directory,
+    pub other: &'a Directory,
+}
+
+/// The id that replaces another id of the same group.
+struct GroupAlias {
+    id: GroupId,
+    /// The version up to which the group's memberships were deleted, if they were.
+    removal_version: Option<u64>,
+}
+
+impl<'a> Merge<'a, '_> {
+    /// Sets every entry of `merged`, the transaction's controller addresses, and the groups in the identity tables.
+    pub async fn merge_fields(mut self, merged: &mut Contents) -> Result<(), Error> {
+        if self.adopt_if_later(Field::Controllers, self.own.version(), self.other.version()) {
+            self.transaction.authority.controllers = self.other.head().controllers.clone();
+        }
+        let aliases = self.merge_groups(merged).await?;
+        self.merge_nodes(merged);
+        self.merge_services(merged);
+        self.merge_identities(merged).await?;
+        self.replace_group_ids(merged, &aliases).await
+    }
+
+    /// Returns whether the other branch set `field` last, and if so records its version.
+    fn adopt_if_later(&mut self, field: Field<'_>, own_entry_version: u64, other_version: u64) -> bool {
+        let is_later = other_version > self.versions.get_version(field, own_entry_version);
+        if is_later {
+            self.transaction.record_merged_edit(field, other_version);
+        }
+        is_later
+    }
+
+    /// Returns the later value of each name, with the contents that it comes from. The other branch's entries up to
+    /// `minimum_version` are outdated.
+    fn select_later_values<V: Clone + PartialEq + 'a>(
+        &mut self,
+        get_table: fn(&Contents) -> &Table<V>,
+        create_field: fn(&'a Name) -> Field<'a>,
+        minimum_version: u64,
+    ) -> BTreeMap<Name, (V, &'a Contents)> {
+        let (own, other) = (self.own.contents(), self.other.contents());
+        let mut values: BTreeMap<_, _> =
+            get_table(own).iter().map(|(name, value)| (name.clone(), (value.clone(), own))).collect();
+        for (name, version, value) in get_table(other).iter_differences(get_table(own)) {
+            if version > minimum_version
+                && self.adopt_if_later(create_field(name), get_table(own).get_version(name), version)
+            {
+                match value {
+                    Some(value) => values.insert(name.clone(), (value.clone(), other)),
+                    None => values.remove(name),
+                };
+            }
+        }
+        values
+    }
+
+    /// Returns an alias for each id that loses against another id of its group.
+    async fn merge_groups(&mut self, merged: &mut Contents) -> Result<HashMap<GroupId, GroupAlias>, Error> {
+        let (own, other) = (&self.own.contents().groups, &self.other.contents().groups);
+        let mut groups = drop_sources(self.select_later_values(|it| &it.groups, Field::Group, 0));
+        let mut aliases = HashMap::new();
+        for (name, version, other_id) in other.iter_differences(own) {
+            let is_new_id = match other_id {
+                Some(id) => self.transaction.reserve_group_id(*id).await?,
+                None => false,
+            };
+            let is_later = self.adopt_if_later(Field::GroupId(name), own.get_version(name), version);
+            let Some(&own_id) = own.get(name.as_str()) else { continue };
+            let Some(id) = groups.get_mut(name) else { continue };
+            let is_created_later = self.versions.get_version(Field::GroupCreation(name), 0) > version;
+            *id = match other_id {
+                Some(&other_id) if other_id == own_id => own_id,
+                Some(&other_id)
+                    if is_later && is_first_topology(self.other.contents(), version) && !is_created_later =>
+                {
+                    aliases.insert(other_id, GroupAlias { id: own_id, removal_version: None });
+                    own_id
+                }
+                Some(&other_id) if is_later && is_new_id => other_id,
+                // The removal deleted the memberships, and a later file has declared the group again.
+                None if is_later && !is_created_later => self.transaction.allocate_group_id().await?,
+                _ => own_id,
+            };
+            if *id != own_id {
+                aliases.insert(own_id, GroupAlias { id: *id, removal_version: (!is_created_later).then_some(version) });
+                self.transaction.record_merged_edit(Field::GroupCreation(name), version);
+            }
+        }
+        merged.groups.replace_all(groups);
+        Ok(aliases)
+    }
+
+    fn merge_nodes(&mut self, merged: &mut Contents) {
+        let mut relays = drop_sources(self.select_later_values(|it| &it.relays, Field::Relay, 0));
+        for (name, Relay { keys, .. }) in &mut relays {
+            *keys =
+                self.select_keys(name, |it| (it.relays.get_version(name), it.relays.get(name.as_str())?.keys).into());
+        }
+        let mut connectors = drop_sources(self.select_later_values(|it| &it.connectors, Field::Connector, 0));
+        for (name, Connector { keys, .. }) in &mut connectors {
+            *keys = self.select_keys(name, |it| {
+                (it.connectors.get_version(name), it.connectors.get(name.as_str())?.keys).into()
+            });
+        }
+        // The branches may have given one name different roles.
+        relays.retain(|name, relay| relay.keys.is_some() || connectors.get(name).is_none_or(|it| it.keys.is_none()));
+        connectors.retain(|name, _| !relays.contains_key(name));
+        merged.relays.replace_all(relays);
+        merged.connectors.replace_all(connectors);
+    }
+
+    /// The branch with the node's latest enrollment or revocation has its keys. Earlier releases published no generation
+    /// for a first enrollment. `get_entry` returns the version and the keys of the node's entry.
+    fn select_keys(
+        &self,
+        name: &Name,
+        get_entry: impl Fn(&Contents) -> Option<(u64, Option<PublicKeys>)>,
+    ) -> Option<PublicKeys> {
+        let candidates = [self.other.contents(), self.own.contents()].map(|contents| {
+            let (version, keys) = get_entry(contents).unwrap_or_default();
+            ((contents.get_minimum_generation(name.as_str()), keys.is_some(), version), keys)
+        });
+        candidates.into_iter().max_by_key(|(rank, _)| *rank)?.1
+    }
+
+    /// Also sets the regions and sites, which include those of the merged nodes and services.
+    fn merge_services(&mut self, merged: &mut Contents) {
+        let applied_version = self.versions.get_version(Field::Topology, 0);
+        let mut services = self.select_later_values(|it| &it.services, Field::Service, applied_version);
+        for (service, source) in services.values_mut() {
+            let names = GroupNames::new(source).get_names(&service.allowed_groups);
+            service.allowed_groups =
+                names.iter().filter_map(|name| merged.groups.get(name.as_str()).copied()).collect();
+        }
+        merged.services.replace_all(drop_sources(services));
+
+        let mut regions = drop_sources(self.select_later_values(|it| &it.regions, Field::Region, applied_version));
+        regions.extend(merged.relays.iter().map(|(_, relay)| (relay.region.clone(), ())));
+        merged.regions.replace_all(regions);
+        let mut sites = drop_sources(self.select_later_values(|it| &it.sites, Field::Site, applied_version));
+        sites.extend(merged.connectors.iter().map(|(_, connector)| (connector.site.clone(), ())));
+        sites.extend(merged.services.iter().map(|(_, service)| (service.site.clone(), ())));
+        merged.sites.replace_all(sites);
+    }
+
+    async fn merge_identities(&mut self, merged: &mut Contents) -> Result<(), Error> {
+        let (own, other) = (&self.own.contents().identities, &self.other.contents().identities);
+        let names: Vec<_> = other.iter_differences(own).map(|(name, ..)| name.clone()).collect();
+        let (mut records, mut edited) = (load_records(self.transaction.connection(), Some(&names)).await?, Vec::new());
+        for (name, version, identity) in other.iter_differences(own) {
+            let (record, Some(identity)) = (records.remove(name).unwrap_or_default(), identity) else { continue };
+            let is_later = self.adopt_if_later(Field::Memberships(name), own.get_version(name), version);
+            let (entry, groups) = self.merge_identity(name, &record, identity, version, is_later);
+            merged.identities.insert(name.clone(), entry);
+            if let Some(groups) = groups
+                && record.get_newest_subject().is_some_and(|subject| subject.kind == Kind::Technician)
+            {
+                edited.push(record.with_groups(groups));
+            }
+        }
+        save_records(self.transaction.connection(), edited).await
+    }
+
+    /// Returns the name's entry, and the groups that its rows must get. `other` has the version `other_version`, and
+    /// `is_later` says whether that follows the last command for this name alone.
+    fn merge_identity(
+        &self,
+        name: &Name,
+        record: &Record,
+        other: &'a IdentityOverride,
+        other_version: u64,
+        is_later: bool,
+    ) -> (IdentityOverride, Option<&'a [GroupId]>) {
+        let own = self.own.contents().identities.get(name.as_str());
+        let own_generation = own.map_or(0, |own| own.minimum_generation);
+        let minimum_generation = own_generation.max(other.minimum_generation);
+        let Some(other_groups) = other.groups.as_deref() else {
+            let is_enrolled =
+                record.enrollment.as_ref().is_some_and(|row| row.subject.generation >= minimum_generation);
+            let groups = own.and_then(|own| own.groups.clone());
+            let groups = groups.filter(|_| is_enrolled || own_generation == minimum_generation);
+            // A revocation does not publish the groups, which may have changed before it.
+            let has_later_token = record.invitation.as_ref().is_some_and(|row| row.subject.generation > other_version);
+            let is_unknown = is_later && own != Some(other) && groups.is_none() && !is_enrolled && !has_later_token;
+            // A token that was issued without `--re-enroll` or `--reinstate` does not undo a revocation.
+            let token = record.invitation.as_ref().filter(|row| row.subject.kind == Kind::Technician);
+            let token = token.filter(|row| !row.is_replacement && !is_enrolled && minimum_generation > own_generation);
+            let minimum_generation = minimum_generation.max(token.map_or(0, |row| row.subject.generation + 1));
+            return (IdentityOverride { minimum_generation, groups }, is_unknown.then_some(UNKNOWN_GROUPS));
+        };
+        if let Some(revocation) = own.filter(|own| own.groups.is_none() && own_generation > other.minimum_generation) {
+            return (revocation.clone(), is_later.then_some(other_groups));
+        }
+        if is_later && other_version > self.versions.get_version(Field::Staff, 0) {
+            let is_changed = record.get_groups(own) != Some(other_groups);
+            return (IdentityOverride { minimum_generation, ..other.clone() }, is_changed.then_some(other_groups));
+        }
+        // A name that a later staff list lacks loses its groups. Only `sync` revokes, since it limits the revocations.
+        let groups = record.get_groups(own).filter(|_| is_active_technician(self.own.contents(), name, record));
+        (IdentityOverride { minimum_generation, groups: Some(groups.unwrap_or_default().to_vec()) }, None)
+    }
+
+    /// Moves the members of each key of `aliases` to its value.
+    async fn replace_group_ids(
+        &mut self,
+        merged: &mut Contents,
+        aliases: &HashMap<GroupId, GroupAlias>,
+    ) -> Result<(), Error> {
+        if aliases.is_empty() {
+            return Ok(());
+        }
+        let replace_ids = |name: &Name, groups: &mut Vec<GroupId>| {
+            let version = [Field::Memberships(name), Field::Staff].map(|field| self.versions.get_version(field, 0));
+            let mut has_alias = false;
+            for id in groups.iter_mut() {
+                if let Some(alias) = aliases.get(id).filter(|alias| alias.removal_version < version.into_iter().max()) {
+                    (*id, has_alias) = (alias.id, true);
+                }
+            }
+            groups.sort_unstable();
+            has_alias
+        };
+        for (name, identity) in merged.identities.clone().iter() {
+            let mut identity = identity.clone();
+            if identity.groups.as_mut().is_some_and(|groups| replace_ids(name, groups)) {
+                merged.identities.insert(name.clone(), identity);
+            }
+        }
+        let mut edited = Vec::new();
+        for (name, mut record) in load_records(self.transaction.connection(), None).await? {
+            let mut has_alias =
+                record.invitation.as_mut().is_some_and(|row| replace_ids(&name, &mut row.subject.groups));
+            if let Some(row) = &mut record.enrollment
+                && replace_ids(&name, &mut row.subject.groups)
+            {
+                has_alias = true;
+                // The credential has the previous id.
+                let mut identity = merged.identities.get(name.as_str()).cloned().unwrap_or_default();
+                if !row.subject.is_revoked(merged) {
+                    identity.groups.get_or_insert_with(|| row.subject.groups.clone());
+                    merged.identities.insert(name, identity);
+                }
+            }
+            edited.extend(has_alias.then_some(record));
+        }
+        save_records(self.transaction.connection(), edited).await
+    }
+}
+
+/// Returns whether `contents` got their first topology at `version`, as those of a database that started empty do. That
+/// topology cannot have followed the removal of a group.
+fn is_first_topology(contents: &Contents, version: u64) -> bool {
+    fn has_earlier_entry<V: Clone + PartialEq>(table: &Table<V>, first_version: u64) -> bool {
+        let is_earlier = |(_, version, value): (_, u64, Option<&V>)| (version, value.is_some()) < (first_version, true);
+        table.iter_differences(&Table::default()).any(is_earlier)
+    }
+    !(has_earlier_entry(&contents.regions, version)
+        || has_earlier_entry(&contents.sites, version)
+        || has_earlier_entry(&contents.groups, version))
+}
+
+fn drop_sources<V>(values: BTreeMap<Name, (V, &Contents)>) -> BTreeMap<Name, V> {
+    values.into_iter().map(|(name, (value, _))| (name, value)).collect()
+}

@@ -1,0 +1,85 @@
+//! Keeps an abandoned admin request from overwriting a later one.
+//!
+//! A paused replica cannot know that its caller has given up. But the caller was waiting during the TLS handshake, so
+//! every later command commits after the write count that the replica held before it. A request that overlaps such a
+//! write is refused with [`Refusal::Superseded`], and only a caller that still waits sends it again.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use sqlx::AnyConnection;
+use weir_directory::{Name, encode};
+use weir_enrollment::api::Refusal;
+
+use crate::{
+    database::get_encoded,
+    error::{Error, refuse_input},
+};
+
+/// A write's scope is kept for this many further writes.
+const RETAINED_WRITE_COUNT: u64 = 10_000;
+
+/// What one transaction changed.
+#[derive(Serialize, Deserialize)]
+struct WriteScope {
+    subjects: BTreeSet<String>,
+    /// Set in the first transaction of a `sync`, which overlaps every request that does not apply the same list.
+    staff_digest: Option<Vec<u8>>,
+}
+
+/// One attempt of an admin request.
+pub(crate) struct RequestContext {
+    pub actor: Name,
+    /// Given by a caller that confirms the delivery of its tokens, and reads warnings.
+    pub command_id: Option<i64>,
+    /// The digest of the staff list that the request applies.
+    pub staff_digest: Option<Vec<u8>>,
+    /// Writes up to this one precede the request, or are in `concurrent_subjects`.
+    write_count: u64,
+    concurrent_subjects: BTreeSet<String>,
+    has_written: bool,
+}
+
+impl RequestContext {
+    /// `write_count` was observed before the caller's TLS handshake.
+    pub fn new(actor: Name, command_id: Option<i64>, write_count: u64) -> Self {
+        let concurrent_subjects = BTreeSet::new();
+        Self { actor, command_id, staff_digest: None, write_count, concurrent_subjects, has_written: false }
+    }
+
+    /// Records a write to `subjects`, unless a concurrent request has changed one of them or the actor. `connection`
+    /// holds the write lock, and `write_count` includes its write.
+    pub async fn record_write(
+        &mut self,
+        connection: &mut AnyConnection,
+        write_count: u64,
+        subjects: BTreeSet<String>,
+    ) -> Result<(), Error> {
+        let oldest_count = write_count.saturating_sub(RETAINED_WRITE_COUNT);
+        if !(oldest_count..write_count).contains(&self.write_count) {
+            return Err(Refusal::Superseded.into());
+        }
+        let query = sqlx::query("SELECT scope FROM admin_writes WHERE write_count > $1").bind(self.write_count as i64);
+        for row in query.fetch_all(&mut *connection).await? {
+            let other: WriteScope = get_encoded(&row, "scope")?;
+            if other.staff_digest.is_some() && other.staff_digest != self.staff_digest {
+                // Two runs that restarted each other would never end.
+                return Err(match self.staff_digest.is_some() && self.has_written {
+                    true => refuse_input(None, "a later `sync` of another staff list has replaced this one").into(),
+                    false => Refusal::Superseded.into(),
+                });
+            }
+            self.concurrent_subjects.extend(other.subjects);
+        }
+        if self.concurrent_subjects.contains(self.actor.as_str()) || !self.concurrent_subjects.is_disjoint(&subjects) {
+            return Err(Refusal::Superseded.into());
+        }
+        let query = sqlx::query("DELETE FROM admin_writes WHERE write_count <= $1 OR write_count >= $2");
+        query.bind(oldest_count as i64).bind(write_count as i64).execute(&mut *connection).await?;
+        let scope = WriteScope { subjects, staff_digest: self.staff_digest.clone().filter(|_| !self.has_written) };
+        let query = sqlx::query("INSERT INTO admin_writes VALUES ($1, $2)").bind(write_count as i64);
+        query.bind(encode(&scope)).execute(connection).await?;
+        (self.write_count, self.has_written) = (write_count, true);
+        Ok(())
+    }
+}

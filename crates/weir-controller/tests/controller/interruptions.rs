@@ -1,0 +1,128 @@
+//! Admin commands that are abandoned, interrupted or run at the same time.
+
+use std::{collections::HashMap, fs, io, path::PathBuf};
+
+use clap::Parser;
+use serde_json::{Value, json};
+use tokio::{
+    io::AsyncWriteExt,
+    net::{TcpListener, TcpStream},
+};
+use weir_controller::admin::{self, AdminArgs};
+
+use crate::{staff::sync_rows, support::*};
+
+/// Runs `command_line` through a proxy that holds its request from the TLS handshake until `run_meanwhile` has ended.
+/// The command is abandoned: the controller gets the request, and its reply is lost.
+async fn abandon_command(network: &Network, command_line: &str, run_meanwhile: impl AsyncFnOnce()) {
+    let (listener, mut context) = (TcpListener::bind(reserve_address()).await.unwrap(), network.create_admin_context());
+    context.admin.controllers = vec![listener.local_addr().unwrap().to_string()];
+    let run_proxy = async {
+        let (mut near_reader, mut near_writer) = listener.accept().await?.0.into_split();
+        let (mut far_reader, mut far_writer) = TcpStream::connect(network.addresses[0]).await?.into_split();
+        let mut first_byte = [0];
+        tokio::select! {
+            _ = tokio::io::copy(&mut near_reader, &mut far_writer) => panic!("the command closed its connection"),
+            _ = far_reader.peek(&mut first_byte) => {}
+        }
+        tokio::select! {
+            _ = tokio::io::copy(&mut far_reader, &mut near_writer) => panic!("the controller closed the connection"),
+            () = run_meanwhile() => {}
+        }
+        let mut sink = tokio::io::sink();
+        tokio::select! {
+            _ = tokio::io::copy(&mut near_reader, &mut far_writer) => panic!("the command closed its connection"),
+            result = tokio::io::copy(&mut far_reader, &mut sink) => assert!(result? > 0, "the controller replies"),
+        }
+        far_writer.shutdown().await.or(Ok::<_, io::Error>(()))
+    };
+    tokio::select! {
+        biased;
+        result = run_proxy => result.unwrap(),
+        result = network.run_admin_as(&context, command_line) => panic!("the command ended: {result:?}"),
+    }
+}
+
+fn write_staff_list(network: &Network, row_count: usize) {
+    let rows: String = (0..row_count).map(|index| format!("user-{index},field\n")).collect();
+    fs::write(network.get_path("list.csv"), format!("email,groups\n{rows}")).unwrap();
+}
+
+#[tokio::test]
+async fn abandoned_command_does_not_undo_a_later_one() {
+    let network = Network::start().await;
+    let (mut relay, ada) = (network.add_node("relay-0").await, network.add_node("ada --group field").await);
+    fs::write(network.get_path("wide.toml"), TOPOLOGY.replace("[\"ops\"]", "[\"ops\", \"field\"]")).unwrap();
+    fs::write(network.get_path("wide.csv"), "name,groups\nada,ops\n").unwrap();
+    fs::write(network.get_path("staff.csv"), "name,groups\nada,field\n").unwrap();
+    for (abandoned, later) in [
+        ("set-groups ada ops", "set-groups ada field"),
+        ("set-groups ada ops", "sync @staff.csv --yes"),
+        ("sync @wide.csv --yes", "set-groups ada field"),
+        ("sync @wide.csv --yes", "sync @staff.csv --yes"),
+        ("apply @wide.toml", "apply @network.toml"),
+    ] {
+        abandon_command(&network, abandoned, async || _ = network.run_admin(later).await.unwrap()).await;
+        relay.synchronize_directory().await;
+        assert!(!relay.is_authorized(&ada, "ssh"), "{abandoned}, then {later}");
+    }
+
+    let mut token = String::new();
+    abandon_command(&network, "invite bo", async || token = network.invite("bo").await).await;
+    network.enroll(&token, "bo").await.unwrap();
+}
+
+#[tokio::test]
+async fn repeated_command_delivers_the_tokens_of_a_lost_reply() {
+    for command in ["sync @list.csv --yes", "invite --csv @list.csv"] {
+        let network = Network::start().await;
+        write_staff_list(&network, 3);
+        abandon_command(&network, command, async || _ = network.get_version().await).await;
+        assert_eq!(network.query_admin("audit user-2").await[0]["action"], "invite");
+
+        let tokens = &network.query_admin(command).await["tokens"];
+        assert_eq!(tokens.as_array().unwrap().len(), 3, "{command}");
+        assert_eq!(network.query_admin(command).await["tokens"], json!([]), "{command}");
+        network.enroll(tokens[2]["token"].as_str().unwrap(), "laptop").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn repeated_command_delivers_the_tokens_that_could_not_be_written() {
+    #[derive(Parser)]
+    struct CommandLine {
+        #[command(flatten)]
+        args: AdminArgs,
+    }
+    let network = Network::start().await;
+    write_staff_list(&network, 1);
+    let arguments: [PathBuf; 4] = ["admin".into(), "sync".into(), network.get_path("list.csv"), "--yes".into()];
+    let (args, mut full_output) = (CommandLine::parse_from(arguments).args, io::Cursor::new([0; 8]));
+    admin::run(args, &network.create_admin_context(), &mut full_output).await.unwrap_err();
+
+    let reply = sync_rows(&network, "user-0,ops", "--yes").await.unwrap();
+    assert_eq!(reply["tokens"][0]["groups"], json!(["ops"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn overlapping_invitations_void_no_token() {
+    let network = Network::start().await;
+    write_staff_list(&network, 3 * 2048);
+    let invite = async || network.query_admin("invite --csv @list.csv").await["tokens"].take();
+    let replies = <[Value; 2]>::from(tokio::join!(invite(), invite()));
+    let mut tokens = HashMap::new();
+    for issued in replies.iter().flat_map(|tokens| tokens.as_array().unwrap()) {
+        assert_eq!(*tokens.entry(&issued["name"]).or_insert(&issued["token"]), &issued["token"]);
+    }
+    assert_eq!(tokens.len(), 3 * 2048);
+}
+
+#[tokio::test]
+async fn output_file_that_appears_during_the_command_is_not_overwritten() {
+    let network = Network::start().await;
+    for (index, command) in ["invite", "add-admin"].into_iter().enumerate() {
+        let run = async |name| network.run_admin(&format!("{command} {name}-{index} --output @out-{index}")).await;
+        let results = <[_; 2]>::from(tokio::join!(run("ada"), run("bo")));
+        assert_eq!(results.iter().flatten().count(), 1, "{results:?}");
+    }
+}

@@ -1,0 +1,190 @@
+//! What a restored controller recovers from the directory, and how it merges commands that it confirmed meanwhile.
+
+use std::fs;
+
+use serde_json::json;
+use weir_directory::AdmissionError;
+
+use crate::{staff::sync_rows, support::*};
+
+/// Returns a network with one relay and the technician `ada` in `field`, and its backup `backup.db`.
+async fn start_with_backup() -> (Network, Node, Node) {
+    let network = Network::start().await;
+    let (relay, ada) = (network.add_node("relay-0").await, network.add_node("ada --group field").await);
+    network.run_admin("backup @backup.db").await.unwrap();
+    (network, relay, ada)
+}
+
+/// Restores `backup`, and lets the controller recover the directory from `relay`.
+pub async fn restore_and_recover(network: &mut Network, relay: &mut Node, backup: Option<&str>) {
+    relay.synchronize_directory().await;
+    network.restore_disk(backup).await;
+    relay.synchronize_directory().await;
+}
+
+/// Restores `backup` without the directory of `relay`, whose next poll causes a merge.
+pub async fn restore_and_fork(network: &mut Network, relay: &mut Node, backup: Option<&str>) {
+    relay.synchronize_directory().await;
+    network.restore_disk(backup).await;
+    network.run_admin("skip-catch-up").await.unwrap();
+}
+
+#[tokio::test]
+async fn applying_the_current_file_before_a_merge_keeps_keys_and_memberships() {
+    for backup in [Some("backup.db"), None] {
+        let (mut network, mut relay, ada) = start_with_backup().await;
+        let topology = TOPOLOGY.replace("ops", "it");
+        network.apply_topology(&topology).await.unwrap();
+        let (connector, bo) = (network.add_node("york-0").await, network.add_node("bo --group it").await);
+        restore_and_fork(&mut network, &mut relay, backup).await;
+        network.apply_topology(&topology.replace("relay-0.example", "moved.example")).await.unwrap();
+        let (cy, token) = (network.add_node("cy --group it").await, network.invite("di --group it").await);
+        relay.synchronize_directory().await;
+        let di = network.enroll(&token, "di").await.unwrap();
+
+        assert_eq!([relay.admit_node(&relay), relay.admit_node(&connector)], [Ok(()); 2]);
+        assert_eq!(relay.directory.contents().relays.get("relay-0").unwrap().addresses, ["moved.example:443"]);
+        assert_eq!([&ada, &bo, &cy, &di].map(|client| relay.is_authorized(client, "ssh")), [false, true, true, true]);
+        assert!(relay.is_authorized(&ada, "tickets"));
+    }
+}
+
+#[tokio::test]
+async fn backup_that_replaces_an_empty_database_keeps_keys_and_memberships() {
+    let (mut network, mut relay, ada) = start_with_backup().await;
+    restore_and_fork(&mut network, &mut relay, None).await;
+    network.apply_topology(TOPOLOGY).await.unwrap();
+    let (bo, mut second_relay) = (network.add_node("bo --group field").await, network.add_node("relay-1").await);
+    restore_and_fork(&mut network, &mut second_relay, Some("backup.db")).await;
+    second_relay.synchronize_directory().await;
+    relay.synchronize_directory().await;
+    assert!(relay.is_authorized(&ada, "tickets") && relay.is_authorized(&bo, "tickets"));
+}
+
+#[tokio::test]
+async fn later_command_wins_although_it_equals_the_backup() {
+    for (earlier, later) in [
+        ("set-groups ada ops", "set-groups ada field"),
+        ("set-groups ada ops", "sync @staff.csv --yes"),
+        ("apply @wide.toml", "apply @network.toml"),
+    ] {
+        let (mut network, mut relay, ada) = start_with_backup().await;
+        let service = "[[service]]\nname = 'vault'\nsite = 'york'\nport = 1\n";
+        fs::write(network.get_path("wide.toml"), TOPOLOGY.replace("[\"ops\"]", "[\"field\"]") + service).unwrap();
+        fs::write(network.get_path("staff.csv"), "name,groups\nada,field\n").unwrap();
+        network.run_admin(earlier).await.unwrap();
+        restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+        network.run_admin(later).await.unwrap();
+        relay.synchronize_directory().await;
+        let access = ["tickets", "ssh", "vault"].map(|service| relay.is_authorized(&ada, service));
+        assert_eq!(access, [true, false, false], "{later}");
+    }
+}
+
+#[tokio::test]
+async fn later_command_leaves_the_fields_that_it_did_not_set() {
+    let (mut network, mut relay, _) = start_with_backup().await;
+    let controllers = json!([network.addresses[0].to_string(), reserve_address().to_string()]);
+    let topology = format!("controllers = {controllers}\n{}", TOPOLOGY.replace("192.0.2.1", "192.0.2.2"));
+    network.apply_topology(&topology).await.unwrap();
+    network.run_admin("set-groups ada --none").await.unwrap();
+    restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+    let (ada, second_relay) = (network.add_node("ada --re-enroll").await, network.add_node("relay-1").await);
+    relay.synchronize_directory().await;
+
+    assert_eq!(network.query_admin("status").await["controllers"], controllers);
+    assert_eq!(relay.directory.contents().relays.get("relay-1").unwrap().addresses[0], "192.0.2.2:443");
+    assert_eq!([relay.admit_node(&ada), relay.admit_node(&second_relay)], [Ok(()); 2]);
+    assert!(!relay.is_authorized(&ada, "tickets"));
+}
+
+#[tokio::test]
+async fn merge_revives_no_revoked_name_and_no_deleted_membership() {
+    let (mut network, mut relay, ada) = start_with_backup().await;
+    network.add_node("bo").await;
+    network.run_admin("backup @second.db").await.unwrap();
+    network.run_admin("revoke --force bo cy").await.unwrap();
+    network.apply_topology(&TOPOLOGY.replace("field", "sales")).await.unwrap();
+    restore_and_fork(&mut network, &mut relay, Some("second.db")).await;
+    network.run_admin("set-groups bo ops").await.unwrap();
+    let token = network.invite("cy --group ops").await;
+    network.apply_topology(TOPOLOGY).await.unwrap();
+    relay.synchronize_directory().await;
+
+    assert_eq!([network.get_state("bo").await, network.get_state("cy").await], ["revoked"; 2]);
+    network.enroll(&token, "cy").await.unwrap_err();
+    assert!(!relay.is_authorized(&ada, "tickets"));
+}
+
+#[tokio::test]
+async fn sync_after_a_restoration_regroups_revokes_and_invites() {
+    for backup in [Some("second.db"), None] {
+        let (mut network, mut relay, _) = start_with_backup().await;
+        network.invite("joiner --group field").await;
+        network.run_admin("backup @second.db").await.unwrap();
+        let (bo, leaver) = (network.add_node("bo --group ops").await, network.add_node("leaver --group ops").await);
+        restore_and_recover(&mut network, &mut relay, backup).await;
+
+        let rows = "ada,field\nbo,field\njoiner,field\n";
+        let tokens = &sync_rows(&network, rows, "--yes").await.unwrap()["tokens"];
+        relay.synchronize_directory().await;
+        assert_eq!((relay.is_authorized(&bo, "ssh"), relay.admit_node(&leaver)), (false, Err(AdmissionError::Revoked)));
+        assert_eq!((tokens.as_array().unwrap().len(), &tokens[0]["name"]), (1, &json!("joiner")));
+        assert_eq!(sync_rows(&network, rows, "--yes").await.unwrap()["changes"], json!([]));
+    }
+}
+
+/// No node holds a directory with this enrollment, as with those of earlier releases.
+#[tokio::test]
+async fn unpublished_enrollment_gets_the_groups_of_the_staff_list_and_prevents_a_retirement() {
+    let (mut network, mut relay, mut ada) = start_with_backup().await;
+    relay.synchronize_directory().await;
+    let bo = network.add_node("bo --group ops").await;
+    network.restore_disk(Some("backup.db")).await;
+    relay.synchronize_directory().await;
+    sync_rows(&network, "ada,field\nbo,field\n", "--yes").await.unwrap();
+    relay.synchronize_directory().await;
+    assert!(!relay.is_authorized(&bo, "ssh"));
+
+    network.run_admin("rotate-key").await.unwrap();
+    tokio::try_join!(relay.renew_identity(), ada.renew_identity()).unwrap();
+    assert!(network.run_admin("retire-keys").await.unwrap_err().contains("was restored"));
+}
+
+#[tokio::test]
+async fn re_enrollment_after_a_restoration_regains_no_removed_group() {
+    for (before_backup, after_backup, expected) in [
+        (&[][..], &["set-groups bo field"][..], Some(json!(["field"]))),
+        (&[], &["invite bo --group field"], Some(json!(["field"]))),
+        (&[], &["set-groups bo field", "revoke bo"], None),
+        (&["revoke bo", "invite bo --re-enroll"], &["set-groups bo field"], None),
+    ] {
+        let (mut network, mut relay, _) = start_with_backup().await;
+        for command in [&["invite bo --group field,ops"], before_backup, &["backup @second.db"], after_backup].concat()
+        {
+            network.run_admin(command).await.unwrap();
+        }
+        restore_and_recover(&mut network, &mut relay, Some("second.db")).await;
+        match expected {
+            Some(groups) => {
+                assert_eq!(network.query_admin("invite bo --re-enroll").await["tokens"][0]["groups"], groups)
+            }
+            None => assert!(network.run_admin("invite bo --re-enroll").await.unwrap_err().contains("needs --group")),
+        }
+    }
+}
+
+#[tokio::test]
+async fn controller_with_an_old_disk_refuses_a_used_token() {
+    let (mut network, mut relay, _) = start_with_backup().await;
+    let token = network.invite("bo").await;
+    network.stop_replica(0).await;
+    fs::copy(network.get_path("replica-0/controller.db"), network.get_path("disk.db")).unwrap();
+    network.start_replica(0).await;
+    relay.synchronize_directory().await;
+    let mut bo = network.enroll(&token, "bo").await.unwrap();
+    restore_and_recover(&mut network, &mut relay, Some("disk.db")).await;
+
+    network.enroll(&token, "second-laptop").await.unwrap_err();
+    bo.renew_identity().await.unwrap();
+}
