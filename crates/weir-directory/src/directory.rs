@@ -146,7 +146,7 @@ impl Head {
 }
 
 /// Proof that a version of the directory exists.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedHead {
     /// Not to be trusted until [`SignedHead::verify`] has accepted it.
     pub head: Head,

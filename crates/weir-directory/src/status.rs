@@ -110,12 +110,43 @@ struct Entry {
 impl StatusTable {
     /// A status that is this old is dropped. Sources publish several times per lifetime.
     pub const LIFETIME: Duration = Duration::from_secs(150);
+    /// An age leaves out the time in transit.
+    const AGE_MARGIN: Duration = Duration::from_millis(500);
 
     /// Stores `signed` if it is new and authentic, and returns whether it did.
     pub fn insert(&mut self, directory: &Directory, signed: Arc<SignedStatus>, age: Duration, now: Duration) -> bool {
         let is_stale =
             self.get(signed.status.name.as_str()).is_some_and(|held| held.sequence >= signed.status.sequence);
-        if is_stale || age >= Self::LIFETIME || !signed.verify(directory) {
+        !is_stale && self.replace_status(directory, signed, age, now)
+    }
+
+    /// Like [`Self::insert`], for a client. It also takes a younger status with a lower sequence, as a node signs after it
+    /// has restarted with its clock set back. Ages are not signed, so a relay, which passes statuses on, must not do this.
+    pub fn insert_answer(
+        &mut self,
+        directory: &Directory,
+        signed: Arc<SignedStatus>,
+        age: Duration,
+        now: Duration,
+    ) -> bool {
+        let is_younger = self.get_signed(signed.status.name.as_str(), now).is_some_and(|(held, held_age)| {
+            held.status.sequence > signed.status.sequence && age + Self::AGE_MARGIN < held_age
+        });
+        if is_younger {
+            self.replace_status(directory, signed, age, now)
+        } else {
+            self.insert(directory, signed, age, now)
+        }
+    }
+
+    fn replace_status(
+        &mut self,
+        directory: &Directory,
+        signed: Arc<SignedStatus>,
+        age: Duration,
+        now: Duration,
+    ) -> bool {
+        if age >= Self::LIFETIME || !signed.verify(directory) {
             return false;
         }
         let entry = Entry { expires_at: now + Self::LIFETIME - age, signed };

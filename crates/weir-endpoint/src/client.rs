@@ -13,9 +13,7 @@ use tokio::{
     net::TcpStream,
     sync::{mpsc, oneshot, watch},
 };
-use weir_directory::{
-    AdmissionError, Credential, Destination, Directory, Identity, Name, PortError, Role, StateDirectory, path::Path,
-};
+use weir_directory::{Credential, Destination, Directory, Identity, Name, PortError, Role, StateDirectory, path::Path};
 use weir_proto::{
     Instant, Node,
     client::{ClientConfig, ClientSnapshot, PingResult},
@@ -36,6 +34,7 @@ use crate::{
 const DIAL_MODE_FILE: &str = "dial-mode";
 /// A client that keeps losing its network measures the regions again at most this often.
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(60);
+/// A client that hears no relay asks a controller for the directory this often while it is in use.
 const DIRECTORY_FETCH_DELAY: Duration = Duration::from_secs(15);
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -172,8 +171,11 @@ impl Client {
             measured_at: Instant::ZERO,
             renewal_requested_at: Instant::ZERO,
             unconnected_since: None,
+            is_relay_needed: true,
         };
-        worker.unconnected_since = Some(worker.endpoint.context.clock.now());
+        if worker.endpoint.node.directory().enrolled_relays().next().is_none() {
+            worker.endpoint.state.renew_now.notify_one();
+        }
         worker.start_measurement();
         let (directory, dialer) = (worker.endpoint.state.directory.subscribe(), worker.endpoint.dialer.clone());
         let (handle, commands) = create_channel();
@@ -189,6 +191,7 @@ impl Client {
     pub async fn fetch_directory(&self) -> Result<Arc<Directory>, Reason> {
         let (sender, receiver) = oneshot::channel();
         self.handle.send(move |worker| {
+            worker.record_use();
             let now = worker.endpoint.context.clock.now();
             worker.endpoint.node.start_lookup(now);
             worker.lookups.push_back((now, sender));
@@ -312,13 +315,18 @@ impl Client {
 
     /// Pings the entry relays and asks for the newest directory, so that the status one round trip later is current.
     pub fn refresh(&self) {
-        self.handle.send(|worker| worker.endpoint.node.refresh(worker.endpoint.context.clock.now()));
+        self.handle.send(|worker| {
+            worker.is_relay_needed = true;
+            worker.reload_identity();
+            worker.endpoint.node.refresh(worker.endpoint.context.clock.now());
+        });
     }
 
     /// Measures the round trip to each hop of the path to `service`. The service itself is not contacted.
     pub async fn ping(&self, service: &Name) -> PingResult {
         let (service, (sender, receiver)) = (service.clone(), oneshot::channel());
         self.handle.send(move |worker| {
+            worker.record_use();
             worker.next_ping_id += 1;
             match worker.endpoint.node.start_ping(worker.endpoint.context.clock.now(), worker.next_ping_id, &service) {
                 Ok(()) => drop(worker.pings.insert(worker.next_ping_id, sender)),
@@ -374,11 +382,26 @@ struct ClientWorker {
     was_online: bool,
     measured_at: Instant,
     renewal_requested_at: Instant,
-    /// When the client started, until it has reached a relay or asked a controller for the directory.
+    /// Since when no relay has been heard.
     unconnected_since: Option<Instant>,
+    /// The client has started, or has been used, since it last heard a relay or asked a controller.
+    is_relay_needed: bool,
 }
 
 impl ClientWorker {
+    /// A user is waiting, and may have just enrolled again because the network refused this client.
+    fn record_use(&mut self) {
+        self.is_relay_needed = true;
+        if !self.endpoint.node.is_admitted() {
+            self.reload_identity();
+        }
+    }
+
+    fn reload_identity(&mut self) {
+        self.state_directory.iter().for_each(|it| self.endpoint.state.reload_identity(it));
+        self.synchronize_state();
+    }
+
     fn open_stream(
         &mut self,
         service: Name,
@@ -386,6 +409,7 @@ impl ClientWorker {
         isolation_key: u64,
         attachment: Attachment,
     ) {
+        self.record_use();
         let Endpoint { node, pump, context, .. } = &mut self.endpoint;
         match node.open_destination(context.clock.now(), service.clone(), destination, isolation_key) {
             Ok(key) => pump.attach(context, key, attachment, 0),
@@ -435,16 +459,24 @@ impl ClientWorker {
         while let Some(result) = self.lookups.front().and_then(|&(started_at, _)| node.check_lookup(now, started_at)) {
             self.lookups.pop_front().into_iter().for_each(|(_, sender)| _ = sender.send(result));
         }
-        let is_outdated = matches!(node.refusal(), Some(AdmissionError::Expired | AdmissionError::RetiredKey));
-        if is_outdated && now - self.renewal_requested_at > MIN_RENEWAL_INTERVAL {
+        node.set_renewing(*state.renewal.is_renewing.borrow());
+        if let Some(controllers) = node.take_newer_controllers() {
+            state.renewal.controllers.send_replace(controllers);
+        }
+        if node.needs_renewal() && now - self.renewal_requested_at > MIN_RENEWAL_INTERVAL {
             self.renewal_requested_at = now;
             state.renew_now.notify_one();
         }
         let is_online = node.is_online();
-        // Every relay in the cached directory may have been replaced, or none had enrolled when it was saved.
-        let has_no_relay = || node.directory().enrolled_relays().next().is_none();
-        let is_due = |since: &mut Instant| is_online || now - *since >= DIRECTORY_FETCH_DELAY || has_no_relay();
-        if self.unconnected_since.take_if(is_due).is_some() && !is_online {
+        if node.is_admitted() {
+            (self.unconnected_since, self.is_relay_needed) = (None, false);
+        } else if (now - *self.unconnected_since.get_or_insert(now) >= DIRECTORY_FETCH_DELAY
+            || node.are_relays_unreachable())
+            && now - self.renewal_requested_at >= DIRECTORY_FETCH_DELAY
+            && std::mem::take(&mut self.is_relay_needed)
+        {
+            // Every relay in the cached directory may have been replaced.
+            self.renewal_requested_at = now;
             state.renew_now.notify_one();
         }
         if is_online == std::mem::replace(&mut self.was_online, is_online) || !is_online {

@@ -9,7 +9,7 @@ use crate::pump::PumpContext;
 
 pub(crate) struct WorkerStatistics {
     links: (LinkStatistics, WaitCounts),
-    event_counts: BTreeMap<&'static str, u64>,
+    pub event_counts: BTreeMap<&'static str, u64>,
     /// Of all workers together.
     receive_buffer_bytes: usize,
 }

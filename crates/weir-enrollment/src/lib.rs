@@ -12,7 +12,7 @@ mod token;
 pub use client::Client;
 pub use enroll::{enroll, replace_identity};
 pub use poll::poll_directory;
-pub use renewal::{renew_identity, run_renewal};
+pub use renewal::{RenewalState, publish_stored_identity, renew_identity, run_observed_renewal, run_renewal};
 pub use report::send_report;
 pub use tls::accept_caller;
 pub use token::Token;

@@ -8,7 +8,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 use weir_directory::{
-    Credential, Directory, DirectoryError, Identity, KeyChain, NodeKeys, StateDirectory, UnixSeconds,
+    Credential, Directory, DirectoryError, Identity, KeyChain, NodeKeys, Role, StateDirectory, UnixSeconds,
 };
 use weir_transport::Dialer;
 
@@ -28,6 +28,15 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
 /// Bounds the request rate of a node that is refused by relays however often it renews.
 const MAX_REQUESTED_RETRY_DELAY: Duration = Duration::from_secs(15);
 
+/// What a node shares with its renewal task.
+#[derive(Debug, Default)]
+pub struct RenewalState {
+    /// A request to the controllers is in progress.
+    pub is_renewing: watch::Sender<bool>,
+    /// `HOST:PORT` of the controllers in a newer directory than the cached one.
+    pub controllers: watch::Sender<Vec<String>>,
+}
+
 /// Renews the identity in `state_directory` and publishes each new one through `identities`. It never returns.
 ///
 /// Renewal is due after 40 to 60% of the credential's lifetime, when the cached directory shows a newer signing key,
@@ -37,6 +46,17 @@ pub async fn run_renewal(
     state_directory: StateDirectory,
     identities: watch::Sender<Arc<Identity>>,
     renew_now: Arc<Notify>,
+) {
+    run_observed_renewal(dialer, state_directory, identities, renew_now, Arc::default()).await;
+}
+
+/// Like [`run_renewal`], for a node that follows it through `state`.
+pub async fn run_observed_renewal(
+    dialer: Dialer,
+    state_directory: StateDirectory,
+    identities: watch::Sender<Arc<Identity>>,
+    renew_now: Arc<Notify>,
+    state: Arc<RenewalState>,
 ) {
     let due_fraction = rand::rng().random_range(0.4..0.6);
     let mut is_requested = false;
@@ -54,7 +74,9 @@ pub async fn run_renewal(
         let mut delay = (lifetime / 10).clamp(MIN_RETRY_DELAY, MAX_CHECK_INTERVAL);
         let mut earliest_request = Instant::now();
         if is_requested || is_rotated || age >= lifetime.mul_f64(due_fraction) {
-            match renew_identity(&dialer, &state_directory).await {
+            let controllers = state.controllers.borrow().clone();
+            state.is_renewing.send_replace(true);
+            match request_renewal(&dialer, &state_directory, controllers).await {
                 Ok(renewed) => {
                     tracing::info!(event = "credential_renewed", expires_at = renewed.credential().expires_at);
                     identities.send_replace(Arc::new(renewed));
@@ -66,6 +88,7 @@ pub async fn run_renewal(
                     retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
                 }
             }
+            state.is_renewing.send_replace(false);
             earliest_request = Instant::now() + add_jitter(delay.min(MAX_REQUESTED_RETRY_DELAY));
         }
         tokio::select! {
@@ -80,12 +103,23 @@ pub async fn run_renewal(
 
 /// Renews the identity in `state_directory` once, and saves the result.
 pub async fn renew_identity(dialer: &Dialer, state_directory: &StateDirectory) -> Result<Identity, Error> {
+    request_renewal(dialer, state_directory, Vec::new()).await
+}
+
+/// Tries `controllers` before those that `state_directory` names.
+async fn request_renewal(
+    dialer: &Dialer,
+    state_directory: &StateDirectory,
+    controllers: Vec<String>,
+) -> Result<Identity, Error> {
     let load_identity =
         || state_directory.load_identity()?.ok_or_else(|| Error::NotEnrolled { path: state_directory.path().into() });
     let identity = load_identity()?;
     let directory = state_directory.load_directory(&identity).ok().flatten();
     let held_version = directory.as_ref().map_or(0, Directory::version);
-    let client = Client::for_node(dialer, &identity, directory.as_ref());
+    let mut client = Client::for_node(dialer, &identity, directory.as_ref());
+    client.addresses.retain(|address| !controllers.contains(address));
+    client.addresses.splice(..0, controllers);
     let grant = client.send_request(RENEW_PATH, &held_version, RENEW_TIMEOUT).await?;
     // An enrollment may have replaced the identity during the request, and its keys must not be overwritten.
     let stored = load_identity()?;
@@ -114,13 +148,16 @@ pub(crate) fn save_grant(state_directory: &StateDirectory, keys: NodeKeys, grant
     Ok(identity)
 }
 
-/// A running node keeps its name, role and network, so a stored identity with others is not published.
-fn publish_stored_identity(
+/// Publishes an identity that `weir enroll` has saved, and returns the current one. A running node keeps its role and
+/// network, and unless it is a client its name, so a stored identity with others is not published.
+pub fn publish_stored_identity(
     state_directory: &StateDirectory,
     identities: &watch::Sender<Arc<Identity>>,
 ) -> Arc<Identity> {
-    let get_subject =
-        |identity: &Identity| (identity.name().clone(), identity.credential().role, identity.chain.root());
+    let get_subject = |identity: &Identity| {
+        let role = identity.credential().role;
+        ((role != Role::Client).then(|| identity.name().clone()), role, identity.chain.root())
+    };
     let published = identities.borrow().clone();
     if let Ok(Some(stored)) = state_directory.load_identity()
         && stored.signed_credential != published.signed_credential

@@ -3,12 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use tokio::io::AsyncWriteExt;
-use weir_directory::Identity;
+use weir_directory::{AdmissionError, Identity};
 use weir_proto::{
     Node,
     link::Connection,
     relay::RelayShared,
-    wire::{CloseReason, Frame, Hello},
+    wire::{CloseReason, Frame, Hello, LENGTH_SIZE, MAX_RECORD_SIZE},
 };
 use weir_runtime::Clock;
 use weir_transport::{DetachedSocket, HandshakePermit, Incoming, LinkTls, RecordLayer, SecureConnection};
@@ -53,7 +53,19 @@ impl Admission {
             let (peer, address) = (peer_name.map(tracing::field::display), connection.socket.peer_address().ok());
             tracing::warn!(event = "link_refused", peer, address = address.map(tracing::field::display), %reason);
         }
-        let _ = tokio::time::timeout(REFUSAL_LINGER, send_refusal(connection, reason)).await;
+        let _ = tokio::time::timeout(REFUSAL_LINGER, self.send_refusal(connection, reason)).await;
+    }
+
+    async fn send_refusal(&self, mut connection: SecureConnection, reason: CloseReason) -> std::io::Result<u64> {
+        if let CloseReason::Refused(AdmissionError::Expired | AdmissionError::RetiredKey) = reason
+            && let Some(head) = self.shared.get_directory().map(|it| Frame::Head(Box::new(it.get_signed_head())))
+            && LENGTH_SIZE + weir_directory::encode(&head).len() <= MAX_RECORD_SIZE
+        {
+            connection.write_record(&head.encode_record()).await?;
+        }
+        connection.write_record(&Frame::Close(reason).encode_record()).await?;
+        connection.socket.shutdown().await?;
+        tokio::io::copy(&mut connection.socket, &mut tokio::io::sink()).await
     }
 
     /// Returns the connection if the worker refuses it.
@@ -81,10 +93,4 @@ impl RelayWorker {
         }
         None
     }
-}
-
-async fn send_refusal(mut connection: SecureConnection, reason: CloseReason) -> std::io::Result<u64> {
-    connection.write_record(&Frame::Close(reason).encode_record()).await?;
-    connection.socket.shutdown().await?;
-    tokio::io::copy(&mut connection.socket, &mut tokio::io::sink()).await
 }

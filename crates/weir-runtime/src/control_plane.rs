@@ -12,7 +12,7 @@ use weir_directory::{
     StoreError, Update,
 };
 use weir_enrollment::{
-    Error,
+    Error, RenewalState,
     api::{REPORT_INTERVAL, Refusal, ReportRequest, ReportedState},
     get_unix_seconds, poll_directory, send_report,
 };
@@ -56,7 +56,9 @@ pub struct NodeState {
     pub directory: watch::Sender<Option<Arc<Directory>>>,
     /// Notified when the network refuses the credential as outdated.
     pub renew_now: Arc<Notify>,
+    pub renewal: Arc<RenewalState>,
     pub tasks: JoinSet<()>,
+    identities: watch::Sender<Arc<Identity>>,
     cache: Option<DirectoryCache>,
 }
 
@@ -72,12 +74,15 @@ impl NodeState {
             tracing::warn!(event = "directory_cache_ignored", %error);
             None
         });
-        let (identities, identity) = watch::channel(Arc::new(identity));
         let cache = DirectoryCache::new(state_directory.clone(), directory.as_ref().map_or(0, Directory::version));
-        let mut state = Self::from_parts(identity, directory.map(Arc::new), Some(cache.clone()));
-        let renewal =
-            weir_enrollment::run_renewal(dialer.clone(), state_directory.clone(), identities, state.renew_now.clone());
-        state.tasks.spawn(renewal);
+        let mut state = Self::from_parts(Arc::new(identity), directory.map(Arc::new), Some(cache.clone()));
+        state.tasks.spawn(weir_enrollment::run_observed_renewal(
+            dialer.clone(),
+            state_directory.clone(),
+            state.identities.clone(),
+            state.renew_now.clone(),
+            state.renewal.clone(),
+        ));
         state.tasks.spawn(cache.save_changes(state.directory.subscribe()));
         if role != Role::Client {
             let (identity, directories) = (state.identity.clone(), state.directory.subscribe());
@@ -88,16 +93,20 @@ impl NodeState {
 
     /// For a node that keeps nothing on disk and does not renew.
     pub fn from_memory(identity: Arc<Identity>, directory: Arc<Directory>) -> Self {
-        Self::from_parts(watch::channel(identity).1, Some(directory), None)
+        Self::from_parts(identity, Some(directory), None)
     }
 
-    fn from_parts(
-        identity: watch::Receiver<Arc<Identity>>,
-        directory: Option<Arc<Directory>>,
-        cache: Option<DirectoryCache>,
-    ) -> Self {
+    /// Publishes an identity that `weir enroll` has saved in `state_directory` since this node started.
+    pub fn reload_identity(&self, state_directory: &StateDirectory) {
+        weir_enrollment::publish_stored_identity(state_directory, &self.identities);
+    }
+
+    fn from_parts(identity: Arc<Identity>, directory: Option<Arc<Directory>>, cache: Option<DirectoryCache>) -> Self {
+        let (identities, identity) = watch::channel(identity);
         Self {
             identity,
+            identities,
+            renewal: Arc::default(),
             directory: watch::Sender::new(directory),
             renew_now: Arc::default(),
             tasks: JoinSet::new(),

@@ -19,6 +19,7 @@ use std::{
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use weir_directory::Role;
+use weir_local::ControlClient;
 
 use crate::config::Config;
 
@@ -141,6 +142,7 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
 
 async fn enroll_node(config: Config, token: &str, should_replace: bool) -> Result<()> {
     let (dialer, state_directory) = (config.create_dialer()?, config.get_state_directory()?);
+    let previous = state_directory.load_identity().ok().flatten();
     let identity = if should_replace {
         weir_enrollment::replace_identity(&dialer, token, &state_directory).await?
     } else {
@@ -149,7 +151,15 @@ async fn enroll_node(config: Config, token: &str, should_replace: bool) -> Resul
     let role: Role = identity.credential().role;
     let config_option = config.path.map(|path| format!(" --config {}", path.display())).unwrap_or_default();
     println!("Enrolled the {role} {}. Its keys are in {}.", identity.name(), state_directory.path().display());
-    println!("Start it with: weir {role}{config_option}");
+    let is_same_network = previous.is_some_and(|it| it.chain.root() == identity.chain.root()) && role == Role::Client;
+    match ControlClient::locate(&state_directory) {
+        // A status request makes the client read its identity again.
+        Ok(control) if is_same_network && control.get_status().await.is_ok() => {
+            println!("The running client now uses it.")
+        }
+        Ok(_) if !is_same_network => println!("Restart the running client to use it."),
+        _ => println!("Start it with: weir {role}{config_option}"),
+    }
     Ok(())
 }
 

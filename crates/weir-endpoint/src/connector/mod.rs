@@ -13,6 +13,7 @@ use tokio::{sync::Notify, time::sleep};
 use weir_directory::{AdmissionError, Name, Role, ServiceHealth, SessionSummary, StateDirectory};
 use weir_proto::{
     connector::{ConnectorConfig, ConnectorShared},
+    endpoint::ReportKind,
     wire::CloseReason,
 };
 use weir_runtime::{Clock, ControlPlane, HeapTrimmer, NodeState, StartError, metrics::Snapshot, publish_directory};
@@ -150,7 +151,9 @@ impl Connector {
                 healthy.get_or_create(&label).set((health == ServiceHealth::Healthy).into());
             }
         }
-        let workers = self.threads.use_workers(ConnectorWorker::collect_statistics);
+        let mut workers = self.threads.use_workers(ConnectorWorker::collect_statistics);
+        *workers[0].event_counts.entry(ReportKind::Refused.event_name()).or_default() +=
+            node.count_unadmitted_streams();
         metrics.add_gauge("workers", "The value of workers", workers.len());
         metrics.add_gauge("active_threads", "Threads that run a worker", self.threads.count_active_threads());
         add_endpoint_metrics(&mut metrics, &node.collect_statistics(), node.count_circuits(), node.budget(), workers);

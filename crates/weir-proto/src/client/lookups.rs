@@ -1,7 +1,14 @@
 //! Brings the directory up to date before a refusal becomes final, and applies each new version.
 
+use std::time::Duration;
+
 use super::{Client, requests::OPEN_TIMEOUT};
 use crate::{Instant, endpoint::SessionKey, wire::Reason};
+
+/// An idle client fetches the directory this often, and ten times in its credential's lifetime, so that it learns of new
+/// relays, controllers and signing keys while the old ones still work.
+const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(15 * 60);
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Lookups {
@@ -45,7 +52,11 @@ impl Client {
     pub(super) fn maintain_lookups(&mut self, now: Instant) -> bool {
         self.lookups.requested_at = self.lookups.requested_at.filter(|&time| self.check_lookup(now, time).is_none());
         let since = self.lookups.requested_at.max(self.get_latest_lookup_time(now));
-        if since.is_some() {
+        let credential = self.identity.credential();
+        let interval = Duration::from_secs(credential.expires_at.saturating_sub(credential.issued_at) / 10);
+        if since.is_some()
+            || now - self.lookups.answered_at > interval.clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL)
+        {
             self.entries.request_directories();
         }
         since.is_none()

@@ -3,6 +3,7 @@
 mod blame;
 mod builder;
 mod copies;
+mod credentials;
 mod entries;
 mod failures;
 mod inspect;
@@ -76,6 +77,10 @@ pub struct Client {
     config: ClientConfig,
     identity: Arc<Identity>,
     static_key: StaticKey,
+    /// The driver is asking a controller for a new credential.
+    is_renewing: bool,
+    /// From a relay that has refused the credential as outdated, until the driver takes them.
+    newer_controllers: Option<Vec<String>>,
     rng: StdRng,
     account: AccountId,
     directory: Arc<Directory>,
@@ -115,7 +120,7 @@ pub struct Client {
     subflow_statistics: SubflowStatistics,
     tick_at: Instant,
     advanced_at: Instant,
-    /// When this process last continued after a suspension.
+    /// When this process last continued after a suspension, or replaced a credential that had no link.
     resumed_at: Instant,
 }
 
@@ -128,6 +133,8 @@ impl Client {
             static_key: StaticKey::new(identity.keys.agreement),
             groups: identity.credential().groups.clone(),
             identity,
+            is_renewing: false,
+            newer_controllers: None,
             rng,
             directory,
             statuses: StatusTable::default(),
@@ -170,14 +177,6 @@ impl Client {
             self.directory = directory;
             self.request_tick();
         }
-    }
-
-    /// Adopts a renewed credential for new links and circuits.
-    pub fn set_identity(&mut self, identity: Arc<Identity>) {
-        self.static_key = StaticKey::new(identity.keys.agreement);
-        self.identity = identity;
-        self.entries.clear_refusals();
-        self.request_tick();
     }
 
     /// A generator for code that borrows the rest of the client. Its draws follow from the seed all the same.
@@ -366,6 +365,7 @@ impl Node for Client {
             LinkEvent::Revived => self.handle_entry_revived(now, id),
             LinkEvent::Silent => self.handle_link_silent(now, id),
             LinkEvent::Closed { link, reason, is_remote } => {
+                link.refusal_head.iter().for_each(|head| self.record_refusal_head(head));
                 self.handle_entry_closed(now, id, &link, reason, is_remote);
                 let circuit_reason = match reason {
                     CloseReason::Refused(error) => Reason::Refused(error),

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use weir_directory::{AdmissionError, Destination, Name};
+use weir_directory::{Destination, Name};
 
-use super::{Client, failures::SITE_OFFLINE_TIMEOUT};
+use super::{Client, credentials::is_outdated, failures::SITE_OFFLINE_TIMEOUT};
 use crate::{
     Instant,
     endpoint::{Phase, SessionKey, StreamEvent, StreamKey},
@@ -198,12 +198,12 @@ impl Client {
     pub(super) fn get_offline_timeout(&self) -> Option<(Duration, Reason)> {
         Some(match self.refusal() {
             _ if self.is_online() => return None,
+            _ if let Some(error) = self.entries.refusals.get_any().filter(|&error| is_outdated(error)) => {
+                (if self.is_renewing { OPEN_TIMEOUT } else { REFUSAL_TIMEOUT }, Reason::Refused(error))
+            }
             None if let Some(error) = self.entries.refusals.get_any() => (REFUSAL_TIMEOUT, Reason::Refused(error)),
             None if self.have_dials_failed() => (KNOWN_OFFLINE_TIMEOUT, Reason::NetworkUnavailable),
             None => (OFFLINE_TIMEOUT, Reason::NetworkUnavailable),
-            Some(error @ (AdmissionError::Expired | AdmissionError::RetiredKey)) => {
-                (REFUSAL_TIMEOUT, Reason::Refused(error))
-            }
             Some(error) => (Duration::ZERO, Reason::Refused(error)),
         })
     }
@@ -237,8 +237,12 @@ impl Client {
 
     /// Refuses the streams of a session that never reached a connector.
     pub(super) fn fail_requests(&mut self, now: Instant, session: SessionKey, reason: Reason) {
+        let awaits_renewal = self.is_renewing && matches!(reason, Reason::Refused(error) if is_outdated(error));
         for key in self.engine.get_stream_keys(session) {
-            if self.requests.get(key).is_some_and(|request| request.attempts.last_refusal.is_some()) {
+            if awaits_renewal && self.requests.contains_key(key) {
+                self.engine.restart_stream(now, key);
+                self.defer_stream(key, now + MIN_RETRY_DELAY);
+            } else if self.requests.get(key).is_some_and(|request| request.attempts.last_refusal.is_some()) {
                 self.engine.restart_stream(now, key);
                 self.finish_round(now, key);
             } else {

@@ -37,6 +37,8 @@ pub(super) struct Services {
     states: BTreeMap<Name, ServiceState>,
     /// The sum over `states`.
     stream_count: usize,
+    /// Streams that were refused before they had any state, and so had no event.
+    unadmitted_count: u64,
     healthy: BTreeSet<Name>,
     pub unhealthy: BTreeSet<Name>,
     is_audit_log_blocked: bool,
@@ -111,8 +113,10 @@ impl Session {
         let result =
             self.authorize_service(&service, destination.as_deref()).and_then(|()| self.admit_stream(now, &service));
         let peer = &self.signed_credential.credential.name;
-        let key = result
-            .inspect_err(|reason| tracing::info!(event = "stream_refused", %peer, %service, reason = reason.code()))?;
+        let key = result.inspect_err(|reason| {
+            tracing::info!(event = "stream_refused", %peer, %service, reason = reason.code());
+            self.shared.services.lock().unadmitted_count += 1;
+        })?;
         self.engine.streams[key].destination = destination;
         self.engine.streams[key].send.apply_grant(granted);
         self.engine.attach_stream(now, key, self.key, index);
@@ -202,6 +206,11 @@ impl ConnectorShared {
     /// Counts the streams whose last event the driver has not taken.
     pub fn count_open_streams(&self) -> usize {
         self.services.lock().stream_count
+    }
+
+    /// Counts the streams that a policy or a limit has refused. The driver gets no event for them.
+    pub fn count_unadmitted_streams(&self) -> u64 {
+        self.services.lock().unadmitted_count
     }
 
     /// Clients prefer a replica that does not list the service as unhealthy. Streams are still attempted.

@@ -24,7 +24,7 @@ mod urgency;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use slab::Slab;
-use weir_directory::{Name, Role, SignedCredential};
+use weir_directory::{Name, Role, SignedCredential, SignedHead};
 
 pub(crate) use self::cpu_load::SATURATED_MARK_LIFETIME;
 pub(crate) use self::table::ENDPOINT_GOSSIP_BUDGET;
@@ -217,6 +217,8 @@ pub struct Link<T> {
     is_connected: bool,
     /// The peer has admitted this side. Always true for a listener.
     is_welcomed: bool,
+    /// The head of the peer's directory, if it has sent one before a refusal. It is not verified.
+    pub(crate) refusal_head: Option<Box<SignedHead>>,
     created_at: Instant,
     silence_grace: Duration,
     tuning: Tuning,
@@ -276,6 +278,7 @@ impl<T: Copy> Link<T> {
             dial: dial.map(Box::new),
             is_connected: false,
             is_welcomed: !is_dialer,
+            refusal_head: None,
             created_at: now,
             silence_grace: options.silence_grace,
             tuning: options.tuning,

@@ -184,6 +184,7 @@ impl<T: Copy> Link<T> {
                 self.bulk.connections.address = Some((worker_index, token));
                 return Ok(Some(Incoming::Welcome { worker_count }));
             }
+            Frame::Head(head) if !self.is_welcomed => self.refusal_head = Some(head),
             Frame::Ping { sent_at, heartbeat_ms } => {
                 self.control.pong = Some((sent_at, now));
                 let interval = Duration::from_millis(heartbeat_ms.into());
@@ -249,6 +250,7 @@ impl<T: Copy> Link<T> {
             | Frame::Paced(_)
             | Frame::Report { .. }
             | Frame::Retire
+            | Frame::Head(_)
             | Frame::Unknown => {
                 return Err(Violation::UnexpectedFrame.into());
             }

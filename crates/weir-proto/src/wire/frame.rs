@@ -163,6 +163,8 @@ pub enum Frame<'a> {
     },
     /// The last frame from this side on a bulk connection. The dialer sends it first, and closes after the answer.
     Retire,
+    /// Precedes the `Close` for an outdated credential, whose holder may not know the controllers' addresses.
+    Head(Box<SignedHead>),
     /// A frame or notice of a later release. It is never sent, and new variants go above it.
     #[serde(other)]
     Unknown,

@@ -13,6 +13,7 @@ mod fixture;
 mod fleet;
 #[cfg(target_os = "linux")]
 mod operations;
+mod outdated_clients;
 mod recovery;
 mod renewal;
 mod replicas;

@@ -124,3 +124,12 @@ fn audit_lines_that_a_full_file_does_not_take_go_to_standard_error_at_exit() {
     assert!(saved.ends_with('\n'));
     assert_eq!((saved + &printed).matches(r#""event":"stream_opened""#).count(), opened_count);
 }
+
+#[test]
+fn refusals_at_a_limit_and_by_the_service_are_both_counted() {
+    let fixture = Fixture::start(&["--set=connector.services.app.max_streams=1"]);
+    let _tunnel = fixture.open_tunnel(Interface::Socks);
+    assert!(["app", "app", "down"].iter().all(|service| fixture.network.open_stream(0, service).is_err()));
+    let metrics = fetch_document(fixture.network.get_node("connector-0").metrics, "/metrics").unwrap();
+    assert!(metrics.contains("weir_connector_stream_events_total{event=\"stream_refused\"} 3\n"), "{metrics}");
+}

@@ -1,0 +1,71 @@
+//! Adopts a renewed or replaced credential, and tells the driver what a renewal needs.
+
+use std::sync::Arc;
+
+use weir_directory::{AdmissionError, Identity, SignedHead};
+
+use super::Client;
+use crate::{handshake::StaticKey, wire::CloseReason};
+
+pub(super) fn is_outdated(error: AdmissionError) -> bool {
+    matches!(error, AdmissionError::Expired | AdmissionError::RetiredKey)
+}
+
+impl Client {
+    /// Adopts a renewed credential for new links and circuits. One from a new enrollment also replaces those in use.
+    pub fn set_identity(&mut self, identity: Arc<Identity>) {
+        let (now, is_replaced) = (self.advanced_at, identity.credential().keys != self.identity.credential().keys);
+        let was_outdated = !self.is_admitted()
+            && (identity.credential().issued_at >= self.identity.credential().expires_at
+                || identity.signed_credential.key_index != self.identity.signed_credential.key_index);
+        if was_outdated || is_replaced {
+            self.resumed_at = now;
+        }
+        self.static_key = StaticKey::new(identity.keys.agreement);
+        self.identity = identity;
+        self.entries.clear_refusals();
+        // The refusal of a dial with the previous credential would count against this one.
+        let links = self.links.iter().filter(|(_, link)| is_replaced || (was_outdated && !link.is_welcomed()));
+        links.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.links.close(id, CloseReason::Idle));
+        for key in self.sessions.keys().collect::<Vec<_>>() {
+            self.sessions[key].offline_at = None;
+            if is_replaced {
+                self.reroute_streams(now, key);
+            }
+        }
+        self.request_tick();
+    }
+
+    /// Whether a relay that has accepted the credential can be heard.
+    pub fn is_admitted(&self) -> bool {
+        self.links.iter().any(|(_, link)| link.is_welcomed() && !link.is_silent())
+    }
+
+    /// Whether several relays have been dialed in vain, so that only a controller may have a directory that works.
+    pub fn are_relays_unreachable(&self) -> bool {
+        !self.is_admitted() && self.have_dials_failed()
+    }
+
+    /// A client without a link needs no quorum of refusals, because a renewal is harmless.
+    pub fn needs_renewal(&self) -> bool {
+        self.refusal()
+            .or_else(|| self.entries.refusals.get_any().filter(|_| !self.is_admitted()))
+            .is_some_and(is_outdated)
+    }
+
+    /// While `is_renewing`, no stream is refused for an outdated credential.
+    pub fn set_renewing(&mut self, is_renewing: bool) {
+        self.is_renewing = is_renewing;
+    }
+
+    pub(super) fn record_refusal_head(&mut self, signed: &SignedHead) {
+        if signed.head.version > self.directory.version() && signed.verify(&self.directory.head().chain) {
+            self.newer_controllers = Some(signed.head.controllers.clone());
+        }
+    }
+
+    /// Returns the controllers of a directory that this client cannot fetch before it has renewed.
+    pub fn take_newer_controllers(&mut self) -> Option<Vec<String>> {
+        self.newer_controllers.take()
+    }
+}
