@@ -2,7 +2,7 @@
 //! way of ending a link, circuit or stream can leak budget.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
@@ -14,11 +14,24 @@ pub struct Budget(Arc<Counter>);
 struct Counter {
     limit: usize,
     reserved: AtomicUsize,
+    borrowers: Arc<()>,
+    urgent_quota: OnceLock<Budget>,
+}
+
+/// Counts as one of the parties that compete for a budget, until it is dropped.
+#[derive(Debug)]
+pub(crate) struct Borrower {
+    _registration: Arc<()>,
 }
 
 impl Budget {
     pub fn new(limit: usize) -> Self {
-        Self(Arc::new(Counter { limit, reserved: AtomicUsize::new(0) }))
+        Self(Arc::new(Counter {
+            limit,
+            reserved: AtomicUsize::new(0),
+            borrowers: Arc::default(),
+            urgent_quota: OnceLock::new(),
+        }))
     }
 
     pub fn limit(&self) -> usize {
@@ -35,6 +48,19 @@ impl Budget {
 
     pub fn used_percent(&self) -> u8 {
         (self.reserved() as u128 * 100 / self.limit().max(1) as u128) as u8
+    }
+
+    /// Limits what admitted work may take, in all, of the headroom that is kept for new work.
+    pub(crate) fn get_urgent_quota(&self) -> &Budget {
+        self.0.urgent_quota.get_or_init(|| Budget::new(self.limit() / 64))
+    }
+
+    pub(crate) fn add_borrower(&self) -> Borrower {
+        Borrower { _registration: self.0.borrowers.clone() }
+    }
+
+    pub(crate) fn count_borrowers(&self) -> usize {
+        Arc::strong_count(&self.0.borrowers) - 1
     }
 
     pub fn create_reservation(&self) -> Reservation {

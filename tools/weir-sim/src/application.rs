@@ -33,6 +33,10 @@ pub enum Source {
     Bytes(u64),
     /// Open loop: the writes keep their schedule whether or not replies arrive.
     Periodic { size: u64, interval: Duration, count: u64 },
+    /// This many bytes at once, and then one in each interval, without end.
+    BurstThenHeartbeats { burst_size: u64, interval: Duration },
+    /// Like `Periodic`, with each of `sizes` in turn.
+    Mixed { sizes: [u64; 4], interval: Duration, count: u64 },
     /// One byte for each byte read, until EOF.
     Echo,
 }
@@ -44,6 +48,8 @@ pub struct Application {
     /// Sends its FIN only after it has read EOF. Otherwise it half-closes after its last byte.
     pub closes_after_eof: bool,
     pub read_bytes_per_second: Option<u64>,
+    /// It empties its socket once in each interval, as a slow reader appears to behind a real kernel.
+    pub read_interval: Option<Duration>,
     /// When it does not read.
     pub stall: Range<Duration>,
     /// When it resets its connection.
@@ -53,7 +59,7 @@ pub struct Application {
 impl From<Source> for Application {
     fn from(source: Source) -> Self {
         let (closes_after_eof, stall) = (matches!(source, Source::Echo), Duration::ZERO..Duration::ZERO);
-        Self { source, closes_after_eof, read_bytes_per_second: None, stall, abort_after: None }
+        Self { source, closes_after_eof, read_bytes_per_second: None, read_interval: None, stall, abort_after: None }
     }
 }
 
@@ -128,6 +134,7 @@ pub struct StreamEnd {
     application: Application,
     writing_since: Option<Instant>,
     read_allowance: Option<TokenBucket>,
+    next_read_at: Instant,
 }
 
 impl StreamEnd {
@@ -160,6 +167,7 @@ impl StreamEnd {
             application: application.clone(),
             writing_since: None,
             read_allowance: application.read_bytes_per_second.map(create_allowance),
+            next_read_at: now,
         }
     }
 
@@ -189,6 +197,12 @@ impl StreamEnd {
     fn read_socket(&mut self, now: Instant) -> Instant {
         if self.application.stall.contains(&(now - self.created_at)) {
             return self.created_at + self.application.stall.end;
+        }
+        if let Some(interval) = self.application.read_interval {
+            if now >= self.next_read_at {
+                (self.read_bytes, self.next_read_at) = (self.delivered_bytes, now + interval);
+            }
+            return self.next_read_at;
         }
         let unread_bytes = self.delivered_bytes - self.read_bytes;
         let Some(allowance) = &mut self.read_allowance else {
@@ -229,13 +243,26 @@ impl StreamEnd {
     /// Moves bytes from the application to the endpoint. Returns when the application writes next.
     fn send_bytes(&mut self, now: Instant, engine: &mut Engine, payload: Payload) -> Instant {
         let Some(writing_since) = self.writing_since else { return Instant::NEVER };
+        let count_writes = |interval: Duration, count: u64| {
+            let write_count = count.min(((now - writing_since).as_micros() / interval.as_micros()) as u64 + 1);
+            let next_write = writing_since + interval * write_count as u32;
+            (write_count, if write_count < count { next_write } else { Instant::NEVER })
+        };
         let (written_bytes, write_at) = match self.application.source {
             Source::Bytes(byte_count) => (byte_count, Instant::NEVER),
             Source::Echo => (self.read_bytes, Instant::NEVER),
             Source::Periodic { size, interval, count } => {
-                let write_count = count.min(((now - writing_since).as_micros() / interval.as_micros()) as u64 + 1);
-                let next_write = writing_since + interval * write_count as u32;
-                (write_count * size, if write_count < count { next_write } else { Instant::NEVER })
+                let (write_count, write_at) = count_writes(interval, count);
+                (write_count * size, write_at)
+            }
+            Source::BurstThenHeartbeats { burst_size, interval } => {
+                let (write_count, write_at) = count_writes(interval, u64::MAX);
+                (burst_size + write_count, write_at)
+            }
+            Source::Mixed { sizes, interval, count } => {
+                let (write_count, write_at) = count_writes(interval, count);
+                let partial_size: u64 = sizes[..write_count as usize % sizes.len()].iter().sum();
+                (write_count / sizes.len() as u64 * sizes.iter().sum::<u64>() + partial_size, write_at)
             }
         };
         let has_read_eof = self.has_received_fin && self.read_bytes == self.delivered_bytes;

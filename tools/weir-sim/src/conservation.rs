@@ -51,8 +51,13 @@ impl Simulation {
             Machine::Connector(connector) => Some(connector.shared().collect_statistics()),
             _ => None,
         };
+        // A dishonest peer can answer a request without acknowledging its data.
+        let are_peers_honest = !self.has_forged_cells && !self.has_raw_sockets;
+        if let Some(description) = statistics.as_ref().and_then(|it| it.unbounded_wait).filter(|_| are_peers_honest) {
+            return Err(description.into());
+        }
         if let Some((buffered_bytes, budget)) =
-            statistics.map(|it| it.buffered_bytes).zip(self.get_endpoint_budget(host))
+            statistics.map(|it| it.buffered_bytes + it.spare_capacity_bytes).zip(self.get_endpoint_budget(host))
         {
             ensure!(buffered_bytes <= budget.reserved(), "{buffered_bytes} bytes are buffered against {budget:?}");
             ensure!(budget.reserved() <= budget.limit(), "{budget:?} is over its limit");

@@ -63,6 +63,7 @@ pub struct Simulation {
     pub steps_per_conservation_check: u64,
     /// The load that each of these hosts reports. It does not slow the host.
     pub cpu_loads: BTreeMap<HostId, weir_proto::wire::CpuLoad>,
+    pub(crate) has_raw_sockets: bool,
     pub(crate) topology: Topology,
     pub(crate) enrollment: Enrollment,
     pub(crate) rng: StdRng,
@@ -93,6 +94,7 @@ impl Simulation {
             expectation: Expectation::Availability,
             interceptor: None,
             has_forged_cells: false,
+            has_raw_sockets: false,
             steps_per_conservation_check: 1,
             cpu_loads: BTreeMap::new(),
             network: Network::new(&topology, seed, started_at),
@@ -137,9 +139,14 @@ impl Simulation {
 
     /// Runs until both ends of every stream have closed. It fails if a stream delivers nothing for `timeout`.
     pub fn run_until_closed(&mut self, timeout: Duration) -> Result<(), Failure> {
-        let mut progress = vec![(0, self.clock.now); self.streams.len()];
-        while self.streams.iter().any(|stream| !stream.is_closed()) {
-            for (index, (read_bytes, read_at)) in progress.iter_mut().enumerate() {
+        self.run_until_streams_closed(&(0..self.streams.len()).map(StreamHandle).collect::<Vec<_>>(), timeout)
+    }
+
+    /// Like [`Self::run_until_closed`], for the streams in `handles`.
+    pub fn run_until_streams_closed(&mut self, handles: &[StreamHandle], timeout: Duration) -> Result<(), Failure> {
+        let mut progress = vec![(0, self.clock.now); handles.len()];
+        while handles.iter().any(|handle| !self.streams[handle.0].is_closed()) {
+            for (&StreamHandle(index), (read_bytes, read_at)) in handles.iter().zip(&mut progress) {
                 let stream = &self.streams[index];
                 if stream.count_read_bytes() > *read_bytes || stream.is_closed() {
                     (*read_bytes, *read_at) = (stream.count_read_bytes(), self.clock.now);
@@ -302,6 +309,7 @@ impl Simulation {
 
     /// Opens a connection whose records the caller reads and writes, starting with the `Hello`.
     pub fn open_raw_socket(&mut self, host: HostId, relay: HostId, tls_key: VerifyingKey) -> SocketId {
+        self.has_raw_sockets = true;
         self.create_connection(host, relay, tls_key, Connection::Interactive)
     }
 

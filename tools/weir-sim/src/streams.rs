@@ -115,6 +115,14 @@ impl Simulation {
         let first_worker = self.get_first_worker(worker);
         let (now, state) = (self.clock.now, &mut self.workers[first_worker]);
         let side = if matches!(state.machine, Machine::Client(_)) { Side::Client } else { Side::Service };
+        if let StreamEvent::Report(key, report) | StreamEvent::Closed(key, _, report) = &event
+            && let Some(Reason::Protocol(violation)) = report.cause.as_ref().map(|cause| cause.reason)
+            && let Some(&handle) = state.streams.get(&(session_number, *key))
+            && self.streams[handle.0].client.is_some()
+            && !self.has_forged_cells
+        {
+            return Err(self.create_stream_failure(handle, &format!("an honest peer exceeded a limit: {violation}")));
+        }
         match event {
             StreamEvent::Connect(key, _) => {
                 let report = self.workers[worker].machine.describe_stream(now, (session_number, key));

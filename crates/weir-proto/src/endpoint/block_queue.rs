@@ -62,6 +62,8 @@ impl BlockQueue {
             self.last_block.drain(..std::mem::take(&mut self.start));
             if self.last_block.is_empty() && self.last_block.capacity() > MAX_SPARE_SIZE {
                 *self = Self::default();
+            } else if self.last_block.capacity() > MAX_SPARE_SIZE.max(4 * self.last_block.len()) {
+                self.trim();
             }
         }
     }

@@ -8,7 +8,9 @@ use crate::{
     link::{Attachment, Fill, LinkTable},
     node::CellSource,
     onion::{Body, LayerStack, ReceivedRun},
-    wire::{BodyWriter, Lane, Message, Payload, Reason, Teardown, encode_item, get_body_mut},
+    wire::{
+        BodyWriter, CELL_SIZE, Lane, MAX_CHUNK_LENGTH, Message, Payload, Reason, Teardown, encode_item, get_body_mut,
+    },
 };
 
 /// Enough for a ping to every hop and the replies. Pings beyond it go unanswered.
@@ -21,6 +23,8 @@ pub(crate) struct Circuit {
     pub session: Option<SessionKey>,
     /// Encoded messages, each with the index of its innermost layer.
     outbox: VecDeque<(usize, Vec<u8>)>,
+    /// By lane, the cells without a message that are due.
+    padding_counts: [u8; Lane::ALL.len()],
 }
 
 impl std::fmt::Debug for Circuit {
@@ -31,7 +35,19 @@ impl std::fmt::Debug for Circuit {
 
 impl Circuit {
     pub fn new(attachment: Attachment) -> Self {
-        Self { attachment, layers: LayerStack::default(), session: None, outbox: VecDeque::new() }
+        Self {
+            attachment,
+            layers: LayerStack::default(),
+            session: None,
+            outbox: VecDeque::new(),
+            padding_counts: [0; _],
+        }
+    }
+
+    /// A receiver checks a chunk only when it has as many cells as the first one announces. With a probe, this padding
+    /// replaces any that were dropped from the chunk of a segment of up to `segment_size` bytes.
+    pub(super) fn request_padding(&mut self, lane: Lane, segment_size: usize) {
+        self.padding_counts[lane as usize] = (segment_size / CELL_SIZE).min(MAX_CHUNK_LENGTH - 2) as u8;
     }
 
     /// Returns whether the outbox had anything for `cell`.
@@ -102,6 +118,10 @@ impl CellSource<CircuitKey> for Engine {
             return Fill { cell_count: 1, has_more: !circuit.outbox.is_empty() || circuit.session.is_some() };
         }
         let Some(session) = circuit.session else { return Fill::NOTHING };
+        if let count @ 1.. = &mut circuit.padding_counts[lane as usize] {
+            *count -= 1;
+            return Fill { cell_count: circuit.layers.seal_chunk(lane, cells, 0), has_more: true };
+        }
         let mut writer = BodyWriter::new(get_body_mut(cells));
         let has_more = self.write_session_messages(now, session, key, lane, &mut writer);
         match writer.finish() {

@@ -3,7 +3,14 @@
 //! Credit that is filled cannot be taken back, so a stream that stalls keeps its whole window. Windows are therefore
 //! sized such that any number of stalled streams leave room for the next one.
 
-use crate::budget::{Budget, Reservation};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+
+use crate::budget::{Borrower, Budget, Reservation};
 
 /// What a client may send before the connector has answered, and the receive window that every stream keeps.
 pub(crate) const MIN_WINDOW: usize = 8 << 10;
@@ -12,6 +19,9 @@ pub(super) const INITIAL_WINDOW: usize = 160 << 10;
 const MAX_WINDOW: usize = 32 << 20;
 /// No window or buffer takes more than one in this many of the bytes that its account may still use.
 const SHARE_DIVISOR: usize = 8;
+/// A shorter path reaches the same rate with a smaller part of its account's share, down to `MIN_RTT_WEIGHT`.
+const FULL_SHARE_RTT: Duration = Duration::from_millis(50);
+const MIN_RTT_WEIGHT: f64 = 0.1;
 
 /// An identity at a connector, or a session at a client.
 #[derive(Debug, Clone)]
@@ -23,12 +33,21 @@ pub(crate) struct MemoryAccount {
     window_count: Budget,
     /// Counts the streams that hold a floor, including those that have closed and not told the far end.
     stream_count: Budget,
+    transfers: Arc<Mutex<Weak<TransferGroup>>>,
+}
+
+/// The streams of one account that need more than the initial window. Each holds a reference.
+#[derive(Debug)]
+struct TransferGroup {
+    _borrower: Borrower,
+    /// Counts the bytes of their windows.
+    windows: Budget,
 }
 
 impl MemoryAccount {
     pub fn new(total: &Budget) -> Self {
         let [own, window_count, stream_count] = [(); 3].map(|()| Budget::new(usize::MAX));
-        Self { total: total.clone(), own, window_count, stream_count }
+        Self { total: total.clone(), own, window_count, stream_count, transfers: Arc::default() }
     }
 
     pub fn count_streams(&self) -> usize {
@@ -39,7 +58,17 @@ impl MemoryAccount {
     pub(super) fn create_holding(&self, floor: usize) -> Option<Holding> {
         let budgets = [&self.total, &self.own, &self.window_count, &self.stream_count];
         let [mut total, own, window, stream] = budgets.map(Budget::create_reservation);
-        total.try_resize(floor, self.total.limit() / 64).then_some(Holding { floor, total, own, window, stream })
+        let has_room = total.try_resize(floor, self.total.limit() / 64);
+        has_room.then(|| Holding {
+            floor,
+            total,
+            own,
+            window,
+            stream,
+            urgent: None,
+            transfers: self.transfers.clone(),
+            transfer: None,
+        })
     }
 
     pub(super) fn create_stream_holding(&self, floor: usize) -> Option<Holding> {
@@ -57,6 +86,10 @@ pub(super) struct Holding {
     own: Reservation,
     window: Reservation,
     stream: Reservation,
+    urgent: Option<Reservation>,
+    transfers: Arc<Mutex<Weak<TransferGroup>>>,
+    /// The group and this stream's part of its `windows`, during a transfer.
+    transfer: Option<(Arc<TransferGroup>, Reservation)>,
 }
 
 impl Holding {
@@ -66,6 +99,7 @@ impl Holding {
             let size = std::mem::replace(reservation, budget.create_reservation()).size();
             reservation.resize(size);
         }
+        (self.transfers, self.transfer) = (account.transfers.clone(), None);
     }
 
     /// Sets the bytes above the floor. Growth leaves a sixteenth of the budget for the floors of new streams.
@@ -74,9 +108,15 @@ impl Holding {
         self.try_resize_above(size, self.total.budget().limit() / 16)
     }
 
+    /// Lets a session's logs use the rest of the budget, up to a quarter of what is left of its urgent quota.
     #[must_use]
     pub fn try_resize_urgently(&mut self, size: usize) -> bool {
-        self.try_resize_above(size, 0)
+        let quota = self.total.budget().get_urgent_quota();
+        let urgent = self.urgent.get_or_insert_with(|| quota.create_reservation());
+        let has_quota = size <= (quota.available() + urgent.size()) / 4 && urgent.try_resize(size, 0);
+        let has_room = has_quota && self.try_resize_above(size, 0);
+        self.shrink_to(self.size());
+        has_room
     }
 
     fn try_resize_above(&mut self, size: usize, headroom: usize) -> bool {
@@ -90,6 +130,7 @@ impl Holding {
     pub fn shrink_to(&mut self, size: usize) {
         self.total.shrink_to(self.floor + size);
         self.own.shrink_to(size);
+        self.urgent.iter_mut().for_each(|urgent| urgent.shrink_to(size));
     }
 
     pub fn size(&self) -> usize {
@@ -98,6 +139,38 @@ impl Holding {
 
     pub fn set_window(&mut self, window: usize) {
         self.window.resize(usize::from(window > MIN_WINDOW));
+        self.transfer.iter_mut().for_each(|(_, reservation)| reservation.resize(window));
+    }
+
+    /// Counts the stream as a transfer until [`Self::finish_transfer`], and returns its part of the account's share.
+    ///
+    /// Each of the accounts that have transfers may stall with its share, and nobody knows how many will follow. So a
+    /// share falls with their number and with the square of what is left, which then falls only logarithmically.
+    pub fn request_transfer_window(&mut self, rtt: Duration) -> usize {
+        let budget = self.total.budget();
+        let (group, reservation) = self.transfer.get_or_insert_with(|| {
+            let mut shared_group = self.transfers.lock();
+            let create_group = || TransferGroup { _borrower: budget.add_borrower(), windows: Budget::new(usize::MAX) };
+            let group = shared_group.upgrade().unwrap_or_else(|| Arc::new(create_group()));
+            *shared_group = Arc::downgrade(&group);
+            let reservation = group.windows.create_reservation();
+            (group, reservation)
+        });
+        let other_count = budget.count_borrowers() - 1;
+        if other_count == 0 {
+            return MAX_WINDOW;
+        }
+        let spare = (budget.available() + reservation.size()).saturating_sub(budget.limit() / 16) as f64;
+        let share = 2.0 * spare * spare / budget.limit() as f64 / (other_count + SHARE_DIVISOR) as f64;
+        let weight = rtt.div_duration_f64(FULL_SHARE_RTT).clamp(MIN_RTT_WEIGHT, 1.0);
+        let share = (share * weight).max(share.min(INITIAL_WINDOW as f64)) as usize;
+        // The account's stalled transfers keep more than an equal part, and must not stop its next one.
+        let equal_part = share / Arc::strong_count(group);
+        (share + reservation.size()).saturating_sub(group.windows.reserved()).clamp(equal_part / 4, equal_part)
+    }
+
+    pub fn finish_transfer(&mut self) {
+        self.transfer = None;
     }
 
     /// The most that one window or buffer may hold. It reaches zero when the account has four times what is available,
@@ -113,16 +186,16 @@ impl Holding {
 
     /// The largest window for a stream whose application has read `delivered` bytes.
     ///
-    /// The k-th window of an account may start at 1/k of the first one's limit, and together they stop at a
-    /// third of the budget. Beyond that a stream earns its window by reading, more slowly as the budget fills, so a long transfer
-    /// reaches full speed beside any number of streams that stalled early.
+    /// The k-th window of an account may start at 1/k of [`Self::get_max_size`]. Beyond that a stream earns its window
+    /// by reading, more slowly as the budget fills or the account nears its limit, so a long transfer reaches full
+    /// speed beside any number of streams that stalled early.
     pub fn get_max_window(&self, delivered: u64) -> usize {
-        let budget = self.total.budget();
-        let room = (budget.available() + 3 * self.size()).saturating_sub(2 * self.own.budget().reserved());
-        let unearned = room / (SHARE_DIVISOR * self.window.budget().reserved().max(1));
-        let available_share = budget.available() as f64 / budget.limit() as f64;
+        let (budget, max_size) = (self.total.budget(), self.get_max_size());
+        let unearned = max_size / self.window.budget().reserved().max(1);
+        let available_share =
+            budget.available().min(max_size.saturating_mul(2 * SHARE_DIVISOR)) as f64 / budget.limit() as f64;
         let earned = (delivered as f64 * available_share * available_share) as usize / SHARE_DIVISOR;
-        unearned.max(earned).min(self.get_max_size()).clamp(MIN_WINDOW, MAX_WINDOW)
+        unearned.max(earned).min(max_size).clamp(MIN_WINDOW, MAX_WINDOW)
     }
 
     /// The window of a stream that is not in a transfer.

@@ -114,13 +114,17 @@ impl Engine {
     pub(crate) fn add_statistics(&self, mut statistics: EngineStatistics) -> EngineStatistics {
         for stream in self.streams.values().filter(|stream| stream.is_live()) {
             statistics.stream_count += 1;
+            statistics.unbounded_wait = statistics.unbounded_wait.or(stream.find_unbounded_wait());
             statistics.buffered_bytes += stream.send.retained() + stream.receive.buffered();
+            statistics.spare_capacity_bytes += stream.send.capacity() - stream.send.retained();
+            statistics.spare_capacity_bytes += stream.receive.capacity() - stream.receive.buffered();
             statistics.interrupted_count += usize::from(stream.interruption.is_some());
             statistics.credit_blocked_count += usize::from(stream.send.is_at_limit());
             statistics.unconfirmed_count += usize::from(stream.send.confirmed_offset() == 0);
         }
         for session in self.sessions.values() {
             statistics.buffered_bytes += session.count_retained_bytes();
+            statistics.unbounded_wait = statistics.unbounded_wait.or(session.find_unbounded_wait());
             statistics.window_blocked_count += usize::from(session.is_window_full());
         }
         statistics
@@ -187,5 +191,9 @@ pub struct EngineStatistics {
     pub unconfirmed_count: usize,
     /// Sessions whose bulk window is full.
     pub window_blocked_count: usize,
+    /// Describes a wait of a stream or session that nothing would end, which is a bug.
+    pub unbounded_wait: Option<&'static str>,
     pub buffered_bytes: usize,
+    /// What the streams' buffers have allocated beyond their contents.
+    pub spare_capacity_bytes: usize,
 }

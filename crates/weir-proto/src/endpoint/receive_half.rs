@@ -35,6 +35,10 @@ impl ReceiveHalf {
         self.buffer.len()
     }
 
+    pub fn capacity(&self) -> usize {
+        self.buffer.capacity()
+    }
+
     pub fn limit(&self) -> u64 {
         self.granted - self.returned
     }
@@ -93,9 +97,8 @@ impl ReceiveHalf {
         let growth = end.saturating_sub(self.end()) as usize;
         if self.buffer.capacity() < self.buffer.len() + growth {
             // The budget counts the unused credit, so the capacity may grow into it.
-            self.buffer.reserve_exact(
-                growth.max(self.buffer.len().min(self.count_unused_credit())).max(self.buffer.len() / 4),
-            );
+            let room = self.count_committed() - self.buffer.len();
+            self.buffer.reserve_exact(growth.max(self.buffer.len().min(room)));
         }
         if start == self.end() {
             self.buffer.extend(data);
@@ -176,8 +179,10 @@ impl ReceiveHalf {
         self.delivered + u64::from(self.is_fin_delivered)
     }
 
+    /// Frees the capacity beyond twice the length or the committed bytes.
     pub fn trim_buffer(&mut self) {
-        self.buffer.shrink_to(2 * self.buffer.len());
+        self.buffer.shrink_to((2 * self.buffer.len()).min(self.count_committed()));
+        self.early_ranges.shrink_to_fit();
     }
 
     pub fn discard_buffer(&mut self) {

@@ -12,6 +12,10 @@ impl RingBuffer {
         self.length
     }
 
+    pub fn capacity(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// The contiguous free space after the last byte. [`Self::commit`] appends what was written to it.
     pub fn get_free_space(&mut self) -> &mut [u8] {
         let (end, free_size) = (self.wrap_index(self.length), self.bytes.len() - self.length);
@@ -20,11 +24,12 @@ impl RingBuffer {
         &mut after_end[..size]
     }
 
-    /// Copies `data` to the free space, for [`Self::commit`]. Grows in steps of a quarter, so that the capacity stays
-    /// close to what the budget counts.
-    pub fn stage(&mut self, data: &[u8]) {
+    /// Copies `data` to the free space, for [`Self::commit`]. Grows in steps of a quarter, as far as `max_capacity`
+    /// allows.
+    pub fn stage(&mut self, data: &[u8], max_capacity: usize) {
         if self.bytes.len() - self.length < data.len() {
-            return self.reallocate(self.length + data.len().max(self.length / 4), data);
+            let capacity = (self.length + self.length / 4).min(max_capacity).max(self.length + data.len());
+            return self.reallocate(capacity, data);
         }
         let free_space = self.get_free_space();
         let (first, second) = data.split_at(data.len().min(free_space.len()));
@@ -87,7 +92,7 @@ mod tests {
                 let offset = data.len().min(expected.len());
                 match operation {
                     0 => {
-                        buffer.stage(&data);
+                        buffer.stage(&data, usize::MAX);
                         buffer.commit(data.len());
                         expected.extend(data);
                     }

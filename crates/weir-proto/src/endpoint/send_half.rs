@@ -52,6 +52,10 @@ impl SendHalf {
         self.buffer.len()
     }
 
+    pub fn capacity(&self) -> usize {
+        self.buffer.capacity()
+    }
+
     pub fn unsent(&self) -> usize {
         (self.end() - self.next) as usize
     }
@@ -85,8 +89,8 @@ impl SendHalf {
         self.buffer.get_free_space()
     }
 
-    pub fn stage(&mut self, data: &[u8]) {
-        self.buffer.stage(data);
+    pub fn stage(&mut self, data: &[u8], max_capacity: usize) {
+        self.buffer.stage(data, max_capacity);
     }
 
     /// Appends bytes that were staged or written to the free space.

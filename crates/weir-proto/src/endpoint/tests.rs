@@ -52,7 +52,7 @@ impl Channel {
         match step {
             Step::Write(length, lane) if !send.is_finished() => {
                 let data: Vec<_> = (send.end()..).take(length.min(send.credit())).map(get_byte).collect();
-                send.stage(&data);
+                send.stage(&data, usize::MAX);
                 send.commit(data.len(), lane == Lane::Interactive);
             }
             Step::Write(..) | Step::Finish => send.finish(),
@@ -132,7 +132,7 @@ proptest! {
     fn a_sender_refuses_a_confirmation_of_unsent_bytes(confirmed in generate_offset()) {
         let mut send = SendHalf::default();
         send.apply_grant(200);
-        send.stage(&[0; 150]);
+        send.stage(&[0; 150], usize::MAX);
         send.commit(150, false);
         send.mark_sent(100);
         send.finish();
@@ -147,7 +147,7 @@ fn writes_that_alternate_between_lanes_stay_within_the_receivers_gap_limit() {
         let mut channel = Channel::default();
         channel.send.apply_grant(channel.receive.raise_limit(1 << 20));
         let write_byte = |channel: &mut Channel, lane| {
-            channel.send.stage(&[0]);
+            channel.send.stage(&[0], usize::MAX);
             channel.send.commit(1, lane == Lane::Interactive);
             let actual_lane = channel.send.get_pending_lane().unwrap();
             channel.send.mark_sent(1);

@@ -24,6 +24,8 @@ enum Tampering {
     FlipBit(usize),
     /// Drops the cell after this many others.
     Drop(usize),
+    /// Drops the second number of cells after the first number of others.
+    DropSeveral(usize, usize),
     Replay,
     Reorder,
 }
@@ -50,7 +52,9 @@ struct Tamperer {
 
 impl Tamperer {
     fn rewrite_cell(&mut self, now: Instant, mut cell: Vec<u8>) -> Vec<u8> {
-        if let Some(Tampering::Drop(skip_count @ 1..)) = &mut self.tampering {
+        if let Some(Tampering::Drop(skip_count @ 1..) | Tampering::DropSeveral(skip_count @ 1.., _)) =
+            &mut self.tampering
+        {
             *skip_count -= 1;
             return cell;
         }
@@ -59,6 +63,10 @@ impl Tamperer {
             None => cell.append(&mut self.held_cell),
             Some(Tampering::FlipBit(index)) => cell[index / 8] ^= 0x80 >> (index % 8),
             Some(Tampering::Drop(_)) => cell.clear(),
+            Some(Tampering::DropSeveral(_, drop_count)) => {
+                self.tampering = (drop_count > 1).then_some(Tampering::DropSeveral(0, drop_count - 1));
+                cell.clear();
+            }
             Some(Tampering::Replay) => cell.extend(cell.clone()),
             Some(Tampering::Reorder) => self.held_cell = std::mem::take(&mut cell),
         }
@@ -76,6 +84,10 @@ struct Fixture {
 
 impl Fixture {
     fn start(target: Target, write_interval_ms: u64) -> Result<Self, Failure> {
+        Self::start_with_keystroke_size(target, write_interval_ms, 32)
+    }
+
+    fn start_with_keystroke_size(target: Target, write_interval_ms: u64, keystroke_size: u64) -> Result<Self, Failure> {
         let mut topology = create_topology(3);
         topology.client_config.standby_circuits = false;
         topology.intra_region_rtt = millis(1);
@@ -83,7 +95,7 @@ impl Fixture {
         let (mut simulation, client) = start_simulation(topology, 1)?;
         (simulation.expectation, simulation.has_forged_cells) = (Expectation::Safety, true);
         let (size, write_interval_ms) = match target.lane {
-            Lane::Interactive => (32, write_interval_ms),
+            Lane::Interactive => (keystroke_size, write_interval_ms),
             Lane::Short => (SHORT_WRITE_SIZE, write_interval_ms.max(CONFIRMATION_TIME_MS)),
             Lane::Bulk => (BULK_WRITE_SIZE, write_interval_ms),
         };
@@ -203,6 +215,32 @@ fn a_dropped_last_cell_of_a_lane_ends_the_circuit() -> TestResult {
         assert!(cell_times[1] - cell_times[0] > millis(200), "the dropped cell was not the last at {target:?}");
         assert!(fixture.simulation.now() - armed_at < seconds(7), "{target:?}");
         assert_eq!(reason, Reason::IntegrityFailure, "{target:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn several_dropped_last_cells_of_a_lane_end_the_circuit() -> TestResult {
+    for target in Lane::ALL.into_iter().flat_map(list_targets).filter(|target| target.link_index == 1) {
+        let start_fixture = || {
+            let mut fixture = Fixture::start_with_keystroke_size(target, 20_000, 1900)?;
+            fixture.simulation.run_for(seconds(18)).map(|()| fixture)
+        };
+        let mut fixture = start_fixture()?;
+        fixture.arm_tamperer(Tampering::Drop(usize::MAX));
+        let (handle, start_bytes) = (fixture.handle, fixture.simulation.get_stream(fixture.handle).count_read_bytes());
+        run_until(&mut fixture.simulation, seconds(3), |it| {
+            it.get_stream(handle).count_read_bytes() == 2 * start_bytes
+        })?;
+        let Some(Tampering::Drop(skip_count)) = fixture.tamperer.borrow().tampering else { unreachable!() };
+        let cell_count = usize::MAX - skip_count;
+        for drop_count in 2..cell_count.min(20) {
+            let mut fixture = start_fixture()?;
+            let armed_at = fixture.simulation.now();
+            let reason = fixture.tamper_and_resume(Tampering::DropSeveral(cell_count - drop_count, drop_count))?;
+            assert_eq!(reason, Reason::IntegrityFailure, "{drop_count} cells at {target:?}");
+            assert!(fixture.simulation.now() - armed_at < seconds(7), "{drop_count} cells at {target:?}");
+        }
     }
     Ok(())
 }

@@ -11,11 +11,10 @@ use crate::{
     wire::{Break, Lane, Outcome, Reason, Signal},
 };
 
-/// What the interactive log may keep beyond `MIN_LOG_SIZE`, for reports and for one stream's control signals.
+/// What the interactive log may keep beyond `MIN_LOG_SIZE`, for these signals and for one stream's control signals.
 pub(super) const CONTROL_RESERVE_SIZE: usize = 4 * MAX_REPORT_SIZE;
 /// A `Routing` with three node names. A `Break` has two.
 const MAX_REPORT_SIZE: usize = 256;
-const MAX_REFUSAL_SIZE: usize = 32;
 const MAX_REFUSAL_RANGE_COUNT: usize = 16;
 /// The most deferrals between two `Progress` messages. Every interactive body has one, and room for fewer `Open`s.
 const MAX_REFUSALS_PER_PROGRESS: usize = crate::wire::MAX_BODY_SIZE / 4;
@@ -79,15 +78,11 @@ impl Session {
     }
 
     /// Returns `false` if the log has no memory for one of them.
-    pub(super) fn write_refusals(&mut self, buffer_limit: usize) -> bool {
+    pub(super) fn write_refusals(&mut self) -> bool {
         while let Some(&(Range { start: stream, .. }, reason)) = self.deferred.refusals.front() {
             // An admitted stream without state has had an `End`, so the client ignores this one.
             if !self.streams.contains_key(&stream) {
-                let size = self.count_excess_bytes(Lane::Interactive, MAX_REFUSAL_SIZE);
-                let is_short = self.channels[INTERACTIVE].sender.retained() < buffer_limit / 256;
-                let is_reserved = self.try_reserve(Lane::Interactive, MAX_REFUSAL_SIZE)
-                    || (is_short && self.memory.try_resize_urgently(size));
-                if !is_reserved {
+                if !self.try_reserve_report() {
                     return false;
                 }
                 let sender = &mut self.channels[INTERACTIVE].sender;
@@ -110,7 +105,7 @@ impl Engine {
         let must_wait = session.channels[INTERACTIVE].is_blocked || !session.deferred.is_empty();
         session.deferred.add_refusal(stream, reason);
         if !must_wait {
-            session.write_refusals(self.budget.limit());
+            session.write_refusals();
         }
         session.deferred.recent_refusal_count += usize::from(!session.deferred.refusals.is_empty());
         let is_within_limit = session.deferred.recent_refusal_count <= MAX_REFUSALS_PER_PROGRESS;
@@ -183,7 +178,7 @@ mod tests {
         }
         let session = &mut engine.sessions[key];
         take_signals(session);
-        assert!(session.write_refusals(1 << 20));
+        assert!(session.write_refusals());
         assert_eq!(take_signals(session), expected);
     }
 }

@@ -262,6 +262,7 @@ impl Session {
         // Steps of an eighth keep the shared counters out of most segments.
         size <= self.memory.size()
             || (size <= 4 * self.memory.get_max_size() && self.memory.try_resize(size + size / 8))
+            || self.memory.try_resize_urgently(size)
     }
 }
 
@@ -414,7 +415,7 @@ impl Engine {
     pub(crate) fn mark_stream_open(&mut self, now: Instant, key: StreamKey) {
         let stream = &mut self.streams[key];
         stream.phase = Phase::Open;
-        stream.deadline = stream.deadline.filter(|_| stream.is_flushing());
+        stream.deadline = None;
         stream.send.release_sent();
         if self.is_client {
             self.events.push_back(StreamEvent::Opened(key));

@@ -7,7 +7,7 @@ use crate::{
     Instant,
     endpoint::CircuitKey,
     time::to_u32,
-    wire::{Lane, Progress},
+    wire::{CELL_SIZE, Lane, Progress},
 };
 
 /// How long a reply waits for data to travel with. An echo usually comes much sooner.
@@ -41,6 +41,7 @@ struct Sent {
     needs_reply: bool,
     /// The end of the interactive segment that travelled with it, or 0.
     segment_end: u64,
+    segment_size: u16,
 }
 
 #[derive(Debug)]
@@ -75,6 +76,8 @@ pub(crate) struct Subflow {
     /// A `Progress` leaves as soon as the link has room, with this value of `needs_reply`.
     pub(super) due_progress: Option<bool>,
     suspect_sent_count: u8,
+    /// When the interactive lane of a suspect subflow is padded.
+    pub(super) padding_at: Instant,
 }
 
 impl Subflow {
@@ -99,6 +102,7 @@ impl Subflow {
             copy_at: Instant::NEVER,
             due_progress: None,
             suspect_sent_count: 0,
+            padding_at: Instant::NEVER,
         }
     }
 
@@ -139,6 +143,9 @@ impl Subflow {
     /// Returns the end of the segment whose reply is overdue, or 0 if the message had none.
     pub(super) fn mark_suspect(&mut self, now: Instant) -> u64 {
         (self.state, self.suspect_sent_count) = (SubflowState::Suspect(now), 0);
+        if self.get_max_unanswered_size() >= CELL_SIZE {
+            self.padding_at = now + SUSPECT_INTERVAL;
+        }
         self.unanswered.iter().find(|sent| sent.needs_reply).map_or(0, |sent| sent.segment_end)
     }
 
@@ -167,13 +174,18 @@ impl Subflow {
         (self.reply_at, self.is_reply_awaited) = (Instant::NEVER, false);
     }
 
-    pub(super) fn record_sent(&mut self, now: Instant, needs_reply: bool, segment_end: u64) {
+    pub(super) fn record_sent(&mut self, now: Instant, needs_reply: bool, (offset, size): (u64, usize)) {
         if self.unanswered.len() == MAX_UNANSWERED_COUNT {
             self.unanswered.pop_front();
             self.answered_count += 1;
         }
-        self.unanswered.push_back(Sent { sent_at: now, needs_reply, segment_end });
+        let segment_end = if size > 0 { offset + size as u64 } else { 0 };
+        self.unanswered.push_back(Sent { sent_at: now, needs_reply, segment_end, segment_size: size as u16 });
         self.suspect_sent_count = self.suspect_sent_count.saturating_add(1);
+    }
+
+    pub(super) fn get_max_unanswered_size(&self) -> usize {
+        self.unanswered.iter().map(|sent| sent.segment_size.into()).max().unwrap_or(0)
     }
 
     pub(super) fn count_unanswered(&self) -> usize {
@@ -194,7 +206,7 @@ impl Subflow {
         (self.answered_count, self.answered_at) = (self.answered_count + count, newest.sent_at);
         // An answer that has waited out the failure in a socket does not show that the circuit has survived it.
         self.is_reported &= matches!(self.state, SubflowState::Suspect(noticed_at) if newest.sent_at < noticed_at);
-        self.state = SubflowState::Ready;
+        (self.state, self.padding_at) = (SubflowState::Ready, Instant::NEVER);
         self.unreleased.take_if(|(left_at, _)| *left_at <= newest.sent_at);
         // If this process was suspended meanwhile, its clock has counted less time than the far end's.
         let sample = (now - oldest.sent_at).checked_sub(Duration::from_micros(progress.delay_us.into()))?;

@@ -72,9 +72,36 @@ impl Session {
         let stall_times = self.channels[1..].iter().map(|channel| channel.get_stall_time(self.rtt()));
         let overload_end = self.get_overload_end();
         let subflow_times = self.subflows.iter().map(|it| {
-            it.get_suspect_time().max(overload_end).min(it.get_probe_time()).min(it.reply_at).min(it.copy_at)
+            it.get_suspect_time()
+                .max(overload_end)
+                .min(it.get_probe_time())
+                .min(it.padding_at)
+                .min(it.reply_at)
+                .min(it.copy_at)
         });
         stall_times.chain(subflow_times).fold(self.ack_at.min(self.flush_at).min(self.trim_at), Instant::min)
+    }
+
+    /// Describes a wait that no message or timer would end. `docs/protocol.md` lists the waits.
+    pub(in crate::endpoint) fn find_unbounded_wait(&self) -> Option<&'static str> {
+        let [interactive, paced @ ..] = &self.channels;
+        let needs_reply = self.urgent_end > interactive.sender.acknowledged();
+        // A session without subflows expires.
+        let expects_reply = self.subflows.is_empty()
+            || self.subflows.iter().any(|it| it.is_awaiting_reply() || it.is_due || it.copy_at != Instant::NEVER);
+        if interactive.is_blocked && !needs_reply {
+            Some("the interactive log is full, and none of it needs a reply")
+        } else if (needs_reply || self.has_unwritten_signals()) && !expects_reply {
+            Some("interactive signals wait, and no subflow is due or awaits a reply")
+        } else if paced.iter().any(|channel| channel.is_blocked && channel.sender.retained() == 0) {
+            Some("a paced log is blocked although it is empty")
+        } else if paced.iter().any(|it| it.get_stall_time(self.rtt()) != Instant::NEVER)
+            && self.queued_deadline == Instant::NEVER
+        {
+            Some("paced data is unacknowledged, and no timer is set")
+        } else {
+            None
+        }
     }
 
     /// Has a `Progress` sent on the preferred subflow, or on the first that works, and on all before that one.
@@ -133,6 +160,11 @@ impl Engine {
                 subflow.reply_at = Instant::NEVER;
                 subflow.due_progress.get_or_insert(false);
             }
+            if now >= subflow.padding_at {
+                subflow.padding_at = Instant::NEVER;
+                self.circuits[subflow.circuit].request_padding(Lane::Interactive, subflow.get_max_unanswered_size());
+                wake_lane(&mut self.wakes, subflow, Lane::Interactive);
+            }
             if now >= subflow.get_probe_time() {
                 subflow.due_progress = Some(true);
             }
@@ -172,6 +204,10 @@ impl Engine {
         for lane in Lane::ALL.into_iter().skip(1) {
             if now >= session.channels[lane as usize].get_stall_time(session.rtt()) {
                 session.handle_stall(now, lane, self.is_client);
+                let channel = &session.channels[lane as usize];
+                if let Some(carrier) = channel.carrier.filter(|_| channel.stall.get_stall().is_some()) {
+                    self.circuits[carrier].request_padding(lane, channel.sender.retained());
+                }
             }
         }
         self.schedule_session(now, key);

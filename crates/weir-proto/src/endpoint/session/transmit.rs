@@ -102,7 +102,7 @@ impl Engine {
         let mut progress = Progress { received, needs_reply, is_hedging, ..Progress::default() };
         subflow.prepare_progress(now, &mut progress);
         subflow.cursors[INTERACTIVE] = offset + size as u64;
-        subflow.record_sent(now, progress.needs_reply, if size > 0 { offset + size as u64 } else { 0 });
+        subflow.record_sent(now, progress.needs_reply, segment);
         // The segment goes first, so that an answer to it does not look overdue to the `Progress`.
         if size > 0 {
             channel.write_segment(segment, false, writer);
@@ -155,7 +155,7 @@ impl Engine {
         let has_waiting_streams = !session.interactive_queue.is_empty();
         // Refusals may use more memory than streams, so they take turns with them.
         let has_refusal_turn = space > 0 || !has_waiting_streams;
-        if (has_refusal_turn && !session.write_refusals(self.budget.limit()))
+        if (has_refusal_turn && !session.write_refusals())
             || (has_waiting_streams && is_memory_short)
             || !has_written_reports
         {

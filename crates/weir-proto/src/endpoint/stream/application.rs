@@ -6,14 +6,11 @@ use super::{INTERACTIVE_BURST, MIN_SEND_BUFFER, Phase, Stream};
 use crate::{
     Instant,
     endpoint::{Engine, StreamKey, timeouts::get_ack_delay},
-    wire::Reason,
 };
 
 /// The interval between checks of a socket that has not confirmed everything doubles from the first to the second.
 const MIN_CONFIRM_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_CONFIRM_INTERVAL: Duration = Duration::from_millis(500);
-/// How long the far application may leave unread the data that an application wrote before it reset its connection.
-pub(super) const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 /// This much of a large first write goes on the interactive lane. Otherwise a reply's headers would wait for the session's
 /// other replies, which is many seconds at 128 kbit/s.
 const HEAD_SIZE: usize = 896;
@@ -35,7 +32,7 @@ impl Engine {
         let room = if stream.send.unsent() > max_unsent / 2 { 0 } else { max_unsent - stream.send.unsent() };
         let mut capacity = stream.send.credit().min(room);
         if !stream.memory.try_resize(stream.get_needed_bytes(0, capacity)) {
-            capacity = capacity.min(MIN_SEND_BUFFER.saturating_sub(stream.send.retained()));
+            capacity = capacity.min(MIN_SEND_BUFFER.max(stream.send.capacity()).saturating_sub(stream.send.retained()));
         }
         (stream.read_capacity, stream.is_read_blocked) = (capacity, capacity == 0);
         capacity
@@ -44,7 +41,7 @@ impl Engine {
     /// Takes bytes from the application, at most the reserved capacity. Empty `data` only returns the reservation.
     pub fn write_stream(&mut self, now: Instant, key: StreamKey, data: &[u8]) {
         if let Some(stream) = self.streams.get_mut(key).filter(|stream| stream.is_live()) {
-            stream.send.stage(data);
+            stream.send.stage(data, stream.send.retained() + stream.read_capacity);
             self.commit_stream(now, key, data.len());
         }
     }
@@ -93,6 +90,11 @@ impl Engine {
             .is_some_and(|it| it.send.end() - it.send.confirmed_offset() > 4 * INTERACTIVE_BURST as u64)
     }
 
+    /// Returns the bytes that the far application's kernel is known to have accepted.
+    pub fn get_confirmed_offset(&self, key: StreamKey) -> u64 {
+        self.streams.get(key).map_or(0, |stream| stream.send.confirmed_offset())
+    }
+
     /// The application has closed its sending direction.
     pub fn finish_stream(&mut self, now: Instant, key: StreamKey) {
         if let Some(stream) = self.get_attached_stream(key) {
@@ -117,12 +119,16 @@ impl Engine {
         self.streams.get(key).is_some_and(|stream| stream.receive.has_all_data())
     }
 
-    /// The application's socket has taken bytes from [`Self::peek_stream`].
+    /// The application's socket has taken bytes from [`Self::peek_stream`]. A `byte_count` of 0 says that it is full.
     pub fn consume_stream(&mut self, now: Instant, key: StreamKey, byte_count: usize) {
         let Some(stream) = self.streams.get_mut(key).filter(|stream| stream.is_live() && !stream.is_aborting) else {
             return;
         };
         stream.receive.consume(byte_count);
+        match byte_count {
+            0 => stream.reader.record_blocked(now),
+            _ => stream.reader.record_progress(now),
+        }
         (stream.delivered_at, stream.confirm_interval) = (now, Duration::ZERO);
         if stream.needs_credit() {
             let is_watched = stream.session.is_some_and(|session| self.sessions[session].owes_ack);
@@ -147,7 +153,14 @@ impl Engine {
         let session = self.streams.get(key).and_then(|stream| self.sessions.get(stream.session?));
         let ack_delay = get_ack_delay(session.map_or(Duration::ZERO, |session| session.rtt()));
         let Some(stream) = self.get_attached_stream(key) else { return };
+        let previous_offset = stream.receive.confirmed();
         stream.receive.confirm(unconfirmed);
+        if stream.receive.confirmed() > previous_offset {
+            stream.reader.record_progress(now);
+        }
+        if !stream.receive.is_confirmed() {
+            stream.reader.record_blocked(now);
+        }
         let (is_closing, is_confirmed) = (stream.is_closing(), stream.receive.is_confirmed());
         let (has_news, was_due) =
             (stream.receive.confirmed() != stream.acknowledged, std::mem::take(&mut stream.is_ack_due));
@@ -165,11 +178,9 @@ impl Engine {
     /// The application's socket failed, and the driver is still reading what it holds. The stream is reset if the far
     /// application stops taking data.
     pub fn start_flush(&mut self, now: Instant, key: StreamKey) {
-        let Some(stream) = self.get_attached_stream(key).filter(|stream| !stream.is_flushing()) else { return };
-        let timeout = if stream.phase == Phase::Unsent { Duration::ZERO } else { FLUSH_TIMEOUT };
-        stream.deadline = Some((now + timeout, Reason::ApplicationReset));
-        stream.flushed_progress = stream.send.confirmed_offset();
-        self.schedule_stream(now, key);
+        let Some(stream) = self.get_attached_stream(key).filter(|stream| !stream.is_flushing) else { return };
+        (stream.is_flushing, stream.pending.flush) = (true, true);
+        self.advance_stream(now, key);
     }
 
     /// The application's socket failed and is empty. What it wrote before is still delivered, as it would be over plain
@@ -179,7 +190,6 @@ impl Engine {
         if let Some(stream) = self.get_attached_stream(key) {
             stream.is_aborting = true;
             stream.receive.discard_buffer();
-            stream.pending.flush = !stream.send.is_confirmed();
             self.advance_stream(now, key);
         }
     }

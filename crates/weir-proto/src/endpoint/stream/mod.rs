@@ -1,6 +1,7 @@
 //! A stream's state, its memory and its life cycle.
 
 mod application;
+mod flush;
 mod signals;
 mod timers;
 
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use weir_directory::{Destination, Name};
 
+use self::flush::ReaderMonitor;
 use super::{
     Engine, MemoryAccount, SessionKey, StreamEvent, StreamId, StreamKey,
     memory::{Holding, INITIAL_WINDOW, MIN_WINDOW},
@@ -69,15 +71,13 @@ pub(crate) struct Stream {
     pub pending: Pending,
     /// Why the stream is interrupted.
     pub interruption: Option<Box<Teardown>>,
-    /// When the stream is reset unless it has opened, or has flushed its data after a local reset.
+    /// When the stream is reset unless it has opened.
     pub deadline: Option<(Instant, Reason)>,
+    /// The application's socket has failed, and the stream is reset once the far application has its data.
+    is_flushing: bool,
+    /// Also, that socket has been read to its end.
     pub(super) is_aborting: bool,
-    /// The far end's progress when the flush's deadline was set.
-    flushed_progress: u64,
-    /// The lane of the last data, and its end in that lane's channel.
-    last_sent: (Lane, u64),
-    /// The far end resets the stream once its data is confirmed, so no `Ack` waits.
-    is_peer_flushing: bool,
+    reader: ReaderMonitor,
     pub(super) created_at: Instant,
 
     pub(super) memory: Holding,
@@ -118,39 +118,53 @@ impl Stream {
 
     /// Forgets an attempt that no service has seen.
     pub(super) fn restart(&mut self) {
-        (self.phase, self.pending, self.last_sent) = (Phase::Unsent, Pending::default(), (Lane::Interactive, 0));
+        (self.phase, self.pending) = (Phase::Unsent, Pending { flush: self.is_flushing, ..Pending::default() });
         self.send.restart();
     }
 
     /// Whether the far end waits for the confirmation of its last byte.
     fn is_closing(&self) -> bool {
-        self.receive.is_fin_delivered() || self.is_peer_flushing
+        self.receive.is_fin_delivered() || self.reader.is_peer_flushing()
     }
 
-    pub(super) fn is_flushing(&self) -> bool {
-        matches!(self.deadline, Some((_, Reason::ApplicationReset)))
+    /// Whether the far application has all that preceded the local reset, or has reset its own connection too.
+    fn is_flushed(&self) -> bool {
+        (self.is_aborting && self.send.is_confirmed()) || (self.is_flushing && self.reader.is_peer_flushing())
     }
 
     /// Returns the bytes above the floors for a receive commitment of `window` and `send_size` more bytes to send.
+    /// They cover the capacity of both buffers.
     fn get_needed_bytes(&self, window: usize, send_size: usize) -> usize {
         let send_bytes = self.send.retained() + send_size.max(self.read_capacity);
-        window.max(self.receive.count_committed()).saturating_sub(MIN_WINDOW)
-            + send_bytes.saturating_sub(MIN_SEND_BUFFER)
+        window.max(self.receive.count_committed()).max(self.receive.capacity()).saturating_sub(MIN_WINDOW)
+            + send_bytes.max(self.send.capacity()).saturating_sub(MIN_SEND_BUFFER)
     }
 
+    /// A send buffer keeps its capacity for the next read only while no other stream needs the memory.
     pub(super) fn release_surplus(&mut self) {
+        if self.send.capacity() > MIN_SEND_BUFFER && self.send.is_confirmed() && !self.memory.has_spare_memory() {
+            self.send.trim_buffer();
+        }
         self.memory.shrink_to(self.get_needed_bytes(0, 0));
     }
 
     /// Raises the receive limit as far as the drain rate justifies and the budget allows. Returns the total granted.
     fn grant_credit(&mut self, now: Instant, rtt: Duration) -> u64 {
         let delivered = self.receive.delivered();
-        let estimate = if self.is_path_saturated && delivered >= MIN_WINDOW as u64 {
-            (self.estimator.update_saturated(now, delivered, rtt) as usize).max(self.memory.get_saturated_window())
+        let initial_window = self.memory.get_initial_window();
+        let (mut estimate, min_window) = if self.is_path_saturated && delivered >= MIN_WINDOW as u64 {
+            let min_window = self.memory.get_saturated_window().max(initial_window);
+            (self.estimator.update_saturated(now, delivered, rtt) as usize, min_window)
         } else {
-            self.estimator.update(now, delivered, rtt.max(MIN_RTT)) as usize
+            (self.estimator.update(now, delivered, rtt.max(MIN_RTT)) as usize, initial_window)
         };
-        self.window = estimate.max(self.memory.get_initial_window()).min(self.memory.get_max_window(delivered));
+        if estimate > min_window {
+            estimate = estimate.min(self.memory.request_transfer_window(rtt));
+        }
+        self.window = estimate.max(min_window).min(self.memory.get_max_window(delivered));
+        if self.receive.capacity() > 2 * self.window.max(self.receive.count_committed()) {
+            self.receive.trim_buffer();
+        }
         if self.receive.has_final_offset() || !self.memory.try_resize(self.get_needed_bytes(self.window, 0)) {
             self.window = MIN_WINDOW;
         }
@@ -210,9 +224,8 @@ impl Engine {
             interruption: None,
             deadline: None,
             is_aborting: false,
-            flushed_progress: 0,
-            last_sent: (Lane::Interactive, 0),
-            is_peer_flushing: false,
+            is_flushing: false,
+            reader: ReaderMonitor::default(),
             created_at: now,
             memory,
             read_capacity: 0,
@@ -243,7 +256,7 @@ impl Engine {
         let stream = &self.streams[key];
         if stream.is_live() && stream.is_complete() {
             self.end_stream(now, key, Outcome::Complete);
-        } else if stream.is_live() && stream.is_aborting && stream.send.is_confirmed() {
+        } else if stream.is_live() && stream.is_flushed() {
             self.end_stream(now, key, Outcome::Reset(Reason::ApplicationReset));
         } else {
             self.schedule_stream(now, key);
@@ -260,11 +273,12 @@ impl Engine {
         let stream = &mut self.streams[key];
         stream.phase = Phase::Ended(outcome);
         stream.pending = Pending { end: true, ..Pending::default() };
-        (stream.deadline, stream.ack_at) = (None, Instant::NEVER);
+        (stream.deadline, stream.ack_at, stream.reader) = (None, Instant::NEVER, ReaderMonitor::default());
         stream.send.discard_buffer();
         stream.receive.discard_buffer();
         stream.memory.shrink_to(0);
         stream.memory.set_window(0);
+        stream.memory.finish_transfer();
         self.schedule_stream(now, key);
     }
 

@@ -76,11 +76,7 @@ impl Stream {
         self.send.mark_sent(size);
         let final_offset = self.send.take_fin();
         final_offset.into_iter().for_each(|offset| sender.push_signal(&Signal::Fin { stream, offset }));
-        let has_written = size > 0 || final_offset.is_some();
-        if has_written {
-            self.last_sent = (lane, sender.end());
-        }
-        has_written
+        size > 0 || final_offset.is_some()
     }
 }
 
@@ -142,8 +138,9 @@ impl Engine {
                 self.advance_stream(now, key);
             }
             Signal::Flush { .. } => {
-                (stream.is_peer_flushing, stream.ack_at) = (true, now);
-                self.schedule_stream(now, key);
+                stream.reader.start_flush(now);
+                stream.ack_at = now;
+                self.advance_stream(now, key);
             }
             Signal::Reclaim { keep, .. } => {
                 stream.pending.returned = Some(stream.send.return_credit(keep.max(stream.read_capacity as u64)));

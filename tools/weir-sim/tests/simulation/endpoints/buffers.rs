@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_sim::{AccessLink, Failure, StreamPlan};
+use weir_sim::{AccessLink, Failure, Source, StreamPlan};
 
 use super::*;
 
@@ -110,6 +110,48 @@ fn idle_streams_return_their_credit() -> TestResult {
                 "{reserved_bytes} bytes"
             );
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_client_keeps_half_its_rate_beside_the_stalled_uploads_of_many_others() -> TestResult {
+    let mut topology = create_topology(3);
+    topology.connector_config.buffer_limit = 4 * BUFFER_LIMIT;
+    let uploaders = [(); 24].map(|()| topology.add_client(0, AccessLink::new(1_000_000_000, millis(10))));
+    let client = topology.add_client(0, ACCESS_LINK);
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    simulation.steps_per_conservation_check = 50;
+    for uploader in uploaders.repeat(4) {
+        let mut plan = StreamPlan::upload(uploader, 0, 1 << 40);
+        plan.service.stall = millis(400)..seconds(3600);
+        simulation.add_stream(plan);
+        simulation.run_for(millis(500))?;
+    }
+    simulation.run_for(seconds(5))?;
+    for create_plan in [StreamPlan::download, StreamPlan::upload] {
+        let handle = simulation.add_stream(create_plan(client, 0, 2 * ACCESS_LINK.uplink_bits_per_second / 8));
+        simulation.run_for(seconds(4))?;
+        let stream = simulation.get_stream(handle);
+        assert!(stream.is_complete(), "{} bytes of {:?}", stream.count_read_bytes(), stream.plan);
+    }
+    Ok(())
+}
+
+#[test]
+fn streams_that_continue_slowly_return_their_credit_and_buffer_capacity() -> TestResult {
+    let mut topology = create_topology(3);
+    let client = topology.add_client(0, AccessLink::new(400_000_000, millis(30)));
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    let source = Source::BurstThenHeartbeats { burst_size: 20 << 20, interval: millis(500) };
+    let mut plan = StreamPlan::new(client, 0, source, source);
+    (plan.client.stall, plan.service.stall) = (millis(600)..millis(900), millis(600)..millis(900));
+    simulation.add_stream(plan);
+    simulation.run_for(seconds(8))?;
+    for host in [client, get_first_host(&simulation, Role::Connector)] {
+        // The simulator checks that the buffers' capacity is reserved.
+        let reserved_bytes = simulation.get_endpoint_budget(host).unwrap().reserved();
+        assert!(reserved_bytes < 256 << 10, "{reserved_bytes} bytes");
     }
     Ok(())
 }

@@ -8,6 +8,8 @@ mod hostile_peers;
 mod identity_limits;
 mod offsets;
 mod random_signals;
+mod resets;
+mod small_writes;
 mod teardowns;
 
 use std::{cell::RefCell, rc::Rc};

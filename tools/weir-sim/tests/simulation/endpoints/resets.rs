@@ -1,0 +1,65 @@
+//! What an application wrote before its reset reaches a far application that reads.
+
+use weir_proto::wire::{Outcome, Reason};
+use weir_sim::{AccessLink, Direction, Fault, Side, Source, StreamHandle, StreamPlan};
+
+use super::*;
+
+fn assert_data_precedes_reset(simulation: &mut Simulation, handle: StreamHandle, min_size: u64) -> TestResult {
+    simulation.run_until_idle(seconds(30))?;
+    let [client, service] = [Side::Client, Side::Service].map(|side| simulation.get_stream(handle).get_end(side));
+    let (client, service) = (client.unwrap(), service.expect("the service was never connected"));
+    assert!(client.sent_bytes + service.sent_bytes >= min_size, "{client:?} and {service:?}");
+    assert_eq!((client.delivered_bytes, service.delivered_bytes), (service.sent_bytes, client.sent_bytes));
+    assert_eq!([client.outcome, service.outcome], [Some(Outcome::Reset(Reason::ApplicationReset)); 2]);
+    Ok(())
+}
+
+#[test]
+fn data_arrives_although_the_reset_precedes_the_open() -> TestResult {
+    for (abort_delay, accept_delay) in [(millis(1), millis(0)), (millis(500), seconds(5))] {
+        let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+        let mut plan = StreamPlan { is_optimistic: true, accept_delay, ..StreamPlan::upload(client, 0, 1 << 40) };
+        plan.client.abort_after = Some(abort_delay);
+        let handle = simulation.add_stream(plan);
+        assert_data_precedes_reset(&mut simulation, handle, 8192)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_outage_does_not_count_against_a_steady_reader() -> TestResult {
+    for is_paused in [false, true] {
+        let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+        let mut plan = StreamPlan::download(client, 0, 1 << 40);
+        (plan.service.abort_after, plan.client.read_bytes_per_second) = (Some(seconds(1)), Some(20_000));
+        let handle = simulation.add_stream(plan);
+        let fault = if is_paused { Fault::Pause(client) } else { Fault::Cut(client, Direction::Both) };
+        simulation.schedule_fault(millis(3000), fault);
+        simulation.schedule_fault(seconds(12), Fault::Recover(client));
+        assert_data_precedes_reset(&mut simulation, handle, 150_000)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_reader_whose_kernel_accepts_data_every_few_seconds_gets_all_of_it() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+    let mut plan = StreamPlan::download(client, 0, 1 << 40);
+    (plan.service.abort_after, plan.client.read_interval) = (Some(seconds(12)), Some(seconds(5)));
+    let handle = simulation.add_stream(plan);
+    assert_data_precedes_reset(&mut simulation, handle, 200_000)
+}
+
+#[test]
+fn a_stream_ends_when_both_applications_reset_with_data_in_flight() -> TestResult {
+    let mut topology = create_topology(3);
+    let client = topology.add_client(0, AccessLink::new(40_000_000, millis(200)));
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    for delay_ms in (2000..5000).step_by(100) {
+        let mut plan = StreamPlan::new(client, 0, Source::Bytes(1 << 40), Source::Bytes(1 << 40));
+        (plan.client.abort_after, plan.service.abort_after) = (Some(millis(delay_ms)), Some(seconds(2)));
+        simulation.add_stream(plan);
+    }
+    simulation.run_until_idle(seconds(15))
+}
