@@ -144,7 +144,14 @@ impl Client {
                         state.review.request_third(now);
                     }
                 } else if self.circuits.get(circuit).is_some_and(|it| now >= it.avoided_until) {
-                    state.moves.shared_loss_until = now + SHARED_LOSS_MEMORY;
+                    let shares_relay = |circuit: CircuitKey| {
+                        let mut relays = self.circuits[circuit].path.iter().flat_map(|path| &path.relays);
+                        relays.any(|relay| session.routing.relays.contains(relay))
+                    };
+                    // A relay of the preferred path explains the loss as well, so a disjoint subflow decides if there is one.
+                    if !shares_relay(circuit) || session.subflows.iter().all(|it| shares_relay(it.circuit)) {
+                        state.moves.shared_loss_until = now + SHARED_LOSS_MEMORY;
+                    }
                 }
                 if let Some(state) = self.circuits.get_mut(circuit) {
                     (state.masked_count, state.lossy_until) = (0, now + MOVE_MEMORY);
