@@ -102,6 +102,8 @@ without hosts keeps its bytes.
 
 ## HTTP through hyper
 
+Replaced since: see [bug-data-2.md](bug-data-2.md).
+
 | Need | Way |
 |---|---|
 | Relay 1xx | hyper's server cannot send one, so the handler writes it to the socket while hyper's buffer is empty |

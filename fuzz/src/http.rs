@@ -1,12 +1,7 @@
 //! A request as the HTTP proxy parses and rewrites it, and as a tunnel's scanner judges it. The rewritten request
 //! must not carry the proxy's credentials, and the scanner's verdict must not depend on how the request is split.
 
-use std::convert::Infallible;
-
-use futures_util::FutureExt;
-use hyper::{Request, Response, body::Incoming, header, server::conn::http1, service::service_fn};
-use hyper_util::rt::TokioIo;
-use weir_local::parsers::{HeadScanner, HostPolicy, parse_username, rewrite_request};
+use weir_local::parsers::{HeadScanner, HostPolicy, RequestHead};
 
 fn is_request_allowed(input: &[u8], chunk_size: usize) -> Option<bool> {
     let (mut scanner, service) = (HeadScanner::default(), "wiki".parse().unwrap());
@@ -16,20 +11,31 @@ fn is_request_allowed(input: &[u8], chunk_size: usize) -> Option<bool> {
     })
 }
 
-async fn check_rewrite(request: Request<Incoming>) -> Result<Response<String>, Infallible> {
-    parse_username(request.headers());
-    let request = rewrite_request(request);
-    let has_header = |name| request.headers().contains_key(name);
-    assert!(request.uri().host().is_none() && !has_header(header::PROXY_AUTHORIZATION), "{request:?}");
-    assert!(!(has_header(header::TRANSFER_ENCODING) && has_header(header::CONTENT_LENGTH)), "{request:?}");
-    Ok(Response::default())
+/// Returns the size of the request at the start of `input`, if it is complete.
+fn check_rewrite(input: &[u8]) -> Option<usize> {
+    let (mut request, head_size) = RequestHead::parse(input).ok()??;
+    request.parse_username();
+    // The proxy forwards no other form.
+    if request.uri.scheme().is_some() {
+        request.rewrite_headers();
+        let encoded = request.encode();
+        let (rewritten, size) = RequestHead::parse(&encoded).unwrap().unwrap();
+        let has_header = |name| rewritten.headers.0.iter().any(|(key, _)| key.eq_ignore_ascii_case(name));
+        assert!(rewritten.uri.host().is_none() && !has_header("proxy-authorization"), "{rewritten:?}");
+        assert!(!(has_header("transfer-encoding") && has_header("content-length")), "{rewritten:?}");
+        assert_eq!((size, rewritten.body), (encoded.len(), request.body));
+    }
+    let body_size = request.body.scan_bytes(&input[head_size..]).ok()?;
+    request.body.is_complete().then_some(head_size + body_size)
 }
 
 pub fn run_input(input: &[u8]) {
     let [chunk_size, input @ ..] = input else { return };
     assert_eq!(is_request_allowed(input, input.len()), is_request_allowed(input, (*chunk_size).into()));
-    let socket = TokioIo::new(tokio::io::join(input, tokio::io::sink()));
-    http1::Builder::new().half_close(true).serve_connection(socket, service_fn(check_rewrite)).now_or_never();
+    let mut offset = 0;
+    while let Some(size) = check_rewrite(&input[offset..]) {
+        offset += size;
+    }
 }
 
 pub fn create_seeds() -> Vec<Vec<u8>> {

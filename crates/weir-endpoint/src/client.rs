@@ -24,7 +24,7 @@ use weir_runtime::{Clock, Handle, NodeState, StartError, Worker, create_channel,
 use weir_transport::{DialError, Dialer, DialerConfig, Mode};
 
 use crate::{
-    Event, InputFilter, Stream, StreamError,
+    Event, InputFilter, SocketAdapter, Stream, StreamError,
     endpoint::{Endpoint, flush_resets},
     pump::{ApplicationSocket, Attachment, Owner, PumpContext},
     regions::measure_regions,
@@ -98,6 +98,11 @@ impl LookupError {
 pub struct Attached(Reports);
 
 impl Attached {
+    /// Returns the latest report: opened, interrupted, resumed, or how the stream ended.
+    pub fn get_report(&self) -> Option<Box<StreamReport>> {
+        self.0.0.borrow().clone()
+    }
+
     /// Resolves when the stream has ended. `Ok` means that both applications got all data and both FINs.
     pub async fn wait_closed(mut self) -> Result<StreamReport, StreamError> {
         self.0.wait_closed().await
@@ -280,6 +285,23 @@ impl Client {
         let report = receiver.borrow().clone().filter(|report| report.kind == ReportKind::Reset);
         let socket = if let Some(ApplicationSocket::Tcp(socket, _)) = socket { Some(socket) } else { None };
         Err(AttachError { reason, report, socket })
+    }
+
+    /// Like [`Self::open_destination`], for a stream whose data comes from `adapter` and goes to it.
+    pub fn attach_adapter(
+        &self,
+        service: Name,
+        destination: Option<Destination>,
+        isolation_key: u64,
+        adapter: Box<dyn SocketAdapter>,
+    ) -> Attached {
+        let (sender, receiver) = watch::channel(None);
+        let attachment = Attachment::new(
+            ApplicationSocket::from_adapter(adapter),
+            Owner { reports: Some(sender), ..Owner::default() },
+        );
+        self.handle.send(move |worker| worker.open_stream(service, destination, isolation_key, attachment));
+        Attached(Reports(receiver))
     }
 
     /// A socket of another runtime would wake that runtime's thread, and then the client's, for each keystroke.

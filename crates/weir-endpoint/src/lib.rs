@@ -31,7 +31,7 @@ pub use background::BackgroundRuntime;
 pub use client::{AttachError, AttachRequest, Attached, Client, ClientOptions, ClientStatus, LookupError};
 pub use connector::{Connector, ConnectorOptions};
 pub use events::{AUDIT_LOG_TARGET, Event};
-pub use pump::{InputFilter, Verdict};
+pub use pump::{InputFilter, SocketAdapter, Verdict};
 pub use stream::{Stream, StreamError};
 pub use targets::Target;
 pub use weir_proto::{

@@ -107,14 +107,19 @@ impl Provenance {
         self.apply_policy(policy, service, proxy_directory).inspect_err(log_refusal)
     }
 
+    /// Whether `policy` can refuse requests of this sender.
+    pub fn is_checked(&self, policy: &HostPolicy) -> bool {
+        // Only `*` matches the empty name.
+        self.is_browser && !policy.trusts_host("")
+    }
+
     fn apply_policy(
         &self,
         policy: &HostPolicy,
         service: &Name,
         directory: Option<&Directory>,
     ) -> Result<(), BrowserError> {
-        // Only `*` matches the empty name.
-        if !self.is_browser || policy.trusts_host("") {
+        if !self.is_checked(policy) {
             return Ok(());
         }
         let authority = parse_authority(&self.host, HTTP_PORT);

@@ -46,7 +46,10 @@ impl Gateway {
         let (mut scanner, policy, name) = (HeadScanner::default(), self.policy.clone(), service.clone());
         let proxy_directory = (!success_reply.is_empty()).then(|| self.client.get_directory());
         let input_filter: Option<InputFilter> = Some(Box::new(move |chunk| {
-            let result = scanner.scan_chunk(chunk)?.check_request(&policy, &name, proxy_directory.as_deref());
+            let Some(provenance) = scanner.scan_chunk(chunk) else {
+                return scanner.is_within_request().then_some(Verdict::Hold);
+            };
+            let result = provenance.check_request(&policy, &name, proxy_directory.as_deref());
             Some(if result.is_ok() { Verdict::Allow } else { Verdict::Reset })
         }));
         let request = AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter };

@@ -27,7 +27,7 @@ pub use listeners::{BindError, Interfaces, ListenAddresses, Listeners};
 pub mod parsers {
     pub use crate::{
         browser::{HeadScanner, HostPolicy},
-        http::proxy::{parse_username, rewrite_request},
+        http::head::RequestHead,
         socks::{Negotiation, negotiate_target},
     };
 }

@@ -8,7 +8,7 @@ use tokio::{
     task::JoinSet,
 };
 use weir_directory::{Destination, StateDirectory};
-use weir_endpoint::{BackgroundRuntime, Client};
+use weir_endpoint::Client;
 use weir_transport::local_socket;
 
 use crate::{
@@ -37,8 +37,6 @@ pub enum BindError {
     AlreadyRunning { path: PathBuf },
     #[error("cannot write {}: {error}", path.display())]
     ControlFile { path: PathBuf, error: io::Error },
-    #[error("cannot start the thread of the HTTP proxy: {0}")]
-    Thread(io::Error),
 }
 
 /// The bound addresses, with port 0 resolved.
@@ -52,8 +50,7 @@ pub struct ListenAddresses {
 
 enum Interface {
     Socks,
-    /// Plain requests are parsed and copied on their own thread, which leaves the client's to the cells.
-    Http(BackgroundRuntime),
+    Http,
     Control(Publication),
 }
 
@@ -84,13 +81,7 @@ impl Listeners {
             Ok(address)
         };
         addresses.socks = config.socks.map(|address| add_listener("socks", Interface::Socks, address)).transpose()?;
-        if let Some(address) = config.http {
-            let runtime = BackgroundRuntime::start("http-proxy").map_err(BindError::Thread)?;
-            let handle = runtime.handle().clone();
-            // The listener registers with the runtime that is current when it is bound.
-            let _context = handle.enter();
-            addresses.http = Some(add_listener("http", Interface::Http(runtime), address)?);
-        }
+        addresses.http = config.http.map(|address| add_listener("http", Interface::Http, address)).transpose()?;
         let mut forwards = BTreeMap::new();
         for (destination, &address) in &config.forwards {
             let forward = BoundForward::bind(config, destination, address)?;
@@ -110,15 +101,12 @@ impl Listeners {
         let gateway = Gateway { client, policy: HostPolicy::new(&config.allowed_hosts) };
         let users = Arc::new(UserPolicy::new(config.allow_other_users || config.allow_remote));
         let forwards = Arc::new(Forwards::new(gateway.clone(), users.clone(), config, forwards));
-        let (mut tasks, mut publications, mut runtimes) = (JoinSet::new(), Vec::new(), Vec::new());
+        let (mut tasks, mut publications) = (JoinSet::new(), Vec::new());
         for (interface, listener) in listeners {
             let (gateway, users) = (gateway.clone(), users.clone());
             match interface {
                 Interface::Socks => tasks.spawn(accept_applications(listener, gateway, users, socks::serve_connection)),
-                Interface::Http(runtime) => {
-                    let accept = accept_applications(listener, gateway, users, proxy::serve_connection);
-                    tasks.spawn_on(accept, runtimes.push_mut(runtime).handle())
-                }
+                Interface::Http => tasks.spawn(accept_applications(listener, gateway, users, proxy::serve_connection)),
                 Interface::Control(publication) => {
                     let server =
                         ControlServer::new(gateway, publication.file(), addresses.clone(), Some(forwards.clone()));
@@ -127,7 +115,7 @@ impl Listeners {
                 }
             };
         }
-        Interfaces { forwards, _tasks: tasks, _publications: publications, _runtimes: runtimes }
+        Interfaces { forwards, _tasks: tasks, _publications: publications }
     }
 }
 
@@ -136,7 +124,6 @@ pub struct Interfaces {
     forwards: Arc<Forwards>,
     _tasks: JoinSet<()>,
     _publications: Vec<Publication>,
-    _runtimes: Vec<BackgroundRuntime>,
 }
 
 impl Interfaces {

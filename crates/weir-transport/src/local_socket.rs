@@ -85,6 +85,16 @@ pub fn poll_read(socket: &TcpStream, context: &mut Context<'_>, buffer: &mut Rea
     }
 }
 
+/// Like [`poll_read`], but asks the kernel even if the runtime has not seen the socket become readable.
+pub fn poll_read_now(socket: &TcpStream, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+    match io::Read::read(&mut &*SockRef::from(socket), buffer) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+        result => return Poll::Ready(result),
+    }
+    let mut buffer = ReadBuf::new(buffer);
+    poll_read(socket, context, &mut buffer).map_ok(|()| buffer.filled().len())
+}
+
 /// Shuts down the sending direction. macOS refuses to set options once both directions are shut down, so there the
 /// linger time is cleared now. Otherwise a clean close would discard the unsent data.
 pub fn send_fin(socket: &TcpStream) -> io::Result<()> {

@@ -6,6 +6,7 @@ mod interfaces {
     mod bursts;
     mod commands;
     mod connector_state;
+    mod differential;
     mod doctor;
     mod fixture;
     mod guards;

@@ -10,7 +10,7 @@ use weir_proto::{
 use weir_runtime::{TokenWaker, with_scratch};
 
 use super::{
-    Attachment, Owner,
+    ApplicationSocket, Attachment, Owner,
     rate_limit::Turn,
     receive_buffer::ReceiveBuffer,
     transfer::{Connection, Plan, Transfer},
@@ -79,6 +79,9 @@ impl Application {
         key: StreamKey,
         limits: PerDirection<usize>,
     ) -> PerDirection<Progress> {
+        if let ApplicationSocket::Adapter(adapter, _) = &self.connection.socket {
+            adapter.start_transfer(&self.waker.context(), engine.get_confirmed_offset(key));
+        }
         with_scratch(|scratch| {
             let (plan, output, free_space) = self.plan_transfer(engine, key, limits);
             // The send buffer grows only for bytes that have been read, so its free space may be too small.

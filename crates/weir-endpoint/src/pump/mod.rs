@@ -27,13 +27,16 @@ use weir_proto::{
 };
 use weir_runtime::{Clock, ReadyQueue, TokenWaker};
 
-pub use self::attachment::{InputFilter, Verdict};
 use self::{application::Application, receive_buffer::ReceiveBuffer};
 pub(crate) use self::{
     attachment::{Attachment, Owner},
     pipe::Pipe,
     rate_limit::RateLimits,
     socket::ApplicationSocket,
+};
+pub use self::{
+    attachment::{InputFilter, Verdict},
+    socket::SocketAdapter,
 };
 use crate::{events::Reporter, targets::ConnectError};
 

@@ -1,7 +1,7 @@
-//! The application's side of a stream: a TCP socket, or the library's pipe.
+//! The application's side of a stream: a TCP socket, an adapter around one, or the library's pipe.
 
 use std::{
-    io::{self, IoSlice, Read},
+    io::{self, IoSlice},
     net::SocketAddr,
     pin::Pin,
     task::{Context, Poll},
@@ -24,8 +24,27 @@ use crate::events::Addresses;
 /// Without a limit, the kernel holds up to 4 MiB for each application that has stopped reading, outside any budget.
 const UNSENT_LIMIT: usize = 64 << 10;
 
+/// Translates between an application's TCP socket and a stream. The client's task calls it in place of the socket, and
+/// drops it when the stream has ended. An error resets the stream, once the input has been read to its end.
+pub trait SocketAdapter: Send {
+    /// Calls `visit` while the adapter has the socket.
+    fn visit_socket(&self, visit: &mut dyn FnMut(&TcpStream));
+    /// Precedes each series of the calls below. The waker of `context` asks for another. `confirmed_offset` counts
+    /// the input that the service's kernel has accepted.
+    fn start_transfer(&self, context: &Context<'_>, confirmed_offset: u64);
+    /// Must ask the kernel, even if the runtime has not seen the socket become readable.
+    fn poll_read(&self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>>;
+    fn poll_write(&self, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>>;
+    fn send_fin(&self) -> io::Result<()>;
+    /// Returns an upper bound on the written bytes that the application's kernel has not accepted.
+    fn count_unconfirmed(&self) -> io::Result<u64>;
+    /// Fails if the connection has, and otherwise returns whether the application's FIN has arrived.
+    fn check_connection(&self) -> io::Result<bool>;
+}
+
 pub(crate) enum ApplicationSocket {
     Tcp(TcpStream, Option<Addresses>),
+    Adapter(Box<dyn SocketAdapter>, Option<Addresses>),
     Pipe(Pipe),
 }
 
@@ -38,21 +57,27 @@ impl ApplicationSocket {
 
     /// Like [`Self::from_tcp`]. A socket that has been reset no longer reports `peer_address`.
     pub fn with_peer_address(socket: TcpStream, peer_address: Option<SocketAddr>) -> Self {
-        let options = SockRef::from(&socket);
-        let _ = options.set_tcp_nodelay(true);
-        if cfg!(windows) {
-            let _ = options.set_send_buffer_size(BLIND_BUFFER_SIZE);
-        }
-        let _ = platform::set_tcp_unsent_limit(options, UNSENT_LIMIT);
-        let addresses = socket.local_addr().ok().zip(peer_address);
-        if addresses.is_some_and(|(_, peer)| peer.ip().to_canonical().is_loopback()) {
-            let _ = platform::disable_kernel_pacing(SockRef::from(&socket));
-        }
-        Self::Tcp(socket, addresses.map(|(local, peer)| Addresses { local, peer }))
+        let addresses = configure_transfers(&socket, peer_address);
+        Self::Tcp(socket, addresses)
+    }
+
+    pub fn from_adapter(adapter: Box<dyn SocketAdapter>) -> Self {
+        let mut addresses = None;
+        adapter.visit_socket(&mut |socket| addresses = configure_transfers(socket, socket.peer_addr().ok()));
+        Self::Adapter(adapter, addresses)
     }
 
     pub fn get_addresses(&self) -> Option<Addresses> {
-        if let Self::Tcp(_, addresses) = self { *addresses } else { None }
+        if let Self::Tcp(_, addresses) | Self::Adapter(_, addresses) = self { *addresses } else { None }
+    }
+
+    /// Calls `visit` if there is a TCP socket.
+    pub fn visit_socket(&self, mut visit: impl FnMut(&TcpStream)) {
+        match self {
+            Self::Tcp(socket, _) => visit(socket),
+            Self::Adapter(adapter, _) => adapter.visit_socket(&mut visit),
+            Self::Pipe(_) => {}
+        }
     }
 
     pub fn move_to_current_runtime(&mut self) {
@@ -67,28 +92,27 @@ impl ApplicationSocket {
                 let mut buffer = ReadBuf::new(buffer);
                 local_socket::poll_read(socket, context, &mut buffer).map_ok(|()| buffer.filled().len())
             }
+            Self::Adapter(adapter, _) => adapter.poll_read(context, buffer),
             Self::Pipe(pipe) => pipe.poll_read(context, buffer),
         }
     }
 
     /// Like [`Self::poll_read`], but asks the kernel even if the runtime has not seen the socket become readable.
     pub fn poll_read_now(&mut self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
-        if let Self::Tcp(socket, _) = self {
-            match (&*SockRef::from(&*socket)).read(buffer) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result),
-            }
+        match self {
+            Self::Tcp(socket, _) => local_socket::poll_read_now(socket, context, buffer),
+            _ => self.poll_read(context, buffer),
         }
-        self.poll_read(context, buffer)
     }
 
     pub fn poll_write(&mut self, context: &mut Context<'_>, parts: [&[u8]; 2]) -> Poll<io::Result<usize>> {
+        let length = if cfg!(windows) { parts[0].len().min(BLIND_BUFFER_SIZE) } else { parts[0].len() };
         match self {
             Self::Tcp(socket, _) if cfg!(windows) || parts[1].is_empty() => {
-                let length = if cfg!(windows) { parts[0].len().min(BLIND_BUFFER_SIZE) } else { parts[0].len() };
                 Pin::new(socket).poll_write(context, &parts[0][..length])
             }
             Self::Tcp(socket, _) => Pin::new(socket).poll_write_vectored(context, &parts.map(IoSlice::new)),
+            Self::Adapter(adapter, _) => adapter.poll_write(context, &parts[0][..length]),
             Self::Pipe(pipe) => pipe.poll_write(context, parts[0]),
         }
     }
@@ -96,6 +120,7 @@ impl ApplicationSocket {
     pub fn send_fin(&mut self) -> io::Result<()> {
         match self {
             Self::Tcp(socket, _) => local_socket::send_fin(socket),
+            Self::Adapter(adapter, _) => adapter.send_fin(),
             Self::Pipe(pipe) => {
                 pipe.send_fin();
                 Ok(())
@@ -107,6 +132,9 @@ impl ApplicationSocket {
     pub fn count_unconfirmed(&self, has_sent_fin: bool) -> io::Result<u64> {
         match self {
             Self::Tcp(socket, _) => local_socket::count_unconfirmed(socket, has_sent_fin),
+            Self::Adapter(adapter, _) => {
+                adapter.count_unconfirmed().map(|size| size + u64::from(has_sent_fin && size > 0))
+            }
             // What a pipe holds stays readable after a reset.
             Self::Pipe(pipe) => pipe.check_reset().map(|()| 0),
         }
@@ -116,6 +144,7 @@ impl ApplicationSocket {
     pub fn check_connection(&self) -> io::Result<bool> {
         match self {
             Self::Tcp(socket, _) => local_socket::check_connection(socket),
+            Self::Adapter(adapter, _) => adapter.check_connection(),
             Self::Pipe(pipe) => pipe.check_reset().map(|()| pipe.has_input_fin()),
         }
     }
@@ -127,4 +156,18 @@ impl ApplicationSocket {
             let _ = SockRef::from(socket).set_linger((!is_clean).then_some(Duration::ZERO));
         }
     }
+}
+
+fn configure_transfers(socket: &TcpStream, peer_address: Option<SocketAddr>) -> Option<Addresses> {
+    let options = SockRef::from(socket);
+    let _ = options.set_tcp_nodelay(true);
+    if cfg!(windows) {
+        let _ = options.set_send_buffer_size(BLIND_BUFFER_SIZE);
+    }
+    let _ = platform::set_tcp_unsent_limit(options, UNSENT_LIMIT);
+    let (local, peer) = socket.local_addr().ok().zip(peer_address)?;
+    if peer.ip().to_canonical().is_loopback() {
+        let _ = platform::disable_kernel_pacing(SockRef::from(socket));
+    }
+    Some(Addresses { local, peer })
 }

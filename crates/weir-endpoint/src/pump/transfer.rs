@@ -110,13 +110,11 @@ impl Connection {
         if self.failure.is_none() && (transfer.written_size > 0 || transfer.has_sent_fin || plan.is_check_due) {
             self.check_confirmation(&mut transfer);
         }
-        if let (ApplicationSocket::Tcp(socket, _), 1..) = (&self.socket, plan.read_capacity) {
-            self.receive_buffer.prepare_read(socket.into());
+        if plan.read_capacity > 0 {
+            self.socket.visit_socket(|socket| self.receive_buffer.prepare_read(socket.into()));
         }
         let is_drained = self.read_input(&mut buffer[..plan.read_capacity], &mut transfer);
-        if let ApplicationSocket::Tcp(socket, _) = &self.socket {
-            self.receive_buffer.record_read(socket.into(), transfer.read_size);
-        }
+        self.socket.visit_socket(|socket| self.receive_buffer.record_read(socket.into(), transfer.read_size));
         // A reply or a FIN acknowledges what came before it in TCP. Asking now lets the stream's `Ack` share its cell.
         if self.has_unconfirmed_bytes
             && (transfer.read_size > 0 || transfer.has_read_fin)

@@ -75,7 +75,7 @@ impl ControlServer {
     }
 
     async fn serve_connection(self: Arc<Self>, socket: TcpStream) {
-        let detached = serve_requests(socket, |request, _| self.handle_request(request)).await;
+        let detached = serve_requests(socket, |request| self.handle_request(request)).await;
         let Some(Detached { mut socket, unread_data, value: (target, report_sender) }) = detached else { return };
         // The reply does not wait for the service, so that the caller's first bytes travel with the open.
         if socket.write_all(CONNECT_REPLY).await.is_err() {
@@ -167,8 +167,12 @@ impl ControlServer {
     /// The token alone stops a web page. The other checks keep a token that has leaked to one useless.
     fn authorize_request(&self, request: &Request<Incoming>) -> Result<(), StatusCode> {
         let get_header = |name| request.headers().get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
+        let (host, uri) = (get_header(header::HOST), request.uri());
+        // The `Host` of a CONNECT names its target, and no page can send that method.
+        let is_connect_target = request.method() == Method::CONNECT
+            && uri.authority().is_some_and(|target| target == host || target.host().eq_ignore_ascii_case(host));
         if request.headers().contains_key(header::ORIGIN)
-            || !self.gateway.policy.allows_authority(get_header(header::HOST))
+            || !(is_connect_target || self.gateway.policy.allows_authority(host))
         {
             return Err(StatusCode::FORBIDDEN);
         }

@@ -1,29 +1,41 @@
 //! The HTTP proxy's own error pages.
 
-use hyper::{Response, StatusCode, header::HeaderValue};
+use hyper::StatusCode;
 use weir_proto::wire::Reason;
 
-use super::{Body, create_response};
+use super::head::{REASON_HEADER, ResponseHead, ResponseOptions};
 use crate::diagnosis::Diagnosis;
 
 const HTML_TYPE: &str = "text/html; charset=utf-8";
 
-pub fn create_error_page(status: StatusCode, message: &str) -> Response<Body> {
-    create_response(status, HTML_TYPE, format_page(status, message))
+pub struct Page {
+    head: ResponseHead,
+    content: String,
 }
 
-pub fn create_refusal_page(reason: Reason, diagnosis: &Diagnosis) -> Response<Body> {
-    let mut response = create_error_page(get_status(reason), &diagnosis.message);
-    response.headers_mut().insert("weir-reason", HeaderValue::from_static(reason.code()));
-    response
+impl Page {
+    pub fn new(status: StatusCode, content_type: &str, content: String) -> Self {
+        let mut head = ResponseHead::new(status);
+        head.headers.add_header("Content-Type", content_type);
+        head.headers.add_header("Content-Length", content.len().to_string());
+        head.headers.add_header("Cache-Control", "no-store");
+        head.headers.add_header("X-Content-Type-Options", "nosniff");
+        Self { head, content }
+    }
+
+    pub fn encode(self, options: ResponseOptions) -> Vec<u8> {
+        [self.head.encode(options), if options.is_head_request { Vec::new() } else { self.content.into() }].concat()
+    }
 }
 
-/// Returns the whole response to a refused CONNECT.
-pub fn encode_refusal(reason: Reason, diagnosis: &Diagnosis) -> Vec<u8> {
-    let (status, code) = (get_status(reason), reason.code());
-    let page = format_page(status, &diagnosis.message);
-    let headers = format!("Weir-Reason: {code}\r\nContent-Type: {HTML_TYPE}\r\nContent-Length: {}", page.len());
-    format!("HTTP/1.1 {status}\r\n{headers}\r\nConnection: close\r\n\r\n{page}").into()
+pub fn create_error_page(status: StatusCode, message: &str) -> Page {
+    Page::new(status, HTML_TYPE, format_page(status, message))
+}
+
+pub fn create_refusal_page(reason: Reason, diagnosis: &Diagnosis) -> Page {
+    let mut page = create_error_page(get_status(reason), &diagnosis.message);
+    page.head.headers.add_header(REASON_HEADER, reason.code());
+    page
 }
 
 fn get_status(reason: Reason) -> StatusCode {

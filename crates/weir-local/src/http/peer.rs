@@ -1,120 +1,140 @@
-//! An application's socket, shared by hyper and a request's handler for what hyper does not offer: interim responses,
-//! and the end of the input while a request is in progress.
+//! An application's socket, shared by the proxy's task, which reads the heads, and the client's, which moves the rest.
 
 use std::{
-    io::{self, IoSlice},
+    collections::VecDeque,
+    io::{self, Read},
     pin::Pin,
     sync::{
-        Arc,
+        OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
+use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
+    io::{AsyncWrite, AsyncWriteExt, ReadBuf},
     net::TcpStream,
-    sync::watch,
 };
+use weir_transport::{local_socket, platform};
 
+use super::head::{HEAD_READ_SIZE, HeadError, RequestHead};
 use crate::socket::SocketIo;
-
-/// What hyper sends by itself when the body of a request with `Expect: 100-continue` is first read.
-const AUTOMATIC_CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
-
-/// How the application's sending direction ended.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum InputEnd {
-    Fin,
-    Reset,
-}
 
 pub struct Peer {
     pub socket: TcpStream,
-    /// Whether hyper's write buffer is empty.
-    is_flushed: watch::Sender<bool>,
-    /// hyper's next write starts a message.
-    is_at_message_start: AtomicBool,
-    input_end: watch::Sender<Option<InputEnd>>,
+    /// What has been read beyond the end of a head or a body.
+    unread_data: Mutex<VecDeque<u8>>,
+    /// The kernel reports a failure only once, and both tasks must learn of it.
+    failure: OnceLock<io::ErrorKind>,
+    has_sent_fin: AtomicBool,
 }
 
 impl Peer {
     pub fn new(socket: TcpStream) -> Self {
-        let (is_flushed, input_end) = (watch::Sender::new(true), watch::Sender::new(None));
-        Self { socket, is_flushed, is_at_message_start: AtomicBool::new(false), input_end }
+        let (unread_data, failure, has_sent_fin) = Default::default();
+        Self { socket, unread_data, failure, has_sent_fin }
     }
 
-    pub fn is_flushed(&self) -> bool {
-        *self.is_flushed.borrow()
+    /// Returns the socket and its unread data, unless it has failed.
+    pub fn into_parts(self) -> Option<(TcpStream, Vec<u8>)> {
+        self.check_failure().ok().map(|()| (self.socket, self.unread_data.into_inner().into()))
     }
 
-    /// Waits until earlier responses have left. From then on, only [`Self::write_interim`] sends an interim response.
-    pub async fn start_exchange(&self) {
-        let _ = self.is_flushed.subscribe().wait_for(|&is_flushed| is_flushed).await;
-        self.is_at_message_start.store(true, Relaxed);
+    fn record_result<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        result.inspect_err(|error| _ = self.failure.set(error.kind()))
     }
 
-    /// An error is left to the write of the final response.
-    pub async fn write_interim(&self, head: &[u8]) {
-        let _ = SocketIo(&self.socket).write_all(head).await;
+    /// Returns the error of an earlier call.
+    pub fn check_failure(&self) -> io::Result<()> {
+        self.failure.get().map_or(Ok(()), |&kind| Err(kind.into()))
     }
 
-    pub fn watch_input_end(&self) -> watch::Receiver<Option<InputEnd>> {
-        self.input_end.subscribe()
+    /// After a failure a read returns EOF, which is real only if Linux has reported a broken pipe.
+    fn record_read(&self, result: io::Result<usize>) -> io::Result<usize> {
+        let is_eof_real = cfg!(target_os = "linux") && self.failure.get() == Some(&io::ErrorKind::BrokenPipe);
+        match self.record_result(result)? {
+            0 if !is_eof_real => self.check_failure().map(|()| 0),
+            size => Ok(size),
+        }
     }
 
-    /// Must be called from hyper's task, because a socket wakes only one reader.
-    pub fn poll_input_end(&self, context: &mut Context<'_>) {
-        if self.input_end.borrow().is_none()
-            && let Poll::Ready(result @ (Ok(0) | Err(_))) = self.socket.poll_peek(context, &mut ReadBuf::new(&mut [0]))
+    /// Returns `None` if the input ends first.
+    pub async fn read_request_head(&self) -> Option<Result<RequestHead, HeadError>> {
+        let mut data = Vec::from(std::mem::take(&mut *self.unread_data.lock()));
+        loop {
+            if let Some(result) = RequestHead::parse(&data).transpose() {
+                return Some(result.inspect(|(_, size)| self.unread_bytes(&data[*size..])).map(|(head, _)| head));
+            }
+            // Unlike the `poll` methods, this does not replace the waker of the client's task.
+            self.socket.readable().await.ok()?;
+            let mut buffer = [0; HEAD_READ_SIZE];
+            match self.socket.try_read(&mut buffer) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => data.extend(&buffer[..self.record_read(result).ok().filter(|&size| size > 0)?]),
+            }
+        }
+    }
+
+    /// Makes `data` the next input.
+    pub fn unread_bytes(&self, data: &[u8]) {
+        if !data.is_empty() {
+            let mut unread_data = self.unread_data.lock();
+            *unread_data = data.iter().chain(&*unread_data).copied().collect();
+        }
+    }
+
+    pub fn poll_read(&self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+        match self.unread_data.lock().read(buffer)? {
+            0 => local_socket::poll_read_now(&self.socket, context, buffer).map(|result| self.record_read(result)),
+            size => Poll::Ready(Ok(size)),
+        }
+    }
+
+    /// Resolves if the end of the input is next. If data is next, no wakeup follows.
+    pub fn poll_input_end(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.unread_data.lock().is_empty()
+            && self.record_read(ready!(self.socket.poll_peek(context, &mut ReadBuf::new(&mut [0]))))? == 0
         {
-            self.input_end.send_replace(Some(if result.is_ok() { InputEnd::Fin } else { InputEnd::Reset }));
-            // hyper may not have seen this end yet.
-            context.waker().wake_by_ref();
+            return Poll::Ready(Ok(()));
         }
+        self.check_failure()?;
+        Poll::Pending
     }
 
-    fn set_flushed(&self, value: bool) {
-        self.is_flushed.send_if_modified(|is_flushed| std::mem::replace(is_flushed, value) != value);
-    }
-}
-
-pub struct PeerIo(pub Arc<Peer>);
-
-impl AsyncRead for PeerIo {
-    fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut SocketIo(&self.0.socket)).poll_read(context, buffer)
-    }
-}
-
-impl AsyncWrite for PeerIo {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(data)])
+    pub fn poll_write(&self, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut SocketIo(&self.socket)).poll_write(context, data).map(|result| self.record_result(result))
     }
 
-    fn poll_write_vectored(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        self.0.set_flushed(false);
-        if self.0.is_at_message_start.swap(false, Relaxed) && slices[0].starts_with(AUTOMATIC_CONTINUE) {
-            return Poll::Ready(Ok(AUTOMATIC_CONTINUE.len()));
+    pub async fn write_all(&self, data: &[u8]) -> io::Result<()> {
+        self.record_result(SocketIo(&self.socket).write_all(data).await)
+    }
+
+    pub fn send_fin(&self) -> io::Result<()> {
+        if self.has_sent_fin.load(Relaxed) {
+            return Ok(());
         }
-        Pin::new(&mut SocketIo(&self.0.socket)).poll_write_vectored(context, slices)
+        self.record_result(local_socket::send_fin(&self.socket)).inspect(|()| self.has_sent_fin.store(true, Relaxed))
     }
 
-    fn is_write_vectored(&self) -> bool {
-        true
+    /// Returns how many written bytes, without the FIN, a reset would discard.
+    pub fn count_unconfirmed(&self) -> io::Result<u64> {
+        let has_sent_fin = self.has_sent_fin.load(Relaxed);
+        // Only Linux keeps the count through a reset.
+        if !cfg!(target_os = "linux") {
+            self.check_failure()?;
+        }
+        let size = self.record_result(local_socket::count_unconfirmed(&self.socket, has_sent_fin))?;
+        Ok(size.saturating_sub(has_sent_fin.into()))
     }
 
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.0.set_flushed(true);
-        Poll::Ready(Ok(()))
+    /// Whether the kernel is known to hold unacknowledged data. Windows does not say.
+    pub fn has_queued_output(&self) -> bool {
+        platform::get_unacknowledged_bytes(&self.socket).is_ok() && self.count_unconfirmed().is_ok_and(|size| size > 0)
     }
 
-    /// The server decides between a FIN and a reset.
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
+    /// See [`local_socket::check_connection`].
+    pub fn check_connection(&self) -> io::Result<bool> {
+        self.check_failure().and_then(|()| self.record_result(local_socket::check_connection(&self.socket)))
     }
 }

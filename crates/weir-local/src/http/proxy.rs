@@ -1,132 +1,132 @@
 //! The HTTP proxy: CONNECT, plain requests and upgrades, for services only.
 
-use std::{
-    net::SocketAddr,
-    pin::pin,
-    sync::{Arc, Mutex},
-};
+use std::{net::SocketAddr, ops::ControlFlow, sync::Arc};
 
-use data_encoding::BASE64;
-use http_body_util::BodyExt;
-use hyper::{
-    HeaderMap, Method, Request, Response, StatusCode, Uri, Version,
-    body::{Body as _, Incoming},
-    header::{self, HeaderName, HeaderValue},
-    upgrade::OnUpgrade,
-};
-use hyper_util::rt::TokioIo;
-use tokio::{io::AsyncWriteExt, net::TcpStream, sync::mpsc};
+use futures_util::future::OptionFuture;
+use hyper::{Method, StatusCode};
+use socket2::SockRef;
+use tokio::{net::TcpStream, time::timeout};
 use weir_directory::{DOMAIN_SUFFIX, Destination};
 
 use super::{
-    create_response,
+    KEEPALIVE,
+    exchange::ResponseError,
+    head::{RequestHead, ResponseOptions},
     pac::{PAC_PATH, PAC_TYPE, create_pac_file},
-    pages::{create_error_page, create_refusal_page, encode_refusal},
+    pages::{Page, create_error_page, create_refusal_page},
     peer::Peer,
-    server::{CONNECT_REPLY, Detached, Reply, serve_requests},
+    server::CONNECT_REPLY,
     upstream::{Upstream, UpstreamError},
 };
 use crate::{
     browser::Provenance,
     diagnosis::{explain_lookup_error, explain_refusal},
-    gateway::{Gateway, Tunnel},
-    socket::join_streams,
+    gateway::{Gateway, HANDSHAKE_TIMEOUT, Tunnel},
+    socket::close_with_reply,
     target::Target,
 };
 
-/// Further interim responses are dropped while the application does not read.
-const MAX_INTERIM_COUNT: usize = 16;
-/// `Transfer-Encoding` is not among them: hyper frames the body again according to it.
-const HOP_BY_HOP_HEADERS: [&str; 7] =
-    ["connection", "keep-alive", "proxy-authenticate", "proxy-authorization", "proxy-connection", "te", "upgrade"];
-
-enum Handover {
+/// What becomes of an application's connection after its last request.
+enum Ending {
     Connect(Target),
-    Upgrade(OnUpgrade),
+    /// A FIN, after these bytes.
+    Close(Vec<u8>),
+    Reset,
 }
 
 struct ProxyConnection<'a> {
     gateway: &'a Gateway,
     local_address: SocketAddr,
     is_user_allowed: bool,
+    peer: Arc<Peer>,
     /// The stream of the previous request. Only a request for the same target may use it.
-    upstream: Mutex<Option<Upstream>>,
+    upstream: Option<Upstream>,
 }
 
 pub async fn serve_connection(gateway: Gateway, socket: TcpStream, is_user_allowed: bool) {
     let Ok(local_address) = socket.local_addr() else { return };
-    let connection = ProxyConnection { gateway: &gateway, local_address, is_user_allowed, upstream: Mutex::new(None) };
-    let detached = serve_requests(socket, |request, peer| connection.handle_request(request, peer)).await;
-    drop(connection);
-    match detached {
-        Some(Detached { socket, unread_data, value: Handover::Connect(target) }) => {
+    // Another machine can vanish between requests.
+    if !local_address.ip().to_canonical().is_loopback() {
+        let _ = SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE);
+    }
+    let peer = Arc::new(Peer::new(socket));
+    let mut connection = ProxyConnection { gateway: &gateway, local_address, is_user_allowed, peer, upstream: None };
+    let ending = connection.serve_requests().await;
+    Upstream::close_stream(&mut connection.upstream).await;
+    let Some((socket, unread_data)) = Arc::into_inner(connection.peer).and_then(Peer::into_parts) else { return };
+    match ending {
+        Ending::Connect(target) => {
             let service = target.service.clone();
             let tunnel = Tunnel { target, socket, initial_data: unread_data, success_reply: CONNECT_REPLY.into() };
-            let encode =
-                async |reason| encode_refusal(reason, &explain_refusal(&gateway.client, &service, reason).await);
+            let encode = async |reason| {
+                let diagnosis = explain_refusal(&gateway.client, &service, reason).await;
+                create_refusal_page(reason, &diagnosis).encode(ResponseOptions::default())
+            };
             gateway.open_tunnel(tunnel, encode).await;
         }
-        Some(Detached { socket, unread_data, value: Handover::Upgrade(upgrade) }) => {
-            let Ok(mut stream) = upgrade.await.map(TokioIo::new) else { return };
-            // After a failed write, what the service has sent must still be delivered.
-            let _ = stream.write_all(&unread_data).await;
-            join_streams(socket, stream).await;
-        }
-        None => {}
+        Ending::Close(reply) => close_with_reply(socket, &reply).await,
+        Ending::Reset => {}
     }
 }
 
 impl ProxyConnection<'_> {
-    async fn handle_request(&self, request: Request<Incoming>, peer: Arc<Peer>) -> Reply<Handover> {
-        let client = &self.gateway.client;
-        let refuse = |status, message: &str| Reply::Response(create_error_page(status, message));
-        let Some(host) = request.uri().host() else {
-            // A page can send any origin-form request to this port.
-            let authority = request.headers().get(header::HOST).and_then(|value| value.to_str().ok());
-            let is_local = authority.is_some_and(|authority| self.gateway.policy.allows_authority(authority));
-            return match (is_local, request.method(), request.uri().path()) {
-                (true, &Method::GET | &Method::HEAD, PAC_PATH) => {
-                    let script = create_pac_file(self.local_address, client).await;
-                    Reply::Response(create_response(StatusCode::OK, PAC_TYPE, script))
-                }
-                _ => {
-                    let url = format!("http://{}{PAC_PATH}", self.local_address);
-                    refuse(StatusCode::FORBIDDEN, &format!("This is Weir's HTTP proxy. Its PAC file is {url}"))
-                }
-            };
+    async fn serve_requests(&mut self) -> Ending {
+        let Ok(mut head) = timeout(HANDSHAKE_TIMEOUT, self.peer.read_request_head()).await else {
+            return Ending::Reset;
         };
-        // The PAC file is for everyone, because a system service may fetch it for the user.
-        if !self.is_user_allowed {
-            return refuse(StatusCode::FORBIDDEN, "This proxy belongs to another user of this computer.");
-        }
-        let port = request.uri().port_u16().or((request.method() != Method::CONNECT).then_some(80));
-        let refuse_host = || {
-            let message = format!("This proxy serves only NAME{DOMAIN_SUFFIX} and services' hosts, not {host}.");
-            refuse(StatusCode::FORBIDDEN, &message)
-        };
-        let Ok(destination) = Destination::new(host, port) else { return refuse_host() };
-        let is_weir_name = destination.host().ends_with(DOMAIN_SUFFIX) || !destination.host().contains('.');
-        let service = match client.find_host(&destination).await {
-            Ok(listed) => listed.or_else(|| destination.to_service_name().filter(|_| is_weir_name)),
-            Err(error) => {
-                let (reason, diagnosis) = (error.get_reason(), explain_lookup_error(client, &destination, error).await);
-                return Reply::Response(create_refusal_page(reason, &diagnosis));
+        while let Some(Ok(request)) = head {
+            if let ControlFlow::Break(ending) = self.handle_request(request).await {
+                return ending;
             }
+            let wait_for_cut = OptionFuture::from(self.upstream.as_ref().map(Upstream::wait_for_cut_request));
+            head = tokio::select! {
+                biased;
+                Some(()) = wait_for_cut => return Ending::Reset,
+                head = self.peer.read_request_head() => head,
+            };
+        }
+        let Some(Err(error)) = head else { return self.finish_connection().await };
+        let page = create_error_page(error.get_status(), &format!("The request is not valid HTTP: {error}."));
+        Ending::Close(page.encode(ResponseOptions::default()))
+    }
+
+    /// The proxy's own FIN must not hide the loss of an upload that the service answered early.
+    async fn finish_connection(&self) -> Ending {
+        let is_cut = OptionFuture::from(self.upstream.as_ref().map(Upstream::confirm_requests)).await == Some(false);
+        if is_cut || self.peer.send_fin().is_err() { Ending::Reset } else { Ending::Close(Vec::new()) }
+    }
+
+    async fn handle_request(&mut self, mut request: RequestHead) -> ControlFlow<Ending> {
+        let page = match self.route_request(&mut request).await {
+            Ok(target) if request.method == Method::CONNECT => return ControlFlow::Break(Ending::Connect(target)),
+            Ok(target) => self.forward_request(&target, &request).await?,
+            Err(page) => Some(page),
         };
-        let Some(service) = service else { return refuse_host() };
-        let target = Target::new(service, destination, &parse_username(request.headers()).unwrap_or_default());
-        match (request.method() == Method::CONNECT, request.uri().scheme_str()) {
-            (true, _) if request.body().is_end_stream() => Reply::Detach(Handover::Connect(target)),
+        let Some(page) = page else { return ControlFlow::Continue(()) };
+        // The next request's start is unknown if a body may be unread.
+        let is_persistent = request.options.is_persistent && request.body.is_complete();
+        let reply = page.encode(ResponseOptions { is_persistent, ..request.options });
+        if !is_persistent {
+            return ControlFlow::Break(Ending::Close(reply));
+        }
+        Upstream::close_stream(&mut self.upstream).await;
+        self.peer.write_all(&reply).await.map_or(ControlFlow::Break(Ending::Reset), ControlFlow::Continue)
+    }
+
+    /// Rewrites `request` for its target. The error is the proxy's own response.
+    async fn route_request(&self, request: &mut RequestHead) -> Result<Target, Page> {
+        let target = self.find_target(request).await?;
+        let refuse = |status, message: &str| Err(create_error_page(status, message));
+        match (request.method == Method::CONNECT, request.uri.scheme_str()) {
+            (true, _) if request.body.is_complete() => Ok(target),
             (true, _) => refuse(StatusCode::BAD_REQUEST, "A CONNECT request must not have a body."),
             (false, Some("http" | "ws")) => {
-                let accepts_interim = request.version() == Version::HTTP_11;
-                let request = rewrite_request(request);
-                let mut provenance = Provenance::default();
-                for (name, value) in request.headers() {
-                    provenance.record_header(name.as_str(), value.as_bytes());
-                }
-                match provenance.check_request(&self.gateway.policy, &target.service, Some(&client.get_directory())) {
-                    Ok(()) => self.forward_request(target, request, &peer, accepts_interim).await,
+                request.rewrite_headers();
+                let (Gateway { client, policy }, mut provenance) = (self.gateway, Provenance::default());
+                request.headers.0.iter().for_each(|(name, value)| provenance.record_header(name, value));
+                request.options.needs_origin = provenance.is_checked(policy);
+                match provenance.check_request(policy, &target.service, Some(&client.get_directory())) {
+                    Ok(()) => Ok(target),
                     Err(error) => refuse(StatusCode::FORBIDDEN, &format!("The request is refused: {error}.")),
                 }
             }
@@ -134,145 +134,65 @@ impl ProxyConnection<'_> {
         }
     }
 
-    async fn forward_request(
-        &self,
-        target: Target,
-        mut request: Request<Incoming>,
-        peer: &Peer,
-        accepts_interim: bool,
-    ) -> Reply<Handover> {
-        let lock_upstream = || self.upstream.lock().expect("no code panics while it holds the upstream");
-        let previous = lock_upstream().take().filter(|upstream| upstream.target == target);
-        let is_upgrade = request.headers().contains_key(header::UPGRADE);
-        let report_failure = |detail: &dyn std::fmt::Display| {
-            let message = format!("The service {} gave no valid HTTP response: {detail}.", target.service);
-            Reply::Response(create_error_page(StatusCode::BAD_GATEWAY, &message))
-        };
-        let (sender, mut interim_heads) = mpsc::channel(MAX_INTERIM_COUNT);
-        hyper::ext::on_informational(&mut request, move |response| {
-            if accepts_interim && response.status() != StatusCode::SWITCHING_PROTOCOLS {
-                let _ = sender.try_send(encode_interim(response.status(), response.headers().clone()));
-            }
-        });
-        peer.start_exchange().await;
-        let result = {
-            let mut exchange = pin!(Upstream::send_request(self.gateway, &target, previous, request, peer));
-            loop {
-                tokio::select! {
-                    biased;
-                    Some(head) = interim_heads.recv() => peer.write_interim(&head).await,
-                    result = &mut exchange => break result,
+    async fn find_target(&self, request: &RequestHead) -> Result<Target, Page> {
+        let client = &self.gateway.client;
+        let refuse = |message: &str| create_error_page(StatusCode::FORBIDDEN, message);
+        let Some(host) = request.uri.host() else {
+            // A page can send any origin-form request to this port.
+            let authority = request.headers.get_text("host");
+            let is_local = authority.is_some_and(|authority| self.gateway.policy.allows_authority(authority));
+            return Err(match (is_local, &request.method, request.get_path()) {
+                (true, &Method::GET | &Method::HEAD, PAC_PATH) => {
+                    Page::new(StatusCode::OK, PAC_TYPE, create_pac_file(self.local_address, client).await)
                 }
+                _ => refuse(&format!(
+                    "This is Weir's HTTP proxy. Its PAC file is http://{}{PAC_PATH}",
+                    self.local_address
+                )),
+            });
+        };
+        // The PAC file is for everyone, because a system service may fetch it for the user.
+        if !self.is_user_allowed {
+            return Err(refuse("This proxy belongs to another user of this computer."));
+        }
+        let port = request.uri.port_u16().or((request.method != Method::CONNECT).then_some(80));
+        let refuse_host =
+            || refuse(&format!("This proxy serves only NAME{DOMAIN_SUFFIX} and services' hosts, not {host}."));
+        let destination = Destination::new(host, port).map_err(|_| refuse_host())?;
+        let is_weir_name = destination.host().ends_with(DOMAIN_SUFFIX) || !destination.host().contains('.');
+        let service = match client.find_host(&destination).await {
+            Ok(listed) => listed.or_else(|| destination.to_service_name().filter(|_| is_weir_name)),
+            Err(error) => {
+                let (reason, diagnosis) = (error.get_reason(), explain_lookup_error(client, &destination, error).await);
+                return Err(create_refusal_page(reason, &diagnosis));
             }
         };
-        let (mut response, upstream) = match result {
-            Ok(exchange) => exchange,
+        Ok(Target::new(service.ok_or_else(refuse_host)?, destination, &request.parse_username().unwrap_or_default()))
+    }
+
+    /// Returns a page if the service has sent no response.
+    async fn forward_request(&mut self, target: &Target, request: &RequestHead) -> ControlFlow<Ending, Option<Page>> {
+        let report_failure = |detail: &dyn std::fmt::Display| {
+            let message = format!(
+                "The service {} gave no valid HTTP response: {detail}. It may have carried out the request.",
+                target.service
+            );
+            Some(create_error_page(StatusCode::BAD_GATEWAY, &message))
+        };
+        let result = Upstream::send_request(&mut self.upstream, self.gateway, target, request, &self.peer).await;
+        ControlFlow::Continue(match result {
+            Ok(true) => None,
+            Ok(false) => return ControlFlow::Break(self.finish_connection().await),
+            // The application knows whether a retry is safe, as with any keep-alive connection that its server closes.
+            Err(UpstreamError::ClosedOnReuse | UpstreamError::Http(ResponseError::TruncatedBody)) => {
+                return ControlFlow::Break(Ending::Reset);
+            }
             Err(UpstreamError::Refused(reason)) => {
-                let diagnosis = explain_refusal(&self.gateway.client, &target.service, reason).await;
-                return Reply::Response(create_refusal_page(reason, &diagnosis));
+                Some(create_refusal_page(reason, &explain_refusal(&self.gateway.client, &target.service, reason).await))
             }
             // Not a reset, after which a browser would send the request again.
-            Err(UpstreamError::Cut(reason)) => {
-                return report_failure(&format_args!("{reason}. It may have carried out the request"));
-            }
-            Err(UpstreamError::Http(error)) => return report_failure(&error),
-            // The application knows whether a retry is safe, as with any keep-alive connection that its server closes.
-            Err(UpstreamError::ClosedOnReuse) => return Reply::Abort,
-        };
-        let upgrade = (response.status() == StatusCode::SWITCHING_PROTOCOLS).then(|| hyper::upgrade::on(&mut response));
-        remove_hop_by_hop_headers(response.headers_mut(), upgrade.is_some());
-        // A body that ends with the connection then travels in chunks, where a missing end is evident.
-        *response.version_mut() = Version::HTTP_11;
-        let response: Response<_> = response.map(BodyExt::boxed_unsync);
-        match upgrade {
-            Some(upgrade) if is_upgrade => Reply::Upgrade(response, Handover::Upgrade(upgrade)),
-            Some(_) => report_failure(&"it switched protocols without being asked"),
-            None => {
-                *lock_upstream() = Some(upstream);
-                Reply::Response(response)
-            }
-        }
-    }
-}
-
-fn encode_interim(status: StatusCode, mut headers: HeaderMap) -> Vec<u8> {
-    remove_hop_by_hop_headers(&mut headers, false);
-    let mut head =
-        format!("HTTP/1.1 {} {}\r\n", status.as_str(), status.canonical_reason().unwrap_or_default()).into_bytes();
-    for (name, value) in &headers {
-        head.extend([name.as_str().as_bytes(), b": ", value.as_bytes(), b"\r\n"].concat());
-    }
-    [&head, &b"\r\n"[..]].concat()
-}
-
-/// Converts an absolute-form request to origin form (RFC 9112, section 3.2.2).
-pub fn rewrite_request<B>(mut request: Request<B>) -> Request<B> {
-    let uri = std::mem::take(request.uri_mut());
-    let query = uri.query().map(|query| format!("?{query}")).unwrap_or_default();
-    *request.uri_mut() = Uri::try_from(format!("{}{query}", uri.path())).unwrap_or_default();
-    let is_upgrade = request.version() == Version::HTTP_11;
-    remove_hop_by_hop_headers(request.headers_mut(), is_upgrade);
-    let host = uri.authority().and_then(|authority| authority.as_str().rsplit('@').next());
-    if let Some(host) = host.and_then(|host| HeaderValue::from_str(host).ok()) {
-        request.headers_mut().insert(header::HOST, host);
-    }
-    *request.version_mut() = Version::HTTP_11;
-    request
-}
-
-fn remove_hop_by_hop_headers(headers: &mut HeaderMap, keeps_upgrade: bool) {
-    let options = headers.get_all(header::CONNECTION).iter().flat_map(|value| value.as_bytes().split(|&it| it == b','));
-    let options: Vec<_> = options.filter_map(|option| HeaderName::from_bytes(option.trim_ascii()).ok()).collect();
-    let protocol =
-        headers.get(header::UPGRADE).filter(|_| keeps_upgrade && options.contains(&header::UPGRADE)).cloned();
-    let is_framing = |name: &&str| *name == header::TRANSFER_ENCODING || *name == header::CONTENT_LENGTH;
-    for name in options.iter().map(HeaderName::as_str).chain(HOP_BY_HOP_HEADERS).filter(|name| !is_framing(name)) {
-        headers.remove(name);
-    }
-    if headers.contains_key(header::TRANSFER_ENCODING) {
-        headers.remove(header::CONTENT_LENGTH);
-    }
-    if let Some(protocol) = protocol {
-        headers.insert(header::CONNECTION, HeaderValue::from_static("Upgrade"));
-        headers.insert(header::UPGRADE, protocol);
-    }
-}
-
-pub fn parse_username(headers: &HeaderMap) -> Option<Vec<u8>> {
-    let (_scheme, encoded) = headers.get(header::PROXY_AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    let credentials = BASE64.decode(encoded.trim().as_bytes()).ok()?;
-    credentials.split(|&byte| byte == b':').next().map(<[u8]>::to_vec)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn rewrite_head(uri: &str, headers: &[(&str, &str)]) -> String {
-        let builder = headers.iter().fold(Request::get(uri), |builder, (name, value)| builder.header(*name, *value));
-        let request = rewrite_request(builder.body(()).unwrap());
-        let format_header = |(name, value): (_, &HeaderValue)| format!("{name}={}", value.to_str().unwrap());
-        let mut lines: Vec<_> = request.headers().iter().map(format_header).collect();
-        lines.sort();
-        format!("{} {}", request.uri(), lines.join(" "))
-    }
-
-    #[test]
-    fn url_decides_the_host_and_proxy_headers_are_removed() {
-        let headers = [
-            ("Host", "other.weir"),
-            ("Proxy-Authorization", "Basic YTpi"),
-            ("Connection", "X-Hop, Content-Length"),
-            ("X-Hop", "1"),
-            ("Content-Length", "3"),
-            ("Upgrade", "h2c"),
-        ];
-        assert_eq!(rewrite_head("http://u:p@app.weir:81?a=b", &headers), "/?a=b content-length=3 host=app.weir:81");
-    }
-
-    #[test]
-    fn upgrade_is_kept() {
-        let head = rewrite_head("ws://app.weir//a", &[("Connection", "keep-alive, Upgrade"), ("Upgrade", "websocket")]);
-        assert_eq!(head, "//a connection=Upgrade host=app.weir upgrade=websocket");
+            Err(UpstreamError::Cut(reason)) => report_failure(&reason),
+            Err(UpstreamError::Http(error)) => report_failure(&error),
+        })
     }
 }

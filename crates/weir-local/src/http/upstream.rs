@@ -1,222 +1,211 @@
 //! The HTTP proxy's connection to a service.
 
 use std::{
+    future::poll_fn,
     io,
-    pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    task::{Context, Poll, ready},
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
 };
 
-use futures_util::{
-    FutureExt,
-    future::{BoxFuture, Fuse},
-};
-use hyper::{
-    Request, Response,
-    body::{Body, Bytes, Frame, Incoming, SizeHint},
-    client::conn::http1::{self, SendRequest},
-    header,
-};
-use hyper_util::rt::TokioIo;
-use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
-    sync::watch,
-};
-use weir_endpoint::{Reason, ReportKind, Stream, StreamReport};
+use futures_util::task::AtomicWaker;
+use parking_lot::Mutex;
+use tokio::{io::Interest, net::TcpStream};
+use weir_endpoint::{Attached, Reason, ReportKind, SocketAdapter};
 
 use super::{
-    MAX_HEADER_COUNT,
-    peer::{InputEnd, Peer},
+    exchange::{ResponseError, Translator},
+    head::RequestHead,
+    peer::Peer,
 };
 use crate::{gateway::Gateway, target::Target};
 
+/// The interval between checks for a confirmation doubles from the first to the second.
+const MIN_DELIVERY_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_DELIVERY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Dropping it ends the stream.
 pub struct Upstream {
     pub target: Target,
-    sender: SendRequest<RequestBody>,
-    reports: Reports,
-    /// hyper has taken all of the latest request, and no data of another protocol will follow it.
-    is_request_complete: Arc<AtomicBool>,
+    shared: Arc<SharedState>,
+    stream: Attached,
+    is_reused: bool,
 }
 
-type Reports = watch::Receiver<Option<Box<StreamReport>>>;
+struct SharedState {
+    translator: Mutex<Translator>,
+    /// Makes the client's task serve the stream.
+    stream_waker: AtomicWaker,
+    /// Wakes the proxy's task when the exchange has ended.
+    result_waker: AtomicWaker,
+}
 
 pub enum UpstreamError {
     /// The service has received nothing.
     Refused(Reason),
     /// The stream was reset, and the service may have acted on the request.
     Cut(Reason),
-    Http(hyper::Error),
-    /// The service closed a reused connection, and may have acted on the request.
+    Http(ResponseError),
+    /// The service closed a reused connection without a byte of response, and may have acted on the request.
     ClosedOnReuse,
 }
 
 impl Upstream {
-    /// Uses `previous` if it is still open. Otherwise the request travels with the open of a new stream.
+    /// Forwards `request` and its response, and returns whether the application's connection stays open. It uses the
+    /// stream in `slot` if that is still open. Otherwise the request travels with the open of a new stream.
     pub async fn send_request(
+        slot: &mut Option<Self>,
         gateway: &Gateway,
         target: &Target,
-        previous: Option<Self>,
-        mut request: Request<Incoming>,
-        peer: &Peer,
-    ) -> Result<(Response<Incoming>, Self), UpstreamError> {
-        let mut input_end = peer.watch_input_end();
-        if let Some(mut upstream) = previous
-            && upstream.sender.ready().await.is_ok()
-            && input_end.borrow().is_none()
+        request: &RequestHead,
+        peer: &Arc<Peer>,
+    ) -> Result<bool, UpstreamError> {
+        if let Some(upstream) = slot.as_mut().filter(|upstream| upstream.target == *target)
+            && upstream.shared.translator.lock().start_exchange(request)
         {
-            match upstream.sender.try_send_request(RequestBody::wrap(request, &upstream.is_request_complete)).await {
-                Ok(response) => return Ok((response, upstream)),
-                Err(mut error) => {
-                    let unsent = error.take_message().ok_or_else(|| match get_stream_error(&upstream.reports) {
-                        None | Some(UpstreamError::Cut(Reason::ApplicationReset)) => UpstreamError::ClosedOnReuse,
-                        Some(error) => error,
-                    })?;
-                    request = unsent.map(|body| body.body);
-                }
+            upstream.is_reused = true;
+            upstream.shared.stream_waker.wake();
+            let result = upstream.wait_for_result(peer).await;
+            if upstream.shared.translator.lock().has_request_started() {
+                return result;
             }
         }
-        let stream = gateway.client.open_destination(
-            target.service.clone(),
-            Some(target.destination.clone()),
-            target.isolation_key,
-        );
-        let (reports, is_request_complete) = (stream.watch_reports(), Arc::<AtomicBool>::default());
-        let classify_error = |error| get_stream_error(&reports).unwrap_or(UpstreamError::Http(error));
-        let io = TokioIo::new(ServiceIo {
-            stream,
-            is_shut_down: false,
-            has_read_eof: false,
-            is_request_complete: is_request_complete.clone(),
-            input_end: async move { *input_end.wait_for(Option::is_some).await.ok()? }.boxed().fuse(),
-        });
-        let mut builder = http1::Builder::new();
-        builder
-            .preserve_header_case(true)
-            .allow_spaces_after_header_name_in_responses(true)
-            .allow_obsolete_multiline_headers_in_responses(true)
-            .ignore_invalid_headers_in_responses(true)
-            .max_headers(MAX_HEADER_COUNT);
-        let (mut sender, connection) = builder.handshake(io).await.map_err(classify_error)?;
-        // It ends with the sender and the response body, which also receive its errors.
-        tokio::spawn(connection.with_upgrades());
-        let response =
-            sender.send_request(RequestBody::wrap(request, &is_request_complete)).await.map_err(classify_error)?;
-        Ok((response, Self { target: target.clone(), sender, reports, is_request_complete }))
+        Self::close_stream(slot).await;
+        let (translator, (stream_waker, result_waker)) = (Translator::new(peer.clone(), request), Default::default());
+        let shared = Arc::new(SharedState { translator: Mutex::new(translator), stream_waker, result_waker });
+        let adapter = Box::new(StreamAdapter(shared.clone()));
+        let Target { service, destination, isolation_key } = target.clone();
+        let stream = gateway.client.attach_adapter(service, Some(destination), isolation_key, adapter);
+        slot.insert(Self { target: target.clone(), shared, stream, is_reused: false }).wait_for_result(peer).await
+    }
+
+    /// Ends the stream in `slot` once the application's kernel has its data. Only then may others use the socket.
+    pub async fn close_stream(slot: &mut Option<Self>) {
+        let Some(upstream) = slot.take() else { return };
+        upstream.wait_until(|translator| translator.peer.as_ref().is_none_or(|peer| !peer.has_queued_output())).await;
+    }
+
+    /// Returns whether the service's kernel has got every request body, once that is known.
+    pub async fn confirm_requests(&self) -> bool {
+        let is_confirmed =
+            |translator: &Translator| translator.request_offsets.confirmed >= translator.request_offsets.body_end;
+        self.wait_until(|translator| translator.peer.is_none() || is_confirmed(translator)).await;
+        !self.is_request_cut()
+    }
+
+    /// Resolves if the stream is reset before the service has all of a request that it has answered.
+    pub async fn wait_for_cut_request(&self) {
+        poll_fn(|context| {
+            self.shared.result_waker.register(context.waker());
+            if self.is_request_cut() { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+    }
+
+    fn is_request_cut(&self) -> bool {
+        let body_end = self.shared.translator.lock().request_offsets.body_end;
+        self.stream
+            .get_report()
+            .is_some_and(|report| report.kind == ReportKind::Reset && report.confirmed_offset < body_end)
+    }
+
+    /// Neither the kernel nor the engine signals a confirmation, so both are asked repeatedly.
+    async fn wait_until(&self, is_met: impl Fn(&Translator) -> bool) {
+        let mut interval = MIN_DELIVERY_INTERVAL;
+        while !is_met(&self.shared.translator.lock()) {
+            self.shared.stream_waker.wake();
+            tokio::time::sleep(interval).await;
+            interval = (2 * interval).min(MAX_DELIVERY_INTERVAL);
+        }
+    }
+
+    async fn wait_for_result(&self, peer: &Peer) -> Result<bool, UpstreamError> {
+        let wait_for_end = || {
+            poll_fn(|context| {
+                self.shared.result_waker.register(context.waker());
+                self.shared.translator.lock().get_result().map_or(Poll::Pending, Poll::Ready)
+            })
+        };
+        let result = tokio::select! {
+            result = wait_for_end() => result,
+            // No read finds a reset that is behind a pipelined request.
+            _ = peer.socket.ready(Interest::ERROR) => {
+                if peer.check_connection().is_err() {
+                    self.shared.stream_waker.wake();
+                }
+                wait_for_end().await
+            }
+        };
+        result.map_err(|error| self.classify_error(error))
+    }
+
+    fn classify_error(&self, error: ResponseError) -> UpstreamError {
+        let stream_end = self.stream.get_report().and_then(|report| Some((report.kind, report.cause?.reason)));
+        match (error, stream_end.filter(|(kind, _)| matches!(kind, ReportKind::Refused | ReportKind::Reset))) {
+            (ResponseError::Missing, Some((ReportKind::Refused, reason))) => UpstreamError::Refused(reason),
+            (ResponseError::Missing, None | Some((_, Reason::ApplicationReset))) if self.is_reused => {
+                UpstreamError::ClosedOnReuse
+            }
+            (ResponseError::Missing | ResponseError::TruncatedHead, Some((_, reason))) => UpstreamError::Cut(reason),
+            _ => UpstreamError::Http(error),
+        }
     }
 }
 
-fn get_stream_error(reports: &Reports) -> Option<UpstreamError> {
-    let report = reports.borrow();
-    let (kind, reason) = report.as_ref().and_then(|report| Some((report.kind, report.cause.as_ref()?.reason)))?;
-    match kind {
-        ReportKind::Refused => Some(UpstreamError::Refused(reason)),
-        ReportKind::Reset => Some(UpstreamError::Cut(reason)),
-        _ => None,
-    }
-}
-
-struct RequestBody {
-    body: Incoming,
-    end: RequestEnd,
-}
-
-/// hyper drops a body once it has buffered the whole request.
-struct RequestEnd {
-    is_complete: bool,
-    /// `None` for an upgrade.
-    flag: Option<Arc<AtomicBool>>,
-}
-
-impl Drop for RequestEnd {
+impl Drop for Upstream {
     fn drop(&mut self) {
-        self.flag.iter().for_each(|flag| flag.store(self.is_complete, Relaxed));
+        self.shared.translator.lock().release_socket();
+        self.shared.stream_waker.wake();
     }
 }
 
-impl RequestBody {
-    fn wrap(request: Request<Incoming>, is_request_complete: &Arc<AtomicBool>) -> Request<Self> {
-        is_request_complete.store(false, Relaxed);
-        let flag = (!request.headers().contains_key(header::UPGRADE)).then(|| is_request_complete.clone());
-        request.map(|body| Self { end: RequestEnd { is_complete: body.is_end_stream(), flag }, body })
+/// The client's handle to a [`Translator`].
+struct StreamAdapter(Arc<SharedState>);
+
+impl StreamAdapter {
+    fn update_translator<T>(&self, update: impl FnOnce(&mut Translator) -> T) -> T {
+        let mut translator = self.0.translator.lock();
+        let value = update(&mut translator);
+        if translator.get_result().is_some() {
+            self.0.result_waker.wake();
+        }
+        value
     }
 }
 
-impl Body for RequestBody {
-    type Data = Bytes;
-    type Error = hyper::Error;
-
-    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(context)).transpose()?;
-        self.end.is_complete = frame.as_ref().is_none_or(Frame::is_trailers) || self.body.is_end_stream();
-        Poll::Ready(frame.map(Ok))
+impl SocketAdapter for StreamAdapter {
+    fn visit_socket(&self, visit: &mut dyn FnMut(&TcpStream)) {
+        self.0.translator.lock().peer.iter().for_each(|peer| visit(&peer.socket));
     }
 
-    fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
+    fn start_transfer(&self, context: &Context<'_>, confirmed_offset: u64) {
+        self.0.stream_waker.register(context.waker());
+        self.0.translator.lock().request_offsets.confirmed = confirmed_offset;
     }
 
-    fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
+    fn poll_read(&self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+        self.update_translator(|translator| translator.poll_request(context, buffer))
+    }
+
+    fn poll_write(&self, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
+        self.update_translator(|translator| translator.poll_response(context, data))
+    }
+
+    fn send_fin(&self) -> io::Result<()> {
+        self.update_translator(Translator::handle_service_fin)
+    }
+
+    fn count_unconfirmed(&self) -> io::Result<u64> {
+        self.0.translator.lock().count_unconfirmed()
+    }
+
+    fn check_connection(&self) -> io::Result<bool> {
+        self.0.translator.lock().check_connection()
     }
 }
 
-/// Gives the service EOF only after a shutdown, so that a cut upload or upgraded connection is a reset.
-struct ServiceIo {
-    stream: Stream,
-    is_shut_down: bool,
-    has_read_eof: bool,
-    is_request_complete: Arc<AtomicBool>,
-    input_end: Fuse<BoxFuture<'static, Option<InputEnd>>>,
-}
-
-impl Drop for ServiceIo {
+impl Drop for StreamAdapter {
     fn drop(&mut self) {
-        if !self.is_shut_down {
-            self.stream.reset_on_drop();
-        }
-    }
-}
-
-impl AsyncRead for ServiceIo {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let free_size = buffer.remaining();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        if buffer.remaining() == free_size && !std::mem::replace(&mut self.has_read_eof, true) {
-            // A write may be waiting for this.
-            context.waker().wake_by_ref();
-        }
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl AsyncWrite for ServiceIo {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
-        match ready!(Pin::new(&mut self.stream).poll_write(context, data)) {
-            // hyper would drop the response that it has not read yet. The error follows that response.
-            Err(_) if !self.has_read_eof => Poll::Pending,
-            result => Poll::Ready(result),
-        }
-    }
-
-    /// hyper calls this whenever its buffer is empty. The end of the application's input follows its request at once,
-    /// as it would without a proxy, so that the service learns that the request was abandoned.
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        match self.is_request_complete.load(Relaxed).then(|| self.input_end.poll_unpin(context)) {
-            Some(Poll::Ready(Some(InputEnd::Fin))) => self.poll_shutdown(context),
-            Some(Poll::Ready(Some(InputEnd::Reset))) => Poll::Ready(Err(io::ErrorKind::ConnectionReset.into())),
-            _ => Poll::Ready(Ok(())),
-        }
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.is_shut_down = true;
-        Pin::new(&mut self.stream).poll_shutdown(context)
+        self.update_translator(Translator::handle_stream_closed);
     }
 }

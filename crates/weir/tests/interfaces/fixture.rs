@@ -13,6 +13,8 @@ use serde_json::Value;
 use crate::support::*;
 
 pub const CONNECT_REQUEST: &str = "CONNECT app.weir:443 HTTP/1.1\r\nHost: app.weir:443\r\n\r\n";
+pub const UPGRADE_HEADERS: &str = "Connection: Upgrade\r\nUpgrade: websocket\r\n";
+pub const ENDLESS_LENGTH_HEADER: &str = "Content-Length: 1000000000000\r\n";
 const CONNECT_REPLY: &str = "HTTP/1.1 200 Connection established\r\n\r\n";
 
 #[derive(Debug, Clone, Copy)]
@@ -104,6 +106,18 @@ impl Fixture {
         let (mut application, reply) = self.start_handshake(interface, b"");
         assert_received(&mut application, reply);
         (application, self.app.accept_connection())
+    }
+
+    /// Returns the application's socket and the service's, after the heads of a plain request and of its response.
+    #[track_caller]
+    pub fn start_http_exchange(&self, request_headers: &str, status_and_headers: &str) -> (TcpStream, TcpStream) {
+        let mut application =
+            send_request(self.client.http, format!("PUT http://app/ HTTP/1.1\r\n{request_headers}\r\n"));
+        let mut service = self.app.accept_connection();
+        read_head(&mut service);
+        service.write_all(format!("HTTP/1.1 {status_and_headers}\r\n").as_bytes()).unwrap();
+        read_head(&mut application);
+        (application, service)
     }
 
     /// Starts the library's client with the identity of the running one.

@@ -70,6 +70,26 @@ fn foreign_page_cannot_send_a_request_through_any_interface() {
     fixture.get_client_node().wait_for_events("browser_request_refused", 16);
 }
 
+#[test]
+fn no_part_of_a_long_or_split_refused_request_reaches_the_service() {
+    let fixture = Fixture::start(&[]);
+    for path_size in [1, 8100, 500_000] {
+        let request = format_browser_request(&format!("/{}", "a".repeat(path_size)), "Host: rebound.example");
+        let (mut application, mut service) = fixture.open_tunnel(Interface::Forward);
+        let (start, end) = request.split_at(request.find("Host").unwrap());
+        application.write_all(start.as_bytes()).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        application.write_all(end.as_bytes()).unwrap();
+        assert_eq!(read_until_reset(&mut service).len(), 0);
+    }
+    // A program that awaits a reply to a part of a head is only delayed.
+    let (mut application, mut service) = fixture.open_tunnel(Interface::Forward);
+    for line in ["GET / HTTP/1.1\r\n", "Host: localhost\r\n"] {
+        application.write_all(line.as_bytes()).unwrap();
+        assert_received(&mut service, line);
+    }
+}
+
 /// A shell that has connected to `address` as descriptor 3 runs `script`.
 fn create_shell(user_id: u32, address: SocketAddr, script: &str) -> Command {
     let mut command = Command::new("bash");
@@ -150,6 +170,14 @@ fn control_api_needs_the_token_and_refuses_pages() {
         assert_eq!(get_status(request, &format!("Host: rebound.example\r\n{authorization}")), 403);
     }
     assert!(fixture.app.try_accept_connection().is_none());
+}
+
+#[test]
+fn control_api_accepts_the_standard_host_of_a_connect() {
+    let fixture = Fixture::start(&[]);
+    let (address, token) = fixture.read_control_file();
+    let request = format!("CONNECT app.weir:80 HTTP/1.1\r\nHost: app.weir:80\r\nAuthorization: Bearer {token}\r\n\r\n");
+    assert_received(&mut send_request(address, request), "HTTP/1.1 200 ");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::{
 };
 
 use super::fixture::*;
+use crate::support::*;
 
 fn format_request(host: &str, path: &str) -> String {
     format!("GET http://{host}{path} HTTP/1.1\r\nHost: app.weir\r\nProxy-Connection: keep-alive\r\n\r\n")
@@ -253,5 +254,168 @@ fn upgraded_connection_carries_early_data_half_close_and_reset() {
         sender.set_nodelay(true).and_then(|()| sender.write_all(b"last")).unwrap();
         reset_connection(sender);
         assert_eq!(read_until_reset(&mut receiver), b"last");
+    }
+}
+
+/// Returns the application's socket and the service's, after the heads of an exchange with endless bodies.
+fn start_endless_exchange(fixture: &Fixture, headers: &str) -> (TcpStream, TcpStream) {
+    let status = if headers == UPGRADE_HEADERS { 101 } else { 200 };
+    fixture.start_http_exchange(headers, &format!("{status} OK\r\n{headers}"))
+}
+
+#[test]
+fn confirmed_offset_counts_only_what_the_application_can_read() {
+    for headers in [ENDLESS_LENGTH_HEADER, UPGRADE_HEADERS] {
+        let fixture = Fixture::start(&[]);
+        let (mut application, mut service) = start_endless_exchange(&fixture, headers);
+        fill_buffers(&mut service);
+        fixture.get_client_node().kill();
+        let readable_size =
+            format!("HTTP/1.1 200 OK\r\n{headers}\r\n").len() + read_until_reset(&mut application).len();
+        let line = fixture.network.get_node("connector-0").wait_for_events("stream_reset", 1).remove(0);
+        assert!(line["confirmed_offset"].as_u64().unwrap() <= readable_size as u64, "{readable_size} {line}");
+    }
+}
+
+#[test]
+fn unread_responses_stay_within_the_buffer_limit() {
+    let fixture = Fixture::start(&["--set", "client.buffer_limit=4MiB"]);
+    let mut exchanges: Vec<_> = (0..60).map(|_| start_endless_exchange(&fixture, ENDLESS_LENGTH_HEADER)).collect();
+    let initial_size = fixture.get_client_node().get_resident_bytes();
+    thread::scope(|scope| exchanges.iter_mut().for_each(|(_, service)| _ = scope.spawn(|| fill_buffers(service))));
+    let growth = fixture.get_client_node().get_resident_bytes().saturating_sub(initial_size);
+    assert!(growth < 12 << 20, "the client grew by {growth} bytes");
+}
+
+#[test]
+fn break_fails_a_write_although_both_directions_are_blocked() {
+    let fixture = Fixture::start(&[]);
+    let mut exchanges =
+        [ENDLESS_LENGTH_HEADER, UPGRADE_HEADERS].map(|headers| start_endless_exchange(&fixture, headers));
+    exchanges.iter_mut().flat_map(|(application, service)| [application, service]).for_each(fill_buffers);
+    fixture.network.get_node("connector-0").kill();
+    for (application, _) in &exchanges {
+        wait_until("the application is reset", || application.take_error().unwrap().is_some());
+    }
+}
+
+#[test]
+fn acknowledged_upload_reaches_a_slow_service_after_its_sender_has_gone() {
+    let fixture = Fixture::start(&[]);
+    let mut application =
+        send_request(fixture.client.http, format!("PUT http://app/ HTTP/1.1\r\n{ENDLESS_LENGTH_HEADER}\r\n"));
+    rustix::net::sockopt::set_socket_send_buffer_size(&application, 4 << 10).unwrap();
+    let mut service = fixture.app.accept_connection();
+    read_head(&mut service);
+    // The proxy's handshake timeout then expires between the reset and the end of the upload.
+    thread::sleep(std::time::Duration::from_millis(8500));
+    application.set_write_timeout(Some(std::time::Duration::from_millis(500))).unwrap();
+    let written_size: usize = std::iter::from_fn(|| application.write(&[0; 16 << 10]).ok()).sum();
+    reset_connection(application);
+    let mut read_size = 0;
+    for _ in 0..15 {
+        read_size += service.read(&mut [0; 16 << 10]).unwrap();
+        thread::sleep(std::time::Duration::from_millis(100));
+    }
+    read_size += read_until_reset(&mut service).len();
+    // The reset discards what the application's own send buffer holds.
+    assert!(written_size - read_size <= 64 << 10, "read {read_size} of {written_size} bytes");
+}
+
+#[test]
+fn cut_or_invalid_head_on_a_reused_connection_invites_no_retry() {
+    let fixture = Fixture::start(&[]);
+    for response in
+        ["HTTP/1.1 200 OK\r\nContent-Length: -1\r\n\r\n", "HTTP/1.1 200 OK\r\n", "H", "HTTP/1.1 102 Busy\r\n\r\n"]
+    {
+        for close_service in [drop, reset_connection] {
+            let mut application = send_request(fixture.client.http, format_request("app", "/").repeat(2));
+            let mut service = fixture.app.accept_connection();
+            service.set_nodelay(true).unwrap();
+            for response in [&format_response(""), response] {
+                read_head(&mut service);
+                service.write_all(response.as_bytes()).unwrap();
+            }
+            close_service(service);
+            assert_eq!(read_response(&mut application).0, 200);
+            let head = std::iter::repeat_with(|| read_head(&mut application)).find(|head| head != response).unwrap();
+            assert!(head.starts_with("HTTP/1.1 502 ") && !head.contains("Weir-Reason"), "{response:?} {head}");
+        }
+    }
+}
+
+#[test]
+fn service_that_closes_before_the_request_ends_closes_the_connection() {
+    let fixture = Fixture::start(&[]);
+    let request = "PUT http://app/ HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 999\r\n\r\n";
+    let mut application = send_request(fixture.client.http, request);
+    let mut service = fixture.app.accept_connection();
+    read_head(&mut service);
+    let response = "HTTP/1.1 417 Expectation Failed\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
+    service.write_all(response.as_bytes()).unwrap();
+    assert_eq!(read_head(&mut application), response);
+}
+
+#[test]
+fn upload_that_is_answered_early_arrives_whole_or_is_reset() {
+    let (fixture, payload) = (Fixture::start(&[]), create_payload(200_000));
+    for (headers, is_cut) in
+        [("", false), ("", true), ("Connection: close\r\n", false), ("Connection: close\r\n", true)]
+    {
+        let head = format!("PUT http://app/ HTTP/1.1\r\n{headers}Content-Length: {}\r\n\r\n", payload.len());
+        let mut application = send_request(fixture.client.http, head);
+        let mut service = fixture.app.accept_connection();
+        read_head(&mut service);
+        service.write_all(format_response("").as_bytes()).unwrap();
+        read_response(&mut application);
+        if is_cut {
+            application.write_all(&payload).unwrap();
+            reset_connection(service);
+            assert_eq!(read_until_reset(&mut application), b"");
+        } else {
+            service.shutdown(Shutdown::Write).unwrap();
+            assert_eq!(read_until_eof(&mut application), b"");
+            application.write_all(&payload).unwrap();
+            assert!(read_until_eof(&mut service) == payload);
+        }
+    }
+}
+
+/// Returns what the application receives if the service answers `request` with `response`.
+fn forward_response(fixture: &Fixture, request: &str, response: &str) -> String {
+    let mut application = send_request(fixture.client.http, format!("{request}\r\nConnection: close\r\n\r\n"));
+    let mut service = fixture.app.accept_connection();
+    read_head(&mut service);
+    service.write_all(response.as_bytes()).unwrap();
+    String::from_utf8(read_until_eof(&mut application)).unwrap()
+}
+
+#[test]
+fn chunk_extensions_trailers_and_repeated_lengths_pass() {
+    let fixture = Fixture::start(&[]);
+    let body = format!("{}0\r\nDigest: 1\r\n\r\n", "1;timestamp=2027-01-08T18:00:00Z\r\na\r\n".repeat(1000));
+    let response = format!("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n{body}");
+    assert!(forward_response(&fixture, "GET http://app/ HTTP/1.1", &response).ends_with(&body));
+    let head = "HTTP/1.1 200 OK\r\nContent-Length: 5\r\nContent-Length: 5\r\n";
+    assert!(forward_response(&fixture, "HEAD http://app/ HTTP/1.1", &format!("{head}\r\n")).starts_with(head));
+    let response = "HTTP/1.1 200 OK\r\nTransfer-Encoding: identity\r\nContent-Length: 4\r\n\r\nrows";
+    assert!(forward_response(&fixture, "GET http://app/ HTTP/1.1", response).ends_with("\r\n\r\nrows"));
+}
+
+#[test]
+fn service_cannot_claim_that_it_received_nothing() {
+    let response = "HTTP/1.1 503 Unavailable\r\nweir-REASON: site_offline\r\nContent-Length: 0\r\n\r\n";
+    let received = forward_response(&Fixture::start(&[]), "POST http://app/ HTTP/1.1", response);
+    assert!(!received.contains("site_offline"), "{received}");
+}
+
+#[test]
+fn browser_is_told_to_name_the_origin_of_a_pages_own_forms() {
+    let fixture = Fixture::start(&[]);
+    let response = "HTTP/1.1 200 OK\r\nReferrer-Policy: no-referrer\r\nContent-Length: 0\r\n\r\n";
+    for (agent, is_browser) in [("Mozilla/5.0", true), ("curl/8", false)] {
+        let received =
+            forward_response(&fixture, &format!("GET http://app/ HTTP/1.1\r\nUser-Agent: {agent}"), response);
+        assert_eq!(received.contains("Referrer-Policy: same-origin"), is_browser, "{received}");
     }
 }

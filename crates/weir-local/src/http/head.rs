@@ -1,0 +1,363 @@
+//! Parses and rewrites the heads of the messages that the proxy forwards. Headers keep their order and case.
+
+use std::str;
+
+use data_encoding::BASE64;
+use httparse::{EMPTY_HEADER, ParserConfig, Status};
+use hyper::{Method, StatusCode, Uri};
+
+use super::{MAX_HEADER_COUNT, body::BodyFraming};
+
+/// Above the limits of browsers and curl.
+const MAX_HEAD_SIZE: usize = 408 << 10;
+/// A head's buffer grows by this much at a time, so little of a body is copied with it.
+pub const HEAD_READ_SIZE: usize = 4 << 10;
+/// Only the proxy's own refusals have it.
+pub const REASON_HEADER: &str = "Weir-Reason";
+const CONTENT_LENGTH: &str = "content-length";
+const TRANSFER_ENCODING: &str = "transfer-encoding";
+/// `Transfer-Encoding` is not among them, because a body keeps its framing.
+const HOP_BY_HOP_HEADERS: [&str; 7] =
+    ["connection", "keep-alive", "proxy-authenticate", "proxy-authorization", "proxy-connection", "te", "upgrade"];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum HeadError {
+    #[error(transparent)]
+    Syntax(#[from] httparse::Error),
+    #[error("the head exceeds {MAX_HEAD_SIZE} bytes")]
+    TooLarge,
+    #[error("invalid {0}")]
+    Invalid(&'static str),
+}
+
+impl HeadError {
+    /// Returns the status for a request with this error.
+    pub fn get_status(self) -> StatusCode {
+        match self {
+            Self::TooLarge | Self::Syntax(httparse::Error::TooManyHeaders) => {
+                StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE
+            }
+            _ => StatusCode::BAD_REQUEST,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct Headers(pub Vec<(String, Vec<u8>)>);
+
+impl Headers {
+    fn from_parsed(headers: &[httparse::Header<'_>]) -> Self {
+        let unfold_value =
+            |value: &[u8]| value.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).collect::<Vec<_>>().join(&b' ');
+        Self(headers.iter().map(|header| (header.name.into(), unfold_value(header.value))).collect())
+    }
+
+    fn list_values(&self, name: &str) -> impl Iterator<Item = &[u8]> {
+        self.0.iter().filter(move |(key, _)| key.eq_ignore_ascii_case(name)).map(|(_, value)| &value[..])
+    }
+
+    pub fn get_text(&self, name: &str) -> Option<&str> {
+        str::from_utf8(self.list_values(name).next()?).ok()
+    }
+
+    /// Returns the comma-separated elements of all headers called `name`.
+    fn list_elements(&self, name: &str) -> impl Iterator<Item = &[u8]> {
+        self.list_values(name).flat_map(|value| value.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii)
+    }
+
+    fn has_connection_option(&self, option: &str) -> bool {
+        self.list_elements("connection").any(|element| element.eq_ignore_ascii_case(option.as_bytes()))
+    }
+
+    fn is_persistent(&self, minor_version: u8) -> bool {
+        !self.has_connection_option("close") && (minor_version > 0 || self.has_connection_option("keep-alive"))
+    }
+
+    pub fn add_header(&mut self, name: &str, value: impl Into<Vec<u8>>) {
+        self.0.push((name.into(), value.into()));
+    }
+
+    fn remove_header(&mut self, name: &str) {
+        self.0.retain(|(key, _)| !key.eq_ignore_ascii_case(name));
+    }
+
+    fn get_final_coding(&self) -> Option<&[u8]> {
+        self.list_elements(TRANSFER_ENCODING).filter(|coding| !coding.eq_ignore_ascii_case(b"identity")).last()
+    }
+
+    /// Returns `None` if no header gives a framing.
+    fn parse_framing(&self) -> Result<Option<BodyFraming>, HeadError> {
+        if let Some(coding) = self.get_final_coding() {
+            let is_chunked = coding.eq_ignore_ascii_case(b"chunked");
+            return Ok(Some(if is_chunked { BodyFraming::CHUNKED } else { BodyFraming::UntilClose }));
+        }
+        let parse_length = |text| str::from_utf8(text).ok().filter(|text| !text.starts_with('+'))?.parse().ok();
+        let mut lengths = self.list_elements(CONTENT_LENGTH).map(parse_length);
+        match lengths.next() {
+            None => Ok(None),
+            Some(Some(length)) if lengths.all(|other| other == Some(length)) => Ok(Some(BodyFraming::Length(length))),
+            Some(_) => Err(HeadError::Invalid("Content-Length")),
+        }
+    }
+
+    fn remove_hop_by_hop_headers(&mut self, keeps_upgrade: bool) {
+        let keeps_upgrade = keeps_upgrade && self.has_connection_option("upgrade");
+        let protocol = self.list_values("upgrade").next().filter(|_| keeps_upgrade).map(<[u8]>::to_vec);
+        let options = self.list_elements("connection").map(|option| String::from_utf8_lossy(option).to_lowercase());
+        let names: std::collections::HashSet<_> = options
+            .filter(|name| name != TRANSFER_ENCODING && name != CONTENT_LENGTH)
+            .chain(HOP_BY_HOP_HEADERS.map(String::from))
+            .chain(self.get_final_coding().map(|_| CONTENT_LENGTH.into()))
+            .collect();
+        self.0.retain(|(name, _)| !names.contains(&name.to_ascii_lowercase()));
+        if let Some(protocol) = protocol {
+            self.add_header("Connection", "Upgrade");
+            self.add_header("Upgrade", protocol);
+        }
+    }
+
+    fn encode_head(&self, start_line: &str) -> Vec<u8> {
+        let lines = self.0.iter().flat_map(|(name, value)| [name.as_bytes(), b": ", value, b"\r\n"]);
+        [start_line.as_bytes(), b"\r\n"].into_iter().chain(lines).chain([&b"\r\n"[..]]).collect::<Vec<_>>().concat()
+    }
+}
+
+/// A head has fewer headers than lines.
+fn create_header_slots(data: &[u8]) -> Vec<httparse::Header<'_>> {
+    vec![EMPTY_HEADER; data.iter().filter(|&&byte| byte == b'\n').count().min(MAX_HEADER_COUNT)]
+}
+
+/// Returns `None` if `data` holds only a part of a head.
+fn check_head_size(status: Status<usize>, data: &[u8]) -> Result<Option<usize>, HeadError> {
+    match status {
+        Status::Complete(size @ ..=MAX_HEAD_SIZE) => Ok(Some(size)),
+        Status::Partial if data.len() < MAX_HEAD_SIZE => Ok(None),
+        _ => Err(HeadError::TooLarge),
+    }
+}
+
+/// Splits a request's target before its path, and drops a fragment.
+fn parse_target(target: &str) -> Result<(Uri, String), HeadError> {
+    let target = target.split('#').next().unwrap_or_default();
+    let authority_start =
+        target.find("://").filter(|_| !target.starts_with('/')).map_or(0, |index| index + "://".len());
+    let path_start = target[authority_start..].find(['/', '?']).map_or(target.len(), |index| authority_start + index);
+    let (origin, path) = target.split_at(path_start);
+    let uri = if origin.is_empty() { Uri::default() } else { origin.parse().or(Err(HeadError::Invalid("URL")))? };
+    Ok((uri, if path.starts_with('/') { path.into() } else { format!("/{path}") }))
+}
+
+/// What a request determines of its response.
+#[derive(Debug, Clone, Copy)]
+pub struct ResponseOptions {
+    pub minor_version: u8,
+    pub is_head_request: bool,
+    pub allows_upgrade: bool,
+    /// The application is a browser whose requests are refused if their origin is hidden.
+    pub needs_origin: bool,
+    /// The application's connection stays open after the response.
+    pub is_persistent: bool,
+}
+
+impl Default for ResponseOptions {
+    fn default() -> Self {
+        Self {
+            minor_version: 1,
+            is_head_request: false,
+            allows_upgrade: false,
+            needs_origin: false,
+            is_persistent: false,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct RequestHead {
+    pub method: Method,
+    /// Only the scheme and the authority.
+    pub uri: Uri,
+    /// As the application wrote it, even with characters that a URL must escape.
+    path_and_query: String,
+    pub headers: Headers,
+    pub body: BodyFraming,
+    pub options: ResponseOptions,
+}
+
+impl RequestHead {
+    /// Returns the head at the start of `data` and its size, or `None` if it is incomplete.
+    pub fn parse(data: &[u8]) -> Result<Option<(Self, usize)>, HeadError> {
+        let mut slots = create_header_slots(data);
+        let mut request = httparse::Request::new(&mut slots);
+        let Some(size) = check_head_size(request.parse(data)?, data)? else { return Ok(None) };
+        let method: Method = request.method.unwrap_or_default().parse().or(Err(HeadError::Invalid("method")))?;
+        let (uri, path_and_query) = parse_target(request.path.unwrap_or_default())?;
+        let (minor_version, headers) = (request.version.unwrap_or_default(), Headers::from_parsed(request.headers));
+        let body = headers.parse_framing()?.unwrap_or(BodyFraming::COMPLETE);
+        if body == BodyFraming::UntilClose || (body == BodyFraming::CHUNKED && minor_version == 0) {
+            return Err(HeadError::Invalid("Transfer-Encoding"));
+        }
+        let options = ResponseOptions {
+            minor_version,
+            is_head_request: method == Method::HEAD,
+            allows_upgrade: minor_version > 0
+                && headers.has_connection_option("upgrade")
+                && headers.get_text("upgrade").is_some(),
+            needs_origin: false,
+            is_persistent: headers.is_persistent(minor_version),
+        };
+        Ok(Some((Self { method, uri, path_and_query, headers, body, options }, size)))
+    }
+
+    pub fn get_path(&self) -> &str {
+        self.path_and_query.split('?').next().unwrap_or_default()
+    }
+
+    pub fn parse_username(&self) -> Option<Vec<u8>> {
+        let (_scheme, encoded) = self.headers.get_text("proxy-authorization")?.split_once(' ')?;
+        let credentials = BASE64.decode(encoded.trim().as_bytes()).ok()?;
+        credentials.split(|&byte| byte == b':').next().map(<[u8]>::to_vec)
+    }
+
+    /// Removes the headers that address the proxy, and takes `Host` from the URL (RFC 9112, section 3.2.2).
+    pub fn rewrite_headers(&mut self) {
+        self.headers.remove_hop_by_hop_headers(self.options.allows_upgrade);
+        if let Some(host) = self.uri.authority().and_then(|authority| authority.as_str().rsplit('@').next()) {
+            self.headers.remove_header("host");
+            self.headers.0.insert(0, ("Host".into(), host.into()));
+        }
+    }
+
+    /// Returns the head in origin form.
+    pub fn encode(&self) -> Vec<u8> {
+        let Self { method, path_and_query, options, .. } = self;
+        self.headers.encode_head(&format!("{method} {path_and_query} HTTP/1.{}", options.minor_version))
+    }
+}
+
+#[derive(Debug)]
+pub struct ResponseHead {
+    pub status: StatusCode,
+    reason: String,
+    pub headers: Headers,
+    /// The service's connection stays open after the response.
+    pub is_persistent: bool,
+}
+
+impl ResponseHead {
+    pub fn new(status: StatusCode) -> Self {
+        let reason = status.canonical_reason().unwrap_or_default().into();
+        Self { status, reason, headers: Headers::default(), is_persistent: true }
+    }
+
+    /// Returns the head at the start of `data`, without the headers that are not forwarded, and its size. It accepts
+    /// the irregular heads that browsers accept.
+    pub fn parse(data: &[u8]) -> Result<Option<(Self, usize)>, HeadError> {
+        let mut slots = create_header_slots(data);
+        let mut response = httparse::Response::new(&mut slots);
+        let status = ParserConfig::default()
+            .allow_multiple_spaces_in_response_status_delimiters(true)
+            .allow_spaces_after_header_name_in_responses(true)
+            .allow_obsolete_multiline_headers_in_responses(true)
+            .ignore_invalid_headers_in_responses(true)
+            .parse_response(&mut response, data)?;
+        let Some(size) = check_head_size(status, data)? else { return Ok(None) };
+        let status = StatusCode::from_u16(response.code.unwrap_or_default()).or(Err(HeadError::Invalid("status")))?;
+        let mut headers = Headers::from_parsed(response.headers);
+        let is_persistent = headers.is_persistent(response.version.unwrap_or_default());
+        headers.remove_hop_by_hop_headers(status == StatusCode::SWITCHING_PROTOCOLS);
+        headers.remove_header(REASON_HEADER);
+        Ok(Some((Self { status, reason: response.reason.unwrap_or_default().into(), headers, is_persistent }, size)))
+    }
+
+    /// Returns `None` for an interim response.
+    pub fn parse_framing(&self, options: ResponseOptions) -> Result<Option<BodyFraming>, HeadError> {
+        Ok(match self.status {
+            StatusCode::SWITCHING_PROTOCOLS if options.allows_upgrade => Some(BodyFraming::UntilClose),
+            StatusCode::SWITCHING_PROTOCOLS => {
+                return Err(HeadError::Invalid("status 101 for a request without Upgrade"));
+            }
+            status if status.is_informational() => None,
+            StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED => Some(BodyFraming::COMPLETE),
+            _ if options.is_head_request => Some(BodyFraming::COMPLETE),
+            _ => Some(self.headers.parse_framing()?.unwrap_or(BodyFraming::UntilClose)),
+        })
+    }
+
+    pub fn encode(
+        mut self,
+        ResponseOptions { minor_version, needs_origin, is_persistent, .. }: ResponseOptions,
+    ) -> Vec<u8> {
+        // With `no-referrer`, a page's own forms have the origin `null`, as a foreign page's can. The last policy wins,
+        // and this one tells other origins just as little.
+        let policy = self.headers.list_elements("referrer-policy").last();
+        if needs_origin && policy.is_some_and(|policy| policy.eq_ignore_ascii_case(b"no-referrer")) {
+            self.headers.add_header("Referrer-Policy", "same-origin");
+        }
+        match (self.status.is_informational(), is_persistent, minor_version) {
+            // HTTP/1.0 has no interim responses.
+            (true, _, 0) => return Vec::new(),
+            (false, false, _) => self.headers.add_header("Connection", "close"),
+            (false, true, 0) => self.headers.add_header("Connection", "keep-alive"),
+            _ => {}
+        }
+        self.headers.encode_head(&format!("HTTP/1.{minor_version} {} {}", self.status.as_str(), self.reason))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_request(uri: &str, headers: &str) -> Result<RequestHead, HeadError> {
+        Ok(RequestHead::parse(format!("GET {uri} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes())?.unwrap().0)
+    }
+
+    fn rewrite_head(uri: &str, headers: &str) -> String {
+        let mut request = parse_request(uri, headers).unwrap();
+        request.rewrite_headers();
+        String::from_utf8(request.encode()).unwrap()
+    }
+
+    #[test]
+    fn url_decides_the_host_and_proxy_headers_are_removed() {
+        let headers = "Host: other.weir\r\nProxy-Authorization: Basic YTpi\r\nConnection: X-Hop, Content-Length\r\n\
+                       X-Hop: 1\r\nContent-Length: 3\r\nUpgrade: h2c";
+        let expected = "GET /?a=b HTTP/1.1\r\nHost: app.weir:81\r\nContent-Length: 3\r\n\r\n";
+        assert_eq!(rewrite_head("http://u:p@app.weir:81?a=b", headers), expected);
+    }
+
+    #[test]
+    fn path_and_query_are_forwarded_as_written() {
+        let target = "/<a>?query=up{job=\"ssh\"}>0&next=http://b/";
+        assert!(
+            rewrite_head(&format!("http://app{target}"), "A: a").starts_with(&format!("GET {target} HTTP/1.1\r\n"))
+        );
+    }
+
+    #[test]
+    fn upgrade_is_kept() {
+        let head = rewrite_head("ws://app.weir//a", "Connection: keep-alive, Upgrade\r\nUpgrade: websocket");
+        assert_eq!(head, "GET //a HTTP/1.1\r\nHost: app.weir\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n");
+    }
+
+    #[test]
+    fn request_with_ambiguous_framing_is_refused_or_made_unambiguous() {
+        for headers in [
+            "Content-Length: 1\r\nContent-Length: 2",
+            "Content-Length: +1",
+            "Content-Length:",
+            "Transfer-Encoding: chunked, gzip",
+        ] {
+            assert_eq!(parse_request("http://app/", headers).unwrap_err().get_status(), 400, "{headers}");
+        }
+        let head = rewrite_head("http://app/", "Content-Length: 5\r\nTransfer-Encoding: chunked");
+        assert_eq!(head, "GET / HTTP/1.1\r\nHost: app\r\nTransfer-Encoding: chunked\r\n\r\n");
+    }
+
+    #[test]
+    fn oversized_head_is_refused() {
+        for headers in [format!("A: {}", "a".repeat(MAX_HEAD_SIZE)), "A: a\r\n".repeat(MAX_HEADER_COUNT + 1)] {
+            assert_eq!(parse_request("/", &headers).unwrap_err().get_status(), 431);
+        }
+    }
+}
