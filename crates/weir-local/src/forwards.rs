@@ -11,6 +11,7 @@ use weir_directory::Destination;
 
 use crate::{
     BindError, LocalConfig,
+    config::is_same_port,
     gateway::{Gateway, Tunnel},
     listeners::{accept_connections, bind_setting},
     target::Target,
@@ -94,21 +95,45 @@ impl Forwards {
         Some(forward.bound_address)
     }
 
+    /// After an error, the earlier forwards stay.
     pub async fn replace_forwards(&self, configured: BTreeMap<Destination, SocketAddr>) -> Vec<BindError> {
-        // First, because a port may pass from one service to another.
-        let mut entries = self.entries.lock().await;
-        let is_outdated = |destination: &Destination, forward: &mut Forward| {
-            configured.get(destination).is_none_or(|&address| !forward.has_address(address))
+        let (mut entries, mut errors) = (self.entries.lock().await, Vec::new());
+        let is_current = |destination: &Destination, forward: &Forward| {
+            configured.get(destination).is_some_and(|&address| forward.has_address(address))
         };
-        for (_, mut forward) in entries.extract_if(.., is_outdated).collect::<Vec<_>>() {
+        let changed = configured.iter().filter(|(key, _)| entries.get(key).is_none_or(|it| !is_current(key, it)));
+        // A port may pass from one service to another, and can then be bound only once it has been closed.
+        let (passed, free): (Vec<_>, Vec<_>) =
+            changed.partition(|(_, address)| entries.values().any(|it| is_same_port(it.bound_address, **address)));
+        let mut bound = self.bind_forwards(&free, &mut errors);
+        if !errors.is_empty() {
+            return errors;
+        }
+        let mut outdated: Vec<_> =
+            entries.extract_if(.., |destination, forward| !is_current(destination, forward)).collect();
+        for (_, forward) in &mut outdated {
             forward.task.shutdown().await;
         }
-        drop(entries);
-        let mut errors = Vec::new();
-        for (destination, address) in configured {
-            errors.extend(self.add_forward(destination, address).await.err());
+        bound.extend(self.bind_forwards(&passed, &mut errors));
+        if !errors.is_empty() {
+            bound.clear();
+            let previous: Vec<_> = outdated.iter().map(|(destination, it)| (destination, &it.bound_address)).collect();
+            bound = self.bind_forwards(&previous, &mut errors);
         }
+        entries.extend(bound.into_iter().map(|(destination, it)| (destination.clone(), self.serve(destination, it))));
         errors
+    }
+
+    fn bind_forwards(
+        &self,
+        settings: &[(&Destination, &SocketAddr)],
+        errors: &mut Vec<BindError>,
+    ) -> Vec<(Destination, BoundForward)> {
+        let bind_forward = |&(destination, &address): &(&Destination, &SocketAddr)| {
+            let result = BoundForward::bind(&self.config, destination, address);
+            Some((destination.clone(), result.map_err(|error| errors.push(error)).ok()?))
+        };
+        settings.iter().filter_map(bind_forward).collect()
     }
 }
 

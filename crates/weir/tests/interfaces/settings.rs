@@ -142,3 +142,17 @@ fn usage_errors_exit_with_status_1() {
         assert_eq!(create_command(arguments).output().unwrap().status.code(), Some(expected), "{arguments:?}");
     }
 }
+
+#[test]
+fn failed_reload_keeps_the_working_forwards() {
+    let fixture = Fixture::start(&[]);
+    let (address, text) = (fixture.client.forwards["app"], fs::read_to_string(&fixture.client.config).unwrap());
+    for (index, refused) in
+        [fixture.other.address().to_string(), format!("0.0.0.0:{}", address.port())].iter().enumerate()
+    {
+        fs::write(&fixture.client.config, text.replace(&address.to_string(), refused)).unwrap();
+        fixture.get_client_node().send_signal(Signal::HUP);
+        fixture.get_client_node().wait_for_events("reload_failed", index + 1);
+        fixture.open_tunnel(Interface::Forward);
+    }
+}
