@@ -50,7 +50,7 @@ pub async fn run_client(config: Config) -> Result<()> {
             }
         }
     };
-    process.run(async || client.collect_metrics().await, reload_forwards, client.shutdown()).await
+    process.run(async || client.collect_metrics().await, reload_forwards, async {}, client.shutdown()).await
 }
 
 pub async fn run_connector(config: Config) -> Result<()> {
@@ -81,7 +81,8 @@ pub async fn run_connector(config: Config) -> Result<()> {
             }
         }
     };
-    process.run(async || connector.collect_metrics().await, reload_services, connector.shutdown()).await
+    let collect_metrics = async || connector.collect_metrics().await;
+    process.run(collect_metrics, reload_services, connector.drain_streams(), connector.reset_streams()).await
 }
 
 #[cfg(feature = "server")]
@@ -95,7 +96,7 @@ pub async fn run_relay(config: Config) -> Result<()> {
         drain_timeout: config.relay.drain_timeout,
     })
     .await?;
-    process.run(async || relay.collect_metrics().await, pending(), relay.shutdown()).await
+    process.run(async || relay.collect_metrics().await, pending(), relay.shutdown(), async {}).await
 }
 
 #[cfg(feature = "server")]
@@ -111,7 +112,7 @@ pub async fn run_controller(config: Config) -> Result<()> {
         drop(stop_sender);
         _ = server_task.await;
     };
-    process.run(async || &registry, pending(), shutdown).await
+    process.run(async || &registry, pending(), shutdown, async {}).await
 }
 
 /// What every role has around its node.
@@ -138,13 +139,14 @@ impl Process {
         Ok(Self { stop_signals, metrics_listener })
     }
 
-    /// Polls `task` until a stop signal, then `shutdown` until it completes or a second signal arrives. Metrics are
-    /// served throughout.
+    /// Polls `task` until a stop signal, then `shutdown` until it completes or a second signal arrives, and then
+    /// the brief `cleanup`. Metrics are served until then.
     async fn run<R: std::borrow::Borrow<Registry>>(
         mut self,
         collect_metrics: impl AsyncFn() -> R,
         task: impl Future<Output = Result<Infallible>>,
         shutdown: impl Future<Output = ()>,
+        cleanup: impl Future<Output = ()>,
     ) -> Result<()> {
         let encode_metrics = async || {
             let mut text = String::new();
@@ -165,10 +167,12 @@ impl Process {
             never = &mut serve_metrics => match never {},
         }
         tokio::select! {
-            () = shutdown => tracing::info!(event = "stopped"),
+            () = shutdown => {}
             () = self.stop_signals.receive() => tracing::warn!(event = "drain_interrupted"),
             never = serve_metrics => match never {},
         }
+        cleanup.await;
+        tracing::info!(event = "stopped");
         Ok(())
     }
 }

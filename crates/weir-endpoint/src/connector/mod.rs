@@ -166,6 +166,12 @@ impl Connector {
 
     /// Sends new streams to other replicas, lets open ones finish for the drain timeout, and resets the rest.
     pub async fn shutdown(&self) {
+        self.drain_streams().await;
+        self.reset_streams().await;
+    }
+
+    /// The first part of [`Self::shutdown`], which a caller may cut short.
+    pub async fn drain_streams(&self) {
         tracing::info!(event = "drain_started");
         self.shared.start_draining();
         let wait_until_empty = async {
@@ -174,6 +180,11 @@ impl Connector {
             }
         };
         let _ = tokio::time::timeout(self.drain_timeout, wait_until_empty).await;
+    }
+
+    /// The rest of [`Self::shutdown`], which logs the end of every stream.
+    pub async fn reset_streams(&self) {
+        self.shared.start_draining();
         flush_resets(|| ready(self.threads.use_worker(0, ConnectorWorker::reset_all_streams))).await;
         let wait_for_clients = async {
             while !self.shared.finish_drain() {

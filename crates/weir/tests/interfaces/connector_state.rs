@@ -133,3 +133,15 @@ fn refusals_at_a_limit_and_by_the_service_are_both_counted() {
     let metrics = fetch_document(fixture.network.get_node("connector-0").metrics, "/metrics").unwrap();
     assert!(metrics.contains("weir_connector_stream_events_total{event=\"stream_refused\"} 3\n"), "{metrics}");
 }
+
+#[test]
+fn second_stop_signal_leaves_no_stream_without_its_final_line() {
+    let fixture = Fixture::start(&[]);
+    let (_tunnels, connector) =
+        ([Interface::Socks; 5].map(|it| fixture.open_tunnel(it)), fixture.network.get_node("connector-0"));
+    connector.send_signal(Signal::TERM);
+    connector.wait_for_events("drain_started", 1);
+    connector.send_signal(Signal::TERM);
+    connector.wait_for_exit();
+    assert_eq!(["drain_interrupted", "stream_reset"].map(|event| connector.read_events(event).len()), [1, 5]);
+}
