@@ -2,7 +2,7 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering},
+    atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
 use sqlx::{AnyConnection, Row, any::AnyRow};
@@ -41,6 +41,8 @@ pub struct Controller {
     /// The database's, as this replica last saw it. It is written only while `replica` is locked.
     pub(crate) write_count: AtomicU64,
     pub(crate) poll_contacts: PollContacts,
+    /// The latest step of the maintenance could not use the database.
+    pub(crate) has_database_failed: AtomicBool,
 }
 
 /// Locked for each transaction and refresh, so that the database's counters are observed in order.
@@ -93,6 +95,7 @@ impl Controller {
             is_serving: false,
             write_count: AtomicU64::new(0),
             poll_contacts: PollContacts::default(),
+            has_database_failed: AtomicBool::new(false),
             config,
             state_directory,
         };

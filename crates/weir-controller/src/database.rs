@@ -29,18 +29,22 @@ const POSTGRESQL_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '10
 /// Only the holder of the write lock has a transaction id and waits for its client.
 const TERMINATE_STALLED_WRITER: &str = "SELECT pid FROM pg_stat_activity WHERE CASE WHEN datname = current_database() \
     AND application_name = 'weir-controller' AND backend_xid IS NOT NULL AND wait_event_type = 'Client' \
-    AND state_change < clock_timestamp() - interval '1 second' THEN pg_terminate_backend(pid) END";
+    AND state_change < clock_timestamp() - $1 * interval '1 second' THEN pg_terminate_backend(pid) END";
 /// Sessions are rewritten every few seconds, which would fill the write-ahead log and its archive.
 const STOP_LOGGING_SESSIONS: &str = "DO $$ BEGIN \
     IF (SELECT relpersistence FROM pg_class WHERE oid = 'session_reports'::regclass) = 'p' \
     THEN ALTER TABLE session_reports SET UNLOGGED; END IF; END $$";
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a write may be silent while an admin waits for the lock.
+const URGENT_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Rows per statement.
 const BATCH_SIZE: usize = 128;
 
 pub(crate) struct Database {
     pub pool: AnyPool,
     pub is_sqlite: bool,
+    /// Writes that wait for the lock can occupy all of `pool`.
+    preemption_pool: AnyPool,
     primary: Arc<Primary>,
     _tunnel: Option<Tunnel>,
 }
@@ -68,10 +72,8 @@ impl Database {
         };
         let settings = if is_sqlite { SQLITE_SETTINGS } else { POSTGRESQL_SETTINGS };
         let pool_primary = (!is_sqlite).then(|| primary.clone());
-        let pool = AnyPoolOptions::new()
-            .max_connections(8)
-            .acquire_timeout(Duration::from_secs(5))
-            .after_connect(move |connection, _| {
+        let pool_options =
+            AnyPoolOptions::new().acquire_timeout(Duration::from_secs(5)).after_connect(move |connection, _| {
                 let primary = pool_primary.clone();
                 Box::pin(async move {
                     if let Some(primary) = primary {
@@ -79,16 +81,20 @@ impl Database {
                     }
                     sqlx::raw_sql(settings).execute(connection).await.map(drop)
                 })
-            })
-            .connect_with(options.disable_statement_logging())
-            .await?;
+            });
+        let options = options.disable_statement_logging();
+        let preemption_pool = pool_options.clone().max_connections(1).connect_lazy_with(options.clone());
+        let pool = pool_options.max_connections(8).connect_with(options).await?;
+        if let Some(tunnel) = &mut tunnel {
+            tunnel.update_pools([pool.clone(), preemption_pool.clone()]);
+        }
         sqlx::migrate!().run(&pool).await.map_err(sqlx::Error::from)?;
         let query = sqlx::query("UPDATE network SET upgraded_at = $1 WHERE upgraded_at = 0");
         query.bind(weir_enrollment::get_unix_seconds() as i64).execute(&pool).await?;
         if !is_sqlite {
             sqlx::raw_sql(STOP_LOGGING_SESSIONS).execute(&pool).await?;
         }
-        Ok(Self { pool, is_sqlite, primary, _tunnel: tunnel })
+        Ok(Self { pool, is_sqlite, preemption_pool, primary, _tunnel: tunnel })
     }
 
     /// Fails if `connection` leads to a server that may lack committed writes without having lost them.
@@ -99,10 +105,16 @@ impl Database {
     /// Runs `task`, and meanwhile rolls back the write of any replica that holds the lock and has been silent for 1 s.
     /// That write was not confirmed, so its caller repeats it.
     pub async fn preempt_stalled_writers<T>(&self, task: impl Future<Output = T>) -> T {
+        self.preempt_writers_after(URGENT_STALL_TIMEOUT, task).await
+    }
+
+    /// Like [`Self::preempt_stalled_writers`], for writes that have been silent for `stall_timeout`.
+    pub async fn preempt_writers_after<T>(&self, stall_timeout: Duration, task: impl Future<Output = T>) -> T {
         let terminate_writers = async {
             loop {
                 tokio::time::sleep(STALL_CHECK_INTERVAL).await;
-                if let Ok(Some(_)) = sqlx::query(TERMINATE_STALLED_WRITER).fetch_optional(&self.pool).await {
+                let query = sqlx::query(TERMINATE_STALLED_WRITER).bind(stall_timeout.as_secs_f64());
+                if let Ok(Some(_)) = query.fetch_optional(&self.preemption_pool).await {
                     tracing::warn!(event = "stalled_write_terminated");
                 }
             }
@@ -141,6 +153,8 @@ fn prepare_sqlite_file(path: &Path) -> Result<AnyConnectOptions, Error> {
         Ok(path)
     };
     let path = create_file().map_err(Error::from_io(format!("cannot create {}", path.display())))?;
+    // The driver decodes the URL's path, and does not encode `%` itself.
+    let path = path.to_string_lossy().replace('%', "%25");
     Ok(AnyConnectOptions::from_url(&SqliteConnectOptions::new().filename(path).to_url_lossy())?)
 }
 

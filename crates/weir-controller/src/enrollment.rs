@@ -80,6 +80,9 @@ impl Controller {
         let enrollment = match &record.enrollment {
             // The node that used the token is retrying after a lost reply.
             Some(used) if used.subject.generation == subject.generation && used.keys == keys => {
+                if transaction.now >= invitation.expires_at.max(used.expires_at) {
+                    return Err(Refusal::TokenExpired.into());
+                }
                 transaction.extend_enrollment(used.clone())?
             }
             Some(used) if used.subject.generation >= subject.generation => return Err(Refusal::TokenUsed.into()),
@@ -113,11 +116,6 @@ impl Controller {
         }
         if stored.is_none() {
             transaction.record_audit("recover", name.as_str(), "enrollment restored from its credential");
-        }
-        if transaction.now >= expires_at {
-            // A laptop that returns after months may have changed hands.
-            let age = humantime::format_duration(Duration::from_secs(transaction.now - expires_at));
-            transaction.record_audit("renew-expired", name.as_str(), format!("{role}, expired for {age}"));
         }
         let enrollment =
             transaction.extend_enrollment(Enrollment { expires_at, ..stored.unwrap_or(&presented).clone() })?;
@@ -158,10 +156,16 @@ impl Transaction<'_> {
         self.contents_mut().identities.insert(subject.name.clone(), identity);
     }
 
-    fn extend_enrollment(&self, mut enrollment: Enrollment) -> Result<Enrollment, Refusal> {
+    fn extend_enrollment(&mut self, mut enrollment: Enrollment) -> Result<Enrollment, Refusal> {
         let config = &self.controller.config;
         if self.now >= enrollment.expires_at.saturating_add(config.renewal_grace_period.as_secs()) {
             return Err(Refusal::GracePeriodEnded);
+        }
+        if self.now >= enrollment.expires_at {
+            // A laptop that returns after months may have changed hands.
+            let age = humantime::format_duration(Duration::from_secs(self.now - enrollment.expires_at));
+            let role = enrollment.subject.kind.to_role().ok_or(AdmissionError::WrongRole)?;
+            self.record_audit("renew-expired", enrollment.subject.name.as_str(), format!("{role}, expired for {age}"));
         }
         let identity = self.contents().identities.get(enrollment.subject.name.as_str());
         if let Some(groups) = identity.and_then(|identity| identity.groups.clone()) {

@@ -1,6 +1,9 @@
 //! Stores the reports of relays and connectors, and derives the views of nodes, services and sessions from them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    sync::atomic::Ordering,
+};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use sqlx::{Row, any::AnyRow};
@@ -37,6 +40,8 @@ pub enum NodeHealth {
     Isolated,
     /// It lacks the newest directory.
     Outdated,
+    /// It polls, but runs version 0.1.0, which sends no reports, or the database cannot store them.
+    Unreported,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -99,6 +104,8 @@ type Reports<T> = BTreeMap<Name, (UnixSeconds, T)>;
 pub(crate) struct Fleet<'a> {
     directory: &'a Directory,
     reports: Reports<ReportedState>,
+    /// The nodes that are up even if they have no recent report.
+    unreported: HashSet<Name>,
     now: UnixSeconds,
 }
 
@@ -121,7 +128,10 @@ impl Controller {
     }
 
     pub(crate) async fn load_fleet<'a>(&self, directory: &'a Directory) -> Result<Fleet<'a>, Error> {
-        Ok(Fleet { directory, reports: self.load_reports("node_reports").await?, now: get_unix_seconds() })
+        let (reports, mut unreported) =
+            (self.load_reports("node_reports").await?, self.poll_contacts.list_polling_nodes());
+        unreported.retain(|name| self.has_database_failed.load(Ordering::Relaxed) || !reports.contains_key(name));
+        Ok(Fleet { directory, reports, unreported, now: get_unix_seconds() })
     }
 
     /// Lists the sessions that have `name` as their identity, site, connector or a relay.
@@ -180,7 +190,8 @@ impl Fleet<'_> {
     pub fn list_services(&self) -> Vec<ServiceEntry> {
         let get_health = |connector: &Name, service: &Name| {
             let Some((_, state)) = self.reports.get(connector).filter(|_| self.is_serving(connector)) else {
-                return ServiceState::Offline;
+                let is_up = self.get_health(connector) == NodeHealth::Unreported;
+                return if is_up { ServiceState::Unknown } else { ServiceState::Offline };
             };
             let services = &state.report.services;
             match services.binary_search_by_key(&service, |(name, _)| name).map(|index| services[index].1) {
@@ -225,8 +236,11 @@ impl Fleet<'_> {
 
     fn get_health(&self, name: &Name) -> NodeHealth {
         let Some((received_at, ReportedState { directory_version, report, .. })) = self.get_recent_report(name) else {
-            let is_enrolled = self.directory.get_node(name.as_str()).is_some();
-            return if is_enrolled { NodeHealth::Offline } else { NodeHealth::NotEnrolled };
+            return match self.directory.get_node(name.as_str()) {
+                None => NodeHealth::NotEnrolled,
+                Some(_) if self.unreported.contains(name) => NodeHealth::Unreported,
+                Some(_) => NodeHealth::Offline,
+            };
         };
         let head = self.directory.head();
         if report.is_draining {

@@ -253,7 +253,12 @@ impl Transaction<'_> {
     fn has_enrolled_or_is_revoked(&self, subject: &Subject, record: &Record, terms: &Terms) -> bool {
         let name = subject.name.as_str();
         if subject.kind != Kind::Technician {
-            return self.base.directory.get_node(name).is_some();
+            // The revocation of a node that was removed and added again does not count.
+            let Contents { relays, connectors, identities, .. } = self.contents();
+            let added_version = relays.get_version(&subject.name).max(connectors.get_version(&subject.name));
+            let is_revoked = identities.get_version(&subject.name) >= added_version
+                && record.get_active_kind(self.contents()).is_none();
+            return is_revoked || self.base.directory.get_node(name).is_some();
         }
         let published = self.contents().identities.get(name);
         if record.has_credential(published) {

@@ -1,7 +1,7 @@
 //! A replica's periodic work: following the database, catching up, and re-signing the directory.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -17,6 +17,10 @@ use crate::{
 /// Bounds how long another replica's write takes to reach the polls that this one holds.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// SQLite has no other replica, so its heartbeat only shows that writes succeed.
+const SQLITE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// The server's own timeout does not cover a replica that stops while it receives rows.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Frees the replica's lock from a database connection that has gone silent.
 const STEP_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -40,9 +44,12 @@ impl Maintenance {
 
     pub async fn run(mut self) {
         loop {
-            let result = tokio::time::timeout(STEP_TIMEOUT, self.run_step()).await;
+            let controller = self.controller.clone();
+            let step = controller.database.preempt_writers_after(STALL_TIMEOUT, self.run_step());
+            let result = tokio::time::timeout(STEP_TIMEOUT, step).await;
             let result = result.unwrap_or(Err(Refusal::Unavailable.into()));
             let snapshot = self.controller.get_snapshot();
+            controller.has_database_failed.store(result.is_err(), Ordering::Relaxed);
             self.metrics.ready.set((result.is_ok() && self.controller.check_caught_up().is_ok()).into());
             self.metrics.directory_version.set(snapshot.directory.version() as i64);
             self.metrics.directory_expiry.set(snapshot.directory.head().expires_at as i64);
@@ -59,7 +66,10 @@ impl Maintenance {
         if controller.check_caught_up().is_err() {
             return Ok(());
         }
-        if !controller.database.is_sqlite && self.last_heartbeat.elapsed() >= HEARTBEAT_INTERVAL {
+        let is_sqlite = controller.database.is_sqlite;
+        if self.last_heartbeat.elapsed() >= if is_sqlite { SQLITE_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL } {
+            // SQLite's own lock is not fair.
+            let _replica = if is_sqlite { Some(controller.replica.lock().await) } else { None };
             let query = sqlx::query("UPDATE network SET heartbeat_count = heartbeat_count + 1");
             query.execute(&controller.database.pool).await?;
             self.last_heartbeat = Instant::now();

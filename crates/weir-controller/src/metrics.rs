@@ -21,7 +21,7 @@ impl Metrics {
         let Self { requests, ready, directory_version, directory_expiry } = metrics.clone();
         let registry = registry.sub_registry_with_prefix("weir_controller");
         registry.register("requests", "Requests answered, by endpoint and result", requests);
-        registry.register("ready", "1 if the database is reachable and has caught up with the network", ready);
+        registry.register("ready", "1 if the database accepts writes and has caught up with the network", ready);
         registry.register("directory_version", "Version of the newest directory", directory_version);
         registry.register("directory_expiry_timestamp_seconds", "When the newest directory expires", directory_expiry);
         metrics

@@ -22,6 +22,7 @@ use weir_enrollment::{
         ENROLL_PATH, EnrollRequest, Grant, MAX_POLL_WAIT, POLL_PATH, PollReply, PollRequest, RENEW_PATH,
         REPORT_INTERVAL, REPORT_PATH, Refusal, decode_authorization,
     },
+    get_unix_seconds,
 };
 use weir_transport::{HandshakePermit, Incoming, Listener, ListenerConfig};
 
@@ -243,15 +244,21 @@ impl Caller<'_> {
     }
 
     /// Checks what a restored database cannot get wrong: the signature, possession of the key, and known revocations.
-    fn authenticate_node(&self, request: &Request) -> Result<SignedCredential, AdmissionError> {
+    fn authenticate_node(&self, request: &Request) -> Result<SignedCredential, Refusal> {
         let (signed, snapshot) = (read_authorization::<SignedCredential>(request)?, self.controller.get_snapshot());
         let credential = &signed.credential;
         signed.verify(snapshot.authority.chain())?;
         if credential.keys.signing != self.tls_key {
-            return Err(AdmissionError::KeyMismatch);
+            return Err(AdmissionError::KeyMismatch.into());
         }
         if credential.generation < snapshot.directory.contents().get_minimum_generation(credential.name.as_str()) {
-            return Err(AdmissionError::Revoked);
+            return Err(AdmissionError::Revoked.into());
+        }
+        // Until then an expired node may poll, because its renewal can depend on the catch-up.
+        if get_unix_seconds()
+            >= credential.expires_at.saturating_add(self.controller.config.renewal_grace_period.as_secs())
+        {
+            return Err(Refusal::GracePeriodEnded);
         }
         self.permit.release();
         Ok(signed)

@@ -150,6 +150,16 @@ impl KeyChain {
         }
     }
 
+    pub fn contains_key(&self, key: VerifyingKey) -> bool {
+        self.root == key || self.rotations.iter().any(|(other, _)| *other == key)
+    }
+
+    /// Returns the chain of the last `rotation_count` rotations, whose root is the key before them.
+    pub fn get_suffix(&self, rotation_count: usize) -> Self {
+        let (skipped, rotations) = self.rotations.split_at(self.rotations.len().saturating_sub(rotation_count));
+        Self { root: skipped.last().map_or(self.root, |(key, _)| *key), rotations: rotations.to_vec() }
+    }
+
     pub(crate) fn append_key(&mut self, current: &SigningKey, next: VerifyingKey) {
         self.rotations.push((next, current.sign(ROTATION_CONTEXT, &next)));
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_directory::{Identity, NodeKeys, StateDirectory};
+use weir_directory::{Identity, NodeKeys, StateDirectory, StoreError};
 use weir_transport::Dialer;
 
 use crate::{
@@ -56,7 +56,8 @@ async fn redeem_token(
     let (addresses, pinned_key) = (token.controllers.clone(), token.pinned_key);
     let client = Client { dialer, addresses, key: &keys.signing, pinned_key, authorization: None };
     if let Some(identity) = protected
-        && client.fetch_chain().await?.root() != identity.chain.root()
+        && let chain = client.fetch_chain().await?
+        && ![identity.chain.root(), identity.chain.newest_key()].into_iter().any(|key| chain.contains_key(key))
     {
         return Err(create_error(identity));
     }
@@ -68,11 +69,18 @@ async fn redeem_token(
 /// previous attempt never completed: its token may be tried again.
 fn prepare_keys(token: &Token, state_directory: &StateDirectory) -> Result<NodeKeys, Error> {
     let secret_hash = Token::hash_secret(&token.secret);
-    let enrolled_keys = state_directory.load_identity().ok().flatten().map(|identity| identity.credential().keys);
-    let keys = match state_directory.load_file::<PendingKeys>(PENDING_KEYS_FILE)? {
-        Some(pending) if pending.secret_hash == secret_hash || Some(pending.keys.public_keys()) != enrolled_keys => {
-            pending.keys
-        }
+    let is_unfinished = |keys: &NodeKeys| match state_directory.load_identity() {
+        Ok(Some(identity)) => identity.credential().keys != keys.public_keys(),
+        // A lost or damaged identity may have had these keys, and they may be the reason for the new token.
+        Ok(None) => !state_directory.path().join("renewal").exists(),
+        Err(_) => false,
+    };
+    let pending = match state_directory.load_file::<PendingKeys>(PENDING_KEYS_FILE) {
+        Err(StoreError::Malformed { .. }) => None,
+        result => result?,
+    };
+    let keys = match pending {
+        Some(pending) if pending.secret_hash == secret_hash || is_unfinished(&pending.keys) => pending.keys,
         _ => NodeKeys::generate(&mut rand::rng()),
     };
     state_directory.save_file(PENDING_KEYS_FILE, &PendingKeys { secret_hash, keys: keys.clone() })?;

@@ -21,6 +21,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client::TlsStream};
 use weir_directory::{Authority, KeyChain, SigningKey, VerifyingKey};
 use weir_transport::{HandshakeError, Incoming, LINK_ALPN, Socket};
 
+/// A controller presents only its last rotations, because a TLS handshake message holds at most 64 KiB.
+const MAX_ROTATION_COUNT: usize = 672;
+
 /// Connects to a controller whose key chain includes `pinned_key`, and returns that chain.
 pub(crate) async fn connect(
     socket: Socket,
@@ -51,7 +54,10 @@ pub async fn accept_caller(
         .with_protocol_versions(&[&TLS13])
         .map_err(io::Error::other)?
         .with_client_cert_verifier(Arc::new(ChainVerifier { pinned_key: None }))
-        .with_cert_resolver(create_resolver(authority.chain(), authority.signing_key()));
+        .with_cert_resolver(create_resolver(
+            &authority.chain().get_suffix(MAX_ROTATION_COUNT),
+            authority.signing_key(),
+        ));
     config.alpn_protocols = vec![LINK_ALPN.to_vec()];
     config.send_tls13_tickets = 0;
     let (reader, writer) = tokio::io::split(incoming.socket);
@@ -117,7 +123,7 @@ impl ServerCertVerifier for ChainVerifier {
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let chain = decode_chain(certificate)?;
-        let is_pinned = (0..=chain.newest_index()).any(|index| chain.get_key(index) == self.pinned_key);
+        let is_pinned = self.pinned_key.is_some_and(|key| chain.contains_key(key));
         if is_pinned && chain.extends(&KeyChain::new(chain.root())) {
             return Ok(ServerCertVerified::assertion());
         }

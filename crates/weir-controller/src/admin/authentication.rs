@@ -1,5 +1,6 @@
 //! Checks, records, issues and renews admin certificates.
 
+use sqlx::AnyConnection;
 use weir_directory::{AdmissionError, Name, UnixSeconds, VerifyingKey};
 use weir_enrollment::{api::Refusal, get_unix_seconds};
 
@@ -44,7 +45,10 @@ impl Controller {
         let result =
             check_enrollment(&snapshot, &admin, &load_record(&mut connection, &admin.subject.name).await?).err();
         // Unlike a node's, it cannot be renewed afterwards: a stolen copy would have every right again.
-        let is_retired = admin.key_index < snapshot.authority.oldest_key_index;
+        let oldest_key_index = snapshot.authority.oldest_key_index;
+        let is_retired = admin.key_index < oldest_key_index
+            && (certificate.issued_at.is_some()
+                || !was_retired_before_upgrade(&mut connection, oldest_key_index).await?);
         match result.or(is_retired.then_some(AdmissionError::RetiredKey)) {
             None if get_unix_seconds() < admin.expires_at => Ok(admin),
             None => Err(create_renewal_refusal(AdmissionError::Expired).into()),
@@ -119,6 +123,14 @@ impl Transaction<'_> {
         self.start_generation(admin.subject.clone(), admin.keys, Some(record));
         save_enrollments(self.connection(), &[admin]).await
     }
+}
+
+/// Returns whether version 0.1.0 retired the keys below `oldest_key_index`. Its retirements did not apply to admins, and
+/// its audit entries have no tag.
+async fn was_retired_before_upgrade(connection: &mut AnyConnection, oldest_key_index: u32) -> Result<bool, Error> {
+    let statement = "SELECT detail, tag FROM audit_log WHERE action = 'retire-keys' ORDER BY sequence DESC LIMIT 1";
+    let entry: Option<(String, i64)> = sqlx::query_as(statement).fetch_optional(connection).await?;
+    Ok(entry == Some((format!("accepted keys: {oldest_key_index} to {oldest_key_index}"), 0)))
 }
 
 fn create_renewal_refusal(error: AdmissionError) -> Refusal {

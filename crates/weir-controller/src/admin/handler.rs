@@ -1,5 +1,7 @@
 //! The controller's side of the admin API.
 
+use std::sync::atomic::Ordering;
+
 use weir_directory::SigningKey;
 use weir_enrollment::get_unix_seconds;
 
@@ -40,9 +42,15 @@ impl Controller {
                     problems
                         .insert("controller files not saved".into(), key_file::FILE_NAME.parse().into_iter().collect());
                 }
+                if self.has_database_failed.load(Ordering::Relaxed) {
+                    problems.insert("controller cannot write".into(), "database".parse().into_iter().collect());
+                }
                 AdminReply::Problems(problems)
             }
             AdminRequest::SkipCatchUp => {
+                // A restored database may lack this admin's revocation.
+                self.wait_for_reachable_directories().await?;
+                self.check_admin(certificate).await?;
                 self.skip_catch_up(actor).await?;
                 AdminReply::Done
             }

@@ -3,16 +3,19 @@
 use std::{path::PathBuf, sync::Arc};
 
 use rustls::{
-    ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
+    CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
+    SupportedProtocolVersion,
     client::{
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
         verify_server_cert_signed_by_trust_anchor, verify_server_name,
     },
     crypto::{self, WebPkiSupportedAlgorithms},
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime, pem::PemObject},
     server::ParsedCertificate,
 };
 use tokio_rustls::TlsConnector;
+
+use super::certificate::{is_directly_trusted, matches_common_name, parse_certificate};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum TlsMode {
@@ -28,6 +31,7 @@ pub(crate) struct TlsSettings {
     /// The only roots that are trusted. With it, the chain is verified in every mode.
     pub root_file: Option<PathBuf>,
     pub has_system_roots: bool,
+    pub versions: Vec<&'static SupportedProtocolVersion>,
     /// The client's certificate chain and key.
     pub client_files: Option<(PathBuf, PathBuf)>,
 }
@@ -39,7 +43,7 @@ impl TlsSettings {
         let algorithms = provider.signature_verification_algorithms;
         let verifier =
             Verifier { roots: self.load_roots()?, checks_name: self.mode == TlsMode::VerifyFull, algorithms };
-        let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+        let builder = ClientConfig::builder_with_provider(provider).with_protocol_versions(&self.versions);
         let builder = builder.map_err(|error| error.to_string())?.dangerous();
         let builder = builder.with_custom_certificate_verifier(Arc::new(verifier));
         let config = match &self.client_files {
@@ -54,15 +58,18 @@ impl TlsSettings {
         Ok(TlsConnector::from(Arc::new(config)))
     }
 
-    fn load_roots(&self) -> Result<Option<RootCertStore>, String> {
+    fn load_roots(&self) -> Result<Option<Roots>, String> {
         let certificates = match &self.root_file {
             Some(path) => load_certificates(path)?,
             None if self.has_system_roots => rustls_native_certs::load_native_certs().certs,
             None => return Ok(None),
         };
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(certificates);
-        if roots.is_empty() { Err("sslrootcert holds no usable certificate".into()) } else { Ok(Some(roots)) }
+        let mut store = RootCertStore::empty();
+        store.add_parsable_certificates(certificates.clone());
+        if store.is_empty() {
+            return Err("sslrootcert holds no usable certificate".into());
+        }
+        Ok(Some(Roots { store, certificates }))
     }
 }
 
@@ -72,8 +79,14 @@ fn load_certificates(path: &PathBuf) -> Result<Vec<CertificateDer<'static>>, Str
 }
 
 #[derive(Debug)]
+struct Roots {
+    store: RootCertStore,
+    certificates: Vec<CertificateDer<'static>>,
+}
+
+#[derive(Debug)]
 struct Verifier {
-    roots: Option<RootCertStore>,
+    roots: Option<Roots>,
     checks_name: bool,
     algorithms: WebPkiSupportedAlgorithms,
 }
@@ -87,12 +100,19 @@ impl ServerCertVerifier for Verifier {
         _: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        if let Some(roots) = &self.roots {
-            let certificate = ParsedCertificate::try_from(end_entity)?;
-            verify_server_cert_signed_by_trust_anchor(&certificate, roots, intermediates, now, self.algorithms.all)?;
-            if self.checks_name {
-                verify_server_name(&certificate, name)?;
-            }
+        let Some(Roots { store, certificates }) = &self.roots else { return Ok(ServerCertVerified::assertion()) };
+        let (certificate, parse_for_web) = (parse_certificate(end_entity)?, || ParsedCertificate::try_from(end_entity));
+        if !certificates.iter().any(|root| is_directly_trusted(&certificate, root)) {
+            verify_server_cert_signed_by_trust_anchor(
+                &parse_for_web()?,
+                store,
+                intermediates,
+                now,
+                self.algorithms.all,
+            )?;
+        }
+        if self.checks_name && !matches_common_name(&certificate, name) {
+            verify_server_name(&parse_for_web()?, name)?;
         }
         Ok(ServerCertVerified::assertion())
     }
@@ -103,7 +123,14 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        crypto::verify_tls12_signature(message, certificate, signature, &self.algorithms)
+        let key = get_public_key(certificate)?;
+        let key = webpki::RawPublicKeyEntity::try_from(&key).map_err(|_| CertificateError::BadEncoding)?;
+        let mappings = self.algorithms.mapping.iter().filter(|(scheme, _)| *scheme == signature.scheme);
+        let mut algorithms = mappings.flat_map(|(_, algorithms)| *algorithms);
+        match algorithms.any(|algorithm| key.verify_signature(*algorithm, message, signature.signature()).is_ok()) {
+            true => Ok(HandshakeSignatureValid::assertion()),
+            false => Err(CertificateError::BadSignature.into()),
+        }
     }
 
     fn verify_tls13_signature(
@@ -112,10 +139,14 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        crypto::verify_tls13_signature(message, certificate, signature, &self.algorithms)
+        crypto::verify_tls13_signature_with_raw_key(message, &get_public_key(certificate)?, signature, &self.algorithms)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.algorithms.supported_schemes()
     }
+}
+
+fn get_public_key<'a>(certificate: &'a CertificateDer<'_>) -> Result<SubjectPublicKeyInfoDer<'a>, Error> {
+    Ok(parse_certificate(certificate)?.tbs_certificate.subject_pki.raw.into())
 }

@@ -1,82 +1,117 @@
 //! Carries the driver's connections to the server, and drops them all when the server stops answering.
 
-use std::{fs::Permissions, io, os::unix::fs::PermissionsExt, sync::Arc, time::Duration};
+use std::{fs::Permissions, io, os::unix::fs::PermissionsExt, path::PathBuf, sync::Arc, time::Duration};
 
-use rustls::pki_types::ServerName;
-use sqlx::{AnyConnection, ConnectOptions, Connection, any::AnyConnectOptions};
+use sqlx::{AnyConnection, AnyPool, ConnectOptions, Connection, any::AnyConnectOptions};
 use tempfile::TempDir;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    net::{TcpStream, UnixListener, UnixStream},
+    net::{UnixListener, UnixStream},
     sync::watch,
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{interval, sleep, timeout},
 };
 use url::Url;
 
-use super::{primary::Primary, tls::TlsMode, url::Server};
+use super::{primary::Primary, url::Server};
 
-/// The message that asks a server to start TLS: its length and its request code.
-const SSL_REQUEST: [u32; 2] = [8, 80_877_103];
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The probe takes no lock, so only a failed server or network needs this long.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Only a new connection shows that the name has moved away from a server that still runs.
 const DIAL_INTERVAL: Duration = Duration::from_secs(2);
 
-trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
-
-impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
-
 /// Dropping it closes every connection.
 pub(crate) struct Tunnel {
     pub connect_options: AnyConnectOptions,
-    _tasks: JoinSet<()>,
-    _directory: TempDir,
+    /// Changes when the socket moves.
+    options: watch::Receiver<AnyConnectOptions>,
+    tasks: JoinSet<()>,
 }
 
 impl Tunnel {
     /// Dials the server once first, because the driver could report a failure only as a closed socket.
-    pub async fn open(mut driver_url: Url, server: Server, primary: Arc<Primary>) -> io::Result<Self> {
+    pub async fn open(driver_url: Url, server: Server, primary: Arc<Primary>) -> io::Result<Self> {
         server.connect().await?;
-        // Whoever can open the socket has the client certificate's rights.
-        let directory =
-            tempfile::Builder::new().prefix("weir-").permissions(Permissions::from_mode(0o700)).tempdir()?;
-        let listener = UnixListener::bind(directory.path().join(format!(".s.PGSQL.{}", server.port)))?;
-        driver_url.query_pairs_mut().append_pair("host", &directory.path().to_string_lossy());
-        driver_url.query_pairs_mut().append_pair("sslmode", "disable");
-        let connect_options = AnyConnectOptions::from_url(&driver_url).map_err(io::Error::other)?;
-        let mut tasks = JoinSet::new();
-        tasks.spawn(accept_connections(listener, Arc::new(server), primary.resets.subscribe()));
-        tasks.spawn(monitor_server(connect_options.clone().disable_statement_logging(), primary));
-        Ok(Self { connect_options, _tasks: tasks, _directory: directory })
+        let socket = DriverSocket::bind(driver_url, server.port)?;
+        let (connect_options, mut tasks) = (socket.connect_options.clone(), JoinSet::new());
+        let (sender, options) = watch::channel(connect_options.clone());
+        tasks.spawn(accept_connections(socket, Arc::new(server), sender, primary.resets.subscribe()));
+        tasks.spawn(monitor_server(options.clone(), primary));
+        Ok(Self { connect_options, options, tasks })
+    }
+
+    /// Keeps the connect options of `pools` current.
+    pub fn update_pools(&mut self, pools: [AnyPool; 2]) {
+        let mut options = self.options.clone();
+        self.tasks.spawn(async move {
+            while options.changed().await.is_ok() {
+                pools.iter().for_each(|pool| pool.set_connect_options(options.borrow().clone()));
+            }
+        });
     }
 }
 
-async fn accept_connections(listener: UnixListener, server: Arc<Server>, mut resets: watch::Receiver<()>) {
-    let mut connections = JoinSet::new();
+/// The Unix socket that the driver connects to.
+struct DriverSocket {
+    listener: UnixListener,
+    path: PathBuf,
+    driver_url: Url,
+    connect_options: AnyConnectOptions,
+    _directory: TempDir,
+}
+
+impl DriverSocket {
+    fn bind(driver_url: Url, port: u16) -> io::Result<Self> {
+        // Whoever can open the socket has the client certificate's rights.
+        let directory =
+            tempfile::Builder::new().prefix("weir-").permissions(Permissions::from_mode(0o700)).tempdir()?;
+        let (path, mut url) = (directory.path().join(format!(".s.PGSQL.{port}")), driver_url.clone());
+        url.query_pairs_mut().append_pair("host", &directory.path().to_string_lossy());
+        url.query_pairs_mut().append_pair("sslmode", "disable");
+        let connect_options = AnyConnectOptions::from_url(&url).map_err(io::Error::other)?.disable_statement_logging();
+        Ok(Self { listener: UnixListener::bind(&path)?, path, driver_url, connect_options, _directory: directory })
+    }
+}
+
+async fn accept_connections(
+    mut socket: DriverSocket,
+    server: Arc<Server>,
+    options: watch::Sender<AnyConnectOptions>,
+    mut resets: watch::Receiver<()>,
+) {
+    let (mut connections, mut socket_checks) = (JoinSet::new(), interval(PROBE_INTERVAL));
     loop {
         tokio::select! {
             biased;
             Ok(()) = resets.changed() => connections.abort_all(),
             Some(_) = connections.join_next() => {}
-            result = listener.accept() => match result {
+            result = socket.listener.accept() => match result {
                 Ok((stream, _)) => _ = connections.spawn(forward_connection(stream, server.clone())),
                 Err(_) => sleep(PROBE_INTERVAL).await,
+            },
+            // A cleaner of the temporary directory may remove the socket, and then anyone can take its path.
+            _ = socket_checks.tick() => if !socket.path.exists() {
+                match DriverSocket::bind(socket.driver_url.clone(), server.port) {
+                    Ok(replacement) => {
+                        options.send_replace(replacement.connect_options.clone());
+                        socket = replacement;
+                    }
+                    Err(error) => tracing::warn!(event = "database_unreachable", %error),
+                }
             },
         }
     }
 }
 
 async fn forward_connection(mut driver: UnixStream, server: Arc<Server>) {
-    match server.connect().await {
+    match server.start_session(&mut driver).await {
         Ok(mut stream) => _ = tokio::io::copy_bidirectional(&mut driver, &mut stream).await,
         Err(error) => tracing::warn!(event = "database_unreachable", %error),
     }
 }
 
 /// After a failover, each old connection would otherwise cost its next user a timeout, or stay on a read-only server.
-async fn monitor_server(options: AnyConnectOptions, primary: Arc<Primary>) {
+async fn monitor_server(options: watch::Receiver<AnyConnectOptions>, primary: Arc<Primary>) {
     let probe_connection = async {
         loop {
             // It connects at once, so that no connection of the pool leads to an older server than this one does.
@@ -106,34 +141,11 @@ async fn monitor_server(options: AnyConnectOptions, primary: Arc<Primary>) {
     tokio::join!(probe_connection, probe_name);
 }
 
-async fn connect_to_primary(options: &AnyConnectOptions, primary: &Primary) -> Option<AnyConnection> {
+async fn connect_to_primary(options: &watch::Receiver<AnyConnectOptions>, primary: &Primary) -> Option<AnyConnection> {
+    let options = options.borrow().clone();
     let connect = async {
         let mut connection = options.connect().await?;
         primary.check_new_connection(&mut connection).await.map(|()| connection)
     };
     timeout(2 * PROBE_TIMEOUT, connect).await.ok()?.ok()
-}
-
-impl Server {
-    async fn connect(&self) -> io::Result<Box<dyn Stream>> {
-        timeout(self.connect_timeout, self.connect_without_timeout()).await?
-    }
-
-    async fn connect_without_timeout(&self) -> io::Result<Box<dyn Stream>> {
-        let mut stream = TcpStream::connect((self.address.as_str(), self.port)).await?;
-        stream.set_nodelay(true)?;
-        if self.tls.mode == TlsMode::Disable {
-            return Ok(Box::new(stream));
-        }
-        let connector = self.tls.create_connector().map_err(io::Error::other)?;
-        stream.write_all(SSL_REQUEST.map(u32::to_be_bytes).as_flattened()).await?;
-        match stream.read_u8().await? {
-            b'S' => {
-                let name = ServerName::try_from(self.host.clone()).map_err(io::Error::other)?;
-                Ok(Box::new(connector.connect(name, stream).await?))
-            }
-            b'N' if self.tls.mode == TlsMode::Prefer => Ok(Box::new(stream)),
-            _ => Err(io::Error::other("the server does not offer TLS, which sslmode requires")),
-        }
-    }
 }

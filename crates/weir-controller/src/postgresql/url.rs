@@ -1,7 +1,17 @@
 //! Reads a connection URL with libpq's meaning, and refuses what it cannot honor.
 
-use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    net::SocketAddr,
+    path::PathBuf,
+    sync::Mutex,
+    time::Duration,
+};
 
+use rustls::{
+    SupportedProtocolVersion,
+    version::{TLS12, TLS13},
+};
 use sqlx::{ConnectOptions, postgres::PgConnectOptions};
 use url::Url;
 
@@ -11,7 +21,7 @@ use super::tls::{TlsMode, TlsSettings};
 const DRIVER_PARAMETERS: [&str; 8] =
     ["host", "port", "dbname", "user", "password", "application_name", "options", "statement-cache-capacity"];
 /// Parameters that are handled here, each with the environment variable that is its default.
-const OWN_PARAMETERS: [(&str, &str); 12] = [
+const OWN_PARAMETERS: [(&str, &str); 20] = [
     ("hostaddr", "PGHOSTADDR"),
     ("connect_timeout", "PGCONNECT_TIMEOUT"),
     ("sslmode", "PGSSLMODE"),
@@ -24,15 +34,28 @@ const OWN_PARAMETERS: [(&str, &str); 12] = [
     ("gssencmode", "PGGSSENCMODE"),
     ("require_auth", "PGREQUIREAUTH"),
     ("target_session_attrs", "PGTARGETSESSIONATTRS"),
+    ("requiressl", "PGREQUIRESSL"),
+    ("ssl_min_protocol_version", "PGSSLMINPROTOCOLVERSION"),
+    ("ssl_max_protocol_version", "PGSSLMAXPROTOCOLVERSION"),
+    ("service", "PGSERVICE"),
+    ("requirepeer", "PGREQUIREPEER"),
+    ("sslsni", "PGSSLSNI"),
+    ("sslcertmode", "PGSSLCERTMODE"),
+    ("sslnegotiation", "PGSSLNEGOTIATION"),
 ];
 /// The values that need nothing which the driver lacks. A parameter with none is not supported at all.
-const SUPPORTED_VALUES: [(&str, &[&str]); 6] = [
+const SUPPORTED_VALUES: [(&str, &[&str]); 11] = [
     ("channel_binding", &["disable", "prefer"]),
     ("gssencmode", &["disable", "prefer"]),
     ("target_session_attrs", &["any", "read-write", "primary"]),
     ("require_auth", &[]),
     ("sslcrl", &[]),
     ("sslcrldir", &[]),
+    ("service", &[]),
+    ("requirepeer", &[]),
+    ("sslsni", &["1"]),
+    ("sslcertmode", &["allow"]),
+    ("sslnegotiation", &["postgres"]),
 ];
 /// Short, so that after a failover the next attempt finds the new server.
 const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -52,6 +75,8 @@ pub(crate) struct Server {
     pub port: u16,
     pub connect_timeout: Duration,
     pub tls: TlsSettings,
+    /// The addresses of the name that the latest dials could not reach. They are tried last.
+    pub failed_addresses: Mutex<HashSet<SocketAddr>>,
 }
 
 impl PostgreSqlUrl {
@@ -63,7 +88,9 @@ impl PostgreSqlUrl {
         driver_url.set_query(None);
         for (name, value) in url.query_pairs() {
             let name = resolve_alias(&name);
-            if let Some((name, _)) = OWN_PARAMETERS.iter().find(|(own_name, _)| *own_name == name) {
+            if name == "requiressl" {
+                parameters.insert("sslmode", if value.starts_with('1') { "require" } else { "prefer" }.into());
+            } else if let Some((name, _)) = OWN_PARAMETERS.iter().find(|(own_name, _)| *own_name == name) {
                 parameters.insert(name, value.into());
             } else if DRIVER_PARAMETERS.contains(&name) {
                 driver_url.query_pairs_mut().append_pair(name, &value);
@@ -93,7 +120,8 @@ impl PostgreSqlUrl {
         };
         let address = parameters.remove("hostaddr").unwrap_or_else(|| host.clone());
         let tls = resolve_tls(parameters, get_variable("HOME").map(|home| PathBuf::from(home).join(".postgresql")))?;
-        Ok(Self { driver_url, server: Some(Server { host, address, port: options.get_port(), connect_timeout, tls }) })
+        let (port, failed_addresses) = (options.get_port(), Mutex::default());
+        Ok(Self { driver_url, server: Some(Server { host, address, port, connect_timeout, tls, failed_addresses }) })
     }
 }
 
@@ -120,6 +148,7 @@ fn resolve_tls(parameters: BTreeMap<&str, String>, default_directory: Option<Pat
         Some("verify-full") => TlsMode::VerifyFull,
         _ if has_system_roots => return Err("sslrootcert=system needs sslmode=verify-full".into()),
         Some("disable") => TlsMode::Disable,
+        None if parameters.get("requiressl").is_some_and(|value| value.starts_with('1')) => TlsMode::Require,
         None | Some("prefer") => TlsMode::Prefer,
         Some("require") => TlsMode::Require,
         Some("verify-ca") => TlsMode::VerifyCa,
@@ -132,7 +161,28 @@ fn resolve_tls(parameters: BTreeMap<&str, String>, default_directory: Option<Pat
         (Some(_), None) => return Err("sslcert needs sslkey".into()),
         (certificate, key) => certificate.zip(key),
     };
-    Ok(TlsSettings { mode, root_file: root_file.filter(|_| !has_system_roots), has_system_roots, client_files })
+    if let Some(path) = find_file("sslcrl", "root.crl").filter(|_| root_file.is_some() && mode != TlsMode::Disable) {
+        return Err(format!("revocation lists are not supported, and libpq would check {}", path.display()));
+    }
+    let (root_file, versions) = (root_file.filter(|_| !has_system_roots), resolve_versions(&parameters)?);
+    Ok(TlsSettings { mode, root_file, has_system_roots, versions, client_files })
+}
+
+fn resolve_versions(parameters: &BTreeMap<&str, String>) -> Result<Vec<&'static SupportedProtocolVersion>, String> {
+    let versions = [("TLSv1", None), ("TLSv1.1", None), ("TLSv1.2", Some(&TLS12)), ("TLSv1.3", Some(&TLS13))];
+    let find_index = |name: &str, default_index| match parameters.get(name) {
+        None => Ok(default_index),
+        Some(value) => {
+            let index = versions.iter().position(|(label, _)| label.eq_ignore_ascii_case(value));
+            index.ok_or_else(|| format!("{name} must be TLSv1, TLSv1.1, TLSv1.2 or TLSv1.3"))
+        }
+    };
+    let range = find_index("ssl_min_protocol_version", 0)?..=find_index("ssl_max_protocol_version", 3)?;
+    let allowed: Vec<_> = range.filter_map(|index| versions[index].1).collect();
+    if allowed.is_empty() {
+        return Err("ssl_min_protocol_version and ssl_max_protocol_version must allow TLSv1.2 or TLSv1.3".into());
+    }
+    Ok(allowed)
 }
 
 #[cfg(test)]
@@ -155,6 +205,21 @@ mod tests {
             let error = PostgreSqlUrl::parse(&text, |_| None).err().unwrap();
             assert!(error.contains(expected) && !error.contains("hunter2"), "{query}: {error}");
         }
+    }
+
+    #[test]
+    fn no_variable_or_default_file_that_restricts_libpq_is_ignored() {
+        let parse_with = |name: &str, value: &str| {
+            PostgreSqlUrl::parse("postgres://database.example/weir", |it| (it == name).then(|| value.into()))
+        };
+        assert_eq!(parse_with("PGREQUIRESSL", "1").unwrap().server.unwrap().tls.mode, TlsMode::Require);
+        assert_eq!(parse_with("PGSSLMINPROTOCOLVERSION", "TLSv1.3").unwrap().server.unwrap().tls.versions, [&TLS13]);
+        assert!(parse_with("PGSERVICE", "weir").is_err() && parse_with("PGSSLMAXPROTOCOLVERSION", "TLSv1.1").is_err());
+        let home = tempfile::tempdir().unwrap();
+        for name in [".postgresql/root.crt", ".postgresql/root.crl"] {
+            weir_directory::write_private_file(&home.path().join(name), &[]).unwrap();
+        }
+        assert!(parse_with("HOME", home.path().to_str().unwrap()).err().unwrap().contains("root.crl"));
     }
 
     #[test]

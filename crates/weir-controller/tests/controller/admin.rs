@@ -5,7 +5,7 @@ use weir_controller::admin::{
     AdminCredential,
     api::{AdminReply, AdminRequest, Approval, Loss},
 };
-use weir_directory::AdmissionError;
+use weir_directory::{AdmissionError, Authority, SigningKey};
 
 use crate::support::*;
 
@@ -242,4 +242,28 @@ async fn audit_verification_finds_altered_and_removed_entries() {
     sqlx::raw_sql(edits).execute(&sqlx::SqlitePool::connect(&url).await.unwrap()).await.unwrap();
     let error = network.run_admin("audit --verify").await.unwrap_err();
     assert!(error.ends_with("entries removed: 1; sequence numbers altered: [2, 3]"), "{error}");
+}
+
+#[tokio::test]
+async fn retirement_by_version_0_1_0_does_not_end_its_admin_credentials() {
+    let network = Network::start().await;
+    let (_, authority): ([u8; 32], Authority) =
+        network.get_state_directory("replica-0").load_file("network-key").unwrap().unwrap();
+    let (key, signer) = (SigningKey::generate(&mut rand::rng()), authority.signing_key());
+    let subject = ("grace", 1u64, key.verifying_key());
+    let certificate = (subject, 0u32, signer.sign("weir/1 admin", &subject));
+    let mut context = network.create_admin_context();
+    context.admin.credential = Some(network.get_path("grace"));
+    let use_old_file = async || {
+        let credential = (&key, certificate, signer.verifying_key(), &authority.controllers);
+        network.get_state_directory("").save_file("grace", &credential).unwrap();
+        network.run_admin_as(&context, "list").await
+    };
+    use_old_file().await.unwrap();
+    network.run_admin("rotate-key").await.unwrap();
+    network.run_admin("retire-keys --force").await.unwrap();
+    execute_sqlite(&network.get_path("replica-0/controller.db"), "UPDATE audit_log SET tag = 0").await;
+    use_old_file().await.unwrap();
+    network.run_admin_as(&context, "retire-keys --force").await.unwrap();
+    assert!(use_old_file().await.unwrap_err().contains("retired key"));
 }

@@ -1,4 +1,5 @@
 use std::{
+    process::Command,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -89,4 +90,63 @@ async fn silent_failover_costs_one_timeout_however_many_connections_are_pooled()
     println!("failover: {:?}", started_at.elapsed());
     // Two timeouts of the pool. One for each connection would be eight.
     assert!(started_at.elapsed() < Duration::from_secs(10));
+}
+
+#[tokio::test]
+async fn certificates_of_the_postgresql_manual_and_plaintext_rules_work_as_with_libpq() {
+    let (address, directory) = (reserve_address(), tempfile::tempdir().unwrap());
+    let script = "for name in root other; do \
+                    openssl req -new -x509 -nodes -out $name.crt -keyout $name.key -subj /CN=root.test; done
+                  openssl req -new -nodes -out server.csr -keyout server.key -subj /CN=database.test
+                  openssl x509 -req -in server.csr -CA root.crt -CAkey root.key -CAcreateserial -out signed.crt
+                  openssl req -new -x509 -key server.key -subj /CN=database.test -out own.crt";
+    let output = Command::new("sh").args(["-ec", script]).current_dir(directory.path()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let (database, state_directory) = (PostgreSql::start(address), StateDirectory::new(directory.path()));
+    let config = ControllerConfig { database: Some(database.get_url()), ..Default::default() };
+    Controller::create_network(config, state_directory.clone(), vec!["controller.test:443".into()]).await.unwrap();
+    let can_connect = async |host: &str, root: Option<&str>| {
+        let mut url = format!("postgres://weir@{host}:{}/postgres?hostaddr={}", address.port(), address.ip());
+        url.extend(
+            root.map(|name| format!("&sslmode=verify-full&sslrootcert={}", directory.path().join(name).display())),
+        );
+        let config = ControllerConfig { database: Some(url), ..Default::default() };
+        Controller::open(config, state_directory.clone()).await.is_ok()
+    };
+    let read_file = |name| std::fs::read_to_string(directory.path().join(name)).unwrap();
+    for (certificate, root) in [("signed.crt", "root.crt"), ("own.crt", "own.crt")] {
+        database.enable_tls(&read_file(certificate), &read_file("server.key"));
+        assert!(can_connect("database.test", None).await && can_connect("database.test", Some(root)).await, "{root}");
+        assert!(!can_connect("other.test", Some(root)).await && !can_connect("database.test", Some("other.crt")).await);
+    }
+    database.replace_files(&[("pg_hba.conf", "hostnossl all all all trust")]);
+    assert!(can_connect("database.test", None).await && !can_connect("database.test", Some("own.crt")).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn controller_reconnects_after_its_temporary_directory_is_removed() {
+    let address = reserve_address();
+    let database = PostgreSql::start(address);
+    let network = Network::start_with(1, |config| config.database = Some(database.get_url())).await;
+    // Other processes may have a socket with the same name, so only this one's descriptors count.
+    let descriptors = std::fs::read_dir("/proc/self/fd").unwrap();
+    let targets: Vec<_> = descriptors.filter_map(|entry| entry.ok()?.path().read_link().ok()).collect();
+    for line in std::fs::read_to_string("/proc/self/net/unix").unwrap().lines() {
+        if let [.., inode, path] = line.split_whitespace().collect::<Vec<_>>()[..]
+            && let Some(parent) = path.strip_suffix(&format!("/.s.PGSQL.{}", address.port()))
+            && targets.contains(&format!("socket:[{inode}]").into())
+        {
+            let _ = std::fs::remove_dir_all(parent);
+        }
+    }
+    database.crash_and_restart();
+    wait_until("a revocation succeeds", async || network.run_admin("revoke --force ada").await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn percent_sign_in_the_state_directory_is_not_decoded() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, addresses) = (directory.path().join("a%20b"), vec!["controller.test:443".into()]);
+    Controller::create_network(Default::default(), StateDirectory::new(&path), addresses).await.unwrap().close().await;
+    assert!(path.join("controller.db").metadata().unwrap().len() > 0);
 }

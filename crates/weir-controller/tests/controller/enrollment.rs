@@ -7,7 +7,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, rustls};
 use weir_controller::{Controller, MAX_GROUP_COUNT, MintRequest};
-use weir_directory::{AdmissionError, MAX_CREDENTIAL_SIZE, NodeKeys, Role};
+use weir_directory::{AdmissionError, Authority, MAX_CREDENTIAL_SIZE, NodeKeys, Role, SigningKey};
 use weir_enrollment::{Error, Token, api::Refusal, poll_directory, run_renewal};
 use weir_transport::{DialError, LINK_ALPN, Mode};
 
@@ -254,4 +254,71 @@ async fn mints_identities_beside_a_running_controller() {
         assert_eq!(relay.directory.admit(&identity.signed_credential, weir_enrollment::get_unix_seconds()), Ok(()));
         assert!(weir_directory::encode(&identity.signed_credential).len() <= MAX_CREDENTIAL_SIZE);
     }
+}
+
+#[tokio::test]
+async fn used_token_renews_an_expired_credential_only_while_it_is_valid_and_with_an_audit_entry() {
+    let network = Network::start_with(1, |config| config.credential_lifetime = Duration::from_secs(1)).await;
+    let tokens = [network.invite("ada").await, network.invite("bo").await];
+    tokio::try_join!(network.enroll(&tokens[0], "ada"), network.enroll(&tokens[1], "bo")).unwrap();
+    let statement = "UPDATE invitations SET expires_at = 2 WHERE name = 'bo'";
+    execute_sqlite(&network.get_path("replica-0/controller.db"), statement).await;
+    sleep(Duration::from_secs(1)).await;
+
+    network.enroll(&tokens[0], "ada").await.unwrap();
+    assert_eq!(network.query_admin("audit ada --limit 1").await[0]["action"], "renew-expired");
+    assert_eq!(get_refusal(network.enroll(&tokens[1], "bo").await), Refusal::TokenExpired);
+}
+
+#[tokio::test]
+async fn node_cannot_poll_after_the_grace_period() {
+    let network = Network::start_with(1, |config| {
+        (config.credential_lifetime, config.renewal_grace_period) = (Duration::from_secs(1), Duration::ZERO);
+    });
+    let network = network.await;
+    let mut relay = network.add_node("relay-0").await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(get_refusal(relay.poll_directory(Duration::ZERO).await), Refusal::GracePeriodEnded);
+}
+
+#[tokio::test]
+async fn new_token_gets_new_keys_despite_damaged_or_lost_files() {
+    let network = Network::start().await;
+    let Node { mut identity, state_directory, .. } = network.add_node("ada").await;
+    for (file, text) in [("identity", Some("damaged")), ("identity", None), ("enrollment", Some("damaged"))] {
+        let (path, token) = (state_directory.path().join(file), network.invite("ada --re-enroll").await);
+        text.map_or_else(|| fs::remove_file(&path), |text| fs::write(&path, text)).unwrap();
+        let previous_keys = identity.credential().keys;
+        identity = weir_enrollment::replace_identity(&create_dialer(), &token, &state_directory).await.unwrap();
+        assert_ne!(identity.credential().keys, previous_keys, "{file}");
+    }
+}
+
+#[tokio::test]
+async fn revoked_node_needs_re_enroll_unless_it_is_added_again() {
+    let network = Network::start().await;
+    network.add_node("york-0").await;
+    network.run_admin("revoke york-0").await.unwrap();
+    assert!(network.run_admin("invite york-0").await.unwrap_err().contains("--re-enroll"));
+    network.apply_topology(&TOPOLOGY.replace("york-0", "york-1")).await.unwrap();
+    network.apply_topology(TOPOLOGY).await.unwrap();
+    network.add_node("york-0").await;
+}
+
+#[tokio::test]
+async fn key_chain_that_exceeds_a_handshake_message_locks_nobody_out() {
+    let mut network = Network::start().await;
+    let mut ada = network.add_node("ada").await;
+    let state_directory = network.get_state_directory("replica-0");
+    for _ in 0..2 {
+        network.stop_replica(0).await;
+        let (storage_key, mut authority): ([u8; 32], Authority) =
+            state_directory.load_file("network-key").unwrap().unwrap();
+        (0..400).for_each(|_| authority.rotate_key(SigningKey::generate(&mut rand::rng())));
+        state_directory.save_file("network-key", &(storage_key, authority)).unwrap();
+        network.start_replica(0).await;
+        network.run_admin("rotate-key").await.unwrap();
+        ada.renew_identity().await.unwrap();
+    }
+    network.add_node("ada --re-enroll").await;
 }

@@ -189,3 +189,23 @@ async fn revocation_just_after_a_start_is_confirmed_only_once_a_relay_holds_it()
     };
     assert_eq!(relay.admit_node(&ada), Err(AdmissionError::Revoked));
 }
+
+#[tokio::test]
+async fn revoked_admin_cannot_skip_the_catch_up_before_a_reachable_relay_reports() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    let mut context = network.create_admin_context();
+    context.admin.credential = Some(network.get_path("grace"));
+    for command in ["add-admin grace --output @grace", "backup @backup.db", "revoke grace"] {
+        network.run_admin(command).await.unwrap();
+    }
+    relay.synchronize_directory().await;
+    network.config.catch_up_period = Duration::from_secs(3);
+    network.restore_disk(Some("backup.db")).await;
+    let report_directory = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        relay.synchronize_directory().await;
+    };
+    let (result, ()) = tokio::join!(network.run_admin_as(&context, "skip-catch-up"), report_directory);
+    assert!(result.unwrap_err().contains("revoked"));
+}

@@ -1,6 +1,8 @@
 use std::{
     collections::BTreeSet,
+    io::Read,
     path::PathBuf,
+    process::{Command, Stdio},
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -170,4 +172,20 @@ async fn running_replicas_notice_a_restored_database() {
         assert_eq!(get_refusal(network.enroll(&token, "other").await), Refusal::TokenExpired);
         assert_eq!(get_refusal(ada.renew_identity().await), AdmissionError::Revoked.into());
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replica_that_stops_reading_rows_under_the_write_lock_blocks_no_enrollment() {
+    let (network, database) = start_replicas().await;
+    let token = network.invite("ada").await;
+    // Nothing reads the output, so the server stays blocked in its write.
+    let statements = "UPDATE network SET write_count = write_count; COPY (SELECT generate_series(1, 1e9)) TO STDOUT";
+    let mut command = Command::new("psql");
+    command.env("PGAPPNAME", "weir-controller").args(["--quiet", "--command", statements, &database.get_url()]);
+    let mut session = command.stdout(Stdio::piped()).spawn().unwrap();
+    session.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+
+    let result = network.enroll(&token, "ada").await;
+    session.kill().and_then(|()| session.wait()).unwrap();
+    result.unwrap();
 }

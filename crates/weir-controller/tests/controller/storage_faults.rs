@@ -1,6 +1,6 @@
 //! Commands whose files cannot be written.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use weir_directory::Authority;
 
@@ -46,4 +46,21 @@ async fn init_that_failed_to_commit_can_be_repeated() {
 
     execute_sqlite(&path, "DROP TRIGGER fail").await;
     network.run_admin_as(&context, "init --address localhost:443").await.unwrap();
+}
+
+#[tokio::test]
+async fn status_blames_an_unwritable_database_and_not_the_nodes_that_poll() {
+    let network = Network::start().await;
+    let mut connector = network.add_node("york-0").await;
+    let statement = "CREATE TRIGGER fail BEFORE UPDATE ON network BEGIN SELECT RAISE(FAIL, 'disk is full'); END";
+    execute_sqlite(&network.get_path("replica-0/controller.db"), statement).await;
+    let check_status = wait_until("the status is right", async || {
+        let status = network.run_admin("status").await.unwrap();
+        ["cannot write: database", "connectors unreported: york-0", "sites offline"].map(|it| status.contains(it))
+            == [true, true, false]
+    });
+    tokio::select! {
+        () = check_status => {}
+        result = connector.poll_directory(Duration::from_secs(60)) => panic!("the poll ended: {result:?}"),
+    }
 }

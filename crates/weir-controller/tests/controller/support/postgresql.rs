@@ -76,7 +76,12 @@ impl PostgreSql {
 
     /// Restarts the server with TLS. Both arguments are PEM text.
     pub fn enable_tls(&self, certificate: &str, key: &str) {
-        for (name, text) in [("server.crt", certificate), ("server.key", key), ("postgresql.auto.conf", "ssl = on")] {
+        self.replace_files(&[("server.crt", certificate), ("server.key", key), ("postgresql.auto.conf", "ssl = on")]);
+    }
+
+    /// Restarts the server with the given names and texts in its data directory.
+    pub fn replace_files(&self, files: &[(&str, &str)]) {
+        for (name, text) in files {
             let path = self.directory.path().join("data").join(name);
             weir_directory::write_private_file(&path, text.as_bytes()).unwrap();
             std::os::unix::fs::chown(path, self.owner.map(|(user, _)| user), None).unwrap();

@@ -1,0 +1,115 @@
+//! Opens one connection to the server, trying its addresses and TLS in libpq's order.
+
+use std::{io, net::SocketAddr, sync::PoisonError};
+
+use rustls::pki_types::ServerName;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::{TcpStream, UnixStream, lookup_host},
+    time::timeout,
+};
+
+use super::{tls::TlsMode, url::Server};
+
+/// The message that asks a server to start TLS: its length and its request code.
+const SSL_REQUEST: [u32; 2] = [8, 80_877_103];
+/// The type of an ErrorResponse message.
+const ERROR_RESPONSE: u8 = b'E';
+
+pub(super) trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
+
+impl Server {
+    /// Connects, and forwards the startup message of `driver` and the first byte of the answer.
+    pub(super) async fn start_session(&self, driver: &mut UnixStream) -> io::Result<Box<dyn Stream>> {
+        let length = driver.read_u32().await?;
+        let mut startup = length.to_be_bytes().to_vec();
+        (&mut *driver).take(length.saturating_sub(4).into()).read_to_end(&mut startup).await?;
+        let send_startup = |mut stream: Box<dyn Stream>| async {
+            stream.write_all(&startup).await?;
+            stream.flush().await?;
+            Ok::<_, io::Error>((stream.read_u8().await?, stream))
+        };
+        let (mut message_type, mut stream) = send_startup(self.connect().await?).await?;
+        // `pg_hba.conf` may admit only plaintext. With a root certificate, TLS is required of a server that offers it.
+        if message_type == ERROR_RESPONSE && self.tls.mode == TlsMode::Prefer && self.tls.root_file.is_none() {
+            let plaintext = send_startup(self.connect_with_mode(TlsMode::Disable).await?).await?;
+            if plaintext.0 != ERROR_RESPONSE {
+                (message_type, stream) = plaintext;
+            }
+        }
+        driver.write_u8(message_type).await?;
+        Ok(stream)
+    }
+
+    pub(super) async fn connect(&self) -> io::Result<Box<dyn Stream>> {
+        self.connect_with_mode(self.tls.mode).await
+    }
+
+    async fn connect_with_mode(&self, mode: TlsMode) -> io::Result<Box<dyn Stream>> {
+        let addresses =
+            timeout(self.connect_timeout, lookup_host((self.address.as_str(), self.port))).await??.collect();
+        self.connect_to_first(addresses, mode).await
+    }
+
+    /// Each address gets the whole `connect_timeout`.
+    async fn connect_to_first(&self, mut addresses: Vec<SocketAddr>, mode: TlsMode) -> io::Result<Box<dyn Stream>> {
+        let get_failed = || self.failed_addresses.lock().unwrap_or_else(PoisonError::into_inner);
+        get_failed().retain(|address| addresses.contains(address));
+        addresses.sort_by_cached_key(|address| get_failed().contains(address));
+        let mut error = io::Error::other("the host name has no address");
+        for address in addresses {
+            match timeout(self.connect_timeout, self.connect_to_address(address, mode)).await {
+                Ok(Ok(stream)) => {
+                    get_failed().remove(&address);
+                    return Ok(stream);
+                }
+                Ok(Err(next_error)) => error = next_error,
+                Err(elapsed) => error = elapsed.into(),
+            }
+            get_failed().insert(address);
+        }
+        Err(error)
+    }
+
+    async fn connect_to_address(&self, address: SocketAddr, mode: TlsMode) -> io::Result<Box<dyn Stream>> {
+        let mut stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        if mode == TlsMode::Disable {
+            return Ok(Box::new(stream));
+        }
+        let connector = self.tls.create_connector().map_err(io::Error::other)?;
+        stream.write_all(SSL_REQUEST.map(u32::to_be_bytes).as_flattened()).await?;
+        match stream.read_u8().await? {
+            b'S' => {
+                let name = ServerName::try_from(self.host.clone()).map_err(io::Error::other)?;
+                Ok(Box::new(connector.connect(name, stream).await?))
+            }
+            b'N' if mode == TlsMode::Prefer => Ok(Box::new(stream)),
+            _ => Err(io::Error::other("the server does not offer TLS, which sslmode requires")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::postgresql::url::PostgreSqlUrl;
+
+    #[tokio::test]
+    async fn silent_address_does_not_hide_the_next_one() {
+        let [silent, answering] =
+            [TcpListener::bind("127.0.0.1:0").await, TcpListener::bind("127.0.0.1:0").await].map(Result::unwrap);
+        let addresses = vec![silent.local_addr().unwrap(), answering.local_addr().unwrap()];
+        tokio::spawn(async move {
+            let mut stream = answering.accept().await?.0;
+            stream.read_u64().await?;
+            stream.write_u8(b'N').await
+        });
+        let server = PostgreSqlUrl::parse("postgres://database.example/weir", |_| None).unwrap().server.unwrap();
+        assert!(server.connect_to_first(addresses, TlsMode::Prefer).await.is_ok());
+    }
+}
