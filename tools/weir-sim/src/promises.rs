@@ -12,8 +12,10 @@ use weir_proto::{
 use crate::{Failure, HostId, Side, Simulation, StreamEnd, StreamHandle, clock::Event, process::Machine};
 
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
-/// On a path with a higher RTT there is no time to build a circuit after a failure, so a stream needs a standby.
+/// On a path with a higher RTT only a standby resumes a stream within `FAILOVER_TIMEOUT`.
 const MAX_REBUILD_RTT: Duration = Duration::from_millis(150);
+/// Without a standby, such a stream must resume within this many further round trips, for a dial and two builds.
+const REBUILD_ROUND_TRIPS: u32 = 10;
 /// How long after its end a disturbance can still cause a report, through TCP's backoff and the protocol's timeouts.
 const AFTEREFFECT: Duration = Duration::from_secs(15);
 
@@ -139,14 +141,21 @@ impl Simulation {
         })
     }
 
+    /// Returns how much later than `FAILOVER_TIMEOUT` the stream may resume, because it has a path but no standby.
+    fn get_rebuild_time(&self, handle: StreamHandle) -> Duration {
+        let stream = &self.streams[handle.0];
+        if !stream.lacked_alternative || self.topology.select_hosts(Role::Relay).len() <= 3 {
+            return Duration::ZERO;
+        }
+        REBUILD_ROUND_TRIPS * self.topology.hosts[stream.plan.client_host.0].access.rtt.max(MAX_REBUILD_RTT)
+    }
+
     /// Runs 5 s after a relay of the stream's path failed.
     pub(crate) fn verify_failover(&self, handle: StreamHandle, disturbance_index: usize) -> Result<(), Failure> {
         let (stream, disturbance) = (&self.streams[handle.0], &self.disturbances[disturbance_index]);
         let has_lasted = disturbance.kind == DisturbanceKind::Crash
             || (disturbance.kind == DisturbanceKind::Silence && disturbance.ended_at >= self.clock.now);
-        // The only path has returned, and a client that has reached it again finishes its attempt.
-        let is_rebuilding = stream.lacked_alternative && disturbance.ended_at < self.clock.now;
-        if self.expectation == Expectation::Safety || !has_lasted || is_rebuilding {
+        if self.expectation == Expectation::Safety || !has_lasted {
             return Ok(());
         }
         let has_reported = |end: &StreamEnd| end.reports.iter().any(|(time, _)| *time >= disturbance.started_at);
@@ -160,7 +169,10 @@ impl Simulation {
             if !has_reported(end) && !has_moved {
                 return Err(self.create_stream_failure(handle, &format!("{side:?}: no report 5 s after the failure")));
             }
-            if end.get_interruption_time().is_some() && !self.is_endpoint_disturbed(handle, |_, _| true) {
+            if end.get_interruption_time().is_some()
+                && self.get_rebuild_time(handle).is_zero()
+                && !self.is_endpoint_disturbed(handle, |_, _| true)
+            {
                 let message = format!("{side:?}: neither resumed nor reset 5 s after the failure");
                 return Err(self.create_stream_failure(handle, &message));
             }
@@ -195,7 +207,7 @@ impl Simulation {
         }
         let message = if kind == ReportKind::Interrupted && self.streams[handle.0].exposures.is_empty() {
             format!("{side:?}: interrupted by {cause:?} although no fault touched its path")
-        } else if interrupted_at.is_some_and(|time| now - time > FAILOVER_TIMEOUT) {
+        } else if interrupted_at.is_some_and(|time| now - time > FAILOVER_TIMEOUT + self.get_rebuild_time(handle)) {
             format!("{side:?}: interrupted for more than 5 s")
         } else {
             return Ok(());
@@ -221,7 +233,6 @@ impl Simulation {
         let is_explained = !self.is_availability_expected(handle)
             || is_aborted
             || stream.refused_count > 0
-            || stream.lacked_alternative
             || lacks_relays
             || self.is_endpoint_disturbed(handle, is_fatal);
         if is_explained { Ok(()) } else { Err(self.create_stream_failure(handle, &format!("lost: {reason:?}"))) }

@@ -101,8 +101,7 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         }
     }
     simulation.run_for(recovered_at - simulation.now())?;
-    // Every path of three relays crosses the degraded one, which to the endpoints looks like a failing access link.
-    if (generator.is_harsh || simulation.topology.select_hosts(Role::Relay).len() > 3) && generator.rng.random() {
+    if generator.rng.random() {
         generator.add_streams(&mut simulation);
         for _ in 0..if generator.is_harsh { generator.rng.random_range(1..=3) } else { 1 } {
             simulation.run_for(generator.draw_duration(6000))?;

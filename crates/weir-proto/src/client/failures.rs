@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use weir_directory::AdmissionError;
 
 use super::{
     Client,
@@ -13,7 +12,7 @@ use crate::{
     Instant,
     endpoint::{
         CircuitKey, SessionKey, Subflow, SubflowState,
-        expiry::{RECONNECT_TIMEOUT, RESUME_TIMEOUT, get_hold_after_silence, get_roaming_hold},
+        expiry::{MIN_DETECTION_DELAY, RESUME_TIMEOUT, get_hold_after_silence},
     },
     handshake::CONNECTOR_HOP_INDEX,
     link::{Link, LinkHealth, LinkId},
@@ -34,25 +33,25 @@ const SHED_TIME: Duration = Duration::from_secs(30);
 /// Adds the time that a teardown has spent crossing `link`, through any queue on it, to the silence that it reports.
 pub(super) fn add_transit_time(link: &Link<CircuitKey>, teardown: Teardown) -> Teardown {
     let transit_time = link.rtt().saturating_sub(link.min_rtt().unwrap_or_default() / 2);
-    Teardown { silence_ms: teardown.silence_ms.saturating_add(to_u32(transit_time.as_millis())), ..teardown }
+    Teardown {
+        silence_ms: to_u32((teardown.silence().max(MIN_DETECTION_DELAY) + transit_time).as_millis()),
+        ..teardown
+    }
 }
 
 impl Client {
     pub(super) fn handle_circuit_lost(&mut self, now: Instant, circuit: CircuitKey, teardown: &Teardown) {
-        // A credential that is merely outdated is being renewed.
-        let is_outdated = matches!(teardown.reason, Reason::Refused(error) if error != AdmissionError::Revoked);
-        let hold = match teardown.reason {
-            _ if is_outdated => RECONNECT_TIMEOUT,
-            // A relay has released the circuit while this client was away, and the connector holds the session as long.
-            Reason::ClientLinkSilent if teardown.reporter.is_some() => get_roaming_hold(self.config.roaming_timeout),
-            _ => RESUME_TIMEOUT,
-        };
-        self.engine.report_failure(now, circuit, teardown, hold);
+        // A relay has released the circuit while this client was away.
+        if teardown.reason == Reason::ClientLinkSilent && teardown.reporter.is_some() {
+            self.entries.offline_at = now;
+        }
+        self.engine.report_failure(now, circuit, teardown, RESUME_TIMEOUT);
         if teardown.reason == Reason::Busy {
             self.overload.record_delay(now, Duration::from_millis(teardown.retry_after_ms.into()) / 2, &mut self.rng);
         }
         let Some(state) = self.remove_circuit(now, circuit, teardown.reason) else { return };
         let (key, is_urgent) = (state.session, now >= self.get_urgent_time(now, state.session));
+        self.record_evidence(now, key, state.path.as_ref().filter(|_| state.is_ready()), teardown);
         // A busy relay refuses standbys first. Leaving it as an entry for that would cause more handshakes still.
         if !matches!(teardown.reason, Reason::Busy | Reason::IdentityLimit) || is_urgent {
             self.assign_blame(now, state.path.as_ref(), teardown);
@@ -118,8 +117,7 @@ impl Client {
             Notice::ClientSilent => {
                 let teardown = Teardown::new(Reason::ClientLinkSilent);
                 self.handle_circuit_silent(now, circuit, &teardown);
-                // The connector has the same notice, and holds the session as long.
-                self.engine.report_failure(now, circuit, &teardown, get_roaming_hold(self.config.roaming_timeout));
+                self.entries.offline_at = now;
                 self.engine.probe_subflow(now, circuit);
             }
             Notice::Draining { hop_index: CONNECTOR_HOP_INDEX.. } => self.stop_accepting(now, key),

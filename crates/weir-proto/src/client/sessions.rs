@@ -10,10 +10,10 @@ use crate::{
     Instant,
     endpoint::{
         CircuitKey, SessionKey,
-        expiry::{RECONNECT_TIMEOUT, RESUME_TIMEOUT},
+        expiry::{MAX_IDLE_HOLD, RECONNECT_TIMEOUT, RESUME_TIMEOUT},
     },
     time::Backoff,
-    wire::{HOP_COUNT, Reason},
+    wire::{HOP_COUNT, Outcome, Reason},
 };
 
 /// For the reply to a handshake that reached the connector just in time. It is what `RESUME_TIMEOUT` and the poll
@@ -39,6 +39,11 @@ pub(super) struct SessionState {
     pub copies: CopyPolicy,
     /// When builds that find no connector stop being repeated. The first such build sets it.
     pub offline_at: Option<Instant>,
+    /// When a teardown last said that the connector is gone or refuses the session.
+    pub connector_lost_at: Option<Instant>,
+    /// When an outage reset the streams. The session stays for `RECONNECT_TIMEOUT`, to tell a connector that holds them.
+    pub expired_at: Option<Instant>,
+    pub created_at: Instant,
     pub last_used_at: Instant,
     pub queued_deadline: Instant,
 }
@@ -66,6 +71,9 @@ impl Client {
             moves: MoveHistory::default(),
             copies: CopyPolicy::default(),
             offline_at: None,
+            connector_lost_at: None,
+            expired_at: None,
+            created_at: now,
             last_used_at: now,
             queued_deadline: Instant::NEVER,
         };
@@ -148,10 +156,16 @@ impl Client {
     }
 
     fn check_expiry(&mut self, now: Instant, key: SessionKey) -> Instant {
+        if let Some(expired_at) = self.sessions[key].expired_at {
+            if now >= expired_at + RECONNECT_TIMEOUT {
+                self.remove_session(now, key, Reason::Timeout);
+            }
+            return expired_at + RECONNECT_TIMEOUT;
+        }
+        self.poll_lost_connector(now, key);
         let is_path_expected = self.is_path_expected(now, key);
         let (session, state) = (&mut self.engine.sessions[key], &mut self.sessions[key]);
-        // The connector may still wait for the `End` of the last stream.
-        if !session.streams.is_empty() || session.is_in_use(now) {
+        if session.is_awaited(now) {
             state.last_used_at = now;
         }
         // A session that is not working keeps trying only while something waits for it.
@@ -170,23 +184,38 @@ impl Client {
         if session.subflows.is_empty() && self.refusal() == Some(AdmissionError::Revoked) {
             self.abandon_session(now, key, Reason::Refused(AdmissionError::Revoked));
         } else if now >= expires_at {
-            self.abandon_session(now, key, reason);
+            self.expire_session(now, key, reason);
         }
         expires_at.min(self.poll_timer.get_next_time(now).max(deadline))
     }
 
-    /// Whether a subflow may yet answer, restarted relays have a queue, or the outage is one of this client's own network.
+    /// Resets the streams of a session that has no path. Those that no service can have seen start again.
+    fn expire_session(&mut self, now: Instant, key: SessionKey, reason: Reason) {
+        self.reroute_streams(now, key);
+        if self.engine.sessions[key].streams.is_empty() {
+            return self.remove_session(now, key, reason);
+        }
+        for stream in self.engine.get_stream_keys(key) {
+            self.engine.end_stream(now, stream, Outcome::Reset(reason));
+        }
+        self.fail_pings(key, reason);
+        self.sessions[key].expired_at = Some(now);
+    }
+
+    /// Whether a path may exist. Evidence to the contrary waits for the subflows and the last hop that may yet answer,
+    /// and until a client that has been offline has had the time to replace its circuits.
     fn is_path_expected(&self, now: Instant, key: SessionKey) -> bool {
         let session = &self.engine.sessions[key];
         let Some(outage) = &session.outage else { return true };
-        let offline_at = self.get_offline_time(now);
+        let resumed_at = Some(self.resumed_at).filter(|&time| time > self.sessions[key].created_at);
+        let offline_at = self.get_offline_time(now).max(resumed_at.unwrap_or(Instant::ZERO));
+        let is_awaited =
+            !session.streams.is_empty() || (session.is_awaited(now) && now < outage.failed_at + MAX_IDLE_HOLD);
         let awaits_connector = |&build: &CircuitKey| self.engine.circuits[build].layers.len() == HOP_COUNT - 1;
         session.subflows.iter().any(|subflow| !self.is_link_failing(now, self.circuits[subflow.circuit].link))
             || (now < outage.failed_at + outage.hold + REPLY_MARGIN
                 && self.sessions[key].builds.iter().any(awaits_connector))
-            || (self.entries.disconnected_at >= outage.failed_at
-                && self.overload.ends_at() > outage.failed_at
-                && now < outage.failed_at + RECONNECT_TIMEOUT)
             || (offline_at >= outage.failed_at && now < offline_at + RECONNECT_TIMEOUT)
+            || (is_awaited && !self.is_path_ruled_out(now, key))
     }
 }

@@ -6,10 +6,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use rand::{RngExt, rngs::StdRng};
 use weir_directory::{ConnectorStatus, Directory, DirectoryError, Name, SignedStatus, Status, StatusBody};
 
-use super::{Connector, ConnectorShared, LinkCircuitKey};
+use super::{Connector, ConnectorShared, LinkCircuitKey, outages::RelayHistory};
 use crate::{
     Instant,
-    endpoint::timeouts::UNKNOWN_RTT,
+    endpoint::{
+        expiry::{PATH_RELAY_COUNT, RECONNECT_TIMEOUT, SURVIVAL_EXTENSION},
+        timeouts::UNKNOWN_RTT,
+    },
     link::{Dial, Link, LinkId, LinkOptions, credit::CreditPolicy},
     relay::{ACTIVE_HEARTBEAT, MAX_GOSSIP_SIZE, STATUS_REFRESH_INTERVAL},
     time::Backoff,
@@ -30,12 +33,20 @@ pub(super) struct Attachments {
     check_at: Instant,
     published: Option<(Instant, Arc<SignedStatus>)>,
     last_refusal: Option<CloseReason>,
+    /// When the last link that had been admitted closed.
+    disconnected_at: Instant,
+    /// When a link with circuits closed, until a relay has been heard after that.
+    circuits_lost_at: Option<Instant>,
+    /// When that last happened.
+    survived_at: Option<Instant>,
 }
 
 struct RelayState {
     /// By the index of the relay's worker.
     links: Vec<Option<LinkState>>,
     backoff: Backoff,
+    /// When a link that this relay had admitted last failed.
+    failed_at: Instant,
     is_draining: bool,
     /// Spreads the connectors of a region over its relays.
     random_cost: Duration,
@@ -95,12 +106,20 @@ impl ConnectorShared {
 }
 
 impl Attachments {
+    pub fn get_history(&self) -> RelayHistory {
+        let attached = self.relays.iter().filter(|(_, relay)| relay.is_attached() && !relay.is_draining);
+        let attached = attached.map(|(name, relay)| (name.clone(), relay.failed_at)).collect();
+        RelayHistory { attached, disconnected_at: self.disconnected_at }
+    }
+
     /// Returns whether a link must be dialed or closed.
     fn plan_links(&mut self, now: Instant, shared: &ConnectorShared, rng: &mut StdRng) -> bool {
         let Some(directory) = shared.get_directory() else { return false };
-        let selected = self.select_relays(now, &directory, shared.config.relay_count, rng);
+        let min_count = if shared.outages.lock().is_counting_relays { PATH_RELAY_COUNT + 1 } else { 0 };
+        let relay_count = shared.config.relay_count.max(min_count);
+        let selected = self.select_relays(now, &directory, relay_count, rng);
         let is_settled = selected.iter().all(|name| self.relays[name].is_attached());
-        let is_complete = is_settled && selected.len() >= shared.config.relay_count.min(self.relays.len());
+        let is_complete = is_settled && selected.len() >= relay_count.min(self.relays.len());
         self.check_at = if is_complete { now + SETTLED_CHECK_INTERVAL } else { now };
         let mut has_changed = false;
         for name in &selected {
@@ -142,6 +161,7 @@ impl Attachments {
             let relay = self.relays.entry(name.clone()).or_insert_with(|| RelayState {
                 links: vec![None],
                 backoff: Backoff::default(),
+                failed_at: Instant::ZERO,
                 is_draining: false,
                 random_cost: Duration::from_micros(rng.random_range(0..1000)),
                 sent_sequence: 0,
@@ -249,12 +269,17 @@ impl Connector {
         if relay.links.iter().all(Option::is_none) {
             (relay.links, relay.is_draining) = (vec![None], false);
         }
+        if link.is_welcomed() && !matches!(reason, CloseReason::Idle | CloseReason::Refused(_)) {
+            relay.failed_at = now;
+        }
         match reason {
             CloseReason::Unavailable { retry_after_ms } => {
                 relay.backoff.postpone(now, Duration::from_millis(retry_after_ms.min(10_000).into()), &mut self.rng);
             }
             // A backoff would change the selection that closed this link, and the two would oscillate.
             CloseReason::Idle if !is_remote => {}
+            // The links to all of a relay's workers fail together, which counts once.
+            _ if !relay.backoff.is_due(now) => {}
             _ => relay.backoff.record_failure(now, Duration::from_millis(100), Duration::from_secs(4), &mut self.rng),
         }
         if let CloseReason::Refused(_) = reason {
@@ -262,7 +287,10 @@ impl Connector {
         }
         let mut links = attachments.relays.values().flat_map(|relay| relay.links.iter().flatten());
         if link.is_welcomed() && links.all(|other| !other.is_welcomed) {
-            self.shared.outages.lock().recovering_until.get_or_insert(now);
+            attachments.disconnected_at = now;
+        }
+        if link.circuit_count() > 0 {
+            attachments.circuits_lost_at = Some(now);
         }
     }
 
@@ -286,7 +314,14 @@ impl Connector {
     fn publish_status(&mut self, now: Instant, attachments: &mut Attachments) {
         let shared = &self.shared;
         let unhealthy_services = shared.services.lock().unhealthy.iter().take(MAX_LISTED_SERVICES).cloned().collect();
-        let body = StatusBody::Connector(ConnectorStatus { unhealthy_services, ..ConnectorStatus::default() });
+        let answered_at = self.links.iter().filter_map(|(_, link)| link.get_answered_ping_time()).max();
+        if attachments.circuits_lost_at.take_if(|lost_at| answered_at >= Some(*lost_at)).is_some() {
+            attachments.survived_at = Some(now);
+        }
+        let survived_at = attachments.survived_at.filter(|&time| now - time < RECONNECT_TIMEOUT);
+        let extensions =
+            survived_at.iter().map(|time| (SURVIVAL_EXTENSION, weir_directory::encode(&time.as_micros()))).collect();
+        let body = StatusBody::Connector(ConnectorStatus { unhealthy_services, extensions });
         let load_percent = shared.get_load_percent();
         let is_current = attachments.published.as_ref().is_some_and(|(published_at, signed)| {
             let (last, age) = (&signed.status, now - *published_at);

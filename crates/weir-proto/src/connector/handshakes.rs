@@ -119,7 +119,6 @@ impl Connector {
             });
             session.highest_subflow = session.highest_subflow.max(Some(subflow));
             session.shared.unjoined_circuits.lock().insert((now, session.number, key), session.address.clone());
-            session.shared.outages.lock().record_handshake(now, session.number);
             // Another worker may have enforced a newer directory before this circuit could be found.
             if session.shared.get_directory().is_some_and(|current| !Arc::ptr_eq(&current, &directory)) {
                 session.enforce_directory(now);

@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use weir_directory::Name;
+
 use super::{
     CircuitState, Connector, ConnectorShared, LinkCircuitKey, Session,
     inbox::{LinkCommand, SessionAddress},
@@ -10,14 +12,15 @@ use crate::{
     Instant,
     endpoint::{
         CircuitKey, Subflow, SubflowState,
-        expiry::{RECONNECT_TIMEOUT, RESUME_TIMEOUT, get_roaming_hold},
+        expiry::{
+            EVIDENCE_LIFETIME, MAX_IDLE_HOLD, Outage, RECONNECT_TIMEOUT, RESUME_TIMEOUT, get_roaming_hold,
+            has_enough_relays,
+        },
     },
     time::to_u32,
     wire::{Reason, Teardown},
 };
 
-/// Clients that return further apart than this are not waiting for their turn at the relays.
-const RECOVERY_GAP: Duration = Duration::from_secs(1);
 /// About half a millisecond of reports. All of a failed relay's circuits at once would hold up the others for 0.1 s.
 const LOST_CIRCUITS_PER_ROUND: usize = 32;
 /// Dialing and building take 7 round trips, and a proxy adds up to 3.
@@ -37,19 +40,11 @@ pub(super) struct LostCircuits {
 pub(super) struct Outages {
     /// The sessions that have an outage, by number.
     held_sessions: BTreeMap<u64, Arc<SessionAddress>>,
-    /// The number of `LostCircuits` at all workers.
-    lost_batch_count: usize,
-    /// `Some` after the loss of all links, as when every relay restarts, for as long as sessions are held. Until that
-    /// time their clients are known to be returning, so that a path is expected for the rest.
-    pub recovering_until: Option<Instant>,
-}
-
-impl Outages {
-    pub fn record_handshake(&mut self, now: Instant, session_number: u64) {
-        if self.recovering_until.is_some() && self.held_sessions.contains_key(&session_number) {
-            self.recovering_until = Some(now + RECOVERY_GAP);
-        }
-    }
+    checked_at: Option<Instant>,
+    /// When this process last continued after a suspension for which its clients have reset their streams.
+    resumed_at: Option<Instant>,
+    /// A session has lost a relay, so the connector must find out whether a path's worth of them still work.
+    pub is_counting_relays: bool,
 }
 
 impl ConnectorShared {
@@ -64,7 +59,6 @@ impl ConnectorShared {
 
 impl Connector {
     pub(super) fn queue_lost_circuits(&mut self, now: Instant, keys: Vec<LinkCircuitKey>, teardown: Teardown) {
-        self.shared.outages.lock().lost_batch_count += 1;
         self.lost_circuits.push_back(LostCircuits { keys, teardown, lost_at: now });
     }
 
@@ -78,9 +72,7 @@ impl Connector {
             let (teardown, count) = (Teardown { silence_ms, ..lost.teardown.clone() }, lost.keys.len().min(quota));
             lost.keys.drain(lost.keys.len() - count..).for_each(|key| self.destroy_circuit(now, key, &teardown));
             quota -= count;
-            if lost.keys.is_empty() {
-                self.shared.outages.lock().lost_batch_count -= 1;
-            } else {
+            if !lost.keys.is_empty() {
                 self.lost_circuits.push_front(lost);
             }
         }
@@ -98,15 +90,46 @@ impl Connector {
 
     pub(super) fn expire_sessions(&mut self, now: Instant) {
         let mut outages = self.shared.outages.lock();
-        if outages.held_sessions.is_empty() && outages.lost_batch_count == 0 {
-            outages.recovering_until = None;
+        if outages.checked_at.replace(now).is_some_and(|time| now - time > RESUME_TIMEOUT) {
+            outages.resumed_at = Some(now);
         }
-        let is_recovering = outages.recovering_until.is_some_and(|until| now < until);
+        let is_abandoned = outages.resumed_at.is_some_and(|time| now - time < RECONNECT_TIMEOUT);
         let handles: Vec<_> = outages.held_sessions.values().filter_map(|address| address.get_handle()).collect();
+        outages.is_counting_relays &= !handles.is_empty();
         drop(outages);
-        for handle in handles {
-            self.dispatcher.use_session(&handle, |session| session.check_outage(now, is_recovering));
+        if handles.is_empty() {
+            return;
         }
+        let relays = if is_abandoned { RelayHistory::default() } else { self.shared.attachments.lock().get_history() };
+        for handle in handles {
+            self.dispatcher.use_session(&handle, |session| session.check_outage(now, &relays));
+        }
+    }
+}
+
+/// The relays that the connector is attached to, and what it knows of their failures.
+#[derive(Default)]
+pub(super) struct RelayHistory {
+    /// Each with the time at which it last failed.
+    pub attached: Vec<(Name, Instant)>,
+    /// When the connector last lost all its links.
+    pub disconnected_at: Instant,
+}
+
+impl RelayHistory {
+    /// A relay that has just failed does not count even if it is back, because the client's deadline does
+    /// not wait for it. That needs a link that has survived: otherwise the fault may have been this site's own.
+    fn has_path(&self, now: Instant, outage: &Outage) -> bool {
+        let is_evidence = |failed_at: Instant| {
+            self.disconnected_at < outage.failed_at
+                && failed_at >= outage.failed_at
+                && now - failed_at < EVIDENCE_LIFETIME
+        };
+        let working: Vec<_> =
+            self.attached.iter().filter(|(_, time)| !is_evidence(*time)).map(|(name, _)| name).collect();
+        let Teardown { reporter, neighbor, .. } = &outage.cause;
+        let failed_link = neighbor.iter().filter(|_| is_evidence(outage.failed_at));
+        has_enough_relays(&working, failed_link.map(|relay| (reporter.as_ref(), relay)))
     }
 }
 
@@ -131,12 +154,18 @@ impl Session {
             _ => RESUME_TIMEOUT,
         };
         self.engine.report_failure(now, circuit, cause, hold);
-        if self.engine.sessions[self.key].outage.is_some() {
-            self.shared.outages.lock().held_sessions.insert(self.number, self.address.clone());
+        let session = &mut self.engine.sessions[self.key];
+        // A client also closes the builds that it no longer needs.
+        let is_finished = cause.reason == Reason::Finished && session.find_subflow(circuit).is_some();
+        if let Some(outage) = &mut session.outage {
+            outage.is_closed_by_client |= is_finished || cause.reason == Reason::ClientLinkLost;
+            let mut outages = self.shared.outages.lock();
+            outages.held_sessions.insert(self.number, self.address.clone());
+            outages.is_counting_relays |= cause.neighbor.is_some();
         }
     }
 
-    fn check_outage(&mut self, now: Instant, is_recovering: bool) {
+    fn check_outage(&mut self, now: Instant, relays: &RelayHistory) {
         let Some(session) = self.engine.sessions.get_mut(self.key) else { return };
         let Some(outage) = &mut session.outage else {
             self.shared.outages.lock().held_sessions.remove(&self.number);
@@ -148,7 +177,11 @@ impl Session {
             |it: &Subflow| it.is_reported() && matches!(it.state, SubflowState::Suspect(since) if since < started_at);
         let new_circuits = self.circuits.iter().filter(|it| it.is_fresh && it.reservation.size() == 0);
         let handshake_at = new_circuits.map(|it| it.created_at).max().filter(|&time| now - time < RECONNECT_TIMEOUT);
-        if !session.subflows.iter().all(is_stale) || is_recovering || handshake_at.is_some() {
+        // A client that has a path and does not use it is asleep or slow. Its last circuit may have ended before its
+        // entry relay could report that.
+        let is_awaited = !session.streams.is_empty() || now < outage.failed_at + MAX_IDLE_HOLD;
+        let may_return = is_awaited && !outage.is_closed_by_client && relays.has_path(now, outage);
+        if !session.subflows.iter().all(is_stale) || may_return || handshake_at.is_some() {
             outage.path_expected_at = now + super::TICK_INTERVAL;
         }
         if now >= outage.get_expiry_time(self.shared.config.roaming_timeout) {

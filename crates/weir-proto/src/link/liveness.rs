@@ -49,6 +49,11 @@ impl<T: Copy> Link<T> {
         Some(self.liveness.latest_rtt.max(self.get_ping_age(now)).saturating_sub(self.liveness.min_rtt.get()?))
     }
 
+    /// When the last ping that the peer has answered was sent.
+    pub fn get_answered_ping_time(&self) -> Option<Instant> {
+        self.liveness.smoothed_rtt.map(|_| self.liveness.answered_ping_at)
+    }
+
     /// How long a ping has been unanswered.
     pub fn get_ping_age(&self, now: Instant) -> Duration {
         self.liveness.unanswered_ping.map_or(Duration::ZERO, |ping| now - ping.queued_at)

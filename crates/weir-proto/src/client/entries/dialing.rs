@@ -250,6 +250,7 @@ impl Client {
             is_retiring: false,
             is_requested: false,
             is_late: false,
+            isolated_since: None,
             used_at: now,
             redialed_at: Instant::ZERO,
             build_failed_at: Instant::ZERO,

@@ -4,6 +4,7 @@
 //! failed relay from a failed access network: in the second case all links go silent.
 
 mod dialing;
+mod evidence;
 mod queries;
 
 use std::{
@@ -16,6 +17,7 @@ use weir_directory::{
     path::{PathCost, PathModel},
 };
 
+use self::evidence::RelayReports;
 use super::{
     Client,
     refusals::{REFUSAL_QUORUM, Refusals},
@@ -50,12 +52,13 @@ pub(super) struct Entries {
     improvement_backoff: Backoff,
     /// The RTT of the last link that worked.
     last_rtt: Duration,
+    /// How long the last successful dial took.
+    last_dial_time: Duration,
+    reports: RelayReports,
     /// The last evidence that this client's own network was at fault.
-    offline_at: Instant,
+    pub offline_at: Instant,
     /// The relays whose connections have recently failed, and when.
     closed_links: Vec<(Name, Instant)>,
-    /// When the last link that had been admitted closed.
-    pub disconnected_at: Instant,
     pub refusals: Refusals,
     /// Since a relay last admitted this client: how many dials have failed.
     failed_dial_count: usize,
@@ -70,6 +73,8 @@ struct Entry {
     is_requested: bool,
     /// The other links have been pinged because this one's reply is late.
     is_late: bool,
+    /// Since when this link has been late while another one answers.
+    isolated_since: Option<Instant>,
     /// When the link connected, until it has had a circuit.
     used_at: Instant,
     /// When another connection to the same relay was last dialed.
@@ -256,6 +261,7 @@ impl Client {
             let is_late = self.links.get(entry.link).is_some_and(|link| link.is_overdue(now));
             has_become_late |= !std::mem::replace(&mut entry.is_late, is_late) && is_late;
         }
+        self.compare_entries(now);
         if has_become_late {
             self.check_all_links(now);
             self.request_tick();
@@ -292,6 +298,7 @@ impl Client {
         }
         let rtt = Some(self.entries.last_rtt).filter(|rtt| !rtt.is_zero()).unwrap_or_else(|| self.get_relay_rtt(name));
         self.overload.record_delay(now, now - (link.created_at() + 4 * rtt), &mut self.rng);
+        self.entries.last_dial_time = now - link.created_at();
         self.entries.find_mut(id).into_iter().for_each(|entry| entry.used_at = now);
     }
 
@@ -354,8 +361,9 @@ impl Client {
         if link.is_welcomed() && matches!(reason, CloseReason::ConnectionLost | CloseReason::Silent) {
             self.entries.closed_links.retain(|(closed, _)| closed != name);
             self.entries.closed_links.push((name.clone(), now));
+            // Relays that restart together report each other first.
             if self.links.iter().all(|(_, link)| !link.is_welcomed()) {
-                self.entries.disconnected_at = now;
+                self.entries.reports = RelayReports::default();
             }
         }
         // Without streams to hold, an offline client has no reason to retry quickly.

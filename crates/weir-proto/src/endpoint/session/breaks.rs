@@ -48,7 +48,8 @@ impl Engine {
             !is_carrier || session.subflows.iter().any(|it| !it.is_suspect() && it.answered_at >= noticed_at);
         if !has_path {
             let (cause, path_expected_at) = (cause.clone(), Instant::ZERO);
-            session.outage = Some(Outage { cause, failed_at, noticed_at, hold, path_expected_at });
+            session.outage =
+                Some(Outage { cause, failed_at, noticed_at, hold, path_expected_at, is_closed_by_client: false });
         }
         let needs_report = !is_reported && !session.streams.is_empty();
         if needs_report {

@@ -1,20 +1,38 @@
-//! When a session that has no working subflow is given up. Both ends decide by this one rule.
+//! When a session that has no working subflow is given up. Both ends decide by this one rule: it is held while a path
+//! may exist, up to the roaming timeout, and ends at `RESUME_TIMEOUT` on evidence that none does.
 
 use std::time::Duration;
 
-use crate::{Instant, wire::Teardown};
+use weir_directory::{AdmissionError, Name};
+
+use super::Session;
+use crate::{
+    Instant,
+    wire::{HOP_COUNT, Lane, Reason, Teardown},
+};
 
 /// Counted from the failure, not from its detection. The rest of the promised 5 s covers timers and the teardown's trip.
 pub(crate) const RESUME_TIMEOUT: Duration = Duration::from_millis(4500);
 /// The time that a client needs to dial and build again, which takes 7 round trips, over a satellite link.
 pub(crate) const RECONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 /// A killed process closes its sockets only after its memory is freed, which takes this long on a busy host.
-const MIN_DETECTION_DELAY: Duration = Duration::from_millis(400);
+pub(crate) const MIN_DETECTION_DELAY: Duration = Duration::from_millis(400);
 /// Heartbeats find a silent link within this time. A teardown that claims more cannot shorten the hold further.
-const MAX_DETECTION_DELAY: Duration = Duration::from_millis(3200);
+pub(crate) const MAX_DETECTION_DELAY: Duration = Duration::from_millis(3200);
 
 /// A subflow that is lost this soon after the deadline has probably failed with the others.
 const LATE_TEARDOWN_DELAY: Duration = Duration::from_millis(1500);
+
+/// How long a report of a failure counts. It outlasts the deadline, and one that has waited for a client to return
+/// expires within the `RECONNECT_TIMEOUT` that follows. A failure that lasts is reported again to each build.
+pub(crate) const EVIDENCE_LIFETIME: Duration = Duration::from_secs(7);
+/// For a session without streams. Its client may have lost an `Open` or an `End`, and need a dial and two builds to
+/// repeat it.
+pub(crate) const MAX_IDLE_HOLD: Duration = Duration::from_secs(20);
+/// The tag of a status extension. The connector has just lost a link with circuits, and still holds their sessions.
+pub(crate) const SURVIVAL_EXTENSION: u16 = 16;
+/// The last hop is the connector.
+pub(crate) const PATH_RELAY_COUNT: usize = HOP_COUNT - 1;
 
 /// A period in which no subflow is known to work.
 #[derive(Debug, Clone)]
@@ -23,10 +41,12 @@ pub(crate) struct Outage {
     pub failed_at: Instant,
     /// A reply to a message that was sent from this time on ends the outage.
     pub noticed_at: Instant,
-    /// How long the session is held if nothing suggests that a path exists.
+    /// How long the session is held even on evidence that no path exists.
     pub hold: Duration,
-    /// The last time at which something did: a subflow that may yet answer, or a fault in the client's own network.
+    /// The last time without such evidence.
     pub path_expected_at: Instant,
+    /// Connector only: the client's side has closed a circuit or its link, as it does when the client exits or dies.
+    pub is_closed_by_client: bool,
 }
 
 /// Dates the failure that a teardown reports. `silence` comes from a relay, so it counts only within bounds, and only
@@ -39,6 +59,34 @@ pub(super) fn estimate_failure_time(now: Instant, silence: Duration, answered_at
 /// `MAX_DETECTION_DELAY`, which must not postpone the reset.
 pub(crate) fn get_hold_after_silence(silence: Duration) -> Duration {
     RESUME_TIMEOUT - silence.saturating_sub(MAX_DETECTION_DELAY).min(Duration::from_millis(1100))
+}
+
+/// Whether the `working` relays suffice for a path. `failed_links` has the reporter, if known, and the relay that it
+/// has lost. Those between working relays count as one failure, since a relay that cannot hear reports every neighbor.
+pub(crate) fn has_enough_relays<'a>(
+    working: &[&Name],
+    mut failed_links: impl Iterator<Item = (Option<&'a Name>, &'a Name)>,
+) -> bool {
+    let is_unexplained = |(reporter, relay): (Option<&Name>, _)| {
+        working.contains(&relay) && reporter.is_none_or(|name| working.contains(&name))
+    };
+    working.len() > PATH_RELAY_COUNT || (working.len() == PATH_RELAY_COUNT && !failed_links.any(is_unexplained))
+}
+
+impl Session {
+    /// Whether an application at either end waits for the session, if only for a stream's `End`.
+    pub fn is_awaited(&self, now: Instant) -> bool {
+        !self.streams.is_empty()
+            || self.is_in_use(now)
+            || (self.outage.is_some() && !self.is_acknowledged((Lane::Interactive, self.answer_end)))
+    }
+}
+
+impl Reason {
+    /// Whether a renewal ends the refusal.
+    pub(crate) fn is_outdated_credential(self) -> bool {
+        matches!(self, Self::Refused(AdmissionError::Expired | AdmissionError::RetiredKey))
+    }
 }
 
 impl Outage {
@@ -59,7 +107,6 @@ pub(crate) fn get_roaming_hold(roaming_timeout: Duration) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::Reason;
 
     fn get_time(milliseconds: u64) -> Instant {
         Instant::from_micros(milliseconds * 1000)
@@ -75,6 +122,7 @@ mod tests {
                 noticed_at: Instant::ZERO,
                 hold: RESUME_TIMEOUT,
                 path_expected_at,
+                is_closed_by_client: false,
             };
             outage.get_expiry_time(Duration::from_secs(60))
         };

@@ -1,7 +1,12 @@
 //! Streams are held while a path may exist, however slow the client's network is.
 
+use std::time::Duration;
+
 use weir_directory::Role;
-use weir_sim::{AccessLink, Degradation, Expectation, Fault, HostId, Simulation, StreamHandle, StreamPlan, Topology};
+use weir_sim::{
+    AccessLink, Degradation, Direction, Expectation, Failure, Fault, HostId, LinkConfig, QueueLimit, Simulation,
+    StreamHandle, StreamPlan, TcpAlgorithm, Topology,
+};
 
 use crate::support::*;
 
@@ -28,6 +33,65 @@ fn assert_stream_survives(
     Ok(())
 }
 
+fn create_access_link(rtt_ms: u64) -> AccessLink {
+    AccessLink::new(4_000_000, millis(rtt_ms))
+}
+
+fn suspend_client(simulation: &mut Simulation, client: HostId, duration: Duration) -> Result<(), Failure> {
+    simulation.schedule_fault(duration, Fault::Recover(client));
+    simulation.inject_fault(Fault::Pause(client))?;
+    simulation.inject_fault(Fault::Cut(client, Direction::Both))
+}
+
+#[test]
+fn a_stream_survives_a_competing_download_in_a_deep_queue() -> TestResult {
+    for relay_count in [3, 8] {
+        let access = AccessLink::new(512_000, millis(60));
+        assert_stream_survives(create_topology(relay_count), access, 8, |simulation, client, _| {
+            simulation.update_port(client, |config| LinkConfig { queue_limit: QueueLimit::Time(seconds(4)), ..config });
+            simulation.run_for(seconds(5))?;
+            let server = simulation.topology().select_hosts(Role::Connector)[0];
+            (0..3).for_each(|_| _ = simulation.start_tcp_flow(server, client, TcpAlgorithm::Cubic));
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stream_without_a_standby_survives_a_sleep() -> TestResult {
+    for (relay_count, rtt_ms) in [(3, 600), (8, 600), (8, 1000)] {
+        let mut topology = create_topology(relay_count);
+        topology.client_config.standby_circuits = false;
+        assert_stream_survives(topology, create_access_link(rtt_ms), 16, |simulation, client, _| {
+            suspend_client(simulation, client, seconds(8))
+        })?;
+    }
+    Ok(())
+}
+
+/// The relays answer the first packet from the NAT's new address with a reset, and keep their old connections.
+#[test]
+fn a_stream_survives_a_new_nat_address_at_any_rtt() -> TestResult {
+    for (relay_count, rtt_ms) in [(3, 800), (12, 20), (12, 800), (12, 1500)] {
+        assert_stream_survives(
+            create_topology(relay_count),
+            create_access_link(rtt_ms),
+            6,
+            |simulation, client, _| {
+                simulation.run_for(seconds(20))?;
+                for relay in simulation.topology().select_hosts(Role::Relay) {
+                    for (socket, _) in simulation.find_connections(client, relay) {
+                        simulation.reset_socket(socket);
+                    }
+                }
+                Ok(())
+            },
+        )?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_client_reconnects_over_a_path_whose_dials_take_much_longer_than_before() -> TestResult {
     for (relay_count, rtt_ms) in [(3, 2400), (8, 2400), (8, 4000)] {
@@ -37,4 +101,87 @@ fn a_client_reconnects_over_a_path_whose_dials_take_much_longer_than_before() ->
         })?;
     }
     Ok(())
+}
+
+/// The circuit ends before its entry relay has reported the client's silence.
+#[test]
+fn a_stream_survives_a_relay_crash_at_the_start_of_a_sleep() -> TestResult {
+    for (attached_count, position) in [1, 6].into_iter().flat_map(|count| (0..3).map(move |index| (count, index))) {
+        let mut topology = create_topology(4);
+        (topology.client_config.standby_circuits, topology.connector_config.relay_count) = (false, attached_count);
+        assert_stream_survives(topology, AccessLink::BROADBAND, 3, |simulation, client, handle| {
+            simulation.schedule_fault(millis(500), Fault::Crash(simulation.get_path(handle).unwrap()[position]));
+            suspend_client(simulation, client, seconds(30))
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stream_without_a_standby_survives_a_hung_relay_on_a_long_path() -> TestResult {
+    for position in 0..3 {
+        let mut topology = create_topology(4);
+        topology.client_config.standby_circuits = false;
+        assert_stream_survives(topology, AccessLink::SATELLITE, 4, |simulation, _, handle| {
+            simulation.inject_fault(Fault::Pause(simulation.get_path(handle).unwrap()[position]))
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stream_on_a_long_path_survives_a_new_address_of_its_connector() -> TestResult {
+    assert_stream_survives(create_topology(6), AccessLink::SATELLITE, 6, |simulation, _, handle| {
+        simulation.inject_fault(Fault::ChangeAddress(simulation.get_path(handle).unwrap()[3]))
+    })
+}
+
+/// The connector has survived a relay's crash just before, and its successor attaches before the deadline.
+#[test]
+fn a_restarted_connector_extends_no_hold() -> TestResult {
+    for (seed, access) in (0..6).flat_map(|seed| [(seed, AccessLink::BROADBAND), (seed, AccessLink::SATELLITE)]) {
+        let mut topology = create_topology(6);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], access);
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(250), 160));
+        simulation.run_for(seconds(15))?;
+        let [_, _, last_relay, connector] = simulation.get_path(handle).unwrap();
+        simulation.inject_fault(Fault::Crash(last_relay))?;
+        simulation.run_for(seconds(2 + seed))?;
+        simulation.inject_fault(Fault::Crash(connector))?;
+        simulation.schedule_fault(seconds(1 + seed), Fault::Recover(connector));
+        simulation.run_for(seconds(5))?;
+        assert!(simulation.get_stream(handle).client.as_ref().unwrap().outcome.is_some(), "seed {seed}, {access:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_connector_that_was_suspended_does_not_hold_streams_that_its_client_has_reset() -> TestResult {
+    for (pause_ms, access) in [3000, 4200, 4600, 8000, 30_000]
+        .into_iter()
+        .flat_map(|it| [(it, AccessLink::BROADBAND), (it, AccessLink::SATELLITE)])
+    {
+        let mut topology = create_topology(6);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], access);
+        let (mut simulation, client) = start_simulation(topology, pause_ms)?;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(250), 400));
+        simulation.run_for(seconds(15))?;
+        let connector = simulation.get_path(handle).unwrap()[3];
+        simulation.inject_fault(Fault::Pause(connector))?;
+        simulation.schedule_fault(millis(pause_ms), Fault::Recover(connector));
+        simulation.run_for(millis(pause_ms) + seconds(5))?;
+        let is_closed: Vec<_> = simulation.get_stream(handle).ends().map(|end| end.outcome.is_some()).collect();
+        assert_eq!(is_closed[0], is_closed[1], "{pause_ms} ms, {access:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_connector_redials_as_soon_after_losing_many_links_to_a_relay_as_after_losing_one() -> TestResult {
+    let mut topology = create_topology(6);
+    topology.relay_config.worker_count = 8;
+    assert_stream_survives(topology, AccessLink::BROADBAND, 6, |simulation, _, handle| {
+        simulation.inject_fault(Fault::ChangeAddress(simulation.get_path(handle).unwrap()[3]))
+    })
 }

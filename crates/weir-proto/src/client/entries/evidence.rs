@@ -1,0 +1,143 @@
+//! The evidence that a session has no path. Only that resets its streams before the roaming timeout.
+//!
+//! Silence alone is no evidence, because this client's own sleep, queue or new address causes it too. Relays report
+//! each other's failures and a connector's, and no fault of the access network produces such a report.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use weir_directory::{Name, StatusBody, path::Path};
+
+use super::Entry;
+use crate::{
+    Instant,
+    client::Client,
+    endpoint::{
+        SessionKey,
+        expiry::{EVIDENCE_LIFETIME, MAX_DETECTION_DELAY, RESUME_TIMEOUT, SURVIVAL_EXTENSION, has_enough_relays},
+    },
+    link::{Link, LinkHealth},
+    relay::get_uptime,
+    wire::{Reason, Teardown},
+};
+
+/// How often a client asks for the status of a connector that has lost a link.
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(300);
+/// The client and the connector date one failure up to this far apart.
+const DATING_ERROR: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct RelayReports {
+    /// The relays that the last gossip listed as unreachable, and when it arrived.
+    unreachable: (Vec<Name>, Instant),
+    /// By the relay that was reported: the reporter, and when the report arrived.
+    failed_links: BTreeMap<Name, (Option<Name>, Instant)>,
+}
+
+impl Client {
+    pub(super) fn record_unreachable_relays(&mut self, now: Instant, relays: &[Name]) {
+        relays.iter().for_each(|relay| self.record_failed_link(now, None, relay));
+        self.entries.reports.unreachable = (relays.to_vec(), now);
+    }
+
+    fn record_failed_link(&mut self, now: Instant, reporter: Option<Name>, relay: &Name) {
+        if self.directory.get_node(relay.as_str()).is_some() {
+            self.entries.reports.failed_links.insert(relay.clone(), (reporter, now));
+        }
+    }
+
+    /// Records what the teardown of one of the session's circuits says about relays and the connector. `path` is
+    /// `None` for a circuit that was still being built.
+    pub(in crate::client) fn record_evidence(
+        &mut self,
+        now: Instant,
+        key: SessionKey,
+        path: Option<&Path>,
+        teardown: &Teardown,
+    ) {
+        let state = &mut self.sessions[key];
+        match (teardown.reason, &teardown.neighbor) {
+            (Reason::RelayLinkLost | Reason::RelayUnreachable, Some(relay)) => {
+                self.record_failed_link(now, teardown.reporter.clone(), relay);
+            }
+            // Any relay of the path may have altered or withheld cells.
+            (Reason::IntegrityFailure | Reason::Protocol(_) | Reason::Timeout, _) => {
+                path.iter().flat_map(|path| &path.relays).for_each(|relay| self.record_failed_link(now, None, relay));
+            }
+            (Reason::ConnectorLinkLost | Reason::StreamUnknown, _) => state.connector_lost_at = Some(now),
+            // The first build may have followed an outdated status.
+            (Reason::ConnectorNotAttached | Reason::SiteOffline, _) if state.backoff.failure_count() > 0 => {
+                state.connector_lost_at = Some(now);
+            }
+            // Until the credential is renewed, this client is as good as offline.
+            (reason, _) if reason.is_outdated_credential() => self.entries.offline_at = now,
+            (Reason::Refused(_), _) => state.connector_lost_at = Some(now),
+            _ => {}
+        }
+    }
+
+    /// Whether reports of the last `EVIDENCE_LIFETIME` leave the session no path.
+    pub(in crate::client) fn is_path_ruled_out(&self, now: Instant, key: SessionKey) -> bool {
+        let RelayReports { unreachable: (unreachable, listed_at), failed_links } = &self.entries.reports;
+        // An entry relay that cannot reach another of this client's entries may itself be the one that is cut off.
+        let is_refuting =
+            |link: &Link<_>| link.get_health(now) == LinkHealth::Responsive && unreachable.contains(&link.peer().name);
+        let is_list_valid =
+            now - *listed_at < EVIDENCE_LIFETIME && !self.links.iter().any(|(_, link)| is_refuting(link));
+        let is_working = |name: &&Name| {
+            !(is_list_valid && unreachable.contains(name))
+                && self.statuses.get(name.as_str()).is_none_or(|status| !status.is_draining)
+                && !self.entries.list.iter().any(|entry| entry.name == **name && self.has_entry_failed(now, entry))
+        };
+        let working: Vec<_> = self.directory.enrolled_relays().map(|(name, _)| name).filter(is_working).collect();
+        let recent = failed_links.iter().filter(|(_, (_, reported_at))| now - *reported_at < EVIDENCE_LIFETIME);
+        self.is_connector_lost(now, key)
+            || !has_enough_relays(&working, recent.map(|(relay, (reporter, _))| (reporter.as_ref(), relay)))
+    }
+
+    /// Whether the session's connector is reported lost, and has not said since that it has lost only a link.
+    fn is_connector_lost(&self, now: Instant, key: SessionKey) -> bool {
+        let session = &self.engine.sessions[key];
+        let (Some(connector), Some(outage)) = (&session.peer, &session.outage) else { return false };
+        let survived_at = self.statuses.get_signed(connector.as_str(), get_uptime(now)).and_then(|(signed, age)| {
+            let StatusBody::Connector(body) = &signed.status.body else { return None };
+            (body.extensions.contains_key(&SURVIVAL_EXTENSION) && now - age + DATING_ERROR >= outage.failed_at)
+                .then_some(now - age)
+        });
+        let is_evidence = |lost_at: Instant| {
+            now - lost_at < EVIDENCE_LIFETIME && survived_at.is_none_or(|time| lost_at > time + RESUME_TIMEOUT)
+        };
+        self.directory.get_node(connector.as_str()).is_none()
+            || self.sessions[key].connector_lost_at.is_some_and(is_evidence)
+    }
+
+    /// Requests the status that would show that a connector which is reported lost still holds the session.
+    pub(in crate::client) fn poll_lost_connector(&mut self, now: Instant, key: SessionKey) {
+        if self.is_connector_lost(now, key)
+            && let Some(link) = self.select_any_entry(now)
+        {
+            self.entries.request_statuses(now, link, &self.sessions[key].route.site, STATUS_POLL_INTERVAL);
+        }
+    }
+
+    /// Notes for each late link since when this client's network is known to work: another link has answered a later
+    /// ping. After a longer wait than `MAX_DETECTION_DELAY`, a queue or TCP's backoff explains the silence as well.
+    pub(super) fn compare_entries(&mut self, now: Instant) {
+        let responsive = self.links.iter().filter(|(_, link)| link.get_health(now) == LinkHealth::Responsive);
+        let answered_at = responsive.filter_map(|(_, link)| link.get_answered_ping_time()).max();
+        for entry in &mut self.entries.list {
+            let pinged_at = now - self.links.get(entry.link).map_or(Duration::ZERO, |link| link.get_ping_age(now));
+            let first_time = (now - pinged_at <= MAX_DETECTION_DELAY).then_some(now);
+            let is_isolated = entry.is_late && answered_at >= Some(pinged_at) && self.entries.offline_at < pinged_at;
+            entry.isolated_since = entry.isolated_since.or(first_time).filter(|_| is_isolated);
+        }
+    }
+
+    /// Whether the entry relay has been silent through a period in which the network worked, and that is long enough for
+    /// a retransmission or a new dial. Without a second circuit, other relays would report it too late.
+    fn has_entry_failed(&self, now: Instant, entry: &Entry) -> bool {
+        let links = || self.links.iter().map(|(_, link)| link).filter(|link| link.is_connected());
+        let get_timeout = || self.entries.last_dial_time.max(2 * links().map(Link::rtt).max().unwrap_or_default());
+        entry.isolated_since.is_some_and(|since| now - since > get_timeout())
+            && links().filter(|link| link.peer().name == entry.name).all(Link::is_silent)
+    }
+}
