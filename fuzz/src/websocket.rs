@@ -9,7 +9,8 @@ use crate::input::create_chunked_reader;
 /// Returns the payload, and whether the peer closed cleanly.
 fn read_payload(reader: impl AsyncRead + Unpin, is_client: bool) -> (Vec<u8>, bool) {
     let (mut tunnel, mut payload) = (Tunnel::new(join(reader, sink()), is_client), Vec::new());
-    let is_clean = tunnel.read_to_end(&mut payload).now_or_never().unwrap().is_ok();
+    // The tunnel yields after several frames without data.
+    let is_clean = std::iter::repeat_with(|| tunnel.read_to_end(&mut payload).now_or_never()).flatten().next().unwrap().is_ok();
     (payload, is_clean)
 }
 

@@ -31,6 +31,8 @@ const PATH: &str = "/weir";
 const MAX_CONTROL_PAYLOAD: u64 = 125;
 /// With a header of at most 8 bytes, a frame fits one outer TLS record.
 const MAX_WRITE_SIZE: usize = MAX_RECORD_PLAINTEXT - 8;
+/// A read yields after this many frames without data, so that a peer cannot occupy the reader's thread with them.
+const MAX_FRAMES_PER_READ: usize = 16;
 
 /// A WebSocket inside ordinary TLS, as a byte stream. It buffers at most one written frame.
 #[derive(Debug)]
@@ -205,9 +207,17 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Tunnel<S> {
 impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Tunnel<S> {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let this = self.get_mut();
+        let mut frame_count = 0;
         loop {
             this.read_state = match this.read_state {
-                ReadState::Header => ready!(this.poll_read_header(context))?,
+                ReadState::Header if frame_count == MAX_FRAMES_PER_READ => {
+                    context.waker().wake_by_ref();
+                    return Poll::Pending;
+                }
+                ReadState::Header => {
+                    frame_count += 1;
+                    ready!(this.poll_read_header(context))?
+                }
                 ReadState::Data { remaining: 0, .. } => ReadState::Header,
                 ReadState::Data { remaining, mask } if buffer.remaining() > 0 => {
                     let limit = remaining.min(buffer.remaining() as u64) as usize;

@@ -155,3 +155,19 @@ async fn kernel_options_and_counters_follow_the_socket() {
     peer.read_exact(&mut vec![0; written]).await.unwrap();
     wait_until(|| platform::get_unacknowledged_bytes(socket.tcp_stream()).unwrap() == 0).await;
 }
+
+#[tokio::test]
+async fn a_tunnel_yields_between_frames_without_data() {
+    // An empty ping, pong and binary frame.
+    for frame in [[0x89, 0], [0x8a, 0], [0x82, 0]] {
+        let input = [frame.repeat(10_000), vec![0x82, 1, 7]].concat();
+        let mut tunnel = weir_transport::Tunnel::new(tokio::io::join(input.as_slice(), tokio::io::sink()), true);
+        let (mut read, mut poll_count) = (std::pin::pin!(tunnel.read_u8()), 0);
+        let byte = std::future::poll_fn(|context| {
+            poll_count += 1;
+            read.as_mut().poll(context)
+        });
+        assert_eq!(byte.await.unwrap(), 7);
+        assert!(poll_count >= 100, "poll_count = {poll_count}");
+    }
+}
