@@ -9,8 +9,8 @@ use weir_proto::{
     wire::MIN_RECORD_CAPACITY,
 };
 use weir_transport::{
-    MAX_RECORD_PLAINTEXT, MAX_RECORD_SIZE, PENDING_HANDSHAKE_BYTES, RECORD_HEADER_SIZE, RECORD_TRAILER_SIZE,
-    RecordLayer, Socket, platform,
+    DetachedSocket, MAX_RECORD_PLAINTEXT, MAX_RECORD_SIZE, PENDING_HANDSHAKE_BYTES, RECORD_HEADER_SIZE, RECORD_TRAILER_SIZE,
+    RecordLayer, Socket, get_record_size, platform,
 };
 
 use crate::TokenWaker;
@@ -22,6 +22,12 @@ const SMALL_TRANSFER_SIZE: usize = 2 << 10;
 
 pub(crate) type Token = (LinkId, Connection);
 
+/// What a connection reserves for as long as it is open. A tunnel cannot leave a partial record in the kernel, so its
+/// cost includes one.
+pub fn get_connection_cost(socket: &DetachedSocket) -> usize {
+    if socket.is_tunnel() { PENDING_HANDSHAKE_BYTES / 2 + MAX_RECORD_SIZE } else { 0 }
+}
+
 pub(crate) struct ConnectionIo {
     socket: Socket,
     records: RecordLayer,
@@ -30,6 +36,9 @@ pub(crate) struct ConnectionIo {
     partial_record: Vec<u8>,
     /// `partial_record` came from the handshake and may hold whole records.
     has_unopened_records: bool,
+    /// The size of the partial record that was left in the kernel, and how many reads in a row have found it unchanged.
+    peeked_size: usize,
+    pub stalled_read_count: u8,
     /// Sealed bytes that the socket did not take, and how many of them it has taken since.
     unsent: Vec<u8>,
     unsent_offset: usize,
@@ -46,6 +55,8 @@ pub(crate) struct ReadResult {
     pub byte_count: usize,
     /// The socket may have more, and has not been asked to wake the task.
     pub has_more: bool,
+    /// The kernel holds only a partial record. The socket has not been asked to wake the task.
+    pub is_deferred: bool,
 }
 
 impl ConnectionIo {
@@ -57,6 +68,8 @@ impl ConnectionIo {
             waker,
             has_unopened_records: !received.is_empty(),
             partial_record: if received.is_empty() { Vec::new() } else { received },
+            peeked_size: 0,
+            stalled_read_count: 0,
             unsent: Vec::new(),
             unsent_offset: 0,
             needs_flush: false,
@@ -70,9 +83,8 @@ impl ConnectionIo {
     /// What this connection's buffers count against a relay's budget. A partial record counts as a whole one, so that
     /// finishing it never needs more.
     pub fn get_buffer_cost(&self) -> usize {
-        let tunnel_cost = if matches!(self.socket, Socket::Tunnel(_)) { PENDING_HANDSHAKE_BYTES / 2 } else { 0 };
         let unsent_cost = if self.unsent.len() > MIN_BATCH_SIZE { self.unsent.len() } else { 0 };
-        tunnel_cost + unsent_cost + if self.has_partial_record() { MAX_RECORD_SIZE } else { 0 }
+        unsent_cost + if self.has_partial_record() && !self.is_tunnel() { MAX_RECORD_SIZE } else { 0 }
     }
 
     /// A tunnel stays where it was dialed.
@@ -83,7 +95,16 @@ impl ConnectionIo {
         }
     }
 
-    pub fn has_partial_record(&self) -> bool {
+    fn is_tunnel(&self) -> bool {
+        matches!(self.socket, Socket::Tunnel(_))
+    }
+
+    /// Whether the memory for a partial record is already reserved.
+    pub fn has_record_reservation(&self) -> bool {
+        self.has_partial_record() || self.is_tunnel()
+    }
+
+    fn has_partial_record(&self) -> bool {
         !self.partial_record.is_empty()
     }
 
@@ -98,6 +119,7 @@ impl ConnectionIo {
         max_size: usize,
         mut handle_record: impl FnMut(&mut [u8]),
     ) -> io::Result<ReadResult> {
+        (self.peeked_size, self.stalled_read_count) = (0, 0);
         let carried_size = self.partial_record.len();
         let capacity = scratch.len().min(carried_size + max_size);
         let mut buffer = ReadBuf::new(&mut scratch[carried_size..capacity]);
@@ -124,7 +146,33 @@ impl ConnectionIo {
             self.partial_record.reserve_exact(remaining.len());
             self.partial_record.extend_from_slice(remaining);
         }
-        Ok(ReadResult { byte_count, has_more: true })
+        Ok(ReadResult { byte_count, has_more: true, is_deferred: false })
+    }
+
+    /// Like [`Self::read_records`], but leaves a partial record in the kernel, and so needs no memory.
+    /// [`Self::has_record_reservation`] must be false.
+    pub fn read_whole_records(
+        &mut self,
+        scratch: &mut [u8],
+        max_size: usize,
+        handle_record: impl FnMut(&mut [u8]),
+    ) -> io::Result<ReadResult> {
+        let mut buffer = ReadBuf::new(&mut scratch[..max_size]);
+        let peeked_size = match self.socket.tcp_stream().poll_peek(&mut self.waker.context(), &mut buffer)? {
+            Poll::Pending => return Ok(ReadResult::default()),
+            Poll::Ready(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Poll::Ready(size) => size,
+        };
+        let mut rest = buffer.filled();
+        while let Some(next) = get_record_size(rest).and_then(|size| rest.get(size..)) {
+            rest = next;
+        }
+        if let whole_size @ 1.. = peeked_size - rest.len() {
+            return self.read_records(scratch, whole_size, handle_record);
+        }
+        let has_grown = std::mem::replace(&mut self.peeked_size, peeked_size) < peeked_size;
+        self.stalled_read_count = if has_grown { 0 } else { self.stalled_read_count.saturating_add(1) };
+        Ok(ReadResult { is_deferred: true, ..ReadResult::default() })
     }
 
     /// Writes what an earlier call left over. Returns whether the socket is ready for a new batch.

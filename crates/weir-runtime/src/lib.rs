@@ -16,6 +16,7 @@ mod scratch;
 mod timer;
 
 pub use clock::Clock;
+pub use connection::get_connection_cost;
 pub use control_plane::{ControlPlane, NodeState, StartError, publish_directory};
 pub use event_loop::{Commands, Handle, Worker, create_channel, run_worker};
 pub use heap::HeapTrimmer;

@@ -21,13 +21,15 @@ use weir_transport::{DetachedSocket, DialError, Dialer, LinkTls, MAX_RECORD_SIZE
 use crate::{
     Clock, ReadyQueue, SCRATCH_SIZE, TokenWaker,
     backlog::{Backlog, TrafficClass},
-    connection::{ConnectionIo, MIN_BATCH_SIZE, RECORD_OVERHEAD, Token},
+    connection::{ConnectionIo, MIN_BATCH_SIZE, RECORD_OVERHEAD, ReadResult, Token, get_connection_cost},
     with_scratch,
 };
 
 /// A client's interactive connection that has half of this waiting is served with the bulk ones.
 const CLIENT_READ_SIZE: usize = 32 << 10;
 const MAX_READ_SIZE: usize = SCRATCH_SIZE - MAX_RECORD_SIZE;
+/// A tunnel's read returns one frame, however small. Counting it as this many bytes bounds the reads in one turn.
+const MIN_READ_COST: usize = 1 << 10;
 /// A round reads and writes up to this many batches of a neighbor's interactive cells. With one, long rounds would take
 /// new cells from every client while those already in the network waited for seconds.
 const URGENT_BATCH_COUNT: usize = 16;
@@ -38,6 +40,18 @@ const INTERACTIVE_TIME_DIVISOR: u32 = 8;
 /// What a system call costs, in bytes, so that the classes share time and not bytes.
 const SYSTEM_CALL_COST: u64 = 16 << 10;
 const BUDGET_RETRY_DELAY: Duration = Duration::from_millis(10);
+/// A partial record that has not grown in this many deferred reads may exceed the socket's receive buffer.
+const MAX_STALLED_READ_COUNT: u8 = 20;
+
+/// Who asks for a buffer. The value is how many times their total size the buffers must leave available, so that clients
+/// take neither the credit pool nor the buffers of the links that they share.
+#[derive(Clone, Copy)]
+enum BufferPriority {
+    Neighbor = 0,
+    Client = 1,
+    /// A client's partial record, which can also wait in the kernel.
+    Optional = 3,
+}
 
 pub struct LinkDriverOptions {
     pub dialer: Dialer,
@@ -61,8 +75,14 @@ type DialResult = Result<(DetachedSocket, RecordLayer, Vec<u8>), Option<DialErro
 
 enum Slot {
     Dialing(PendingDial),
-    /// With its share of `LinkDriver::buffers`.
-    Open(Box<ConnectionIo>, Reservation),
+    Open(Box<ConnectionIo>, ConnectionMemory),
+}
+
+struct ConnectionMemory {
+    /// Of `LinkDriver::buffers`.
+    share: Reservation,
+    /// [`get_connection_cost`], in the node's budget.
+    fixed: Reservation,
 }
 
 struct PendingDial {
@@ -144,7 +164,9 @@ impl LinkDriver {
         let connections = self.links.values_mut().flatten().flatten();
         let measure = |slot: &mut Slot| if let Slot::Open(io, _) = slot { io.measure_kernel_memory() } else { 0 };
         let kernel_bytes = connections.map(measure).sum();
-        LinkStatistics { kernel_bytes, buffer_bytes: self.buffers.reserved(), ..self.statistics }
+        let get_fixed_size = |slot: &Slot| if let Slot::Open(_, memory) = slot { memory.fixed.size() } else { 0 };
+        let tunnel_bytes: usize = self.links.values().flatten().flatten().map(get_fixed_size).sum();
+        LinkStatistics { kernel_bytes, buffer_bytes: self.buffers.reserved() + tunnel_bytes, ..self.statistics }
     }
 
     /// For a driver that another thread has taken over.
@@ -164,17 +186,22 @@ impl LinkDriver {
         records: RecordLayer,
         received: Vec<u8>,
     ) -> io::Result<()> {
+        let (reservation, headroom) = &self.options.reservation;
+        let mut fixed = reservation.budget().create_reservation();
+        if !fixed.try_resize(get_connection_cost(&socket), *headroom) {
+            return Err(io::ErrorKind::OutOfMemory.into());
+        }
         let socket = socket.attach()?;
         if let Some(name) = select_congestion_control(token.1) {
             platform::prefer_congestion_control(&socket, name);
         }
         let io = ConnectionIo::new(socket, records, received, self.ready.create_waker(token));
-        if !self.reserve_buffers(io.get_buffer_cost()) {
+        if !self.reserve_buffers(io.get_buffer_cost(), BufferPriority::Neighbor) {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
         let mut share = self.buffers.create_reservation();
         share.resize(io.get_buffer_cost());
-        self.set_slot(token, Slot::Open(Box::new(io), share));
+        self.set_slot(token, Slot::Open(Box::new(io), ConnectionMemory { share, fixed }));
         Ok(())
     }
 
@@ -198,16 +225,17 @@ impl LinkDriver {
         }
     }
 
-    fn reserve_buffers(&mut self, additional: usize) -> bool {
+    fn reserve_buffers(&mut self, additional: usize, priority: BufferPriority) -> bool {
         let (reservation, headroom) = &mut self.options.reservation;
-        reservation.try_resize(self.buffers.reserved() + additional, *headroom)
+        let size = self.buffers.reserved() + additional;
+        reservation.try_resize(size, *headroom + priority as usize * size)
     }
 
     /// Runs `operation` on a connection, and accounts for the buffers that it leaves behind.
     fn use_io<R>(&mut self, token: Token, operation: impl FnOnce(&mut ConnectionIo) -> R) -> Option<R> {
-        let Some(Slot::Open(io, share)) = self.links.get_mut(&token.0)?.get_mut(token.1.index())? else { return None };
+        let Some(Slot::Open(io, memory)) = self.links.get_mut(&token.0)?.get_mut(token.1.index())? else { return None };
         let result = operation(io);
-        share.resize(io.get_buffer_cost());
+        memory.share.resize(io.get_buffer_cost());
         self.options.reservation.0.shrink_to(self.buffers.reserved());
         Some(result)
     }
@@ -296,19 +324,18 @@ impl LinkDriver {
             if node.links().get(link).is_none() {
                 return false;
             }
-            if self.get_io(token).is_some_and(|io| !io.has_partial_record()) && !self.reserve_buffers(MAX_RECORD_SIZE) {
-                self.get_io(token).into_iter().for_each(|io| io.is_read_queued = true);
-                self.deferred_reads.push(token);
-                self.deferred_until = self.deferred_until.min(clock.now() + BUDGET_RETRY_DELAY);
-                return false;
-            }
+            let has_memory = self.reserve_partial_record(node, token);
             let mut now = None;
             let handle_record = |record: &mut [u8]| {
                 node.handle_record(*now.get_or_insert_with(|| clock.now()), link, connection, record);
             };
-            match self.use_io(token, |io| with_scratch(|scratch| io.read_records(scratch, max_size, handle_record))) {
+            match self.read_once(token, has_memory, max_size, handle_record) {
+                Some(Ok(result)) if result.is_deferred => {
+                    self.defer_read(node, clock, token);
+                    return false;
+                }
                 Some(Ok(result)) if result.has_more => {
-                    total += result.byte_count;
+                    total += result.byte_count.max(MIN_READ_COST);
                     self.cost += result.byte_count as u64 + SYSTEM_CALL_COST;
                     self.statistics.received_bytes += result.byte_count as u64;
                     if now.is_none() {
@@ -326,15 +353,45 @@ impl LinkDriver {
         true
     }
 
+    fn reserve_partial_record(&mut self, node: &mut impl Node, token: Token) -> bool {
+        let Some(io) = self.get_io(token).filter(|io| !io.has_record_reservation()) else { return true };
+        let priority = match get_buffer_priority(node, token) {
+            BufferPriority::Client if io.stalled_read_count < MAX_STALLED_READ_COUNT => BufferPriority::Optional,
+            priority => priority,
+        };
+        self.reserve_buffers(MAX_RECORD_SIZE, priority)
+    }
+
+    /// `has_memory` is the result of [`Self::reserve_partial_record`].
+    fn read_once(
+        &mut self,
+        token: Token,
+        has_memory: bool,
+        max_size: usize,
+        handle_record: impl FnMut(&mut [u8]),
+    ) -> Option<io::Result<ReadResult>> {
+        let read = if has_memory { ConnectionIo::read_records } else { ConnectionIo::read_whole_records };
+        self.use_io(token, |io| with_scratch(|scratch| read(io, scratch, max_size, handle_record)))
+    }
+
+    fn defer_read(&mut self, node: &mut impl Node, clock: &Clock, token: Token) {
+        let Some(io) = self.get_io(token) else { return };
+        io.is_read_queued = true;
+        if io.stalled_read_count == 0 {
+            node.links().note_received(clock.now(), token.0);
+        }
+        self.deferred_reads.push(token);
+        self.deferred_until = self.deferred_until.min(clock.now() + BUDGET_RETRY_DELAY);
+    }
+
     fn fail_connection(&mut self, node: &mut impl Node, clock: &Clock, token: Token, error: &io::Error) {
         tracing::debug!(event = "connection_failed", %error);
         // The peer's reason for closing may be waiting on the other connection, or behind a failed write.
         let (link, interactive) = (token.0, Connection::Interactive);
-        let handle_record = |record: &mut [u8]| node.handle_record(clock.now(), link, interactive, record);
-        if error.kind() != io::ErrorKind::Other && self.reserve_buffers(MAX_RECORD_SIZE) {
-            self.use_io((link, interactive), |io| {
-                with_scratch(|scratch| io.read_records(scratch, MAX_READ_SIZE, handle_record))
-            });
+        if error.kind() != io::ErrorKind::Other {
+            let has_memory = self.reserve_partial_record(node, (link, interactive));
+            let handle_record = |record: &mut [u8]| node.handle_record(clock.now(), link, interactive, record);
+            self.read_once((link, interactive), has_memory, MAX_READ_SIZE, handle_record);
         }
         // A link survives the failure of a bulk connection that it had not started to use.
         self.remove_slot(token);
@@ -397,9 +454,9 @@ impl LinkDriver {
         let record_count = plaintext_size.min(SCRATCH_SIZE).div_ceil(weir_transport::MAX_RECORD_PLAINTEXT);
         let mut batch_size =
             plaintext_size.saturating_add(record_count * RECORD_OVERHEAD).clamp(MIN_BATCH_SIZE + 64, SCRATCH_SIZE);
-        if !self.reserve_buffers(batch_size) {
-            // Each link has reserved this much for itself.
-            batch_size = MIN_BATCH_SIZE;
+        // Each link has reserved `MIN_BATCH_SIZE` for itself.
+        while batch_size > MIN_BATCH_SIZE && !self.reserve_buffers(batch_size, get_buffer_priority(node, token)) {
+            batch_size = (batch_size / 2).max(MIN_BATCH_SIZE);
         }
         let send_batch = |io: &mut ConnectionIo| -> io::Result<(usize, bool)> {
             if !io.flush()? {
@@ -496,6 +553,13 @@ fn classify_connection(node: &mut impl Node, (link, connection): Token) -> Traff
         (Some(Role::Client) | None, _) => TrafficClass::Client,
         (_, Connection::Interactive) => TrafficClass::Urgent,
         _ => TrafficClass::Shared,
+    }
+}
+
+fn get_buffer_priority(node: &mut impl Node, token: Token) -> BufferPriority {
+    match classify_connection(node, token) {
+        TrafficClass::Client => BufferPriority::Client,
+        TrafficClass::Urgent | TrafficClass::Shared => BufferPriority::Neighbor,
     }
 }
 

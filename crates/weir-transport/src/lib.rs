@@ -26,7 +26,7 @@ pub use listener::{
 pub use outer_tls::HttpsStream;
 pub use record::{
     KEY_UPDATE_RECORD_SIZE, MAX_RECORD_PLAINTEXT, MAX_RECORD_SIZE, OpenedRecord, RECORD_HEADER_SIZE,
-    RECORD_TRAILER_SIZE, RecordCipher, RecordError, RecordKey, RecordLayer,
+    RECORD_TRAILER_SIZE, RecordCipher, RecordError, RecordKey, RecordLayer, get_record_size,
 };
 pub use socket::{DetachedSocket, Socket};
 pub use tls::{HandshakeError, LINK_ALPN, LinkTls, SecureConnection, verifier::verify_handshake_signature};

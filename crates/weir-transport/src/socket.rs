@@ -57,6 +57,10 @@ enum Detached {
 }
 
 impl DetachedSocket {
+    pub fn is_tunnel(&self) -> bool {
+        matches!(self.0, Detached::Tunnel(_))
+    }
+
     /// Registers the socket with the current runtime.
     pub fn attach(self) -> io::Result<Socket> {
         Ok(match self.0 {

@@ -36,6 +36,7 @@ const MAX_LINKS_PER_NEIGHBOR: usize = 256;
 const MIN_LINKS_PER_NEIGHBOR: usize = 8;
 pub(crate) const MAX_GOSSIP_SIZE: usize = 64 << 20;
 const MAX_CLIENT_GOSSIP_SIZE: usize = 1 << 10;
+const MEMORY_REFUSAL: CloseReason = CloseReason::Unavailable { retry_after_ms: 2000 };
 
 pub(super) struct LinkState {
     pub gossip: GossipState,
@@ -78,6 +79,23 @@ fn make_room_for_link(links: &mut LinkTable<CircuitSide>, ids: &[LinkId], limit:
 }
 
 impl Relay {
+    /// Refuses a connection for which the driver would reserve `cost` bytes that admitted links and circuits need.
+    pub fn check_connection_memory(&self, role: Role, purpose: Purpose, cost: usize) -> Result<(), CloseReason> {
+        let spare_bytes = self.shared.budget().available().saturating_sub(self.get_connection_headroom(role, purpose));
+        if cost <= spare_bytes { Ok(()) } else { Err(MEMORY_REFUSAL) }
+    }
+
+    fn get_connection_headroom(&self, role: Role, purpose: Purpose) -> usize {
+        let pool = &self.shared.credit_pool;
+        match (role, purpose) {
+            (Role::Client, Purpose::Link { .. }) => pool.get_client_link_headroom(),
+            // A link works without bulk connections, so they leave a quarter of the budget to new links and circuits.
+            (Role::Client, Purpose::Bulk { .. }) => pool.get_admission_headroom() + pool.budget().limit() / 4,
+            (_, Purpose::Link { .. }) => 0,
+            (_, Purpose::Bulk { .. }) => pool.get_admission_headroom(),
+        }
+    }
+
     /// Takes over a connection that [`super::RelayShared::admit`] accepted. Returns the link that it belongs to.
     pub fn accept_connection(&mut self, now: Instant, peer: Peer, purpose: Purpose) -> Result<LinkId, CloseReason> {
         if let Purpose::Bulk { token, index, .. } = purpose {
@@ -92,9 +110,8 @@ impl Relay {
             }
         }
         let mut reservation = self.shared.budget().create_reservation();
-        let headroom = if peer.role == Role::Client { self.shared.credit_pool.get_admission_headroom() } else { 0 };
-        if !reservation.try_resize(LINK_RESERVATION, headroom) {
-            return Err(CloseReason::Unavailable { retry_after_ms: 2000 });
+        if !reservation.try_resize(LINK_RESERVATION, self.get_connection_headroom(peer.role, purpose)) {
+            return Err(MEMORY_REFUSAL);
         }
         let (name, role) = (peer.name.clone(), peer.role);
         let worker = (self.worker_index, self.shared.config.worker_count);

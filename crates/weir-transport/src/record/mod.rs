@@ -154,7 +154,7 @@ impl fmt::Debug for RecordLayer {
 }
 
 /// Returns the size, header included, of the record that starts `buffer`, if its header is complete.
-pub(crate) fn get_record_size(buffer: &[u8]) -> Option<usize> {
+pub fn get_record_size(buffer: &[u8]) -> Option<usize> {
     let &[_, _, _, high, low] = buffer.first_chunk()?;
     Some(RECORD_HEADER_SIZE + usize::from(u16::from_be_bytes([high, low])))
 }

@@ -5,6 +5,7 @@ mod breaks;
 mod checker;
 mod connector_threads;
 mod endpoint_failure;
+mod full_relay;
 mod integrity;
 mod limits;
 mod load;

@@ -7,6 +7,7 @@ mod delivery;
 mod endpoints;
 mod failure;
 mod fairness;
+mod full_relay;
 mod growth;
 mod health;
 mod integrity;

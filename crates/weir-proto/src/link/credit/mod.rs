@@ -12,7 +12,7 @@ mod turns;
 use std::time::Duration;
 
 pub use self::pool::{CreditPool, Pressure};
-use self::{pool::PoolUsage, share::get_share_window, turns::TURN_CELLS};
+use self::{pool::{MAX_IDLE_CREDIT_DIVISOR, PoolUsage}, share::get_share_window, turns::TURN_CELLS};
 pub(super) use self::{share::ShareCredit, turns::TurnQueue};
 use crate::{
     Instant,
@@ -31,6 +31,7 @@ pub(crate) const FLOOR_COST: usize = Lane::ALL.len() * CELL_COST;
 const INITIAL_BULK_WINDOW: u64 = count_cells(160 << 10);
 const INITIAL_SHORT_WINDOW: u64 = count_cells(128 << 10);
 const INITIAL_INTERACTIVE_WINDOW: u64 = count_cells(64 << 10);
+const CLIENT_IDLE_WINDOW: u64 = count_cells(16 << 10);
 /// A lane that drains at all gets one turn of the scheduler. With less it would fall behind the lanes that have one.
 const MIN_EARNED_WINDOW: u64 = QUANTUM as u64;
 /// Windows are sized for at least this RTT, which covers batching and scheduling delay on a fast link.
@@ -85,7 +86,7 @@ pub struct CreditPolicy {
 
 impl CreditPolicy {
     pub fn for_relay(pool: CreditPool, circuit_buffer_limit: usize, is_client_link: bool) -> Self {
-        let (min_window, max_window) = (count_cells(16 << 10), count_cells(512 << 10));
+        let (min_window, max_window) = (CLIENT_IDLE_WINDOW, count_cells(512 << 10));
         let pool_window = ((pool.budget().limit() / 256 / CELL_COST) as u64).clamp(min_window, max_window);
         Self {
             pool,
@@ -508,8 +509,11 @@ impl LinkReceiver {
     fn record_pool_usage(&mut self) {
         let unreturned_count = self.outstanding().saturating_sub(self.policy.idle_link_window);
         let account_count = self.held + if self.policy.is_capped { unreturned_count } else { 0 };
-        self.pool_usage.total.resize(self.count_pool_bytes());
-        self.pool_usage.by_accounts.resize(account_count as usize * CELL_COST);
+        // No pressure reclaims this credit, so like a floor it is of no use to other links.
+        let min_idle_count = self.policy.idle_link_window / MAX_IDLE_CREDIT_DIVISOR;
+        let total_count = (self.outstanding() + self.held).saturating_sub(min_idle_count);
+        self.pool_usage.total.resize(total_count as usize * CELL_COST);
+        self.pool_usage.by_accounts.resize(account_count.min(total_count) as usize * CELL_COST);
     }
 
     /// Counts a run before its circuit is looked up, so that cells for destroyed circuits leak no credit.
@@ -647,6 +651,8 @@ impl LinkReceiver {
 
     /// Returns how much the sender should keep, if it holds far more credit than it uses.
     pub fn get_reclaim_target(&self) -> Option<u32> {
-        (self.outstanding() > 2 * self.window).then_some(self.window as u32)
+        // Under pressure, the surplus of thousands of idle links would add up to the whole pool.
+        let is_minimal = self.window <= self.policy.idle_link_window / MAX_IDLE_CREDIT_DIVISOR;
+        (self.outstanding() > self.window * if is_minimal { 1 } else { 2 }).then_some(self.window as u32)
     }
 }

@@ -5,13 +5,18 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use super::CELL_COST;
+use super::{CELL_COST, CLIENT_IDLE_WINDOW};
 use crate::budget::{Budget, Reservation};
 
 /// The most that one account's bulk lanes may hold of a pool that others use too. An empty one gives twice that.
 const ACCOUNT_POOL_DIVISOR: f64 = 8.0;
+/// An idle link keeps this part of its full credit under any pressure.
+pub(super) const MAX_IDLE_CREDIT_DIVISOR: u64 = 8;
+/// One link's outstanding credit is at most this part of the free pool.
+const LINK_WINDOW_DIVISOR: u64 = 4;
 
-/// The memory that backs link credit: whatever floors, links and transport buffers leave of the budget.
+/// The memory that backs link credit: whatever floors, transport buffers and links, with their smallest idle credit,
+/// leave of the budget.
 ///
 /// Every threshold is a fraction of the pool and not of the budget. A relay that is full of circuits therefore grants
 /// credit by the same rules as an empty one, from a smaller pool.
@@ -61,14 +66,14 @@ const GRANT_TABLE: [GrantRow; 3] = [
         pressure: Pressure::Moderate,
         enter_below: 10,
         leave_above: 12,
-        idle_credit_divisor: 8,
+        idle_credit_divisor: MAX_IDLE_CREDIT_DIVISOR,
         initial_window_divisor: Some(1024),
     },
     GrantRow {
         pressure: Pressure::High,
         enter_below: 8,
         leave_above: 9,
-        idle_credit_divisor: 8,
+        idle_credit_divisor: MAX_IDLE_CREDIT_DIVISOR,
         initial_window_divisor: None,
     },
 ];
@@ -112,6 +117,12 @@ impl CreditPool {
         self.get_transport_headroom() + (self.budget().limit() / 8).saturating_sub(self.0.usage.reserved())
     }
 
+    /// What a new client link must leave available, so that it also gets its smallest idle credit at once.
+    pub fn get_client_link_headroom(&self) -> usize {
+        let cell_count = CLIENT_IDLE_WINDOW / MAX_IDLE_CREDIT_DIVISOR * LINK_WINDOW_DIVISOR;
+        self.get_admission_headroom() + cell_count as usize * CELL_COST
+    }
+
     /// Returns how many more bytes of floors and links would fit if the pool gave up what it can.
     pub fn count_admissible_bytes(&self) -> usize {
         (self.budget().available() + self.0.usage.reserved()).saturating_sub(self.budget().limit() / 4)
@@ -147,7 +158,7 @@ impl CreditPool {
             idle_credit_divisor: row.idle_credit_divisor,
             initial_window: row.initial_window_divisor.map_or(0, |it| round_down(total_count as u64 / it)),
             account_window: round_down(account_window as u64).min(u32::MAX.into()),
-            link_window: free_count as u64 / 4,
+            link_window: free_count as u64 / LINK_WINDOW_DIVISOR,
         }
     }
 }

@@ -1,0 +1,86 @@
+//! Whatever connections fill a relay, it keeps reading its links.
+
+use std::{thread, time::Duration};
+
+use tokio::{io::AsyncWriteExt, runtime::Runtime};
+use weir_proto::wire::{Frame, Hello, Item, Purpose, read_item};
+use weir_transport::{Dialer, DialerConfig, LinkTls, MAX_RECORD_SIZE, ModeSetting, SecureConnection};
+
+use crate::{
+    breaks::*,
+    scenario::*,
+    support::{raw_client::create_runtime, *},
+};
+
+const ARGUMENTS: &str =
+    "--relays 3 --clients 2 --set relay.total_buffer_limit=4MiB --set relay.max_links_per_identity=1000";
+
+/// Opens connections to `relay-0` as `client-1`.
+struct ConnectionSource<'a> {
+    scenario: &'a Scenario<'a>,
+    dialer: Dialer,
+    connections: Vec<SecureConnection>,
+    runtime: Runtime,
+}
+
+impl ConnectionSource<'_> {
+    /// Returns the worker index and the token, if the relay answers with `Welcome`.
+    fn open_connection(&mut self, purpose: Purpose) -> Option<(u8, u64)> {
+        let (relay, identity) = (self.scenario.get_node("relay-0"), self.scenario.get_client(1).load_identity());
+        let (tls, key) = (LinkTls::new(&identity.keys.signing), relay.load_identity().credential().keys.signing);
+        let (addresses, signed_credential) = ([relay.listen.unwrap().to_string()], identity.signed_credential);
+        let mut record = self.runtime.block_on(async {
+            let mut connection = self.dialer.dial(&addresses, |socket| tls.connect(socket, key)).await.unwrap();
+            connection.write_record(&Hello { signed_credential, purpose }.encode()).await.unwrap();
+            let record = tokio::time::timeout(TIMEOUT, connection.read_record()).await.unwrap().ok();
+            self.connections.push(connection);
+            record
+        })?;
+        match read_item(&mut record.as_mut_slice()).unwrap() {
+            Item::Frame(Frame::Welcome { token, worker_index, .. }) => Some((worker_index, token)),
+            _ => None,
+        }
+    }
+}
+
+fn assert_streams_continue(mode: ModeSetting, fill_relay: impl FnOnce(&mut ConnectionSource<'_>) + Send) {
+    run_scenario(ARGUMENTS, |mut scenario| {
+        let load = scenario.start_load(0, "--probes 2");
+        scenario.wait_for_streams(0, 2);
+        let dialer = Dialer::new(&DialerConfig { mode, ..DialerConfig::default() }).unwrap();
+        let mut source =
+            ConnectionSource { scenario: &scenario, dialer, connections: Vec::new(), runtime: create_runtime() };
+        fill_relay(&mut source);
+        thread::sleep(FAILURE_TIMEOUT + Duration::from_secs(1));
+        assert_no_event(scenario.get_client(0), INTERRUPTED);
+        load.assert_success();
+        let reserved_bytes = scenario.get_node("relay-0").read_metric("weir_relay_reserved_bytes");
+        assert!(reserved_bytes < f64::from(4 << 20) * 7.0 / 8.0, "{reserved_bytes} bytes leave no credit pool");
+    });
+}
+
+#[test]
+fn websocket_links_and_their_bulk_connections_leave_memory_for_open_streams() {
+    assert_streams_continue(ModeSetting::WebSocket, |source| {
+        let links: Vec<_> =
+            std::iter::from_fn(|| source.open_connection(Purpose::Link { worker_index: None })).collect();
+        assert!(links.len() >= 30, "only {} links were admitted", links.len());
+        for (worker_index, token) in links {
+            source.open_connection(Purpose::Bulk { worker_index, token, index: 0 });
+        }
+    });
+}
+
+#[test]
+fn partial_records_leave_memory_for_open_streams() {
+    assert_streams_continue(ModeSetting::Direct, |source| {
+        for _ in 0..300 {
+            source.open_connection(Purpose::Link { worker_index: None }).unwrap();
+        }
+        for connection in &mut source.connections {
+            let mut record = vec![0; MAX_RECORD_SIZE];
+            connection.records.seal(&mut record);
+            source.runtime.block_on(connection.socket.write_all(&record[..MAX_RECORD_SIZE / 2])).unwrap();
+        }
+    });
+}
