@@ -4,13 +4,20 @@ mod backlog;
 mod hints;
 mod pending;
 
-use std::{io, mem::MaybeUninit, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    io,
+    mem::MaybeUninit,
+    net::SocketAddr,
+    path::PathBuf,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use rustls::server::Acceptor;
 use socket2::{Domain, SockRef, Type};
 use tokio::{
-    io::AsyncWriteExt,
+    io::{AsyncRead, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     sync::Notify,
     time::{Instant, sleep},
@@ -37,6 +44,10 @@ const MAX_CLIENT_HELLO_SIZE: usize = 8 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Between two handshakes while the node is busy with the connections that it has.
 const BUSY_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(10);
+/// One reserved descriptor for this many clients may hold a tunnel whose dialer is not yet known. With
+/// `MAX_PROVISIONAL_COUNT`, that is at most half of them.
+const CLIENTS_PER_PROVISIONAL_TUNNEL: usize = 8;
+const MAX_PROVISIONAL_COUNT: usize = 128;
 
 #[derive(Debug, Clone)]
 pub struct ListenerConfig {
@@ -105,7 +116,12 @@ struct Greeted {
     received: Vec<u8>,
     /// `None` if the ClientHello is not for a link.
     priority: Option<Priority>,
+    /// Outer TLS on a reserved descriptor, which it may keep only for a relay's or a connector's link.
+    provisional: Option<ProvisionalCount>,
 }
+
+/// Its clones count the provisional connections.
+type ProvisionalCount = Arc<()>;
 
 impl Greeted {
     /// A dialer sends nothing after its ClientHello, so only the end of the connection can be waiting.
@@ -203,12 +219,13 @@ impl Listener {
     {
         let shared = Arc::new((self.acceptor.clone(), handle_link, handle_https));
         let timeout = self.config.handshake_timeout;
+        let pending = self.pending.clone();
         let spawn_handler = move |greeted, queue_delay, permit: HandshakePermit| {
-            let (shared, supervisor) = (shared.clone(), permit.clone());
+            let (shared, supervisor, pending) = (shared.clone(), permit.clone(), pending.clone());
             // The box keeps `supervise` from holding a second copy of this large future.
             let connection = Box::pin(async move {
                 let (acceptor, handle_link, handle_https) = &*shared;
-                match classify_connection(greeted, acceptor, &permit).await {
+                match classify_connection(greeted, acceptor, &permit, &pending).await {
                     Ok(Classified::Link(incoming)) => handle_link(Incoming { queue_delay, ..incoming }, permit).await,
                     Ok(Classified::Https(stream)) => handle_https(stream, permit).await,
                     Err(error) => tracing::trace!(%error, "an incoming connection failed before its handshake"),
@@ -217,9 +234,10 @@ impl Listener {
             tokio::spawn(supervisor.supervise(timeout, connection));
         };
         let (spawn_handler, arrival) = (Arc::new(spawn_handler), Arc::new(Notify::new()));
+        let provisional = ProvisionalCount::default();
         let spawn_reader = |stream, permit: HandshakePermit| {
             let (spawn_handler, arrival, pending) = (spawn_handler.clone(), arrival.clone(), self.pending.clone());
-            let count_clients = self.count_clients.clone();
+            let (count_clients, provisional) = (self.count_clients.clone(), Arc::downgrade(&provisional));
             tokio::spawn(permit.clone().supervise(timeout, async move {
                 match read_client_hello(stream).await {
                     Ok(greeted) if greeted.priority == Some(Priority::Infrastructure) => {
@@ -229,7 +247,7 @@ impl Listener {
                     }
                     Ok(greeted) => {
                         permit.release();
-                        queue_connection(&pending, greeted, count_clients.as_deref());
+                        queue_connection(&pending, greeted, count_clients.as_deref(), &provisional);
                         arrival.notify_one();
                     }
                     Err(error) => tracing::trace!(%error, "an incoming connection sent no valid ClientHello"),
@@ -292,17 +310,26 @@ impl Listener {
     }
 }
 
-fn queue_connection(pending: &PendingHandshakes, greeted: Greeted, count_clients: Option<&ClientCounter>) {
+fn queue_connection(
+    pending: &PendingHandshakes,
+    mut greeted: Greeted,
+    count_clients: Option<&ClientCounter>,
+    provisional: &Weak<()>,
+) {
     let class = match greeted.priority {
         None => Class::OuterTls,
         Some(Priority::Background) => Class::Background,
         Some(_) => Class::Urgent,
     };
     let size = greeted.received.capacity();
-    let is_reserved = count_clients.is_some_and(|count_clients| {
-        let holder_count = count_clients() + pending.count() + pending.count_waiting();
-        is_descriptor_reserved(SockRef::from(&greeted.stream), holder_count)
-    });
+    let holder_count =
+        count_clients.map_or(0, |count_clients| count_clients() + pending.count() + pending.count_waiting());
+    let mut is_reserved = holder_count > 0 && is_descriptor_reserved(SockRef::from(&greeted.stream), holder_count);
+    // Only the ClientHello inside a tunnel has a priority. The listener holds one more reference.
+    let max_provisional_count = holder_count.div_ceil(CLIENTS_PER_PROVISIONAL_TUNNEL).min(MAX_PROVISIONAL_COUNT);
+    if is_reserved && class == Class::OuterTls && provisional.strong_count() <= max_provisional_count {
+        (greeted.provisional, is_reserved) = (provisional.upgrade(), false);
+    }
     let mut backlog = pending.lock_backlog();
     let result = if is_reserved { Err(greeted) } else { backlog.push(Instant::now(), class, greeted, size) };
     if let Err(greeted) = result {
@@ -334,9 +361,10 @@ enum Classified {
 }
 
 async fn classify_connection(
-    Greeted { stream, received, priority }: Greeted,
+    Greeted { stream, received, priority, provisional }: Greeted,
     acceptor: &TlsAcceptor,
     permit: &HandshakePermit,
+    pending: &PendingHandshakes,
 ) -> io::Result<Classified> {
     permit.record_progress(Stage::HelloReceived);
     if priority.is_some() {
@@ -350,17 +378,30 @@ async fn classify_connection(
     };
     let tunnel = Tunnel::accept(stream.with_prefix(request.into_remainder()), &accept_key).await?;
     permit.record_progress(Stage::Upgraded);
-    let socket = Socket::Tunnel(Box::new(tunnel));
-    Ok(Classified::Link(Incoming { permit: Some(permit.clone()), ..socket.into() }))
+    let (mut socket, mut received) = (Socket::Tunnel(Box::new(tunnel)), Vec::new());
+    if provisional.is_some() && read_priority(&mut socket, &mut received).await? != Some(Priority::Infrastructure) {
+        let retry_delay = pending.lock_backlog().get_retry_delay(Class::Background);
+        socket.write_all(&hints::encode_refusal(retry_delay)).await?;
+        socket.flush().await?;
+        return Err(io::Error::other("the descriptor is reserved for relays and connectors"));
+    }
+    Ok(Classified::Link(Incoming { received, permit: Some(permit.clone()), ..socket.into() }))
 }
 
 async fn read_client_hello(mut stream: TcpStream) -> io::Result<Greeted> {
     // A connection that sends nothing gets no buffers.
     stream.peek(&mut [0]).await?;
-    let (mut received, mut parser) = (Vec::new(), Box::new(Acceptor::default()));
+    let mut received = Vec::new();
+    let priority = read_priority(&mut stream, &mut received).await?;
+    Ok(Greeted { stream, received, priority, provisional: None })
+}
+
+/// Reads a ClientHello into `received`. Returns `None` if it is not for a link.
+async fn read_priority(stream: &mut (impl AsyncRead + Unpin), received: &mut Vec<u8>) -> io::Result<Option<Priority>> {
+    let mut parser = Box::new(Acceptor::default());
     loop {
         let start = received.len();
-        read_more(&mut stream, &mut received, MAX_CLIENT_HELLO_SIZE).await?;
+        read_more(stream, received, MAX_CLIENT_HELLO_SIZE).await?;
         if received[0] != HANDSHAKE {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the first record is not a TLS handshake"));
         }
@@ -372,7 +413,7 @@ async fn read_client_hello(mut stream: TcpStream) -> io::Result<Greeted> {
                 let is_link = hello.alpn().is_some_and(|mut names| names.any(|name| name == LINK_ALPN));
                 let priority = hello.alpn().and_then(|mut names| names.find_map(Priority::from_alpn_name));
                 received.shrink_to_fit();
-                return Ok(Greeted { stream, received, priority: is_link.then(|| priority.unwrap_or_default()) });
+                return Ok(is_link.then(|| priority.unwrap_or_default()));
             }
         }
     }
