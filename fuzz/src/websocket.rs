@@ -10,7 +10,8 @@ use crate::input::create_chunked_reader;
 fn read_payload(reader: impl AsyncRead + Unpin, is_client: bool) -> (Vec<u8>, bool) {
     let (mut tunnel, mut payload) = (Tunnel::new(join(reader, sink()), is_client), Vec::new());
     // The tunnel yields after several frames without data.
-    let is_clean = std::iter::repeat_with(|| tunnel.read_to_end(&mut payload).now_or_never()).flatten().next().unwrap().is_ok();
+    let is_clean =
+        std::iter::repeat_with(|| tunnel.read_to_end(&mut payload).now_or_never()).flatten().next().unwrap().is_ok();
     (payload, is_clean)
 }
 

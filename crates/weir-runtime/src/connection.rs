@@ -9,8 +9,8 @@ use weir_proto::{
     wire::MIN_RECORD_CAPACITY,
 };
 use weir_transport::{
-    DetachedSocket, MAX_RECORD_PLAINTEXT, MAX_RECORD_SIZE, PENDING_HANDSHAKE_BYTES, RECORD_HEADER_SIZE, RECORD_TRAILER_SIZE,
-    RecordLayer, Socket, get_record_size, platform,
+    DetachedSocket, MAX_RECORD_PLAINTEXT, MAX_RECORD_SIZE, PENDING_HANDSHAKE_BYTES, RECORD_HEADER_SIZE,
+    RECORD_TRAILER_SIZE, RecordLayer, Socket, get_record_size, platform,
 };
 
 use crate::TokenWaker;

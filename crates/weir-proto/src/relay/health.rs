@@ -51,6 +51,37 @@ impl Backlog {
     }
 }
 
+/// One tick's view of the links to one neighbor.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct LinkSample {
+    /// When the slowest recent pong arrived, its RTT, and the link's lowest RTT.
+    pong: Option<((Instant, Duration), Duration)>,
+    bytes_per_second: u64,
+    lost_bytes_per_second: f64,
+    waiting_count: usize,
+}
+
+impl LinkSample {
+    pub fn new(now: Instant, link: &Link<CircuitSide>) -> Self {
+        let estimate = link.get_estimate(now);
+        let bytes_per_second = estimate.delivered_bytes_per_second;
+        Self {
+            pong: link.get_slowest_pong().zip(link.min_rtt()),
+            bytes_per_second,
+            lost_bytes_per_second: f64::from(estimate.loss_rate) * bytes_per_second as f64,
+            waiting_count: if bytes_per_second > 0 { link.count_backlogged_accounts() } else { 0 },
+        }
+    }
+
+    /// Adds another worker's link to the same neighbor.
+    pub fn add_sample(&mut self, other: &Self) {
+        self.pong = self.pong.or(other.pong);
+        self.bytes_per_second += other.bytes_per_second;
+        self.lost_bytes_per_second += other.lost_bytes_per_second;
+        self.waiting_count += other.waiting_count;
+    }
+}
+
 /// What is known of the way to one neighbor, across its links.
 #[derive(Debug)]
 struct Record {
@@ -96,20 +127,19 @@ impl Record {
         self.impairment.extra_delay_ms = if is_slow { tail_ms } else { 0 };
     }
 
-    fn record_link(&mut self, now: Instant, link: &Link<CircuitSide>) {
-        if let (Some((answered_at, rtt)), Some(min_rtt)) = (link.get_slowest_pong(), link.min_rtt())
+    fn record_link(&mut self, now: Instant, link: &LinkSample) {
+        if let Some(((answered_at, rtt), min_rtt)) = link.pong
             && answered_at > self.sampled_at
         {
             self.sampled_at = answered_at;
             self.add_sample(now, rtt, min_rtt);
         }
-        let estimate = link.get_estimate(now);
-        let rate = estimate.delivered_bytes_per_second;
+        let rate = link.bytes_per_second;
         // The estimate of loss stops at its last value when the transfers end.
-        let loss_permille = if rate > 0 { (estimate.loss_rate * 1000.0) as u16 } else { 0 };
+        let loss_permille = if rate > 0 { (link.lost_bytes_per_second * 1000.0 / rate as f64) as u16 } else { 0 };
         let is_lossy = passes_threshold(loss_permille, self.impairment.loss_permille > 0, LOSS_THRESHOLDS_PERMILLE);
         self.impairment.loss_permille = if is_lossy { loss_permille } else { 0 };
-        self.waiting_count = (rate > 0).then(|| link.count_backlogged_accounts());
+        self.waiting_count = (rate > 0).then_some(link.waiting_count);
         self.backlog.record_tick(self.waiting_count >= Some(MIN_CONTENDING_COUNT));
         self.impairment.saturated_kbit_s = self.backlog.is_persistent.then(|| to_kbit_s(rate));
     }
@@ -137,7 +167,7 @@ pub(super) struct HealthMonitor {
 
 impl HealthMonitor {
     /// Takes one tick's view of the link to `peer`.
-    pub fn record_link(&mut self, now: Instant, peer: &Name, link: &Link<CircuitSide>) {
+    pub fn record_link(&mut self, now: Instant, peer: &Name, link: &LinkSample) {
         match self.records.get_mut(peer) {
             Some(record) => record.record_link(now, link),
             None => _ = self.records.insert(peer.clone(), Record::new(now)),

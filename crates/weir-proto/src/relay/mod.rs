@@ -109,7 +109,7 @@ pub struct RelayStatistics {
     pub unreachable_relay_count: usize,
     /// Pairs of a relay and an attached connector, in the statuses that all workers share.
     pub known_attachment_count: usize,
-    /// Links to relays and connectors. Only the first worker measures them.
+    /// Links to relays and connectors. Only the first worker counts them.
     pub degraded_link_count: usize,
     pub queued_cell_count: usize,
     /// The most cells that any one circuit holds now.
@@ -260,6 +260,9 @@ impl Relay {
             self.maintain_gossip_links(now);
             self.monitor_health(now);
             self.publish_status(now);
+            self.share_unreachable_relays();
+        } else {
+            self.share_link_samples(now);
         }
         self.send_pending_gossip(now);
     }

@@ -193,6 +193,19 @@ impl Relay {
         self.send_gossip(now, id);
     }
 
+    pub(super) fn share_unreachable_relays(&self) {
+        let relays = self.directory.iter().flat_map(|directory| select_unreachable_relays(&self.neighbors, directory));
+        *self.shared.unreachable_relays.lock() = relays.cloned().collect();
+    }
+
+    /// The relays that this worker or the first one cannot reach.
+    pub(super) fn list_unreachable_relays(&self, directory: &Directory) -> Vec<Name> {
+        let mut relays =
+            if self.worker_index == 0 { Default::default() } else { self.shared.unreachable_relays.lock().clone() };
+        relays.extend(select_unreachable_relays(&self.neighbors, directory).cloned());
+        relays.into_iter().collect()
+    }
+
     pub(super) fn get_neighbor_link(&self, name: &Name) -> Option<LinkId> {
         self.neighbors.get(name).filter(|neighbor| !neighbor.is_down)?.link
     }

@@ -13,7 +13,7 @@ use weir_directory::{
 use super::{
     Relay,
     gossip::get_uptime,
-    health::{HealthMonitor, Workload},
+    health::{HealthMonitor, LinkSample, Workload},
     statuses::StatusQuota,
 };
 use crate::{Instant, TokenBucket, time::to_u32};
@@ -60,14 +60,29 @@ impl Publication {
 }
 
 impl Relay {
+    fn sample_links(&self, now: Instant) -> impl Iterator<Item = (&Name, LinkSample)> {
+        self.neighbors.iter().filter_map(move |(name, neighbor)| {
+            let link = self.links.get(neighbor.link?).filter(|link| link.is_welcomed())?;
+            Some((name, LinkSample::new(now, link)))
+        })
+    }
+
+    /// Runs on every tick of the other workers, which carry most of the traffic.
+    pub(super) fn share_link_samples(&self, now: Instant) {
+        let samples = self.sample_links(now).map(|(name, sample)| (name.clone(), sample)).collect();
+        self.shared.link_samples.lock()[usize::from(self.worker_index)] = samples;
+    }
+
     /// Runs on every tick.
     pub(super) fn monitor_health(&mut self, now: Instant) {
-        let monitor = &mut self.publication.monitor;
-        for (name, neighbor) in &self.neighbors {
-            if let Some(link) = neighbor.link.and_then(|id| self.links.get(id)).filter(|link| link.is_welcomed()) {
-                monitor.record_link(now, name, link);
-            }
+        let mut monitor = std::mem::take(&mut self.publication.monitor);
+        let other_samples = self.shared.link_samples.lock();
+        let mut samples: BTreeMap<_, _> = self.sample_links(now).collect();
+        for (name, other) in other_samples.iter().flatten() {
+            samples.entry(name).and_modify(|sample| sample.add_sample(other)).or_insert(*other);
         }
+        samples.into_iter().for_each(|(name, sample)| monitor.record_link(now, name, &sample));
+        drop(other_samples);
         let workload = Workload {
             load_percent: self.shared.get_load_percent(),
             account_count: self.circuit_counts.len(),
@@ -78,7 +93,8 @@ impl Relay {
                 self.links.check_liveness(now, id);
             }
         }
-        self.shared.set_impairment(self.publication.monitor.impairment());
+        self.shared.set_impairment(monitor.impairment());
+        self.publication.monitor = monitor;
     }
 
     pub(super) fn publish_status(&mut self, now: Instant) {

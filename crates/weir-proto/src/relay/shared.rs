@@ -1,6 +1,7 @@
 //! What a relay's workers share: the memory budget, the directory and the statuses. None of it is on a cell's path.
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -17,6 +18,7 @@ use weir_directory::{
 
 use super::{
     RelayConfig,
+    health::LinkSample,
     placement::Placements,
     statuses::StatusStore,
     synchronization::{MAJORITY_DELAY, Synchronization},
@@ -43,6 +45,10 @@ pub struct RelayShared {
     pub(super) config: RelayConfig,
     pub(super) statuses: Mutex<StatusStore>,
     impairment: Mutex<Impairment>,
+    /// By worker, for the first one's health monitor.
+    pub(super) link_samples: Mutex<Vec<Vec<(Name, LinkSample)>>>,
+    /// The relays that the first worker cannot reach. Only it keeps links that carry no circuits.
+    pub(super) unreachable_relays: Mutex<BTreeSet<Name>>,
     pub(super) credit_pool: CreditPool,
     pub(super) placements: Mutex<Placements>,
     pub(super) client_link_count: AtomicUsize,
@@ -79,6 +85,8 @@ impl RelayShared {
             static_key: StaticKey::new(identity.keys.agreement),
             identity,
             credit_pool: CreditPool::new(config.total_buffer_limit),
+            link_samples: Mutex::new(vec![Vec::new(); config.worker_count.into()]),
+            unreachable_relays: Mutex::default(),
             placements: Mutex::default(),
             client_link_count: AtomicUsize::new(0),
             config,

@@ -12,7 +12,11 @@ mod turns;
 use std::time::Duration;
 
 pub use self::pool::{CreditPool, Pressure};
-use self::{pool::{MAX_IDLE_CREDIT_DIVISOR, PoolUsage}, share::get_share_window, turns::TURN_CELLS};
+use self::{
+    pool::{MAX_IDLE_CREDIT_DIVISOR, PoolUsage},
+    share::get_share_window,
+    turns::TURN_CELLS,
+};
 pub(super) use self::{share::ShareCredit, turns::TurnQueue};
 use crate::{
     Instant,
