@@ -10,7 +10,7 @@ use weir_proto::{
     relay::RelayShared,
     wire::{CloseReason, Frame, Hello, LENGTH_SIZE, MAX_RECORD_SIZE},
 };
-use weir_runtime::Clock;
+use weir_runtime::{Clock, get_connection_cost};
 use weir_transport::{DetachedSocket, HandshakePermit, Incoming, LinkTls, RecordLayer, SecureConnection};
 
 use crate::worker::{RelayWorker, WorkerHandle};
@@ -82,7 +82,11 @@ impl Admission {
 impl RelayWorker {
     fn accept(&mut self, hello: Hello, parts: Parts) -> Option<(CloseReason, Parts)> {
         let now = self.clock.now();
-        let link = match self.relay.accept_connection(now, hello.signed_credential.into(), hello.purpose) {
+        let role = hello.signed_credential.credential.role;
+        let verdict = self.relay.check_connection_memory(role, hello.purpose, get_connection_cost(&parts.0));
+        let link = match verdict
+            .and_then(|()| self.relay.accept_connection(now, hello.signed_credential.into(), hello.purpose))
+        {
             Ok(link) => link,
             Err(reason) => return Some((reason, parts)),
         };

@@ -19,6 +19,7 @@ impl<T: Copy> Link<T> {
         self.control.reclaim = self.receiver.get_reclaim_target();
         // A sender cannot return a grant that it never heard of.
         self.control.link_credit |= self.control.reclaim.is_some();
+        self.control.gossip_request |= self.incoming_gossip.take_request(now);
         if self.has_active_lanes {
             self.review_lanes(now);
         }

@@ -11,6 +11,7 @@ pub mod credit;
 mod gossip_buffer;
 mod housekeeping;
 mod liveness;
+mod outgoing_gossip;
 mod ping;
 mod rate;
 mod receive;
@@ -32,7 +33,7 @@ use self::{
     accounts::{Accounts, ShareKey, Shares},
     bulk::{BulkLimit, BulkTransport},
     credit::{CreditPolicy, LaneReceiver, LaneSender, LinkReceiver, LinkSender, Permit, Urgency},
-    gossip_buffer::GossipBuffer,
+    gossip_buffer::{GossipBuffer, GossipMemory},
     liveness::Liveness,
     ping::PingTracker,
     selection::Class,
@@ -40,6 +41,7 @@ use self::{
 };
 pub use self::{
     bulk::ConnectionSet,
+    gossip_buffer::UpdateSlot,
     liveness::LinkHealth,
     rate::LinkEstimate,
     receive::Incoming,
@@ -47,9 +49,12 @@ pub use self::{
     transmit::Fill,
     urgency::OutputUrgency,
 };
+pub(crate) use self::{
+    gossip_buffer::{MEMORY_REFUSAL, SMALL_GOSSIP_SIZE},
+    outgoing_gossip::{EncodedUpdate, OutgoingGossip},
+};
 use crate::{
     Instant,
-    budget::Budget,
     wire::{AccountId, CELL_SIZE, CircuitId, CpuLoad, Frame, Lane, MAX_RECORD_SIZE, Notice, Purpose, Teardown},
 };
 
@@ -206,6 +211,7 @@ struct PendingControl {
     link_blocked: bool,
     reclaim: Option<u32>,
     returned: bool,
+    gossip_request: bool,
 }
 
 #[derive(Debug)]
@@ -258,9 +264,10 @@ pub struct Link<T> {
     /// Runs of circuits that end for the same reason.
     destroyed: VecDeque<(Teardown, Vec<CircuitId>)>,
     destroyed_count: usize,
-    /// The encoded gossip and how much of it has been sent.
-    outgoing_gossip: Option<(Vec<u8>, usize)>,
+    outgoing_gossip: Option<Box<OutgoingGossip>>,
     incoming_gossip: GossipBuffer,
+    /// The peer has discarded a gossip.
+    is_gossip_requested: bool,
 
     housekeeping_at: Instant,
     /// When blocked lanes were last probed.
@@ -270,7 +277,14 @@ pub struct Link<T> {
 }
 
 impl<T: Copy> Link<T> {
-    fn new(now: Instant, id: LinkId, peer: Peer, dial: Option<Dial>, options: LinkOptions, budget: &Budget) -> Self {
+    fn new(
+        now: Instant,
+        id: LinkId,
+        peer: Peer,
+        dial: Option<Dial>,
+        options: LinkOptions,
+        memory: &GossipMemory,
+    ) -> Self {
         let (is_dialer, is_client_link) = (dial.is_some(), peer.role == Role::Client);
         Self {
             id,
@@ -308,7 +322,8 @@ impl<T: Copy> Link<T> {
             destroyed: VecDeque::new(),
             destroyed_count: 0,
             outgoing_gossip: None,
-            incoming_gossip: GossipBuffer::new(options.max_gossip_size, budget),
+            is_gossip_requested: false,
+            incoming_gossip: GossipBuffer::new(options.max_gossip_size, memory),
             housekeeping_at: now,
             probed_at: now,
             queued_deadline: Instant::NEVER,
@@ -404,9 +419,9 @@ impl<T: Copy> Link<T> {
         (self.receiver.committed_bytes(), self.receiver.reserved_bytes())
     }
 
-    /// What an incomplete gossip has reserved.
+    /// What incomplete and unsent gossip has reserved.
     pub fn count_gossip_bytes(&self) -> usize {
-        self.incoming_gossip.reserved_bytes()
+        self.incoming_gossip.reserved_bytes() + self.outgoing_gossip.as_ref().map_or(0, |it| it.reserved_bytes())
     }
 
     pub fn get_credit_balance(&self) -> credit::CreditBalance {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_directory::{AdmissionError, Role};
 
 use super::{
-    Class, Connection, Link, Slot,
+    Class, Connection, Link, MEMORY_REFUSAL, Slot,
     accounts::Accounts,
     credit::{LaneReport, LinkReport, Urgency},
     get_circuit,
@@ -15,7 +15,7 @@ use crate::{
     handshake::{MAX_REPLY_SIZE, MAX_REQUEST_SIZE},
     wire::{
         AccountId, CircuitId, CloseReason, CpuLoad, Frame, Gossip, Item, Lane, Notice, Payload, RunHeader, Teardown,
-        Violation, decode_prefix, read_item,
+        Violation, read_item,
     },
 };
 
@@ -243,7 +243,13 @@ impl<T: Copy> Link<T> {
                 return Ok(self.find_owner(circuit).map(|circuit| Incoming::Notice { circuit, notice }));
             }
             Frame::ConnectionRequest { count } => self.bulk.connections.apply_request(count),
-            Frame::Gossip { is_last, fragment } => return self.append_gossip(is_last, fragment),
+            Frame::Gossip { is_last, fragment } => {
+                let gossip = self.incoming_gossip.append_fragment(now, is_last, fragment).map_err(Failure::Local)?;
+                return Ok(gossip.map(Incoming::Gossip));
+            }
+            // A client's query is not kept. It asks again on a new link.
+            Frame::GossipRequest if self.peer.role == Role::Client => return Err(Failure::Local(MEMORY_REFUSAL)),
+            Frame::GossipRequest => self.is_gossip_requested = true,
             Frame::Welcome { .. }
             | Frame::Close(_)
             | Frame::Padding
@@ -290,14 +296,5 @@ impl<T: Copy> Link<T> {
         }
         self.highest_peer_circuit_id = id.0;
         Ok(())
-    }
-
-    fn append_gossip<'a>(&mut self, is_last: bool, fragment: &[u8]) -> Result<Option<Incoming<'a, T>>, Failure> {
-        self.incoming_gossip.append_fragment(fragment).map_err(Failure::Local)?;
-        if !is_last {
-            return Ok(None);
-        }
-        let gossip = decode_prefix(&self.incoming_gossip.take_bytes());
-        gossip.map(|gossip| Some(Incoming::Gossip(gossip))).ok_or(Violation::InvalidGossip.into())
     }
 }

@@ -76,6 +76,7 @@ impl<T: Copy> Link<T> {
             || control.link_credit
             || control.link_blocked
             || control.returned
+            || control.gossip_request
             || control.reclaim.is_some()
             || self.bulk.has_interactive_output()
             || control.circuit_credit
@@ -103,6 +104,7 @@ impl<T: Copy> Link<T> {
             }),
             std::mem::take(&mut control.link_blocked).then_some(Frame::Blocked(None)),
             std::mem::take(&mut control.returned).then_some(Frame::Returned { total: self.sender.returned() }),
+            std::mem::take(&mut control.gossip_request).then_some(Frame::GossipRequest),
             control.reclaim.take().map(|keep| Frame::Reclaim { keep }),
             std::mem::take(&mut connections.is_request_pending)
                 .then_some(Frame::ConnectionRequest { count: connections.requested_count() }),
@@ -170,12 +172,11 @@ impl<T: Copy> Link<T> {
     }
 
     fn write_gossip(&mut self, writer: &mut RecordWriter<'_>) {
-        let Some((bytes, offset)) = &mut self.outgoing_gossip else { return };
+        let Some(gossip) = &mut self.outgoing_gossip else { return };
         let room = writer.remaining().saturating_sub(2 * SMALL_FRAME_SIZE).min(MAX_GOSSIP_FRAGMENT_SIZE);
-        let end = bytes.len().min(*offset + room);
-        let is_last = end == bytes.len();
-        if end > *offset && writer.write_frame(&Frame::Gossip { is_last, fragment: &bytes[*offset..end] }) {
-            *offset = end;
+        let (fragment, is_last) = gossip.get_fragment(room);
+        if !fragment.is_empty() && writer.write_frame(&Frame::Gossip { is_last, fragment }) {
+            gossip.record_sent(fragment.len());
             self.outgoing_gossip.take_if(|_| is_last);
         }
     }

@@ -10,12 +10,13 @@ use std::time::Duration;
 use weir_directory::{Directory, DirectoryError, Name, Role, Scope, StatusTable};
 
 use super::{
-    Relay,
-    neighbors::{LinkState, select_unreachable_relays},
-    renewal::RenewedCredential,
-    statuses::Insertion,
+    Relay, neighbors::LinkState, renewal::RenewedCredential, statuses::Insertion, updates::get_gossip_headroom,
 };
-use crate::{Instant, TokenBucket, link::LinkId, wire::Gossip};
+use crate::{
+    Instant, TokenBucket,
+    link::{LinkId, OutgoingGossip},
+    wire::Gossip,
+};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -23,6 +24,8 @@ const RANDOM_SUBSCRIPTION_COUNT: usize = 3;
 /// With `MAX_REGION_CANDIDATES`, this keeps a relay from dialing the whole network while most of it is down.
 const MAX_RANDOM_CANDIDATES: usize = 8;
 const MAX_REGION_CANDIDATES: usize = 3;
+/// A tick stops answering queued queries after this many have again found no memory.
+const MAX_FAILED_ANSWERS_PER_TICK: usize = 16;
 
 /// A neighbor that passes on statuses with bad signatures faster than this is not heard. An honest one passes on only
 /// those of a node that has just changed its keys.
@@ -53,6 +56,8 @@ struct Announcement {
 pub(super) struct GossipState {
     /// What the peer is known to hold, or has been sent.
     peer_version: Option<u64>,
+    /// What it last said that it holds.
+    reported_version: Option<u64>,
     is_peer_synchronized: bool,
     is_peer_subscribed: bool,
     is_subscribed: bool,
@@ -63,6 +68,8 @@ pub(super) struct GossipState {
     status_cursor: u64,
     /// A client's unanswered query.
     query_sites: Option<Vec<Name>>,
+    /// The link is in `Relay::unanswered_links`.
+    is_answer_queued: bool,
     forgeries: Option<Box<TokenBucket>>,
     pub renewed_credential: Option<RenewedCredential>,
 }
@@ -86,7 +93,7 @@ pub(crate) fn get_uptime(now: Instant) -> Duration {
 /// Stores the statuses of a gossip that are new and authentic.
 pub(crate) fn insert_statuses(table: &mut StatusTable, directory: &Directory, gossip: &mut Gossip, now: Instant) {
     for (signed, age_ms) in gossip.statuses.drain(..) {
-        table.insert(directory, signed, Duration::from_millis(age_ms.into()), get_uptime(now));
+        table.insert_answer(directory, signed, Duration::from_millis(age_ms.into()), get_uptime(now));
     }
 }
 
@@ -98,8 +105,10 @@ impl Relay {
             state.gossip.peer_version = Some(gossip.directory_version);
             state.gossip.query_sites = Some(gossip.query_sites);
             self.refresh_directory(now);
-            return self.send_gossip(now, id);
+            self.answer_query(now, id);
+            return;
         }
+        state.gossip.reported_version = Some(gossip.directory_version);
         state.gossip.peer_version = state.gossip.peer_version.max(Some(gossip.directory_version));
         state.gossip.is_peer_subscribed = gossip.is_subscribed;
         state.gossip.is_peer_synchronized = gossip.is_synchronized;
@@ -156,50 +165,80 @@ impl Relay {
         let (announcement, change_count) = (self.get_announcement(), self.shared.statuses.lock().change_count());
         for index in 0..self.infrastructure_links.len() {
             let id = self.infrastructure_links[index];
-            if !self.link_states[id].gossip.is_current(announcement, change_count) {
+            let state = &mut self.link_states[id].gossip;
+            if self.links.take_gossip_request(id) {
+                (state.peer_version, state.announced, state.status_cursor) = (state.reported_version, None, 0);
+            }
+            if !state.is_current(announcement, change_count) {
                 self.send_gossip(now, id);
             }
         }
+        let mut failure_count = 0;
+        let max_failure_count = self.unanswered_links.len().min(MAX_FAILED_ANSWERS_PER_TICK);
+        while failure_count < max_failure_count
+            && let Some(id) = self.unanswered_links.pop_front()
+        {
+            self.link_states.get_mut(id).into_iter().for_each(|state| state.gossip.is_answer_queued = false);
+            failure_count += usize::from(!self.answer_query(now, id));
+        }
     }
 
-    /// Sends whatever the peer lacks, unless earlier gossip is still on its way out.
+    /// Returns false if the client's query must wait for a later tick.
+    fn answer_query(&mut self, now: Instant, id: LinkId) -> bool {
+        if self.link_states.get(id).is_some_and(|state| state.gossip.query_sites.is_some()) {
+            self.send_gossip(now, id);
+        }
+        let Some(state) = self.link_states.get_mut(id).filter(|it| it.gossip.query_sites.is_some()) else {
+            return true;
+        };
+        if !std::mem::replace(&mut state.gossip.is_answer_queued, true) {
+            self.unanswered_links.push_back(id);
+        }
+        false
+    }
+
+    /// Sends whatever the peer lacks, unless earlier gossip is still on its way out or memory is short.
     pub(super) fn send_gossip(&mut self, now: Instant, id: LinkId) {
         let announcement @ Announcement { directory_version, is_synchronized, is_draining, .. } =
             self.get_announcement();
-        let (Some(link), Some(state)) = (self.links.get(id), self.link_states.get_mut(id)) else { return };
+        let (Some(link), Some(state)) = (self.links.get(id), self.link_states.get(id)) else { return };
         if !link.is_connected() || link.is_sending_gossip() {
             return;
         }
-        let (state, peer) = (&mut state.gossip, link.peer());
-        let is_subscribed = state.is_subscribed;
+        let (state, peer) = (&state.gossip, link.peer());
+        let (is_subscribed, scope, mut status_cursor) =
+            (state.is_subscribed, Scope::from(peer.role), state.status_cursor);
         let mut gossip = Gossip { directory_version, is_synchronized, is_draining, is_subscribed, ..Gossip::default() };
+        let mut update = None;
         if let (Some(directory), Some(peer_version)) = (&self.directory, state.peer_version)
             && peer_version < directory_version
         {
-            gossip.update = Some(self.shared.create_update(directory, peer_version, Scope::from(peer.role)));
-            state.peer_version = Some(directory_version);
+            update = self.shared.get_update(directory, peer_version, scope);
+            if update.is_none() && peer.role == Role::Client {
+                return;
+            }
         }
+        let mut has_news = state.announced != Some((announcement, is_subscribed));
         if let (Some(sites), Some(directory), Some(signed)) =
-            (state.query_sites.take(), &self.directory, &peer.signed_credential)
+            (&state.query_sites, &self.directory, &peer.signed_credential)
         {
-            gossip.unreachable_relays = select_unreachable_relays(&self.neighbors, directory).cloned().collect();
+            gossip.unreachable_relays = self.list_unreachable_relays(directory);
             gossip.statuses = self.shared.statuses.lock().select_for_client(
                 directory,
                 &self.shared.name,
-                &sites,
+                sites,
                 &gossip.unreachable_relays,
                 get_uptime(now),
                 &mut self.rng,
             );
             gossip.groups = directory.get_groups(&signed.credential).to_vec();
             gossip.unix_time = self.shared.unix_time();
-            state.announced = None;
+            has_news = true;
         } else if state.is_peer_subscribed {
             let statuses = self.shared.statuses.lock();
-            gossip.statuses = statuses.select_changes(state.status_cursor, get_uptime(now));
-            state.status_cursor = statuses.change_count();
+            gossip.statuses = statuses.select_changes(status_cursor, get_uptime(now));
+            status_cursor = statuses.change_count();
         }
-        let has_news = state.announced.replace((announcement, is_subscribed)) != Some((announcement, is_subscribed));
         if has_news && peer.role != Role::Client && !state.is_peer_synchronized {
             let create_evidence = |directory| self.shared.with_synchronization(|it, _| it.create_evidence(directory));
             gossip.catch_up = self.directory.as_deref().map(create_evidence);
@@ -207,9 +246,17 @@ impl Relay {
         if has_news && link.is_dialer() {
             gossip.credential = self.shared.renewed_credential.lock().clone();
         }
-        if has_news || gossip.update.is_some() || !gossip.statuses.is_empty() {
-            self.links.send_gossip(id, &gossip);
+        let peer_version = if update.is_some() { Some(directory_version) } else { state.peer_version };
+        if has_news || update.is_some() || !gossip.statuses.is_empty() {
+            let (mut gossip, budget) = (OutgoingGossip::new(&gossip, update), self.shared.budget());
+            if !gossip.try_reserve(budget, get_gossip_headroom(budget, scope, 0)) {
+                return;
+            }
+            self.links.send_encoded_gossip(id, gossip);
         }
+        let state = &mut self.link_states[id].gossip;
+        (state.peer_version, state.status_cursor) = (peer_version, status_cursor);
+        (state.query_sites, state.announced) = (None, Some((announcement, is_subscribed)));
     }
 
     /// Keeps links to the relays that this one subscribes to, and to one relay of each region for its RTT.

@@ -13,8 +13,13 @@ mod shared;
 mod shedding;
 mod statuses;
 mod synchronization;
+mod updates;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use rand::{SeedableRng, rngs::StdRng};
 use slotmap::{SecondaryMap, SlotMap};
@@ -141,6 +146,8 @@ pub struct Relay {
     /// Links to relays and connectors, so that a tick need not visit every client.
     infrastructure_links: Vec<LinkId>,
     unreported_silent_links: Vec<LinkId>,
+    /// Client links whose answer waits for memory.
+    unanswered_links: VecDeque<LinkId>,
     /// Boxed so that the table stays small after a peak.
     circuits: SlotMap<CircuitKey, Box<Circuit>>,
     circuit_counts: foldhash::HashMap<AccountId, usize>,
@@ -165,12 +172,13 @@ impl Relay {
             worker_index,
             rng: StdRng::from_seed(seed),
             directory: shared.get_directory(),
-            links: LinkTable::for_relay(shared.budget().clone(), bandwidth_limit),
+            links: LinkTable::for_relay(shared.budget().clone(), shared.update_slot.clone(), bandwidth_limit),
             link_states: SecondaryMap::new(),
             neighbors: BTreeMap::new(),
             client_links: BTreeMap::new(),
             infrastructure_links: Vec::new(),
             unreported_silent_links: Vec::new(),
+            unanswered_links: VecDeque::new(),
             circuits: SlotMap::with_key(),
             circuit_counts: Default::default(),
             forwarder: Forwarder::default(),
@@ -250,6 +258,9 @@ impl Relay {
             self.shared.record_forwarding(self.worker_index, cell_count * CELL_SIZE as u64, interval);
             (self.sweep_at, self.swept_cell_count) = (now + SWEEP_INTERVAL, self.forwarder.forwarded_cell_count);
             self.sweep_links(now);
+            if self.worker_index == 0 {
+                self.shared.update_caches.iter().for_each(|cache| cache.lock().remove_unused());
+            }
             self.shed_circuits(now);
             self.release_silent_circuits(now);
             self.forwarder.release_idle_memory(&mut self.circuits);

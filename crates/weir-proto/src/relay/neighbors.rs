@@ -12,7 +12,7 @@ use super::{CircuitSide, Relay, gossip::GossipState};
 use crate::{
     Instant, Node,
     budget::Reservation,
-    link::{Dial, Link, LinkId, LinkOptions, LinkTable, Peer, credit::CreditPolicy},
+    link::{Dial, Link, LinkId, LinkOptions, LinkTable, MEMORY_REFUSAL, Peer, credit::CreditPolicy},
     time::Backoff,
     wire::{AccountId, CloseReason, Purpose, Reason, Teardown},
 };
@@ -36,7 +36,6 @@ const MAX_LINKS_PER_NEIGHBOR: usize = 256;
 const MIN_LINKS_PER_NEIGHBOR: usize = 8;
 pub(crate) const MAX_GOSSIP_SIZE: usize = 64 << 20;
 const MAX_CLIENT_GOSSIP_SIZE: usize = 1 << 10;
-const MEMORY_REFUSAL: CloseReason = CloseReason::Unavailable { retry_after_ms: 2000 };
 
 pub(super) struct LinkState {
     pub gossip: GossipState,
@@ -127,10 +126,14 @@ impl Relay {
         Ok(id)
     }
 
-    /// What this worker's links reserve apart from credit.
+    /// What this worker's links reserve apart from credit. The first worker adds the updates that all of them share.
     pub fn count_link_overhead_bytes(&self) -> usize {
         let reservations = self.link_states.values().filter_map(|state| state.reservation.as_ref());
-        reservations.map(Reservation::size).chain(self.links.iter().map(|(_, link)| link.count_gossip_bytes())).sum()
+        let caches = self.shared.update_caches.iter().filter(|_| self.worker_index == 0);
+        (reservations.map(Reservation::size))
+            .chain(self.links.iter().map(|(_, link)| link.count_gossip_bytes()))
+            .chain(caches.map(|cache| cache.lock().list_reserved_sizes().sum()))
+            .sum()
     }
 
     fn create_link_options(&self, role: Role) -> LinkOptions {

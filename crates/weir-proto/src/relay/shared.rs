@@ -22,12 +22,13 @@ use super::{
     placement::Placements,
     statuses::StatusStore,
     synchronization::{MAJORITY_DELAY, Synchronization},
+    updates::UpdateCache,
 };
 use crate::{
     Instant,
     budget::Budget,
     handshake::StaticKey,
-    link::credit::CreditPool,
+    link::{EncodedUpdate, UpdateSlot, credit::CreditPool},
     wire::{CloseReason, Hello},
 };
 
@@ -53,8 +54,9 @@ pub struct RelayShared {
     pub(super) placements: Mutex<Placements>,
     pub(super) client_link_count: AtomicUsize,
     directory: RwLock<Option<Arc<Directory>>>,
-    /// The last delta of each scope. After a change nearly every peer needs the same one, and each takes a full scan.
-    last_updates: Mutex<[Option<Update>; 2]>,
+    /// By scope.
+    pub(super) update_caches: [Mutex<UpdateCache>; 2],
+    pub(super) update_slot: UpdateSlot,
     /// The newest credential, if the relay has renewed since it started.
     pub(super) renewed_credential: Mutex<Option<Arc<SignedCredential>>>,
     started_at: Instant,
@@ -77,6 +79,8 @@ pub struct RelayShared {
 impl RelayShared {
     pub fn new(now: Instant, identity: Arc<Identity>, directory: Option<Directory>, config: RelayConfig) -> Arc<Self> {
         let reporter = directory.is_some().then(|| identity.name().clone());
+        let (version, chain) = directory.as_ref().map_or((0, &identity.chain), |it| (it.version(), &it.head().chain));
+        let update_slot = UpdateSlot::new(version, chain.clone());
         Arc::new(Self {
             link_backlog_until: AtomicU64::new(0),
             has_circuit_backlogs: (0..config.worker_count).map(|_| AtomicBool::new(false)).collect(),
@@ -93,7 +97,8 @@ impl RelayShared {
             statuses: Mutex::default(),
             impairment: Mutex::default(),
             directory: RwLock::new(directory.map(Arc::new)),
-            last_updates: Mutex::default(),
+            update_caches: Default::default(),
+            update_slot,
             renewed_credential: Mutex::default(),
             started_at: now,
             directory_observer: OnceLock::new(),
@@ -122,6 +127,7 @@ impl RelayShared {
         let current = self.directory.upgradable_read();
         let directory = Directory::apply_update(current.as_deref(), &self.identity.chain, Scope::Full, update)?;
         tracing::info!(event = "directory_updated", version = directory.version());
+        self.update_slot.set_head(directory.head());
         let directory = Arc::new(directory);
         *parking_lot::RwLockUpgradableReadGuard::upgrade(current) = Some(directory);
         self.notify_directory_observer();
@@ -140,10 +146,14 @@ impl RelayShared {
         }
     }
 
-    pub(super) fn create_update(&self, directory: &Directory, base_version: u64, scope: Scope) -> Update {
-        let last = &mut self.last_updates.lock()[scope as usize];
-        last.take_if(|update| (update.base_version, update.head.version) != (base_version, directory.version()));
-        last.get_or_insert_with(|| directory.create_update(base_version, scope)).clone()
+    /// Returns `None` while memory is short.
+    pub(super) fn get_update(
+        &self,
+        directory: &Directory,
+        base_version: u64,
+        scope: Scope,
+    ) -> Option<Arc<EncodedUpdate>> {
+        self.update_caches[scope as usize].lock().get_update(directory, base_version, scope, self.budget())
     }
 
     /// Calls `observer` with each directory that the relay adopts and may save. It must not block.

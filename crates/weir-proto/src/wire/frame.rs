@@ -165,6 +165,8 @@ pub enum Frame<'a> {
     Retire,
     /// Precedes the `Close` for an outdated credential, whose holder may not know the controllers' addresses.
     Head(Box<SignedHead>),
+    /// The sender has discarded a gossip for lack of memory, and asks for everything that it may lack.
+    GossipRequest,
     /// A frame or notice of a later release. It is never sent, and new variants go above it.
     #[serde(other)]
     Unknown,
@@ -213,6 +215,26 @@ pub struct Gossip {
     pub catch_up: Option<Box<crate::relay::CatchUpEvidence>>,
     /// From the relay or connector that dialed: its credential, if it has renewed since it started.
     pub credential: Option<Arc<SignedCredential>>,
+}
+
+impl Gossip {
+    /// Returns the offset of the byte that says whether the encoded gossip has an update.
+    fn find_update_tag(bytes: &[u8]) -> Option<usize> {
+        let (_, rest) = postcard::take_from_bytes::<(u64, [bool; 3], Vec<Name>)>(bytes).ok()?;
+        Some(bytes.len() - rest.len())
+    }
+
+    /// Returns the rest of an encoded gossip from its update on, if it has one. `bytes` may be incomplete.
+    pub(crate) fn find_encoded_update(bytes: &[u8]) -> Option<&[u8]> {
+        bytes[Self::find_update_tag(bytes)?..].strip_prefix(&[1])
+    }
+
+    /// Makes an encoded gossip without an update announce one, and returns the offset at which it must be inserted.
+    pub(crate) fn mark_encoded_update(bytes: &mut [u8]) -> usize {
+        let offset = Self::find_update_tag(bytes).expect("`bytes` is an encoded gossip");
+        bytes[offset] = 1;
+        offset + 1
+    }
 }
 
 #[derive(Debug)]

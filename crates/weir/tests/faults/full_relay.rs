@@ -1,9 +1,10 @@
 //! Whatever connections fill a relay, it keeps reading its links.
 
-use std::{thread, time::Duration};
+use std::{fs, thread, time::Duration};
 
 use tokio::{io::AsyncWriteExt, runtime::Runtime};
-use weir_proto::wire::{Frame, Hello, Item, Purpose, read_item};
+use weir_directory::encode;
+use weir_proto::wire::{Frame, Gossip, Hello, Item, Purpose, read_item};
 use weir_transport::{Dialer, DialerConfig, LinkTls, MAX_RECORD_SIZE, ModeSetting, SecureConnection};
 
 use crate::{
@@ -23,7 +24,12 @@ struct ConnectionSource<'a> {
     runtime: Runtime,
 }
 
-impl ConnectionSource<'_> {
+impl<'a> ConnectionSource<'a> {
+    fn new(scenario: &'a Scenario<'a>, mode: ModeSetting) -> Self {
+        let dialer = Dialer::new(&DialerConfig { mode, ..DialerConfig::default() }).unwrap();
+        Self { scenario, dialer, connections: Vec::new(), runtime: create_runtime() }
+    }
+
     /// Returns the worker index and the token, if the relay answers with `Welcome`.
     fn open_connection(&mut self, purpose: Purpose) -> Option<(u8, u64)> {
         let (relay, identity) = (self.scenario.get_node("relay-0"), self.scenario.get_client(1).load_identity());
@@ -47,9 +53,7 @@ fn assert_streams_continue(mode: ModeSetting, fill_relay: impl FnOnce(&mut Conne
     run_scenario(ARGUMENTS, |mut scenario| {
         let load = scenario.start_load(0, "--probes 2");
         scenario.wait_for_streams(0, 2);
-        let dialer = Dialer::new(&DialerConfig { mode, ..DialerConfig::default() }).unwrap();
-        let mut source =
-            ConnectionSource { scenario: &scenario, dialer, connections: Vec::new(), runtime: create_runtime() };
+        let mut source = ConnectionSource::new(&scenario, mode);
         fill_relay(&mut source);
         thread::sleep(FAILURE_TIMEOUT + Duration::from_secs(1));
         assert_no_event(scenario.get_client(0), INTERRUPTED);
@@ -82,5 +86,34 @@ fn partial_records_leave_memory_for_open_streams() {
             connection.records.seal(&mut record);
             source.runtime.block_on(connection.socket.write_all(&record[..MAX_RECORD_SIZE / 2])).unwrap();
         }
+    });
+}
+
+#[test]
+fn clients_that_fetch_the_directory_slowly_share_one_copy_of_it() {
+    run_scenario(ARGUMENTS, |scenario| {
+        let (relay, mut topology) = (scenario.get_node("relay-0"), fs::read_to_string(&scenario.topology).unwrap());
+        for index in 0..3000 {
+            topology += &format!("\n[[service]]\nname = 'service-{index:050}'\nport = 443\nsite = 'site-0'\n");
+            topology += &format!("hosts = ['host-{index:050}.example.com']\n");
+        }
+        fs::write(&scenario.topology, topology).unwrap();
+        let version = relay.read_metric("weir_relay_directory_version");
+        scenario.run_admin(&["apply", scenario.topology.to_str().unwrap()]);
+        wait_until("the relay has the update", || relay.read_metric("weir_relay_directory_version") > version);
+        let mut source = ConnectionSource::new(&scenario, ModeSetting::Direct);
+        for _ in 0..200 {
+            source.open_connection(Purpose::Link { worker_index: None }).unwrap();
+        }
+        let initial_bytes = relay.get_resident_bytes();
+        let query = Frame::Gossip { is_last: true, fragment: &encode(&Gossip::default()) }.encode_record();
+        for connection in &mut source.connections {
+            source.runtime.block_on(async {
+                connection.write_record(&query).await.unwrap();
+                while connection.read_record().await.unwrap().len() < 1000 {}
+            });
+        }
+        let growth = relay.get_resident_bytes().saturating_sub(initial_bytes);
+        assert!(growth < 4 << 20, "the relay grew by {growth} bytes");
     });
 }

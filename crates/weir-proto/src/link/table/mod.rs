@@ -13,8 +13,8 @@ use weir_directory::{Directory, Name, Role, SignedHead, VerifyingKey};
 pub(super) use self::deferral::{Deferral, MAX_DEFERRED_COUNT};
 use self::timers::COARSE_TIMER_STEP;
 use super::{
-    BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, Peer, WaitCounts, accounts::Accounts,
-    cpu_load::CpuMonitor, credit::TurnQueue, receive::Failure,
+    BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, OutgoingGossip, Peer, UpdateSlot, WaitCounts,
+    accounts::Accounts, cpu_load::CpuMonitor, credit::TurnQueue, gossip_buffer::GossipMemory, receive::Failure,
 };
 use crate::{
     Instant,
@@ -126,25 +126,25 @@ pub struct LinkTable<T> {
     turns: TurnQueue,
     timers_handled_at: Instant,
     accounts: Accounts,
-    gossip_budget: Budget,
+    gossip_memory: GossipMemory,
 }
 
 impl<T: Copy> LinkTable<T> {
     pub fn for_client() -> Self {
-        Self::new(Accounts::new(None, None), Budget::new(ENDPOINT_GOSSIP_BUDGET))
+        Self::new(Accounts::new(None, None), Budget::new(ENDPOINT_GOSSIP_BUDGET), None)
     }
 
     /// The workers of a connector share `allowances` and `gossip_budget`.
     pub fn for_connector(allowances: AllowanceSource, gossip_budget: Budget) -> Self {
-        Self::new(Accounts::new(Some(allowances), None), gossip_budget)
+        Self::new(Accounts::new(Some(allowances), None), gossip_budget, None)
     }
 
     /// `bandwidth_limit`, in bytes per second, covers the cells of all links together.
-    pub fn for_relay(budget: Budget, bandwidth_limit: Option<u64>) -> Self {
-        Self::new(Accounts::new(Some(AllowanceSource::Relay), bandwidth_limit), budget)
+    pub fn for_relay(budget: Budget, slot: UpdateSlot, bandwidth_limit: Option<u64>) -> Self {
+        Self::new(Accounts::new(Some(AllowanceSource::Relay), bandwidth_limit), budget, Some(slot))
     }
 
-    fn new(accounts: Accounts, gossip_budget: Budget) -> Self {
+    fn new(accounts: Accounts, gossip_budget: Budget, slot: Option<UpdateSlot>) -> Self {
         Self {
             links: SlotMap::with_key(),
             actions: VecDeque::new(),
@@ -158,7 +158,7 @@ impl<T: Copy> LinkTable<T> {
             turns: TurnQueue::default(),
             timers_handled_at: Instant::ZERO,
             accounts,
-            gossip_budget,
+            gossip_memory: GossipMemory { budget: gossip_budget, slot },
         }
     }
 
@@ -241,7 +241,7 @@ impl<T: Copy> LinkTable<T> {
     }
 
     fn insert_link(&mut self, now: Instant, peer: Peer, dial: Option<Dial>, options: LinkOptions) -> LinkId {
-        self.links.insert_with_key(|id| Box::new(Link::new(now, id, peer, dial, options, &self.gossip_budget)))
+        self.links.insert_with_key(|id| Box::new(Link::new(now, id, peer, dial, options, &self.gossip_memory)))
     }
 
     pub(crate) fn dial(&mut self, now: Instant, dial: Dial, options: LinkOptions) -> LinkId {
@@ -328,9 +328,18 @@ impl<T: Copy> LinkTable<T> {
 
     /// The caller checks `is_sending_gossip` first, so that a slow peer never has a backlog.
     pub(crate) fn send_gossip(&mut self, id: LinkId, gossip: &Gossip) {
+        self.send_encoded_gossip(id, OutgoingGossip::new(gossip, None));
+    }
+
+    pub(crate) fn send_encoded_gossip(&mut self, id: LinkId, gossip: OutgoingGossip) {
         self.update_link(id, |link| {
-            link.outgoing_gossip.get_or_insert_with(|| (weir_directory::encode(gossip), 0));
+            link.outgoing_gossip.get_or_insert_with(|| Box::new(gossip));
         });
+    }
+
+    /// Returns whether the peer has discarded a gossip since the last call.
+    pub(crate) fn take_gossip_request(&mut self, id: LinkId) -> bool {
+        self.links.get_mut(id).is_some_and(|link| std::mem::take(&mut link.is_gossip_requested))
     }
 
     /// Consumes items from `record` until one concerns the node.
