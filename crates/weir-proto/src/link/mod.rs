@@ -489,6 +489,7 @@ impl<T: Copy> Link<T> {
         get_circuit(&mut self.circuits, slot)?;
         let mut circuit = self.circuits.remove(slot.index as usize);
         self.indexes_by_id.remove(&slot.id);
+        self.bulk.receiver.early_records.remove_circuit(slot.id);
         self.receiver.release_circuit(circuit.lanes.each_ref().map(|lane| &lane.receiver));
         let credit = &mut self.shares.entries[circuit.share].credit;
         for (lane, state) in Lane::ALL.into_iter().zip(&mut circuit.lanes) {

@@ -96,16 +96,28 @@ impl<T: Copy> Link<T> {
             }
             self.bulk.confirm_connection(now, connection);
         }
-        let Item::Frame(Frame::Paced(header)) = item else { return self.handle_item(now, connection, item, accounts) };
+        let Item::Frame(Frame::Paced(header)) = item else {
+            let incoming = self.handle_item(now, connection, item, accounts)?;
+            return self.check_early_credit().map(|()| incoming);
+        };
         // A cell on a floor can outlive its circuit.
         let cell_limit =
             self.get_credit_balance().outstanding as usize + Lane::ALL.len() * self.peak_circuit_count as usize;
         self.bulk.connections.count_bytes(record.len());
         self.bulk.receiver.handle_header(now, connection, header, record, cell_limit)?;
+        self.bulk.receiver.early_records.retain_circuits(|id| self.indexes_by_id.contains_key(id));
+        self.check_early_credit()?;
         if self.bulk.connections.retiring.contains(connection) {
             self.bulk.receiver.redirect_report(connection);
         }
         Ok(None)
+    }
+
+    /// Early cells spend their credit only in their turn. Until then the peer must neither spend nor return it.
+    fn check_early_credit(&self) -> Result<(), Failure> {
+        let is_covered =
+            self.bulk.receiver.early_records.credited_count() as u64 <= self.get_credit_balance().outstanding;
+        if is_covered { Ok(()) } else { Err(Violation::LinkCreditExceeded.into()) }
     }
 
     fn handle_item<'a>(

@@ -4,7 +4,10 @@ use std::{fs, thread, time::Duration};
 
 use tokio::{io::AsyncWriteExt, runtime::Runtime};
 use weir_directory::encode;
-use weir_proto::wire::{Frame, Gossip, Hello, Item, Purpose, read_item};
+use weir_proto::wire::{
+    AccountId, CELL_SIZE, CircuitId, Frame, Gossip, Hello, Item, Lane, Purpose, Reason, RecordHeader, RunHeader,
+    Teardown, read_item,
+};
 use weir_transport::{Dialer, DialerConfig, LinkTls, MAX_RECORD_SIZE, ModeSetting, SecureConnection};
 
 use crate::{
@@ -115,5 +118,46 @@ fn clients_that_fetch_the_directory_slowly_share_one_copy_of_it() {
         }
         let growth = relay.get_resident_bytes().saturating_sub(initial_bytes);
         assert!(growth < 4 << 20, "the relay grew by {growth} bytes");
+    });
+}
+
+/// Returns once the relay has handled every earlier record.
+async fn ping_relay(connection: &mut SecureConnection) {
+    connection.write_record(&Frame::Ping { sent_at: 1, heartbeat_ms: 60_000 }.encode_record()).await.unwrap();
+    loop {
+        let mut record = connection.read_record().await.unwrap();
+        let mut rest = record.as_mut_slice();
+        if std::iter::from_fn(|| read_item(&mut rest).ok()).any(|it| matches!(it, Item::Frame(Frame::Pong { .. }))) {
+            return;
+        }
+    }
+}
+
+#[test]
+fn cells_behind_a_missing_record_are_freed_with_their_circuits() {
+    run_scenario(ARGUMENTS, |scenario| {
+        let mut source = ConnectionSource::new(&scenario, ModeSetting::Direct);
+        for _ in 0..200 {
+            source.open_connection(Purpose::Link { worker_index: None }).unwrap();
+        }
+        let circuits: Vec<_> = (0..100).map(|index| CircuitId(2 * index + 1)).collect();
+        let create =
+            |&circuit| Frame::Create { circuit, hop_index: 0, is_urgent: true, handshake: &[], account: AccountId(1) };
+        let destroy = Frame::Destroy { teardown: Teardown::new(Reason::Busy), circuits: circuits.clone() };
+        let frames: Vec<_> = circuits.iter().map(create).chain([destroy]).flat_map(|it| it.encode_record()).collect();
+        let encode_cells = |(circuits, sequence): (&[CircuitId], u32)| {
+            let header = Frame::Paced(RecordHeader { sequence, sent_at: 0, is_report_requested: false });
+            let runs = circuits.iter().flat_map(|&id| [Lane::Short, Lane::Bulk].map(|it| RunHeader::new(id, it, true)));
+            header.encode_record().into_iter().chain(runs.flat_map(|it| it.encode_runs(&[[0; CELL_SIZE]]))).collect()
+        };
+        let [initial_bytes, final_bytes] = [vec![frames], circuits.chunks(25).zip(1..).map(encode_cells).collect()]
+            .map(|records| {
+                for connection in &mut source.connections {
+                    records.iter().for_each(|record| source.runtime.block_on(connection.write_record(record)).unwrap());
+                    source.runtime.block_on(ping_relay(connection));
+                }
+                scenario.get_node("relay-0").get_resident_bytes()
+            });
+        assert!(final_bytes < initial_bytes + (4 << 20), "the relay grew from {initial_bytes} to {final_bytes} bytes");
     });
 }

@@ -159,3 +159,18 @@ fn a_flood_of_one_relays_statuses_is_cut_to_its_quota() -> TestResult {
     assert_eq!(publish_delay(1001, millis(10)), millis(1001));
     Ok(())
 }
+
+#[test]
+fn every_worker_tells_clients_of_unreachable_relays() -> TestResult {
+    let mut topology = Topology::default();
+    topology.relay_config.worker_count = 4;
+    let relays: Vec<_> = (0..8).map(|index| topology.add_relay(usize::from(index < 3))).collect();
+    topology.add_connector(1, 0);
+    let clients: Vec<_> = (0..8).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    simulation.run_for(seconds(5))?;
+    relays[..3].iter().try_for_each(|&relay| simulation.inject_fault(Fault::Pause(relay)))?;
+    simulation.run_for(seconds(25))?;
+    clients.into_iter().for_each(|client| _ = simulation.add_stream(StreamPlan::download(client, 0, 1)));
+    run_until(&mut simulation, seconds(2), |it| it.streams().iter().all(|stream| stream.is_complete()))
+}

@@ -5,6 +5,7 @@
 //! `journal/bulk-connection.md` has the measurements.
 
 mod connections;
+mod early_records;
 mod outbound;
 mod receiver;
 mod sender;

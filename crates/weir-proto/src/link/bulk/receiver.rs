@@ -1,19 +1,16 @@
 //! Puts the paced records of all connections back in order, and reports their arrival.
 
-use std::collections::BTreeMap;
-
+use super::early_records::EarlyRecords;
 use crate::{
     Instant,
     link::{Connection, rate::MIN_SAMPLE_SIZE},
-    wire::{CELL_SIZE, Delays, Frame, Item, Lane, RUN_HEADER_SIZE, RecordHeader, Violation, read_item},
+    wire::{Delays, Frame, RecordHeader, Violation},
 };
 
 #[derive(Debug, Default)]
 pub(in crate::link) struct BulkReceiver {
     next_sequence: u64,
-    /// The runs of the records that have arrived ahead of `next_sequence`.
-    early_records: BTreeMap<u64, Box<[u8]>>,
-    early_cell_count: usize,
+    pub early_records: EarlyRecords,
     /// By connection index.
     record_counts: Vec<u16>,
     /// Of the records since the last report that had any.
@@ -23,20 +20,6 @@ pub(in crate::link) struct BulkReceiver {
     requested_on: Option<Connection>,
     /// A record has arrived since the last report that went with a pong.
     has_unconfirmed_records: bool,
-}
-
-/// Never more than the runs hold.
-fn estimate_cell_count(runs: &[u8]) -> usize {
-    runs.len().div_ceil(RUN_HEADER_SIZE + CELL_SIZE)
-}
-
-fn check_runs(mut runs: &mut [u8]) -> Result<(), Violation> {
-    while !runs.is_empty() {
-        if !matches!(read_item(&mut runs)?, Item::Run(header, _) if header.lane != Lane::Interactive) {
-            return Err(Violation::UnexpectedFrame);
-        }
-    }
-    Ok(())
 }
 
 impl BulkReceiver {
@@ -55,8 +38,7 @@ impl BulkReceiver {
         let distance = header.sequence.wrapping_sub(self.next_sequence as u32);
         let sequence = self.next_sequence + u64::from(distance);
         // A record that a later one has overtaken was retransmitted, and says nothing about the queue.
-        let is_newest =
-            (distance as i32) >= 0 && self.early_records.last_key_value().is_none_or(|(&it, _)| sequence > it);
+        let is_newest = (distance as i32) >= 0 && self.early_records.is_newest(distance as usize);
         if is_newest && header.sent_at != 0 && !(1..MIN_SAMPLE_SIZE).contains(&record.len()) {
             let delay = (now.as_micros() as u32).wrapping_sub(header.sent_at);
             self.delays = Some(Delays::include(self.delays, self.latest_delay.replace(delay).unwrap_or(delay), delay));
@@ -69,27 +51,23 @@ impl BulkReceiver {
             return Ok(());
         }
         if distance == 0 {
-            self.next_sequence += 1;
+            self.advance_sequence();
             return Ok(());
         }
-        let runs = std::mem::take(record);
-        check_runs(runs)?;
-        self.early_cell_count += estimate_cell_count(runs);
-        if self.early_cell_count > cell_limit || distance as usize > cell_limit {
+        if distance as usize > cell_limit {
             return Err(Violation::LinkCreditExceeded);
         }
-        match self.early_records.insert(sequence, Box::from(&*runs)) {
-            Some(_) => Err(Violation::UnexpectedFrame),
-            None => Ok(()),
-        }
+        self.early_records.insert_record(sequence, distance as usize, std::mem::take(record))
+    }
+
+    fn advance_sequence(&mut self) -> Option<Box<[u8]>> {
+        self.next_sequence += 1;
+        self.early_records.pop_record(self.next_sequence - 1)
     }
 
     /// Returns the runs of an early record whose turn has come.
     pub fn take_next_record(&mut self) -> Option<Box<[u8]>> {
-        let runs = self.early_records.first_entry().filter(|first| *first.key() == self.next_sequence)?.remove();
-        self.next_sequence += 1;
-        self.early_cell_count -= estimate_cell_count(&runs);
-        Some(runs)
+        self.early_records.has_next_record().then(|| self.advance_sequence().unwrap_or_default())
     }
 
     pub fn has_used(&self, connection: Connection) -> bool {
@@ -125,7 +103,7 @@ impl BulkReceiver {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::{CircuitId, RunHeader};
+    use crate::wire::{CELL_SIZE, CircuitId, Lane, RUN_HEADER_SIZE, RunHeader};
 
     /// Passes a record of one cell that holds `sequence`, and returns the cells that may now be handled.
     fn receive(receiver: &mut BulkReceiver, sequence: u32, lane: Lane) -> Result<Vec<u8>, Violation> {
@@ -142,7 +120,7 @@ mod tests {
         let mut receiver = BulkReceiver { next_sequence: u64::from(u32::MAX) - 1, ..Default::default() };
         let released = [1, u32::MAX, u32::MAX - 1, 0].map(|it| receive(&mut receiver, it, Lane::Bulk).unwrap());
         assert_eq!(released, [vec![], vec![], vec![254, 255], vec![0, 1]]);
-        assert_eq!(receiver.early_cell_count, 0);
+        assert_eq!(receiver.early_records.credited_count(), 0);
     }
 
     #[test]
