@@ -7,6 +7,7 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Request, body::Bytes, client::conn::http1, header};
 use hyper_util::rt::TokioIo;
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::sync::Notify;
 use tokio_rustls::client::TlsStream;
 use weir_directory::{Directory, Identity, KeyChain, SigningKey, VerifyingKey};
 use weir_transport::{Dialer, Socket};
@@ -53,24 +54,26 @@ impl<'a> Client<'a> {
         }
     }
 
-    /// Moves on to another replica after a transient error, so `body` must be safe to repeat.
+    /// Moves on to another replica after a transient error, so `body` must be safe to repeat. `timeout` limits the
+    /// wait for each part of the reply, so that a large one can cross a slow link.
     pub async fn send_request<T: DeserializeOwned>(
         &self,
         path: &str,
         body: &(impl Serialize + Sync),
         timeout: Duration,
     ) -> Result<T, Error> {
-        self.send_observed_request(path, body, timeout, &|| ()).await
+        Ok(self.send_observed_request(path, body, timeout, &|| ()).await?.0)
     }
 
-    /// Calls `record_progress` when a connection is ready for the request, and for each part of the reply.
-    pub(crate) async fn send_observed_request<T: DeserializeOwned>(
+    /// Calls `record_progress` when a connection is ready for the request, and for each part of the reply. Also returns
+    /// the address that answered.
+    pub async fn send_observed_request<T: DeserializeOwned>(
         &self,
         path: &str,
         body: &(impl Serialize + Sync),
         timeout: Duration,
         record_progress: &(dyn Fn() + Sync),
-    ) -> Result<T, Error> {
+    ) -> Result<(T, String), Error> {
         let body = Bytes::from(weir_directory::encode(body));
         let mut remaining = self.addresses.clone();
         let mut error = Error::NoController;
@@ -80,11 +83,19 @@ impl<'a> Client<'a> {
                 Err(dial_error) => return Err(select_error(error, dial_error)),
             };
             let address = remaining.remove(index);
-            let reply =
-                tokio::time::timeout(timeout, self.exchange_messages(stream, path, body.clone(), record_progress))
-                    .await;
-            let next_error = match reply.unwrap_or_else(|_| Err(format!("no reply within {timeout:?}").into())) {
-                Ok(Ok(value)) => return Ok(value),
+            let progress = Notify::new();
+            let record_progress = || {
+                progress.notify_one();
+                record_progress();
+            };
+            let wait_for_silence = async { while tokio::time::timeout(timeout, progress.notified()).await.is_ok() {} };
+            let reply = tokio::select! {
+                biased;
+                reply = self.exchange_messages(stream, path, body.clone(), &record_progress) => reply,
+                () = wait_for_silence => Err(format!("no reply within {timeout:?}").into()),
+            };
+            let next_error = match reply {
+                Ok(Ok(value)) => return Ok((value, address)),
                 Ok(Err(refusal)) => Error::Refused(refusal),
                 Err(reason) => Error::RequestFailed { address, reason: reason.to_string() },
             };

@@ -105,7 +105,7 @@ async fn poll_replica(
     let mut request = PollRequest { held, upload: None, wait: wait.min(MAX_POLL_WAIT) };
     let (timeout, record_progress) = (request.wait + TRANSFER_TIMEOUT, || activity.progress.notify_one());
     loop {
-        match (client.send_observed_request(POLL_PATH, &request, timeout, &record_progress).await?, current) {
+        match (client.send_observed_request(POLL_PATH, &request, timeout, &record_progress).await?.0, current) {
             (PollReply::Unchanged, _) => return Ok(None),
             (PollReply::Changed(update), _) => return Ok(Some(*update)),
             (PollReply::UploadRequired, Some(directory)) if request.upload.is_none() => {

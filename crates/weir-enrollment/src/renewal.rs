@@ -5,10 +5,12 @@ use std::{sync::Arc, time::Duration};
 use rand::RngExt;
 use tokio::{
     sync::{Notify, watch},
+    task::{JoinSet, spawn_blocking},
     time::{Instant, sleep, sleep_until},
 };
 use weir_directory::{
-    Credential, Directory, DirectoryError, Identity, KeyChain, NodeKeys, Role, StateDirectory, UnixSeconds,
+    Credential, Directory, DirectoryError, Identity, KeyChain, NodeKeys, Role, StateDirectory, StoreError, UnixSeconds,
+    Update,
 };
 use weir_transport::Dialer;
 
@@ -27,6 +29,7 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
 /// Bounds the request rate of a node that is refused by relays however often it renews.
 const MAX_REQUESTED_RETRY_DELAY: Duration = Duration::from_secs(15);
+const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// What a node shares with its renewal task.
 #[derive(Debug, Default)]
@@ -61,6 +64,7 @@ pub async fn run_observed_renewal(
     let due_fraction = rand::rng().random_range(0.4..0.6);
     let mut is_requested = false;
     let mut retry_delay = MIN_RETRY_DELAY;
+    let mut save_retries = JoinSet::new();
     loop {
         let identity = publish_stored_identity(&state_directory, &identities);
         let directory = state_directory.load_directory(&identity).ok().flatten();
@@ -76,10 +80,15 @@ pub async fn run_observed_renewal(
         if is_requested || is_rotated || age >= lifetime.mul_f64(due_fraction) {
             let controllers = state.controllers.borrow().clone();
             state.is_renewing.send_replace(true);
-            match request_renewal(&dialer, &state_directory, controllers).await {
-                Ok(renewed) => {
-                    tracing::info!(event = "credential_renewed", expires_at = renewed.credential().expires_at);
-                    identities.send_replace(Arc::new(renewed));
+            match request_renewal(&dialer, &state_directory, &identity, controllers).await {
+                Ok(renewal) => {
+                    save_retries.shutdown().await;
+                    let result = renewal.adopt_identity(&identities).await;
+                    tracing::info!(event = "credential_renewed", expires_at = renewal.identity.credential().expires_at);
+                    if let Err(error) = result {
+                        tracing::error!(event = "credential_not_saved", %error);
+                        save_retries.spawn(renewal.repeat_save());
+                    }
                     (is_requested, retry_delay) = (false, MIN_RETRY_DELAY);
                 }
                 Err(error) => {
@@ -103,37 +112,98 @@ pub async fn run_observed_renewal(
 
 /// Renews the identity in `state_directory` once, and saves the result.
 pub async fn renew_identity(dialer: &Dialer, state_directory: &StateDirectory) -> Result<Identity, Error> {
-    request_renewal(dialer, state_directory, Vec::new()).await
+    request_renewal(dialer, state_directory, &require_identity(state_directory)?, Vec::new()).await?.save_files().await
 }
 
-/// Tries `controllers` before those that `state_directory` names.
+/// Tries `controllers` before those that `identity` and the cached directory name.
 async fn request_renewal(
     dialer: &Dialer,
     state_directory: &StateDirectory,
+    identity: &Identity,
     controllers: Vec<String>,
-) -> Result<Identity, Error> {
-    let load_identity =
-        || state_directory.load_identity()?.ok_or_else(|| Error::NotEnrolled { path: state_directory.path().into() });
-    let identity = load_identity()?;
-    let directory = state_directory.load_directory(&identity).ok().flatten();
+) -> Result<Renewal, Error> {
+    let directory = state_directory.load_directory(identity).ok().flatten();
     let held_version = directory.as_ref().map_or(0, Directory::version);
-    let mut client = Client::for_node(dialer, &identity, directory.as_ref());
+    let mut client = Client::for_node(dialer, identity, directory.as_ref());
     client.addresses.retain(|address| !controllers.contains(address));
     client.addresses.splice(..0, controllers);
     let grant = client.send_request(RENEW_PATH, &held_version, RENEW_TIMEOUT).await?;
-    // An enrollment may have replaced the identity during the request, and its keys must not be overwritten.
-    let stored = load_identity()?;
-    if stored.credential().keys != identity.credential().keys {
-        return Ok(stored);
+    let (identity, directory) = split_grant(identity.keys.clone(), grant);
+    Ok(Renewal { state_directory: state_directory.clone(), identity, directory, received_at: get_unix_seconds() })
+}
+
+/// A credential that a controller has issued, and now counts as the node's.
+#[derive(Clone)]
+struct Renewal {
+    state_directory: StateDirectory,
+    identity: Identity,
+    directory: Option<Update>,
+    received_at: UnixSeconds,
+}
+
+impl Renewal {
+    /// Publishes the identity even if it cannot be saved, because the previous one may be retired at any time.
+    async fn adopt_identity(&self, identities: &watch::Sender<Arc<Identity>>) -> Result<(), Error> {
+        // A client reads the saved directory when its identity changes. Other roles need not wait for their disk.
+        let is_client = self.identity.credential().role == Role::Client;
+        let early_result = if is_client { Some(self.save_files().await) } else { None };
+        if self.has_same_keys(&publish_stored_identity(&self.state_directory, identities)) {
+            identities.send_replace(Arc::new(self.identity.clone()));
+        }
+        match early_result {
+            Some(result) => result.map(drop),
+            None => self.save_files().await.map(drop),
+        }
     }
-    save_grant(state_directory, identity.keys, grant)
+
+    async fn repeat_save(self) {
+        while self.save_files().await.is_err() {
+            sleep(SAVE_RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns the identity that is on disk afterwards.
+    async fn save_files(&self) -> Result<Identity, Error> {
+        let renewal = self.clone();
+        let write_files = move || {
+            // An enrollment may have replaced the identity since the request, and its keys must not be overwritten.
+            let stored = require_identity(&renewal.state_directory)?;
+            if !renewal.has_same_keys(&stored) {
+                return Ok(stored);
+            }
+            save_identity_files(&renewal.state_directory, renewal.identity, renewal.directory, renewal.received_at)
+        };
+        let path = self.state_directory.path().into();
+        spawn_blocking(write_files).await.map_err(|error| StoreError::Io { path, error: error.into() })?
+    }
+
+    fn has_same_keys(&self, other: &Identity) -> bool {
+        self.identity.credential().keys == other.credential().keys
+    }
+}
+
+fn require_identity(state_directory: &StateDirectory) -> Result<Identity, Error> {
+    state_directory.load_identity()?.ok_or_else(|| Error::NotEnrolled { path: state_directory.path().into() })
+}
+
+fn split_grant(keys: NodeKeys, grant: Grant) -> (Identity, Option<Update>) {
+    let Grant { signed_credential, chain, controllers, directory } = grant;
+    (Identity { keys, signed_credential, chain, controllers }, directory)
 }
 
 pub(crate) fn save_grant(state_directory: &StateDirectory, keys: NodeKeys, grant: Grant) -> Result<Identity, Error> {
-    let Grant { signed_credential, chain, controllers, directory } = grant;
-    let identity = Identity { keys, signed_credential, chain, controllers };
+    let (identity, directory) = split_grant(keys, grant);
+    save_identity_files(state_directory, identity, directory, get_unix_seconds())
+}
+
+fn save_identity_files(
+    state_directory: &StateDirectory,
+    identity: Identity,
+    directory: Option<Update>,
+    received_at: UnixSeconds,
+) -> Result<Identity, Error> {
     state_directory.save_identity(&identity)?;
-    state_directory.save_file(RECEIPT_FILE, &(identity.credential().issued_at, get_unix_seconds()))?;
+    state_directory.save_file(RECEIPT_FILE, &(identity.credential().issued_at, received_at))?;
     if let Some(update) = directory {
         // A cached directory that fails to load is damaged, or belongs to a replaced identity's network or role.
         let (cached, root) =
@@ -158,9 +228,14 @@ pub fn publish_stored_identity(
         let role = identity.credential().role;
         ((role != Role::Client).then(|| identity.name().clone()), role, identity.chain.root())
     };
+    let get_issue_order = |identity: &Identity| {
+        (identity.credential().generation, identity.signed_credential.key_index, identity.credential().issued_at)
+    };
     let published = identities.borrow().clone();
+    // The stored credential is the older one while a renewal cannot be saved.
     if let Ok(Some(stored)) = state_directory.load_identity()
-        && stored.signed_credential != published.signed_credential
+        && (stored.credential().keys != published.credential().keys
+            || get_issue_order(&stored) > get_issue_order(&published))
         && get_subject(&stored) == get_subject(&published)
     {
         identities.send_replace(Arc::new(stored));

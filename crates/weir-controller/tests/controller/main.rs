@@ -9,6 +9,7 @@ mod interruptions;
 mod merge;
 mod model;
 mod recovery;
+mod renewal;
 mod replicas;
 mod staff;
 mod storage_faults;

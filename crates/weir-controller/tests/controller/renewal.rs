@@ -1,0 +1,95 @@
+//! Renewals on nodes whose disk or link is slow or broken.
+
+use std::{fs, sync::Arc, time::Duration};
+
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::{Notify, watch},
+    time::{Instant, sleep},
+};
+use weir_directory::Identity;
+use weir_enrollment::{
+    Client,
+    api::{Grant, RENEW_PATH, encode_authorization},
+    publish_stored_identity, run_renewal,
+};
+
+use crate::support::*;
+
+/// Rotates the key, and returns once `node` runs with a credential of the new one.
+async fn renew_after_rotation(network: &Network, node: &Node) -> watch::Sender<Arc<Identity>> {
+    network.run_admin("rotate-key").await.unwrap();
+    let (identities, renew_now) = (watch::Sender::new(Arc::new(node.identity.clone())), Arc::new(Notify::new()));
+    renew_now.notify_one();
+    tokio::spawn(run_renewal(create_dialer(), node.state_directory.clone(), identities.clone(), renew_now));
+    wait_until("the credential is published", async || identities.borrow().signed_credential.key_index == 1).await;
+    identities
+}
+
+fn load_key_index(node: &Node) -> u32 {
+    node.state_directory.load_identity().unwrap().unwrap().signed_credential.key_index
+}
+
+#[tokio::test]
+async fn credential_that_cannot_be_saved_is_used_and_saved_later() {
+    for name in ["york-0", "ada"] {
+        let network = Network::start().await;
+        let node = network.add_node(name).await;
+        let path = node.state_directory.path().join("identity");
+        let old_file = fs::read(&path).unwrap();
+        fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+        let identities = renew_after_rotation(&network, &node).await;
+        network.run_admin("retire-keys").await.unwrap();
+
+        fs::remove_dir(&path).and_then(|()| fs::write(&path, old_file)).unwrap();
+        assert_eq!(publish_stored_identity(&node.state_directory, &identities).signed_credential.key_index, 1);
+        wait_until("the write is repeated", async || load_key_index(&node) == 1).await;
+    }
+}
+
+#[test]
+fn connector_neither_writes_on_its_event_loop_nor_waits_for_the_write() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(1).build().unwrap();
+    runtime.block_on(async {
+        let network = Network::start().await;
+        let node = network.add_node("york-0").await;
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || receiver.recv());
+        renew_after_rotation(&network, &node).await;
+        assert_eq!(load_key_index(&node), 0);
+
+        drop(sender);
+        wait_until("the blocking thread writes", async || load_key_index(&node) == 1).await;
+    });
+}
+
+#[tokio::test]
+async fn reply_that_keeps_arriving_outlasts_the_timeout() {
+    let network = Network::start().await;
+    let identity = network.add_node("ada").await.identity;
+    let (listener, timeout) = (TcpListener::bind(reserve_address()).await.unwrap(), Duration::from_secs(3));
+    let services: String =
+        (0..4000).map(|index| format!("[[service]]\nname = '{index:064}'\nsite = 'york'\nport = 1\n")).collect();
+    network.apply_topology(&format!("{TOPOLOGY}{services}")).await.unwrap();
+    let client = Client {
+        dialer: &create_dialer(),
+        addresses: vec![listener.local_addr().unwrap().to_string()],
+        key: &identity.keys.signing,
+        pinned_key: identity.chain.newest_key(),
+        authorization: Some(encode_authorization(&identity.signed_credential)),
+    };
+    let (address, started_at) = (network.addresses[0], Instant::now());
+    tokio::spawn(async move {
+        let (mut near_reader, mut near_writer) = listener.accept().await.unwrap().0.into_split();
+        let (mut far_reader, mut far_writer) = TcpStream::connect(address).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut near_reader, &mut far_writer).await });
+        let mut buffer = [0; 4096];
+        while let Ok(length @ 1..) = far_reader.read(&mut buffer).await {
+            let _ = near_writer.write_all(&buffer[..length]).await;
+            sleep(Duration::from_millis(60)).await;
+        }
+    });
+    client.send_request::<Grant>(RENEW_PATH, &0_u64, timeout).await.unwrap();
+    assert!(started_at.elapsed() > timeout);
+}
