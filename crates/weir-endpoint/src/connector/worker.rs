@@ -180,7 +180,7 @@ impl Worker for ConnectorWorker {
             self.node.set_credential(self.identity.borrow_and_update().signed_credential.clone());
         }
         self.driver.receive_interactive(&mut self.node, &self.context.clock);
-        self.node.receive_messages();
+        self.node.receive_messages(self.context.clock.now());
         self.serve_ready_sessions();
         self.driver.transmit_interactive(&mut self.node, &self.context.clock);
 

@@ -48,7 +48,12 @@ impl Client {
         }
         // An entry relay that has been revoked reaches no other, and only another entry has the directory that says so.
         if teardown.reason == Reason::RelayUnreachable && teardown.reporter.as_ref() == path.map(|it| &it.relays[0]) {
-            self.entries.request_directories();
+            self.entries.request_directories(teardown.reporter.as_ref());
+        }
+        if let (Reason::RelayUnreachable, Some(path), Some(relay)) = (teardown.reason, path, &teardown.neighbor)
+            && path.relays.contains(relay)
+        {
+            self.isolation.record_failure(now, &path.relays[0], relay);
         }
         let (suspects, duration): (Vec<&Name>, _) = match teardown.reason {
             Reason::RelayLinkLost | Reason::ConnectorLinkLost if self.has_reported_another(now, teardown) => {

@@ -17,7 +17,7 @@ use crate::{
     endpoint::{Circuit, CircuitKey, SessionKey, expiry::RECONNECT_TIMEOUT, timeouts::UNKNOWN_RTT},
     handshake::{CONNECTOR_HOP_INDEX, Initiator},
     link::LinkId,
-    wire::{HOP_COUNT, Introduction, Message, Reason, Teardown, Violation, decode_prefix},
+    wire::{Acceptance, HOP_COUNT, Introduction, Message, Reason, Teardown, Violation, decode_prefix},
 };
 
 /// Bounds the handshakes that one client has in flight. Standby circuits may use half.
@@ -157,7 +157,7 @@ impl Client {
     }
 
     /// Makes the circuit a subflow, if the connector still has the session that `token` names.
-    fn finish_build(&mut self, now: Instant, circuit: CircuitKey, token: u64) {
+    fn finish_build(&mut self, now: Instant, circuit: CircuitKey, Acceptance { token, ended }: Acceptance) {
         let state = &self.circuits[circuit];
         let (key, rtt, Some(path)) = (state.session, now - state.stage_started_at, &state.path) else { return };
         let delay = self.create_model(now, Vec::new(), false, false).rate_path(path).delay
@@ -169,10 +169,12 @@ impl Client {
         let session = &mut self.sessions[key];
         if *session.token.get_or_insert(token) != token {
             // Bytes that the connector may have delivered before it forgot the session are never sent again.
+            ended.into_iter().for_each(|ended| self.restart_lost_opens(now, key, ended));
             return self.abandon_session(now, key, Reason::StreamUnknown);
         }
         tracing::debug!(event = "circuit_built", relays = ?path.relays, ?rtt);
         self.entries.refusals.record_admission(now, &path.relays[0]);
+        self.isolation.record_success(&path.relays[0], &session.route.site);
         session.builds.retain(|&build| build != circuit);
         (session.backoff, self.timeout_exponent) = (Default::default(), self.timeout_exponent.saturating_sub(1));
         self.build_count -= 1;
@@ -189,6 +191,7 @@ impl Client {
         if self.has_connector_left(key) {
             self.reroute_streams(now, key);
         }
+        self.release_opens(now, key);
         self.maintain_session(now, key);
     }
 
@@ -234,6 +237,9 @@ impl Client {
 
     fn select_urgent_path(&mut self, now: Instant, session: SessionKey, link: LinkId) -> Result<Path, Reason> {
         let entry = self.links.get(link).ok_or(Reason::NetworkUnavailable)?.peer().name.clone();
+        if self.leave_isolated_entry(now, session, &entry) {
+            return Err(Reason::RelayUnreachable);
+        }
         let connector = match &self.engine.sessions[session].peer {
             Some(pinned) => pinned.clone(),
             None => {
@@ -351,6 +357,6 @@ impl Client {
     }
 }
 
-fn has_connector(status: &Status, connector: &Name) -> bool {
+pub(super) fn has_connector(status: &Status, connector: &Name) -> bool {
     matches!(&status.body, StatusBody::Relay(relay) if relay.connector_rtts.contains_key(connector))
 }

@@ -187,6 +187,9 @@ impl Client {
     pub(super) fn record_build_failure(&mut self, now: Instant, key: SessionKey, teardown: &Teardown) {
         tracing::debug!(event = "circuit_lost", detail = %teardown);
         let is_urgent = now >= self.get_urgent_time(now, key);
+        let has_failed = |it: &Subflow| it.is_reported() || self.is_link_failing(now, self.circuits[it.circuit].link);
+        let has_no_subflow = self.engine.sessions[key].subflows.iter().all(has_failed);
+        let is_site_unreachable = teardown.reason == Reason::RelayUnreachable && self.is_site_unreachable(key);
         let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
         // Streams that are held have seconds left. Others can let a storm pass.
         let is_overloaded = matches!(teardown.reason, Reason::Busy | Reason::BufferLimit | Reason::Timeout);
@@ -206,8 +209,11 @@ impl Client {
                 &mut self.rng,
             );
         }
-        let is_connector_missing =
-            matches!(teardown.reason, Reason::SiteOffline | Reason::ConnectorNotAttached | Reason::ConnectorLinkLost);
+        let is_connector_missing = is_site_unreachable
+            || matches!(
+                teardown.reason,
+                Reason::SiteOffline | Reason::ConnectorNotAttached | Reason::ConnectorLinkLost
+            );
         if state.token.is_none() {
             // One last relay knows only its own links, and over a slow link two attempts take longer than the timeout.
             let is_final = matches!(teardown.reason, Reason::SiteOffline | Reason::IdentityLimit | Reason::Refused(_))
@@ -218,7 +224,7 @@ impl Client {
                 self.fail_requests(now, key, reason);
                 self.remove_session(now, key, reason);
             }
-        } else if is_connector_missing && session.subflows.is_empty() {
+        } else if is_connector_missing && has_no_subflow {
             // The connector is probably gone. Its streams wait out their timeout, and new ones go to a replica.
             self.stop_accepting(now, key);
         } else if !is_urgent {

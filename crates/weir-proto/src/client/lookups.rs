@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use weir_directory::Name;
+
 use super::{Client, requests::OPEN_TIMEOUT};
 use crate::{Instant, endpoint::SessionKey, wire::Reason};
 
@@ -9,13 +11,18 @@ use crate::{Instant, endpoint::SessionKey, wire::Reason};
 /// relays, controllers and signing keys while the old ones still work.
 const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(15 * 60);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a name that one relay lacks waits for a second relay's answer, beyond the round trips of a dial.
+const SECOND_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const SECOND_ENTRY_HOLD: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Lookups {
     /// When the newest unfinished lookup started.
     requested_at: Option<Instant>,
-    /// When the newest query that a relay has answered was sent.
-    answered_at: Instant,
+    /// The two relays that have answered the newest queries, and when those were sent. The newest is first.
+    answers: Vec<(Instant, Name)>,
+    /// Until when a client without sessions keeps a second entry relay.
+    pub second_needed_until: Instant,
     /// The directory version that the statuses, sessions and requests were last checked against.
     applied_version: u64,
 }
@@ -30,7 +37,7 @@ impl Client {
 
     /// Returns `Ok` once the directory is at least as recent as `started_at`, and `None` while the lookup continues.
     pub fn check_lookup(&self, now: Instant, started_at: Instant) -> Option<Result<(), Reason>> {
-        if self.is_directory_current(started_at) {
+        if self.is_directory_confirmed(now, started_at) {
             return Some(Ok(()));
         }
         let (timeout, reason) = self.get_offline_timeout().unwrap_or((OPEN_TIMEOUT, Reason::Timeout));
@@ -38,12 +45,26 @@ impl Client {
     }
 
     pub(super) fn is_directory_current(&self, since: Instant) -> bool {
-        self.lookups.answered_at >= since
+        self.get_answer_time(0) >= since
     }
 
-    /// A relay has answered a query that was sent at `sent_at`.
-    pub(super) fn record_answer(&mut self, now: Instant, sent_at: Instant) {
-        self.lookups.answered_at = self.lookups.answered_at.max(sent_at);
+    /// Like [`Self::is_directory_current`], by two relays. One alone may be revoked or cut off without knowing it.
+    pub(super) fn is_directory_confirmed(&self, now: Instant, since: Instant) -> bool {
+        let rtt = self.links.iter().filter_map(|(_, link)| link.min_rtt()).max().unwrap_or_default();
+        self.get_answer_time(usize::from(now - since < SECOND_ANSWER_TIMEOUT + 6 * rtt)) >= since
+    }
+
+    fn get_answer_time(&self, index: usize) -> Instant {
+        self.lookups.answers.get(index).map_or(Instant::ZERO, |&(sent_at, _)| sent_at)
+    }
+
+    /// `relay` has answered a query that was sent at `sent_at`.
+    pub(super) fn record_answer(&mut self, now: Instant, relay: Name, sent_at: Instant) {
+        let answers = &mut self.lookups.answers;
+        answers.push((sent_at, relay));
+        answers.sort_by(|first, second| second.cmp(first));
+        answers.dedup_by(|next, previous| next.1 == previous.1);
+        answers.truncate(2);
         self.resolve_streams(now);
         self.maintain_lookups(now);
     }
@@ -54,10 +75,12 @@ impl Client {
         let since = self.lookups.requested_at.max(self.get_latest_lookup_time(now));
         let credential = self.identity.credential();
         let interval = Duration::from_secs(credential.expires_at.saturating_sub(credential.issued_at) / 10);
-        if since.is_some()
-            || now - self.lookups.answered_at > interval.clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL)
-        {
-            self.entries.request_directories();
+        if let Some(since) = since {
+            let answered = self.lookups.answers.first().filter(|(sent_at, _)| *sent_at >= since);
+            self.entries.request_directories(answered.map(|(_, relay)| relay));
+            self.lookups.second_needed_until = now + SECOND_ENTRY_HOLD;
+        } else if now - self.get_answer_time(0) > interval.clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL) {
+            self.entries.request_directories(None);
         }
         since.is_none()
     }

@@ -7,8 +7,10 @@ mod credentials;
 mod entries;
 mod failures;
 mod inspect;
+mod isolation;
 mod lookups;
 mod moves;
+mod opens;
 mod overload;
 mod planning;
 mod refusals;
@@ -26,6 +28,7 @@ use self::{
     entries::Entries,
     failures::add_transit_time,
     inspect::Ping,
+    isolation::Isolation,
     lookups::Lookups,
     overload::{Overload, PollTimer},
     requests::{Request, Route},
@@ -38,7 +41,7 @@ pub use self::{
 use crate::{
     Instant, Node,
     budget::Budget,
-    endpoint::{CircuitKey, Engine, MemoryAccount, SessionKey, SignalHandler, StreamEvent, StreamKey},
+    endpoint::{CircuitKey, Engine, MemoryAccount, SessionEvent, SessionKey, SignalHandler, StreamEvent, StreamKey},
     handshake::StaticKey,
     link::{Connection, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
     time::TimerQueue,
@@ -100,6 +103,7 @@ pub struct Client {
     /// Streams without a session, whose refusal a relay's newer directory may prevent.
     unresolved_streams: Vec<StreamKey>,
     lookups: Lookups,
+    isolation: Isolation,
     /// Relays and connectors to avoid, and until when.
     penalties: BTreeMap<Name, Instant>,
     /// Relays that may be slow, and until when other paths are preferred.
@@ -149,6 +153,7 @@ impl Client {
             requests: SecondaryMap::new(),
             unresolved_streams: Vec::new(),
             lookups: Lookups::default(),
+            isolation: Isolation::default(),
             penalties: BTreeMap::new(),
             suspects: BTreeMap::new(),
             offline_sites: BTreeMap::new(),
@@ -210,6 +215,7 @@ impl Client {
         self.offline_sites.retain(|_, until| now < *until);
         self.statuses.remove_expired(crate::relay::get_uptime(now));
         self.suspects.retain(|_, until| now < *until);
+        self.isolation.remove_expired(now);
         self.update_heartbeats(now);
         self.record_session_use(now);
         let entries_due_at = self.maintain_entries(now);
@@ -298,6 +304,9 @@ impl Node for Client {
             self.run_tick(now);
         }
         while let Some((key, event)) = self.engine.session_events.pop_front() {
+            if let SessionEvent::Sample(..) | SessionEvent::Recovered = event {
+                self.release_opens(now, key);
+            }
             self.handle_session_event(now, key, event);
         }
         while let Some((deadline, key)) = self.session_timers.pop_expired(now) {

@@ -91,7 +91,11 @@ impl Client {
 
     /// Returns since when the session has needed a new circuit at once, because none of its subflows can carry it.
     pub(super) fn get_urgent_time(&self, now: Instant, key: SessionKey) -> Instant {
-        let delay = if self.engine.sessions[key].is_in_use(now) { MIN_BYPASS_DELAY } else { IDLE_BYPASS_DELAY };
+        let delay = if self.engine.sessions[key].is_in_use(now) || self.has_held_opens(key) {
+            MIN_BYPASS_DELAY
+        } else {
+            IDLE_BYPASS_DELAY
+        };
         let overload_end = self.engine.sessions[key].get_overload_end();
         let is_interrupted = self.engine.sessions[key].outage.is_some();
         let crosses_failed_relay = |subflow: &Subflow| {

@@ -46,6 +46,9 @@ pub(super) struct Request {
 struct Attempts {
     /// The connectors that have refused the stream in this round.
     refusals: Vec<Name>,
+    /// Those of them that did not try the service because of its last probe. They are tried again last.
+    unhealthy: Vec<Name>,
+    is_last_resort: bool,
     last_refusal: Option<(Reason, Name)>,
     /// The first temporary refusal, and the time after which no further round starts.
     retry_period: Option<(Instant, Instant)>,
@@ -103,7 +106,9 @@ impl Client {
         if request.target != target {
             (request.target, request.attempts) = (target.clone(), Attempts::default());
         }
-        let Some((service, _)) = target else { return self.defer_stream(key, now) };
+        let Some((service, site)) = target else { return self.defer_stream(key, now) };
+        self.engine.streams[key].has_replica = !request.attempts.is_last_resort
+            && self.directory.mesh().get_connectors(&site).len() > request.attempts.refusals.len() + 1;
         let (isolation_key, excluded_connectors) = (request.isolation_key, request.attempts.refusals.clone());
         let session = self.find_session(now, &service, isolation_key, excluded_connectors);
         self.engine.streams[key].service = service;
@@ -111,7 +116,7 @@ impl Client {
             Ok(session) => session,
             Err(reason) => return self.engine.end_stream(now, key, Outcome::Refused(reason)),
         };
-        self.engine.attach_stream(now, key, session, self.engine.sessions[session].next_stream_index);
+        self.attach_stream(now, key, session);
         if let Some(subflow) = self.engine.sessions[session].preferred() {
             self.watch_link(now, self.circuits[subflow.circuit].link);
         }
@@ -170,7 +175,9 @@ impl Client {
             let (target, request) = (self.resolve_target(key), &self.requests[key]);
             if target.is_some() && target != request.target {
                 self.route_stream(now, key);
-            } else if !self.is_directory_current(request.lookup_at) {
+            } else if !self.is_directory_current(request.lookup_at)
+                || (target.is_none() && !self.is_directory_confirmed(now, request.lookup_at))
+            {
                 self.unresolved_streams.push(key);
             } else if target.is_none() {
                 self.engine.end_stream(now, key, Outcome::Refused(Reason::UnknownService));
@@ -220,7 +227,9 @@ impl Client {
             // The service may have accepted the stream, which then lasts as long as its session, like an open one.
             let is_interrupted = stream.phase == Phase::Opening && session.is_some_and(|it| it.outage.is_some());
             request.created_at = request.created_at.max(if is_interrupted { now } else { self.resumed_at });
-            match offline_timeout.filter(|_| stream.phase == Phase::Unsent) {
+            let may_resume =
+                |reason| reason == Reason::NetworkUnavailable && session.is_some_and(|it| !it.subflows.is_empty());
+            match offline_timeout.filter(|&(_, reason)| stream.phase == Phase::Unsent && !may_resume(reason)) {
                 Some((timeout, reason)) if now - request.created_at >= timeout => {
                     self.engine.end_stream(now, key, Outcome::Refused(reason));
                 }
@@ -254,7 +263,10 @@ impl Client {
     /// No connector is left to try. A temporary refusal starts another round, and any other becomes final.
     fn finish_round(&mut self, now: Instant, key: StreamKey) {
         let attempts = &mut self.requests[key].attempts;
-        if let Some((started_at, ends_at)) = attempts.retry_period.filter(|&(_, ends_at)| now < ends_at) {
+        if !attempts.unhealthy.is_empty() && !std::mem::replace(&mut attempts.is_last_resort, true) {
+            attempts.refusals.retain(|connector| !attempts.unhealthy.contains(connector));
+            self.defer_stream(key, now);
+        } else if let Some((started_at, ends_at)) = attempts.retry_period.filter(|&(_, ends_at)| now < ends_at) {
             attempts.refusals.clear();
             self.defer_stream(key, (now + MIN_RETRY_DELAY.max(now - started_at)).min(ends_at));
         } else if let Some((reason, _)) = attempts.last_refusal {
@@ -272,7 +284,7 @@ impl Client {
         }
     }
 
-    fn restart_stream(&mut self, now: Instant, key: StreamKey) {
+    pub(super) fn restart_stream(&mut self, now: Instant, key: StreamKey) {
         self.engine.restart_stream(now, key);
         self.route_stream(now, key);
     }
@@ -300,11 +312,18 @@ impl Client {
             return false;
         };
         attempts.refusals.extend(session.peer.clone());
+        attempts.unhealthy.extend(session.peer.clone().filter(|_| reason == Reason::ServiceUnhealthy));
         attempts.last_refusal = session.peer.clone().map(|connector| (reason, connector));
         attempts.retry_period = attempts.retry_period.or(retry_timeout.map(|timeout| (now, now + timeout)));
         self.engine.restart_stream(now, key);
         if reason == Reason::Draining && self.sessions[session_key].is_accepting {
             self.stop_accepting(now, session_key);
+        }
+        if reason == Reason::ServiceUnhealthy
+            && let Some(link) = self.select_any_entry(now)
+        {
+            // The connector's status then sends further streams straight to the replica.
+            self.entries.request_statuses(now, link, &self.sessions[session_key].route.site, SITE_OFFLINE_TIMEOUT);
         }
         if reason != Reason::UnknownService && self.has_untried_replica(key) {
             self.route_stream(now, key);

@@ -17,7 +17,7 @@ use crate::{
     handshake_queue::{HandshakeRequest, HandshakeTurn},
     link::LinkId,
     time::to_u32,
-    wire::{CircuitId, CloseReason, Introduction, Reason, Teardown, Violation, decode_prefix},
+    wire::{Acceptance, CircuitId, CloseReason, Introduction, Reason, Teardown, Violation, decode_prefix},
 };
 
 /// Beyond this many circuits that have not joined, the oldest is destroyed. A client needs one round trip.
@@ -97,7 +97,8 @@ impl Connector {
         let (handle, reservation) = self.find_or_create_session(now, verified_credential, id, is_urgent)?;
         // The key exchange runs without the session's lock, which the worker of another subflow may need.
         let token = handle.0.lock().token;
-        let (layer, reply) = responder.finish(&weir_directory::encode(&token))?;
+        let ended = self.shared.registry.lock().ended_sessions.get(&id);
+        let (layer, reply) = responder.finish(&weir_directory::encode(&Acceptance { token, ended }))?;
         let worker_index = self.worker_index;
         let add_circuit = |session: &mut super::Session| {
             if session.has_ended() {

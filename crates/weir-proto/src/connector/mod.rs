@@ -7,6 +7,7 @@
 mod attachments;
 mod dispatcher;
 mod drain;
+mod ended_sessions;
 mod handshakes;
 mod inbox;
 mod open_throttle;
@@ -183,7 +184,7 @@ impl Connector {
     }
 
     /// Handles what other workers and the sessions' wakers have asked for. [`Node::advance`] includes this.
-    pub fn receive_messages(&mut self) {
+    pub fn receive_messages(&mut self, now: Instant) {
         let mut messages = std::mem::take(&mut self.messages);
         self.shared.inboxes[usize::from(self.worker_index)].take_messages(&mut messages);
         for message in messages.drain(..) {
@@ -192,7 +193,7 @@ impl Connector {
                 Message::Serve(session) => self.dispatcher.ready_sessions.extend(session.upgrade().map(SessionHandle)),
                 Message::Connect(session, key) => {
                     let Some(handle) = session.upgrade().map(SessionHandle) else { continue };
-                    self.use_session(&handle, |session| session.start_connect(key));
+                    self.use_session(&handle, |session| session.start_connect(now, key));
                 }
                 Message::Refuse(session, key, now) => {
                     let Some(handle) = session.upgrade().map(SessionHandle) else { continue };
@@ -265,7 +266,7 @@ impl Node for Connector {
     }
 
     fn advance(&mut self, now: Instant) -> bool {
-        self.receive_messages();
+        self.receive_messages(now);
         self.links.handle_timeout(now);
         self.process_link_events(now);
         self.dispatcher.handle_timeout(now);

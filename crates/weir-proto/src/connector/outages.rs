@@ -18,7 +18,7 @@ use crate::{
         },
     },
     time::to_u32,
-    wire::{Reason, Teardown},
+    wire::{EndedSession, Reason, Teardown},
 };
 
 /// About half a millisecond of reports. All of a failed relay's circuits at once would hold up the others for 0.1 s.
@@ -207,6 +207,11 @@ impl Session {
         registry.sessions.remove(&self.number);
         if let Some(client) = registry.clients.get_mut(&self.signed_credential.credential.name) {
             client.sessions.remove(&session.id);
+        }
+        // A state that no circuit has joined may come from a replay, and must not replace the one that the client knows.
+        if self.has_joined {
+            let ended = EndedSession { token: self.token, stream_limit: session.next_stream_index };
+            registry.ended_sessions.insert(session.id, ended, self.shared.config.buffer_limit);
         }
         drop(registry);
         self.shared.outages.lock().held_sessions.remove(&self.number);

@@ -107,11 +107,13 @@ impl Session {
         index: u64,
         service: Name,
         destination: Option<Box<Destination>>,
+        has_replica: bool,
         granted: u64,
     ) -> Result<(), Reason> {
         self.engine.sessions[self.key].next_stream_index = index + 1;
-        let result =
-            self.authorize_service(&service, destination.as_deref()).and_then(|()| self.admit_stream(now, &service));
+        let result = self
+            .authorize_service(&service, destination.as_deref())
+            .and_then(|()| self.admit_stream(now, &service, has_replica));
         let peer = &self.signed_credential.credential.name;
         let key = result.inspect_err(|reason| {
             tracing::info!(event = "stream_refused", %peer, %service, reason = reason.code());
@@ -137,7 +139,7 @@ impl Session {
     }
 
     /// One lock covers the checks and the counting, so that workers cannot pass a limit together.
-    fn admit_stream(&mut self, now: Instant, service: &Name) -> Result<StreamKey, Reason> {
+    fn admit_stream(&mut self, now: Instant, service: &Name, has_replica: bool) -> Result<StreamKey, Reason> {
         let account = self.engine.sessions[self.key].account.clone();
         let services = &mut *self.shared.services.lock();
         let limits = services.limits.get(service).ok_or(Reason::ServiceNotConfigured)?;
@@ -146,6 +148,8 @@ impl Session {
             return Err(Reason::Draining);
         } else if services.is_audit_log_blocked {
             return Err(Reason::AuditLogBlocked);
+        } else if has_replica && services.unhealthy.contains(service) {
+            return Err(Reason::ServiceUnhealthy);
         } else if state.stream_count >= limits.max_streams {
             return Err(Reason::ServiceLimit);
         } else if account.count_streams() >= self.shared.config.max_streams_per_identity {
@@ -155,6 +159,7 @@ impl Session {
             self.engine.create_stream(now, service.clone(), Phase::Opening, &account).ok_or(Reason::BufferLimit)?;
         (state.stream_count, services.last_ticket) = (state.stream_count + 1, services.last_ticket + 1);
         services.stream_count += 1;
+        self.engine.streams[key].has_replica = has_replica;
         self.connect_tickets.insert(key, services.last_ticket);
         if !services.throttle.admit_open(now, self.engine.sessions[self.key].get_path_load(now)) {
             services.deferred.insert(services.last_ticket, (now, service.clone(), self.address.clone(), key));
@@ -168,8 +173,11 @@ impl Session {
     }
 
     /// A stream that has closed meanwhile returns its ticket with its last event.
-    pub(super) fn start_connect(&mut self, key: StreamKey) {
-        if let Some(stream) = self.engine.streams.get(key).filter(|stream| stream.is_live()) {
+    pub(super) fn start_connect(&mut self, now: Instant, key: StreamKey) {
+        let Some(stream) = self.engine.streams.get(key).filter(|stream| stream.is_live()) else { return };
+        if stream.has_replica && self.shared.services.lock().unhealthy.contains(&stream.service) {
+            self.refuse_stream(now, key, Reason::ServiceUnhealthy);
+        } else {
             self.engine.push_event(StreamEvent::Connect(key, stream.service.clone()));
         }
     }
@@ -294,10 +302,10 @@ mod tests {
         let credential = (Arc::new(connector.shared.identity.signed_credential.clone()), 0);
         let (handle, _) = connector.find_or_create_session(NOW, credential, [0; 16], true).unwrap();
         let waiting = connector.use_session(&handle, |session| {
-            let abandoned = session.admit_stream(NOW, &first).unwrap();
+            let abandoned = session.admit_stream(NOW, &first, false).unwrap();
             session.engine.remove_stream(NOW, abandoned, Outcome::Reset(Reason::ApplicationReset));
-            session.admit_stream(NOW, &second).unwrap();
-            session.admit_stream(NOW, &first).unwrap()
+            session.admit_stream(NOW, &second, false).unwrap();
+            session.admit_stream(NOW, &first, false).unwrap()
         });
         connector.use_session(&handle, |session| while session.poll_stream_event().is_some() {});
         connector.advance(NOW);

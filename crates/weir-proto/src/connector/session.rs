@@ -51,6 +51,8 @@ pub struct Session {
     pub(super) token: u64,
     /// Includes those that have not joined.
     pub(super) circuits: Vec<SessionCircuit>,
+    /// A circuit has joined at some time.
+    pub(super) has_joined: bool,
     pub(super) highest_subflow: Option<u32>,
     pub(super) last_used_at: Instant,
     /// The ticket of each stream that connects to its service or waits to.
@@ -104,6 +106,7 @@ impl SessionHandle {
                 signed_credential: signed_credential.clone(),
                 token,
                 circuits: Vec::new(),
+                has_joined: false,
                 highest_subflow: None,
                 last_used_at: now,
                 connect_tickets: BTreeMap::new(),
@@ -172,7 +175,7 @@ impl Session {
             return Err(Reason::IdentityLimit);
         }
         self.shared.unjoined_circuits.lock().remove(&(circuit.created_at, self.number, key));
-        self.signed_credential = circuit.signed_credential.clone();
+        (self.signed_credential, self.has_joined) = (circuit.signed_credential.clone(), true);
         self.engine.add_subflow(self.key, key, circuit.subflow, now - circuit.created_at);
         // The handshake and this cell have crossed the path in both directions.
         self.engine.end_outage(now, self.key);
@@ -254,10 +257,10 @@ impl SignalHandler for Session {
         if let Signal::Routing(routing) = &signal {
             self.remove_dropped_subflows(now, routing);
         }
-        let Signal::Open { stream, service, granted, destination } = signal else { return Some(signal) };
+        let Signal::Open { stream, service, granted, destination, has_replica } = signal else { return Some(signal) };
         if stream < self.engine.sessions[session].next_stream_index || stream == u64::MAX {
             self.fail_session(now, session, Violation::UnexpectedMessage);
-        } else if let Err(reason) = self.handle_open(now, stream, service, destination, granted)
+        } else if let Err(reason) = self.handle_open(now, stream, service, destination, has_replica, granted)
             && !self.engine.send_refusal(now, session, stream, reason)
         {
             self.fail_session(now, session, Violation::ReplyBacklog);

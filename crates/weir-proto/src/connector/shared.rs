@@ -16,6 +16,7 @@ use weir_directory::{Directory, DirectoryError, Identity, Name, Scope, SignedCre
 use super::{
     ConnectorConfig, SessionHandle,
     attachments::Attachments,
+    ended_sessions::EndedSessions,
     handshakes::UnjoinedCircuits,
     inbox::{Inbox, Message},
     outages::Outages,
@@ -67,6 +68,7 @@ pub(super) struct Registry {
     /// By number.
     pub sessions: BTreeMap<u64, SessionHandle>,
     pub last_session_number: u64,
+    pub ended_sessions: EndedSessions,
 }
 
 pub(super) struct ClientState {

@@ -80,6 +80,9 @@ pub enum Signal {
         /// What the application asked for, if a directory can give that to another service.
         #[serde(deserialize_with = "deserialize_appended")]
         destination: Option<Box<Destination>>,
+        /// Allows a refusal with `Reason::ServiceUnhealthy`.
+        #[serde(deserialize_with = "deserialize_appended")]
+        has_replica: bool,
     },
     End {
         stream: u64,
@@ -112,9 +115,9 @@ pub enum Signal {
     Unknown,
 }
 
-/// Decodes an optional last field, before which the item of an earlier release ends.
-fn deserialize_appended<'de, D: Deserializer<'de>, T: Deserialize<'de>>(input: D) -> Result<Option<T>, D::Error> {
-    Ok(Option::deserialize(input).unwrap_or(None))
+/// Decodes a field before which the item of an earlier release ends.
+fn deserialize_appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(input: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(input).unwrap_or_default())
 }
 
 /// The client's choice among a session's subflows, which both ends follow.
@@ -145,6 +148,22 @@ pub struct Introduction {
     pub session: [u8; 16],
     /// The id of the subflow that the circuit becomes.
     pub subflow: u32,
+}
+
+/// The payload of the connector's reply.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Acceptance {
+    pub token: u64,
+    /// The connector's earlier state of the same session, if it remembers one.
+    #[serde(deserialize_with = "deserialize_appended")]
+    pub ended: Option<EndedSession>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct EndedSession {
+    pub token: u64,
+    /// No `Open` from this index on had arrived.
+    pub stream_limit: u64,
 }
 
 /// Encodes one item without raw bytes.

@@ -22,8 +22,8 @@ pub use frame::{
     read_item,
 };
 pub use message::{
-    BodyWriter, Break, Introduction, LENGTH_SIZE, Message, Progress, Routing, Signal, encode_item, get_item_size,
-    read_message,
+    Acceptance, BodyWriter, Break, EndedSession, Introduction, LENGTH_SIZE, Message, Progress, Routing, Signal,
+    encode_item, get_item_size, read_message,
 };
 pub use paced::{Delays, MAX_BULK_CONNECTION_COUNT, RecordHeader};
 pub use reason::{CloseReason, Outcome, Reason, Teardown, Violation};

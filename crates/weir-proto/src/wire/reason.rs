@@ -118,6 +118,8 @@ pub enum Reason {
     ServiceNotConfigured,
     #[error("the connector cannot write its log")]
     AuditLogBlocked,
+    #[error("the last probe of the service failed")]
+    ServiceUnhealthy,
 }
 
 impl Reason {
@@ -128,6 +130,7 @@ impl Reason {
             self,
             ServiceDown
                 | Timeout
+                | ServiceUnhealthy
                 | ServiceLimit
                 | ServiceNotConfigured
                 | BufferLimit
@@ -161,7 +164,7 @@ impl Reason {
             Self::Timeout => "timeout",
             Self::UnknownService => "unknown_service",
             Self::Denied => "denied",
-            Self::ServiceDown => "service_down",
+            Self::ServiceDown | Self::ServiceUnhealthy => "service_down",
             Self::ServiceLimit => "service_limit",
             Self::SiteOffline => "site_offline",
             Self::NetworkUnavailable => "network_unavailable",

@@ -172,8 +172,15 @@ fn refusals_that_a_peer_never_acknowledges_end_its_session() -> TestResult {
     let (mut simulation, host) = start_simulation(topology, 1)?;
     let mut peer = RawClient::connect_as_host(&mut simulation, host);
     let circuit = peer.build_full_circuit(&mut simulation).unwrap();
-    let encode_open =
-        |stream| encode_item(&Signal::Open { stream, service: "x".parse().unwrap(), granted: 0, destination: None });
+    let encode_open = |stream| {
+        encode_item(&Signal::Open {
+            stream,
+            service: "x".parse().unwrap(),
+            granted: 0,
+            destination: None,
+            has_replica: false,
+        })
+    };
     for first_stream in (0..20_000).step_by(20) {
         let opens: Vec<_> = (first_stream..first_stream + 20).flat_map(encode_open).collect();
         if peer.get_destroy_reason(circuit).is_none() {

@@ -70,7 +70,13 @@ fn an_over_credit_or_malformed_circuit_is_destroyed_alone() -> TestResult {
             (encode_item(&Signal::Ack { stream: 0, confirmed: 9, granted: 0 }), Violation::InvalidOffset),
             (encode_item(&Signal::Returned { stream: 0, total: 1 << 40 }), Violation::InvalidOffset),
             (
-                encode_item(&Signal::Open { stream: 0, service: get_service_name(0), granted: 0, destination: None }),
+                encode_item(&Signal::Open {
+                    stream: 0,
+                    service: get_service_name(0),
+                    granted: 0,
+                    destination: None,
+                    has_replica: false,
+                }),
                 Violation::UnexpectedMessage,
             ),
             (vec![0xff, 0xff], Violation::MalformedMessage),

@@ -200,3 +200,126 @@ fn an_accepted_stream_survives_an_outage_before_the_answer_to_its_open() -> Test
     }
     Ok(())
 }
+
+#[test]
+fn an_open_starts_again_if_the_connector_forgot_the_idle_session_before_it() -> TestResult {
+    for idle_time in [2, 10, 14, 20] {
+        let mut topology = create_replicated_topology(12);
+        topology.client_config.standby_circuits = false;
+        let (mut simulation, client, _) = start_idle_session(topology, idle_time)?;
+        simulation.expectation = Expectation::Safety;
+        let path = simulation.get_client(client).unwrap().get_ready_path(&get_service_name(0), 0).unwrap();
+        let entry = simulation.topology().find_host(&path.relays[0]).unwrap();
+        simulation.inject_fault(Fault::Cut(entry, Direction::Both))?;
+        simulation.run_for(seconds(idle_time))?;
+        complete_request(&mut simulation, client, 0)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_first_stream_after_a_sleep_reaches_a_running_connector() -> TestResult {
+    for (sleep_time, idle_time, stops_connector) in [(100, 0, false), (100, 0, true), (26, 0, true), (26, 4, true)] {
+        let (mut simulation, client, connector) = start_idle_session(create_replicated_topology(6), 1)?;
+        simulation.inject_fault(Fault::Pause(client))?;
+        simulation.inject_fault(Fault::ChangeAddress(client))?;
+        if stops_connector {
+            simulation.inject_fault(Fault::Crash(connector))?;
+        }
+        simulation.run_for(seconds(sleep_time))?;
+        simulation.inject_fault(Fault::Recover(client))?;
+        simulation.run_for(seconds(idle_time))?;
+        let handle = simulation.add_stream(create_request(client, 0));
+        simulation.run_for(seconds(5))?;
+        assert_eq!(get_outcome(&simulation, handle), Some(Outcome::Complete), "{sleep_time} s, {idle_time} s");
+    }
+    Ok(())
+}
+
+#[test]
+fn streams_go_to_a_replica_as_soon_as_a_connector_has_left_a_reply_overdue() -> TestResult {
+    let (mut simulation, client, connector) = start_idle_session(create_replicated_topology(6), 1)?;
+    simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(20), 1000));
+    simulation.run_for(seconds(1))?;
+    simulation.inject_fault(Fault::Pause(connector))?;
+    let create_plan = |index| StreamPlan { start_delay: millis(100) * index, ..create_request(client, 0) };
+    for handle in (3..40).map(|index| simulation.add_stream(create_plan(index))).collect::<Vec<_>>() {
+        assert_eq!(wait_for_outcome(&mut simulation, handle)?, Outcome::Complete);
+    }
+    Ok(())
+}
+
+/// Returns a network of three regions in which only clients reach the first `cut_count` relays of their own region.
+fn isolate_near_relays(cut_count: usize, seed: u64) -> Result<(Simulation, Vec<HostId>), Failure> {
+    let mut topology = Topology::default();
+    let relays: Vec<_> = (0..9).map(|index| topology.add_relay(index / 3)).collect();
+    let connector = topology.add_connector(2, 0);
+    let clients = (0..8).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
+    let (mut simulation, _) = start_simulation(topology, seed)?;
+    simulation.run_for(seconds(4))?;
+    let (isolated, others) = relays.split_at(cut_count);
+    for (&first, &second) in isolated.iter().flat_map(|it| others.iter().chain([&connector]).map(move |to| (it, to))) {
+        simulation.inject_fault(Fault::CutPair(first, second))?;
+        simulation.inject_fault(Fault::CutPair(second, first))?;
+    }
+    simulation.run_for(seconds(10))?;
+    Ok((simulation, clients))
+}
+
+#[test]
+fn clients_leave_entry_relays_that_are_cut_off_from_the_others() -> TestResult {
+    for (cut_count, seed) in (1..=3).flat_map(|count| (1..=3).map(move |seed| (count, seed))) {
+        let (mut simulation, clients) = isolate_near_relays(cut_count, seed)?;
+        clients.iter().for_each(|&client| _ = simulation.add_stream(create_request(client, 0)));
+        simulation.run_for(seconds(5))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "{cut_count} relays, seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_status_of_a_dead_relay_does_not_hide_that_a_site_is_offline() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+    for role in [Role::Relay, Role::Connector] {
+        simulation.inject_fault(Fault::Crash(simulation.topology().select_hosts(role)[0]))?;
+        simulation.run_for(seconds(8))?;
+    }
+    let handle = simulation.add_stream(create_request(client, 0));
+    simulation.run_for(seconds(4))?;
+    assert_eq!(get_outcome(&simulation, handle), Some(Outcome::Refused(Reason::SiteOffline)));
+    Ok(())
+}
+
+#[test]
+fn one_entry_relay_with_an_old_directory_does_not_hide_a_new_service() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+    let (name, directory) = (get_service_name(0), simulation.enrollment().directory.clone());
+    simulation.edit_directory(|contents| contents.services.remove(&name))?;
+    simulation.inject_fault(Fault::Crash(client))?;
+    simulation.inject_fault(Fault::Recover(client))?;
+    simulation.run_for(seconds(10))?;
+    let entry = simulation.get_client(client).unwrap().create_snapshot(simulation.now()).links.remove(0).relay;
+    let host = simulation.topology().find_host(&entry).unwrap();
+    simulation.edit_directory(|contents| revoke_relay(contents, entry))?;
+    simulation.run_for(seconds(1))?;
+    let service = directory.contents().services.get(name.as_str()).unwrap().clone();
+    simulation.edit_directory(|contents| contents.services.insert(name, service))?;
+    simulation.run_for(seconds(1))?;
+    let held_directory = simulation.get_relay_workers(host).next().unwrap().shared().get_directory().unwrap();
+    assert!(held_directory.version() < simulation.enrollment().directory.version());
+    complete_request(&mut simulation, client, 0).map(drop)
+}
+
+#[test]
+fn a_connector_whose_service_is_unhealthy_is_the_last_resort() -> TestResult {
+    let (mut simulation, client, first) = start_idle_session(create_replicated_topology(6), 1)?;
+    simulation.get_connector(first).unwrap().set_service_health(&get_service_name(0), false);
+    let second = complete_request(&mut simulation, client, 0)?;
+    assert_ne!(second, first);
+    simulation.get_connector(second).unwrap().set_service_health(&get_service_name(0), false);
+    complete_request(&mut simulation, client, 0)?;
+    simulation.inject_fault(Fault::Crash(second))?;
+    simulation.run_for(seconds(1))?;
+    assert_eq!(complete_request(&mut simulation, client, 0)?, first);
+    Ok(())
+}

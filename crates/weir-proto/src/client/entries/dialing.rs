@@ -38,8 +38,11 @@ const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(3);
 impl Client {
     /// Keeps one link, or two while there are sessions. Returns when to check again.
     pub(in crate::client) fn maintain_entries(&mut self, now: Instant) -> Instant {
-        let kept_count =
-            if self.sessions.is_empty() { 1 } else { 2 + usize::from(now < self.entries.third_needed_until) };
+        let kept_count = if self.sessions.is_empty() && now >= self.lookups.second_needed_until {
+            1
+        } else {
+            2 + usize::from(now < self.entries.third_needed_until)
+        };
         let has_surplus = self.close_unused_links(now, kept_count);
         let needed_count = if now < self.overload.ends_at() { 1 } else { kept_count };
         let good_rtts: Vec<_> = self

@@ -38,14 +38,10 @@ impl Entries {
         }
     }
 
-    /// Asks every entry relay for its directory, so that a failed one delays nothing.
-    pub fn request_directories(&mut self) {
-        self.list
-            .iter()
-            .map(|entry| entry.link)
-            .collect::<Vec<_>>()
-            .into_iter()
-            .for_each(|it| self.request_directory(it));
+    /// Asks every entry relay but `excluded` for its directory, so that a failed one delays nothing.
+    pub fn request_directories(&mut self, excluded: Option<&Name>) {
+        let links: Vec<_> = self.list.iter().filter(|it| Some(&it.name) != excluded).map(|it| it.link).collect();
+        links.into_iter().for_each(|link| self.request_directory(link));
     }
 
     pub fn is_awaiting_statuses(&self, link: LinkId, site: &Name) -> bool {
@@ -98,9 +94,11 @@ impl Client {
         self.entries.last_rtt = self.links.get(id).and_then(Link::min_rtt).unwrap_or(self.entries.last_rtt);
         let Some(entry) = self.entries.find_mut(id) else { return };
         entry.is_retiring |= gossip.is_draining;
+        self.isolation.record_list(now, &entry.name, &gossip.unreachable_relays);
         if let Some((sites, sent_at)) = entry.sent_query.take() {
             entry.answered_sites.extend(sites.into_iter().map(|site| (site, now)));
-            self.record_answer(now, sent_at);
+            let relay = entry.name.clone();
+            self.record_answer(now, relay, sent_at);
         }
         self.continue_waiting_builds(now, id);
         self.continue_reviews(now);

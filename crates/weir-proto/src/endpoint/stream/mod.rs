@@ -65,6 +65,10 @@ pub(crate) struct Stream {
     pub service: Name,
     /// What `service` was resolved from, if a directory can give that to another service.
     pub destination: Option<Box<Destination>>,
+    /// The client can try a replica, so a connector refuses the stream if its probes find the service down.
+    pub has_replica: bool,
+    /// Client only: the `Open` waits until the connector has answered.
+    pub is_open_held: bool,
     pub phase: Phase,
     pub send: SendHalf,
     pub receive: ReceiveHalf,
@@ -217,6 +221,8 @@ impl Engine {
             id: StreamId::default(),
             service,
             destination: None,
+            has_replica: false,
+            is_open_held: false,
             phase,
             send: SendHalf::default(),
             receive: ReceiveHalf::default(),

@@ -11,7 +11,7 @@ use crate::{
 
 impl Stream {
     pub(in crate::endpoint) fn has_output(&self, lane: Lane) -> bool {
-        if lane == Lane::Interactive && self.held_until.is_some() && self.phase == Phase::Open {
+        if self.is_open_held || (lane == Lane::Interactive && self.held_until.is_some() && self.phase == Phase::Open) {
             return false;
         }
         let pending = &self.pending;
@@ -33,7 +33,7 @@ impl Stream {
         if std::mem::take(&mut self.pending.open) {
             let granted = self.grant_credit(now, rtt);
             let (service, destination) = (self.service.clone(), self.destination.clone());
-            sender.push_signal(&Signal::Open { stream, service, granted, destination });
+            sender.push_signal(&Signal::Open { stream, service, granted, destination, has_replica: self.has_replica });
             (self.phase, is_urgent) = (Phase::Opening, true);
         }
         if let Some(total) = self.pending.returned.take() {

@@ -9,7 +9,13 @@ use weir_sim::{AccessLink, Expectation, Source, StreamPlan, get_service_name};
 use super::*;
 
 fn encode_open(stream: u64) -> Vec<u8> {
-    encode_item(&Signal::Open { stream, service: get_service_name(0), granted: 1 << 20, destination: None })
+    encode_item(&Signal::Open {
+        stream,
+        service: get_service_name(0),
+        granted: 1 << 20,
+        destination: None,
+        has_replica: false,
+    })
 }
 
 #[test]

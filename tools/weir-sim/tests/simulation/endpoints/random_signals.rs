@@ -113,7 +113,13 @@ impl Endpoint for ScriptedClients {
     }
 
     fn open_stream(&mut self, stream: u64) -> Vec<u8> {
-        encode_item(&Signal::Open { stream, service: get_service_name(0), granted: 1 << 16, destination: None })
+        encode_item(&Signal::Open {
+            stream,
+            service: get_service_name(0),
+            granted: 1 << 16,
+            destination: None,
+            has_replica: false,
+        })
     }
 }
 

@@ -174,7 +174,13 @@ impl RawClient {
 
     /// Returns the `Open` of stream 0, with unlimited credit.
     pub fn create_open() -> Signal {
-        Signal::Open { stream: 0, service: weir_sim::get_service_name(0), granted: u64::MAX, destination: None }
+        Signal::Open {
+            stream: 0,
+            service: weir_sim::get_service_name(0),
+            granted: u64::MAX,
+            destination: None,
+            has_replica: false,
+        }
     }
 
     pub fn open_stream(&mut self, simulation: &mut Simulation, id: CircuitId) {
