@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::{RngExt, rngs::StdRng};
-use weir_directory::{ConnectorStatus, Directory, DirectoryError, Name, SignedStatus, Status, StatusBody};
+use weir_directory::{ConnectorStatus, Directory, DirectoryError, Name, Scope, SignedStatus, Status, StatusBody};
 
 use super::{Connector, ConnectorShared, LinkCircuitKey, outages::RelayHistory};
 use crate::{
@@ -52,6 +52,8 @@ struct RelayState {
     random_cost: Duration,
     /// The sequence number of the status that this relay was last sent.
     sent_sequence: u64,
+    /// The version that this relay has announced, if that is older than the connector's and no update has been sent.
+    outdated_version: Option<u64>,
 }
 
 struct LinkState {
@@ -165,6 +167,7 @@ impl Attachments {
                 is_draining: false,
                 random_cost: Duration::from_micros(rng.random_range(0..1000)),
                 sent_sequence: 0,
+                outdated_version: None,
             });
             let first_link = relay.links.iter().flatten().next();
             let rtt = self.region_rtts.get(&entry.region).copied().unwrap_or(UNKNOWN_RTT);
@@ -214,7 +217,9 @@ impl Connector {
     }
 
     fn dial_link(&mut self, now: Instant, name: &Name, relay_worker_index: u8) -> Option<LinkId> {
-        let dial = Dial::new(&*self.shared.get_directory()?, name, Some(relay_worker_index), None)?;
+        let directory = self.shared.get_directory()?;
+        let dial = Dial::new(&directory, name, Some(relay_worker_index), None)?;
+        let dial = Dial { directory_head: Some(directory.get_signed_head()), ..dial };
         let options = LinkOptions {
             credit: CreditPolicy::for_endpoint(),
             heartbeat_interval: ACTIVE_HEARTBEAT,
@@ -305,6 +310,8 @@ impl Connector {
         let mut attachments = self.shared.attachments.lock();
         if let Some(relay) = attachments.relays.get_mut(&name) {
             relay.is_draining |= gossip.is_draining;
+            let own_version = directory.as_ref().map_or(0, |directory| directory.version());
+            relay.outdated_version = Some(gossip.directory_version).filter(|&version| version < own_version);
             attachments.check_at = now;
         }
     }
@@ -340,14 +347,19 @@ impl Connector {
             attachments.published = Some((now, Arc::new(SignedStatus::new(&shared.identity, status))));
         }
         let Some((published_at, signed)) = &attachments.published else { return };
-        let directory_version = shared.get_directory().map_or(0, |directory| directory.version());
-        for relay in attachments.relays.values_mut().filter(|relay| relay.sent_sequence != signed.status.sequence) {
+        let directory = shared.get_directory();
+        let directory_version = directory.as_ref().map_or(0, |directory| directory.version());
+        let is_due =
+            |relay: &&mut RelayState| relay.sent_sequence != signed.status.sequence || relay.outdated_version.is_some();
+        for relay in attachments.relays.values_mut().filter(is_due) {
             if let Some(LinkState { worker_index, id: Some(id), .. }) = relay.links[0]
                 && worker_index == self.worker_index
                 && self.links.get(id).is_some_and(|link| link.is_welcomed() && !link.is_sending_gossip())
             {
                 let statuses = vec![(signed.clone(), (now - *published_at).as_millis() as u32)];
-                self.links.send_gossip(id, &Gossip { directory_version, statuses, ..Gossip::default() });
+                let update = directory.as_ref().zip(relay.outdated_version.take());
+                let update = update.map(|(directory, version)| directory.create_update(version, Scope::Full));
+                self.links.send_gossip(id, &Gossip { directory_version, update, statuses, ..Gossip::default() });
                 relay.sent_sequence = signed.status.sequence;
             }
         }

@@ -184,6 +184,19 @@ fn old_disks_take_the_directory_of_relays_and_a_signing_key_that_they_do_not_lis
 }
 
 #[test]
+fn old_disks_take_the_directory_of_a_connector() {
+    let mut network = start_network(&["--relays=3", "--clients=2"]);
+    let relays = ["relay-0", "relay-1", "relay-2"];
+    let snapshots = relays.map(|name| save_snapshot(network.get_node(name)));
+    let (revoked, version) = revoke_client(&network);
+    network.get_node(CONTROLLER).kill();
+    relays.iter().zip(&snapshots).for_each(|(name, path)| restore_snapshot(network.get_node(name), path, |_| true));
+    relays.iter().for_each(|name| network.restart_node(name));
+    network.wait_for_saved_directories(version);
+    relays.iter().for_each(|name| wait_for_link_refusal(network.get_node(name), &revoked));
+}
+
+#[test]
 fn copy_of_an_old_directory_is_no_vote_after_a_restart() {
     let mut network = start_network(&["--relays=5", "--clients=2"]);
     let (restored, empty) = (["relay-0", "relay-1", "relay-2", CONTROLLER], ["relay-1", "relay-2"]);
