@@ -124,6 +124,9 @@ impl Application {
         (plan, transfer): (Plan, Transfer),
         input: Option<&[u8]>,
     ) -> PerDirection<Progress> {
+        if plan.is_check_due {
+            engine.set_progress_coarse(key, transfer.is_write_blocked || !self.connection.socket.is_awaiting_output());
+        }
         // A blocked socket is where acknowledgements would otherwise stop.
         if transfer.written_size > 0 || transfer.is_write_blocked {
             engine.consume_stream(now, key, transfer.written_size);

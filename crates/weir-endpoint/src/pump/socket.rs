@@ -38,6 +38,8 @@ pub trait SocketAdapter: Send {
     fn send_fin(&self) -> io::Result<()>;
     /// Returns an upper bound on the written bytes that the application's kernel has not accepted.
     fn count_unconfirmed(&self) -> io::Result<u64>;
+    /// Whether the unconfirmed bytes wait for more of the stream, and not for the application.
+    fn is_awaiting_output(&self) -> bool;
     /// Fails if the connection has, and otherwise returns whether the application's FIN has arrived.
     fn check_connection(&self) -> io::Result<bool>;
 }
@@ -138,6 +140,10 @@ impl ApplicationSocket {
             // What a pipe holds stays readable after a reset.
             Self::Pipe(pipe) => pipe.check_reset().map(|()| 0),
         }
+    }
+
+    pub fn is_awaiting_output(&self) -> bool {
+        matches!(self, Self::Adapter(adapter, _) if adapter.is_awaiting_output())
     }
 
     /// See [`local_socket::check_connection`].

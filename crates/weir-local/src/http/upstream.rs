@@ -199,6 +199,10 @@ impl SocketAdapter for StreamAdapter {
         self.0.translator.lock().count_unconfirmed()
     }
 
+    fn is_awaiting_output(&self) -> bool {
+        self.0.translator.lock().peer.as_ref().is_none_or(|peer| !peer.has_queued_output())
+    }
+
     fn check_connection(&self) -> io::Result<bool> {
         self.0.translator.lock().check_connection()
     }

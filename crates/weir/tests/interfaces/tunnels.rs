@@ -136,16 +136,27 @@ fn data_that_precedes_a_reset_arrives() {
 
 #[test]
 fn data_that_precedes_a_reset_waits_for_a_slow_reader() {
+    assert_data_precedes_reset(Duration::ZERO, Duration::from_millis(200));
+}
+
+/// A reader of 10 kB/s looks the same, because its kernel opens the window only this often.
+#[test]
+fn data_that_precedes_a_reset_waits_for_a_reader_that_pauses() {
+    assert_data_precedes_reset(Duration::from_secs(8), Duration::ZERO);
+}
+
+fn assert_data_precedes_reset(initial_delay: Duration, read_interval: Duration) {
     let fixture = Fixture::start(&[]);
     let (mut application, mut service) = fixture.open_tunnel(Interface::Forward);
     service.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
     rustix::net::sockopt::set_socket_send_buffer_size(&service, 16 << 10).unwrap();
     let written_size: usize = std::iter::from_fn(|| service.write(&[0; 16 << 10]).ok()).sum();
     reset_connection(service);
+    thread::sleep(initial_delay);
     let mut read_size = 0;
     while let Ok(size @ 1..) = application.read(&mut vec![0; written_size / 32]) {
         read_size += size;
-        thread::sleep(Duration::from_millis(200));
+        thread::sleep(read_interval);
     }
     // The reset discards what the service's own send buffer holds.
     assert!(written_size - read_size <= 64 << 10, "read {read_size} of {written_size} bytes");

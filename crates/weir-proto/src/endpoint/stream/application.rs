@@ -137,6 +137,12 @@ impl Engine {
         self.schedule_stream(now, key);
     }
 
+    /// `is_coarse` if delivery waits for a kernel, which accepts more data only after a large part of its buffer has
+    /// been read. A reset then waits longer for a sign that the application is reading.
+    pub fn set_progress_coarse(&mut self, key: StreamKey, is_coarse: bool) {
+        self.streams.get_mut(key).into_iter().for_each(|stream| stream.reader.is_progress_coarse = is_coarse);
+    }
+
     /// Returns `true` once, when the driver must shut down its sending direction of the application's socket.
     pub fn take_stream_fin(&mut self, key: StreamKey) -> bool {
         let Some(stream) = self.get_attached_stream(key) else { return false };

@@ -9,6 +9,8 @@ use crate::Instant;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// For a socket that shows reads only in large steps. On loopback, a reader of 10 kB/s shows none for up to 12 s.
+const MIN_COARSE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Debug, Default)]
@@ -18,6 +20,7 @@ pub(super) struct ReaderMonitor {
     /// The longest recent such period, and its end. A kernel accepts a slow reader's data in large, rare steps.
     longest_pause: Duration,
     longest_pause_end: Instant,
+    pub is_progress_coarse: bool,
     /// Set once the far application has reset its connection.
     check_at: Option<Instant>,
     /// The checks in a row that found the socket blocked. Unlike a clock, it stands still while this process is paused.
@@ -52,9 +55,11 @@ impl ReaderMonitor {
     }
 
     /// Returns whether the application has stopped reading, so that the reset must pass the remaining data.
-    pub fn handle_timeout(&mut self, now: Instant) -> bool {
+    /// If `is_writer_blocked`, it may not read again until the reset has failed its write.
+    pub fn handle_timeout(&mut self, now: Instant, is_writer_blocked: bool) -> bool {
+        let min_timeout = if self.is_progress_coarse && !is_writer_blocked { MIN_COARSE_TIMEOUT } else { MIN_TIMEOUT };
         self.check_at = Some(now + CHECK_INTERVAL);
         self.blocked_check_count += u32::from(self.blocked_since.is_some());
-        CHECK_INTERVAL * self.blocked_check_count >= (MIN_TIMEOUT + 3 * self.longest_pause).min(MAX_TIMEOUT)
+        CHECK_INTERVAL * self.blocked_check_count >= (min_timeout + 3 * self.longest_pause).min(MAX_TIMEOUT)
     }
 }

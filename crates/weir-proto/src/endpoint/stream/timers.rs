@@ -30,7 +30,7 @@ impl Engine {
             return self.end_stream(now, key, Outcome::Reset(reason));
         }
         let mut needs_check = now >= stream.reader.next_deadline();
-        if needs_check && stream.reader.handle_timeout(now) {
+        if needs_check && stream.reader.handle_timeout(now, stream.send.is_at_limit()) {
             return self.end_stream(now, key, Outcome::Reset(Reason::ApplicationReset));
         }
         stream.held_until.take_if(|until| now >= *until);
