@@ -25,7 +25,7 @@ use weir_transport::{DialError, Dialer, DialerConfig, Mode};
 
 use crate::{
     Event, InputFilter, SocketAdapter, Stream, StreamError,
-    endpoint::{Endpoint, flush_resets},
+    endpoint::{Endpoint, SHUTDOWN_POLL_INTERVAL, flush_resets},
     pump::{ApplicationSocket, Attachment, Owner, PumpContext},
     regions::measure_regions,
     stream::Reports,
@@ -36,6 +36,8 @@ const DIAL_MODE_FILE: &str = "dial-mode";
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(60);
 /// A client that hears no relay asks a controller for the directory this often while it is in use.
 const DIRECTORY_FETCH_DELAY: Duration = Duration::from_secs(15);
+/// Short, because no replica serves new streams meanwhile.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct ClientOptions {
@@ -172,6 +174,7 @@ impl Client {
             pings: HashMap::new(),
             next_ping_id: 0,
             lookups: VecDeque::new(),
+            is_draining: false,
             was_online: true,
             measured_at: Instant::ZERO,
             renewal_requested_at: Instant::ZERO,
@@ -221,6 +224,19 @@ impl Client {
         Ok(listed.or_else(|| destination.to_service_name()).ok_or(Reason::UnknownService)?)
     }
 
+    /// Like [`Self::resolve_service`], for a new stream, whose refusal is reported.
+    pub async fn resolve_stream_service(&self, destination: &Destination) -> Result<Name, LookupError> {
+        self.resolve_service(destination).await.inspect_err(|error| self.report_refusal(destination, error))
+    }
+
+    /// Logs that a stream was refused before it had a service. The start of the host stands for that.
+    pub fn report_refusal(&self, destination: &Destination, error: &LookupError) {
+        let host = destination.host();
+        let Some(name) = (1..=host.len()).rev().find_map(|length| host[..length].parse().ok()) else { return };
+        let report = StreamReport::for_refusal(name, error.get_reason());
+        self.handle.send(move |worker| worker.endpoint.context.reporter.publish(&report, None));
+    }
+
     pub fn dialer(&self) -> &Dialer {
         &self.dialer
     }
@@ -233,7 +249,7 @@ impl Client {
     /// Like [`Self::connect`]. Streams with different isolation keys use different circuits.
     pub async fn connect_isolated(&self, service: &str, isolation_key: u64) -> Result<Stream, StreamError> {
         let destination: Destination = service.parse().or(Err(Reason::UnknownService))?;
-        let service = self.resolve_service(&destination).await.map_err(|error| error.get_reason())?;
+        let service = self.resolve_stream_service(&destination).await.map_err(|error| error.get_reason())?;
         let mut stream = self.open_destination(service, Some(destination), isolation_key);
         stream.reports.wait_opened().await?;
         Ok(stream)
@@ -382,14 +398,30 @@ impl Client {
         .await
     }
 
+    /// Refuses new streams, and gives the open ones 3 s to finish.
+    pub async fn drain_streams(&self) {
+        let is_drained = |worker: &mut ClientWorker| {
+            worker.is_draining = true;
+            worker.endpoint.pump.is_empty()
+        };
+        let wait_until_drained = async {
+            while !self.call(is_drained).await {
+                tokio::time::sleep(SHUTDOWN_POLL_INTERVAL).await;
+            }
+        };
+        let _ = tokio::time::timeout(DRAIN_TIMEOUT, wait_until_drained).await;
+    }
+
     /// Resets every stream, and waits briefly for the connectors to acknowledge that.
     pub async fn shutdown(&self) {
         let reset_streams = |worker: &mut ClientWorker| {
             let Endpoint { node, context, .. } = &mut worker.endpoint;
             node.engine().reset_all_streams(context.clock.now(), Reason::Draining);
-            node.engine().stream_count()
+            node.engine().stream_count() + node.engine().count_unacknowledged_sessions()
         };
         flush_resets(|| async { self.handle.call(reset_streams).await.unwrap_or(0) }).await;
+        // Lets the tasks that follow the last streams pass their reports on.
+        tokio::time::sleep(SHUTDOWN_POLL_INTERVAL).await;
     }
 }
 
@@ -401,6 +433,7 @@ struct ClientWorker {
     next_ping_id: u64,
     /// The callers of `fetch_directory`, in the order of their start times.
     lookups: VecDeque<(Instant, oneshot::Sender<Result<(), Reason>>)>,
+    is_draining: bool,
     was_online: bool,
     measured_at: Instant,
     renewal_requested_at: Instant,
@@ -433,6 +466,9 @@ impl ClientWorker {
     ) {
         self.record_use();
         let Endpoint { node, pump, context, .. } = &mut self.endpoint;
+        if self.is_draining {
+            return context.refuse_stream(service, Reason::Draining, attachment);
+        }
         match node.open_destination(context.clock.now(), service.clone(), destination, isolation_key) {
             Ok(key) => pump.attach(context, key, attachment, 0),
             Err(reason) => context.refuse_stream(service, reason, attachment),

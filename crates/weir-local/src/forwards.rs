@@ -146,7 +146,7 @@ impl Forward {
 /// A refusal drops the socket, which resets it.
 async fn serve_connection(gateway: Gateway, users: Arc<UserPolicy>, destination: Destination, socket: TcpStream) {
     if users.allows_peer(&socket).await
-        && let Ok(service) = gateway.resolve_service(&destination).await
+        && let Ok(service) = gateway.client.resolve_stream_service(&destination).await
     {
         let target = Target::new(service, destination, b"");
         drop(

@@ -18,6 +18,7 @@ use crate::{
     forwards::{BoundForward, Forwards},
     gateway::Gateway,
     http::proxy,
+    socket::KEEPALIVE,
     socks,
     users::UserPolicy,
 };
@@ -172,23 +173,22 @@ pub(crate) fn bind_address(address: SocketAddr) -> io::Result<(TcpListener, Sock
     Ok((listener, address))
 }
 
-/// Never returns. Dropping the future ends the connections' tasks.
+/// Never returns. Dropping the future closes the port, and leaves the connections running.
 pub(crate) async fn accept_connections<F>(listener: TcpListener, serve_connection: impl Fn(TcpStream) -> F)
 where
     F: Future<Output = ()> + Send + 'static,
 {
-    let mut connections = JoinSet::new();
     let mut is_failing = false;
     loop {
-        let accepted = tokio::select! {
-            accepted = listener.accept() => accepted,
-            Some(_) = connections.join_next() => continue,
-        };
-        match accepted {
-            Ok((socket, _)) => {
+        match listener.accept().await {
+            Ok((socket, peer_address)) => {
+                // Another machine can vanish while its connection is idle.
+                if !peer_address.ip().to_canonical().is_loopback() {
+                    let _ = socket2::SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE);
+                }
                 let is_reserved = is_descriptor_reserved((&socket).into());
                 if socket.set_zero_linger().and_then(|()| socket.set_nodelay(true)).is_ok() {
-                    connections.spawn(serve_connection(socket));
+                    tokio::spawn(serve_connection(socket));
                 }
                 if !std::mem::replace(&mut is_failing, is_reserved) && is_reserved {
                     tracing::warn!(event = "accept_failed", error = "the last descriptors are kept for links");

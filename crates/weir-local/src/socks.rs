@@ -74,7 +74,7 @@ pub async fn serve_connection(gateway: Gateway, socket: TcpStream, is_user_allow
         Ok(Ok(_)) if !is_user_allowed => close_with_reply(socket, &ReplyCode::NotAllowed.encode()).await,
         Ok(Ok(Negotiation::Connect { destination, username })) => {
             let (initial_data, success_reply) = (reader.buffer().to_vec(), ReplyCode::Succeeded.encode());
-            let target = match gateway.client.resolve_service(&destination).await {
+            let target = match gateway.client.resolve_stream_service(&destination).await {
                 Ok(service) => Target::new(service, destination, &username),
                 Err(error) => return close_with_reply(socket, &ReplyCode::from(error.get_reason()).encode()).await,
             };

@@ -98,6 +98,12 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
         Command::Forward(command) => run_single_threaded(forward::run_command(command, load_config()?))?,
         Command::Local(command) => {
             let config = load_config()?;
+            let is_connect = matches!(command, weir_local::Command::Connect { .. });
+            if is_connect && config.log.file.is_some() && ControlClient::locate(&config.get_state_directory()?).is_err()
+            {
+                // For the embedded client, which without a log reports its breaks on standard error.
+                _ = logging::start(&config.log);
+            }
             let context = weir_local::CommandContext {
                 state_directory: config.get_state_directory()?,
                 dialer: config.create_dialer()?,

@@ -50,7 +50,9 @@ pub async fn run_client(config: Config) -> Result<()> {
             }
         }
     };
-    process.run(async || client.collect_metrics().await, reload_forwards, async {}, client.shutdown()).await
+    process
+        .run(async || client.collect_metrics().await, reload_forwards, client.drain_streams(), client.shutdown())
+        .await
 }
 
 pub async fn run_connector(config: Config) -> Result<()> {

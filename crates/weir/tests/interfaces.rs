@@ -11,6 +11,7 @@ mod interfaces {
     mod fixture;
     mod guards;
     mod http_proxy;
+    mod known_issues;
     mod library;
     #[cfg(target_os = "linux")]
     mod load_generator;

@@ -22,6 +22,8 @@ use crate::{
 };
 
 const BUFFER_SIZE: usize = 256 * 1024;
+/// A TCP peer that writes less than this to a reset stream is never blocked, so it may read the output at any pace.
+const MAX_DISCARD_SIZE: u64 = 1 << 20;
 
 /// The connection to the client, which both threads use.
 struct TunnelSocket {
@@ -76,7 +78,8 @@ pub async fn copy_standard_streams(
     // The socket must outlive both threads: closing it is a reset, which discards the unsent end of the upload.
     let socket = Arc::new(TunnelSocket { socket, is_reset: Mutex::new(false) });
     let (upload_socket, download_socket) = (socket.clone(), socket.clone());
-    let upload = spawn_thread(move || upload_input(input, &upload_socket));
+    let discard_size = if output_socket.is_some() { MAX_DISCARD_SIZE } else { 0 };
+    let upload = spawn_thread(move || upload_input(input, &upload_socket, discard_size));
     let download = spawn_thread(move || download_output(&initial_data, &download_socket, output));
     let report = report.receive_report().map(Result::ok).shared();
     let finish = async {
@@ -121,11 +124,14 @@ fn spawn_thread<T: Send + 'static>(run: impl FnOnce() -> T + Send + 'static) -> 
     receiver
 }
 
-/// Returns whether the input reached EOF. An error of the socket is left to the stream's report.
-fn upload_input(mut input: StandardStream, tunnel: &TunnelSocket) -> Result<bool, CommandError> {
+/// Returns whether the input reached EOF. An error of the socket is left to the stream's report, and up to
+/// `discard_size` more bytes are then read.
+fn upload_input(mut input: StandardStream, tunnel: &TunnelSocket, discard_size: u64) -> Result<bool, CommandError> {
     match copy_bytes(&mut input, tunnel) {
         Ok(()) => drop(tunnel.socket.shutdown(Shutdown::Write)),
         Err(CopyError::Read(error)) => return Err(CommandError::Input(error)),
+        Err(CopyError::Write(_))
+            if io::copy(&mut (&mut input).take(discard_size), &mut io::sink()).ok() != Some(discard_size) => {}
         // The input's writer may read no output until its write returns.
         Err(CopyError::Write(_)) => return input.close_input().map(|()| false).map_err(CommandError::Input),
     }

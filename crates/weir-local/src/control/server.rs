@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{
     ListenAddresses,
-    diagnosis::{Observation, diagnose_client, explain_refusal},
+    diagnosis::{Observation, diagnose_client, explain_lookup_error, explain_refusal},
     forwards::Forwards,
     gateway::{Gateway, Tunnel},
     http::{
@@ -103,9 +103,12 @@ impl ControlServer {
             let Some(Ok(destination)) = request.uri().authority().map(|authority| authority.as_str().parse()) else {
                 return Reply::Response(create_status_response(StatusCode::BAD_REQUEST));
             };
-            return match self.gateway.resolve_service(&destination).await {
+            return match self.gateway.client.resolve_stream_service(&destination).await {
                 Ok(service) => Reply::Detach((Target::new(service, destination, b""), report_sender)),
-                Err(diagnosis) => Reply::Response(create_json_response(StatusCode::BAD_GATEWAY, &diagnosis)),
+                Err(error) => {
+                    let diagnosis = explain_lookup_error(&self.gateway.client, &destination, error).await;
+                    Reply::Response(create_json_response(StatusCode::BAD_GATEWAY, &diagnosis))
+                }
             };
         }
         let result = self.answer_request(request.method(), request.uri()).await;

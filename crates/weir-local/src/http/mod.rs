@@ -10,15 +10,11 @@ pub mod proxy;
 pub mod server;
 mod upstream;
 
-use std::time::Duration;
-
 use http_body_util::{BodyExt, Full, combinators::UnsyncBoxBody};
 use hyper::{Response, StatusCode, body::Bytes, header};
-use socket2::TcpKeepalive;
 
 /// As many as curl accepts in one message.
 const MAX_HEADER_COUNT: usize = 5000;
-const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(15));
 
 pub type Body = UnsyncBoxBody<Bytes, hyper::Error>;
 

@@ -4,12 +4,10 @@ use std::{net::SocketAddr, ops::ControlFlow, sync::Arc};
 
 use futures_util::future::OptionFuture;
 use hyper::{Method, StatusCode};
-use socket2::SockRef;
 use tokio::{net::TcpStream, time::timeout};
 use weir_directory::{DOMAIN_SUFFIX, Destination};
 
 use super::{
-    KEEPALIVE,
     exchange::ResponseError,
     head::{RequestHead, ResponseOptions},
     pac::{PAC_PATH, PAC_TYPE, create_pac_file},
@@ -45,10 +43,6 @@ struct ProxyConnection<'a> {
 
 pub async fn serve_connection(gateway: Gateway, socket: TcpStream, is_user_allowed: bool) {
     let Ok(local_address) = socket.local_addr() else { return };
-    // Another machine can vanish between requests.
-    if !local_address.ip().to_canonical().is_loopback() {
-        let _ = SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE);
-    }
     let peer = Arc::new(Peer::new(socket));
     let mut connection = ProxyConnection { gateway: &gateway, local_address, is_user_allowed, peer, upstream: None };
     let ending = connection.serve_requests().await;
@@ -163,6 +157,7 @@ impl ProxyConnection<'_> {
         let service = match client.find_host(&destination).await {
             Ok(listed) => listed.or_else(|| destination.to_service_name().filter(|_| is_weir_name)),
             Err(error) => {
+                client.report_refusal(&destination, &error);
                 let (reason, diagnosis) = (error.get_reason(), explain_lookup_error(client, &destination, error).await);
                 return Err(create_refusal_page(reason, &diagnosis));
             }

@@ -15,10 +15,10 @@ use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::{io::AsyncWrite, net::TcpStream};
 
-use super::{Body, KEEPALIVE, MAX_HEADER_COUNT};
+use super::{Body, MAX_HEADER_COUNT};
 use crate::{
     gateway::HANDSHAKE_TIMEOUT,
-    socket::{SocketIo, close_with_reply},
+    socket::{KEEPALIVE, SocketIo, close_with_reply},
 };
 
 pub const CONNECT_REPLY: &[u8] = b"HTTP/1.1 200 Connection established\r\n\r\n";

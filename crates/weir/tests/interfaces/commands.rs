@@ -203,6 +203,65 @@ fn connect_fails_when_the_running_client_is_killed() {
 }
 
 #[test]
+fn stopping_client_lets_streams_finish_and_reports_those_that_it_resets() {
+    let fixture = Fixture::start(&[]);
+    assert_eq!(fixture.network.open_stream(0, "down").err(), Some(5));
+    let mut events =
+        Process::spawn(fixture.client.create_command(&["events"]).stdout(Stdio::piped()).stderr(Stdio::null()));
+    let mut lines = BufReader::new(events.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.next().unwrap().contains("stream_refused"));
+    let [mut finished, mut unfinished] = [(); 2].map(|()| ConnectProcess::start(&fixture));
+    unfinished.exchange_data();
+    let (mut application, mut service) = fixture.start_http_exchange("", "200 OK\r\nContent-Length: 4\r\n");
+    fixture.get_client_node().send_signal(Signal::TERM);
+    fixture.get_client_node().wait_for_events("stopping", 1);
+
+    service.write_all(b"body").unwrap();
+    assert_received(&mut application, "body");
+    finished.upload_and_close(b"last");
+    finished.download_and_close(b"last");
+    assert_eq!(finished.wait_for_exit(), (Some(0), String::new()));
+    let (code, error) = unfinished.wait_for_exit();
+    assert!(code == Some(1) && error.contains(" confirmed_offset=7 "), "{error}");
+    assert!(lines.any(|line| line.contains("stream_reset")));
+}
+
+#[test]
+fn embedded_client_tells_the_connector_that_its_stream_is_complete() {
+    const STREAM_COUNT: usize = 30;
+    let fixture = Fixture::start(&[]);
+    fixture.get_client_node().kill();
+    for _ in 0..STREAM_COUNT {
+        let mut connect = ConnectProcess::start(&fixture);
+        connect.upload_and_close(b"request");
+        connect.download_and_close(b"response");
+        assert_eq!(connect.wait_for_exit().0, Some(0));
+    }
+    fixture.network.get_node("connector-0").wait_for_events("stream_closed", STREAM_COUNT);
+}
+
+#[test]
+fn embedded_client_reports_a_break_in_its_log_or_on_standard_error() {
+    let fixture = Fixture::start(&[]);
+    fixture.get_client_node().kill();
+    let config = fixture.client.config.with_file_name("no-log.toml");
+    std::fs::write(&config, "state_directory = 'state'").unwrap();
+    let command = create_command(&["connect", "app", "--config", config.to_str().unwrap()]);
+    let mut connects = [ConnectProcess::start(&fixture), ConnectProcess::start_command(&fixture, command)];
+    connects.iter_mut().for_each(ConnectProcess::exchange_data);
+    fixture.network.get_node("connector-0").kill();
+    assert_eq!(connects.map(|connect| connect.wait_for_exit().1.contains("stream_interrupted")), [false, true]);
+    fixture.get_client_node().wait_for_events("stream_interrupted", 1);
+}
+
+#[test]
+fn stream_whose_host_selects_no_service_is_logged_as_refused() {
+    let fixture = Fixture::start(&[]);
+    assert_eq!(connect_socks(fixture.client.socks, &"long.".repeat(20), 80).err(), Some(4));
+    assert_eq!(fixture.get_client_node().wait_for_events("stream_refused", 1)[0]["reason"], "unknown_service");
+}
+
+#[test]
 fn relay_failure_is_silent_in_connect_and_visible_in_events() {
     let fixture = Fixture::start(&[]);
     assert_eq!(fixture.network.open_stream(0, "down").err(), Some(5));

@@ -185,6 +185,10 @@ impl Session {
             || !self.is_acknowledged((Lane::Interactive, self.stream_end))
     }
 
+    pub(super) fn has_unacknowledged_stream_signals(&self) -> bool {
+        !self.is_acknowledged((Lane::Interactive, self.stream_end.max(self.answer_end)))
+    }
+
     pub fn is_routing_acknowledged(&self) -> bool {
         !self.is_routing_pending && self.is_acknowledged((Lane::Interactive, self.routing_end))
     }
