@@ -2,12 +2,13 @@
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
 use sqlx::sqlite::SqliteConnectOptions;
+use url::Url;
 
 use crate::{error::Error, postgresql::url::PostgreSqlUrl};
 
@@ -68,6 +69,27 @@ impl ControllerConfig {
             .and(check_lifetime("controller.admin_credential_lifetime", self.admin_credential_lifetime))
             .map_err(Error::InvalidConfig)?;
         self.locate_database().map(drop)
+    }
+
+    /// Makes a relative SQLite path start at `base_directory`. It fails if the database is only found from the working
+    /// directory, as earlier releases looked for it, because the controller would otherwise start an empty one.
+    pub fn resolve_database_path(&mut self, base_directory: &Path) -> Result<(), Error> {
+        let DatabaseLocation::Sqlite(Some(path)) = self.locate_database()? else { return Ok(()) };
+        if path.is_absolute() {
+            return Ok(());
+        }
+        let resolved =
+            std::path::absolute(base_directory.join(&path)).map_err(Error::from_io("controller.database"))?;
+        if path.exists() && !resolved.exists() {
+            return Err(Error::InvalidConfig(format!(
+                "controller.database means {}, which does not exist, but the working directory has {}; use an absolute path",
+                resolved.display(),
+                path.display()
+            )));
+        }
+        let url = Url::from_file_path(resolved).expect("the path is absolute");
+        self.database = Some(format!("sqlite://{}", url.path()));
+        Ok(())
     }
 
     pub(crate) fn locate_database(&self) -> Result<DatabaseLocation, Error> {

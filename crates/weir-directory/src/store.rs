@@ -87,13 +87,20 @@ impl StateDirectory {
     }
 }
 
-/// Replaces `path` with an owner-only file, so that a power loss leaves either the old contents or the new.
+/// Replaces `path` with an owner-only file, so that a power loss leaves either the old contents or the new. The
+/// file keeps its owner, who would otherwise lose access after a command that root runs.
 pub fn write_private_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let parent = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
     fs::create_dir_all(parent)?;
     let mut file = tempfile::NamedTempFile::new_in(parent)?;
     file.write_all(contents)?;
+    #[cfg(unix)]
+    if let Ok(metadata) = fs::symlink_metadata(&path) {
+        use std::os::unix::fs::{MetadataExt, fchown};
+        // Only root may give a file away.
+        let _ = fchown(&file, Some(metadata.uid()), Some(metadata.gid()));
+    }
     file.as_file().sync_all()?;
     file.persist(&path)?;
     #[cfg(unix)]

@@ -57,15 +57,19 @@ impl Controller {
         }
     }
 
-    /// Records the certificate's first use.
+    /// Records the certificate's first use. Later uses take no write lock.
     pub(super) async fn record_admin(&self, admin: Enrollment) -> Result<(), Error> {
+        let record = load_record(&mut *self.database.pool.acquire().await?, &admin.subject.name).await?;
+        if check_enrollment(&self.get_snapshot(), &admin, &record)?.is_some_and(|it| it.key_index >= admin.key_index) {
+            return Ok(());
+        }
         let mut transaction = self.begin_urgent_transaction(admin.subject.name.as_str()).await?;
         let record = load_record(transaction.connection(), &admin.subject.name).await?;
-        if check_enrollment(&transaction.base, &admin, &record)?.is_none() {
-            transaction.enroll_admin(admin, &record).await?;
-            transaction.commit().await?;
+        match check_enrollment(&transaction.base, &admin, &record)? {
+            None => transaction.enroll_admin(admin, &record).await?,
+            Some(_) => save_enrollments(transaction.connection(), &[admin]).await?,
         }
-        Ok(())
+        transaction.commit().await.map(drop)
     }
 
     /// Returns a new certificate if `certificate` is undated, due, or signed by a key that is no longer the newest.
@@ -90,7 +94,8 @@ impl Controller {
         let record = load_record(transaction.connection(), &body.name).await?;
         check_enrollment(&transaction.base, &admin, &record)?;
         transaction.record_audit("renew", name, format!("admin, key {}", admin.key_index));
-        save_enrollments(transaction.connection(), &[admin]).await?;
+        // The caller may be unable to save the certificate, so its key counts only from its first use.
+        save_enrollments(transaction.connection(), &[Enrollment { key_index: body.key_index, ..admin }]).await?;
         transaction.commit().await?;
         Ok(Some(renewed))
     }

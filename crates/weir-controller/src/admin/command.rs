@@ -7,14 +7,14 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use weir_directory::{Name, SigningKey, StateDirectory};
+use weir_directory::{Authority, Name, SigningKey, StateDirectory, VerifyingKey};
 use weir_enrollment::api::Refusal;
 use weir_transport::Dialer;
 
 use super::{
     api::{
         ADMIN_PATH, AdminReply, AdminRequest, AdminResponse, Approval, AuditVerification, COMMAND_ID_PREFIX,
-        InviteRequest, Invitee, IssuedToken, Kind, Roster, SyncRequest,
+        InviteRequest, Invitee, IssuedToken, Kind, NetworkStatus, Roster, SyncRequest,
     },
     arguments::{AdminArgs, AdminCommand, ApprovalArgs, InviteArgs, RosterArgs, SyncArgs},
     credential::AdminCredential,
@@ -26,10 +26,11 @@ use super::{
     output_file::{check_creatable, create_file, write_file},
 };
 use crate::{
-    config::ControllerConfig,
+    config::{ControllerConfig, DatabaseLocation},
     controller::Controller,
     error::{Error, refuse_input},
     identities::join_names,
+    key_file::{self, KeyFile},
 };
 
 const DEFAULT_CREDENTIAL_FILE: &str = "admin-credential";
@@ -108,11 +109,22 @@ impl Session<'_> {
             }
             AdminCommand::RetireKeys { force } => {
                 // Renews this admin's own credential, which the retirement would otherwise end.
-                self.send_request(AdminRequest::GetStatus).await?;
+                let (response, renewal) = self.exchange_messages(AdminRequest::ListNodes).await?;
+                let key_index = AdminCredential::load(&self.get_credential_path())?.certificate.body.key_index;
+                if key_index < response.status.newest_key_index {
+                    let cause = renewal.err().map_or("the controller has not renewed it".into(), |it| it.to_string());
+                    let message =
+                        format!("nothing was retired, because that would end this admin's credential: {cause}");
+                    return Err(refuse_input(None, message).into());
+                }
                 (AdminRequest::RetireKeys { allow_unrenewed: force }, Some("Retired every older signing key.".into()))
             }
         };
-        let AdminResponse { status, reply, .. } = self.send_request(request).await?;
+        let is_key_change = matches!(request, AdminRequest::RotateKey | AdminRequest::RetireKeys { .. });
+        let AdminResponse { status, newest_key, reply, .. } = self.send_request(request).await?;
+        if is_key_change {
+            self.update_local_key_file(&status, newest_key).await?;
+        }
         Ok(match reply {
             AdminReply::Topology(entries) => format_rows(&entries, self.is_json),
             AdminReply::Identities(identities) => format_rows(&identities, self.is_json),
@@ -152,7 +164,7 @@ impl Session<'_> {
             let _ = std::fs::remove_file(&path);
         }
         result?.close().await;
-        let key_path = state_directory.path().join(crate::key_file::FILE_NAME);
+        let key_path = state_directory.path().join(key_file::FILE_NAME);
         Ok(self.confirm_file(&format!("Created the network. Back up {}.\nAdmin credential", key_path.display()), &path))
     }
 
@@ -304,25 +316,63 @@ impl Session<'_> {
         Ok(self.confirm_file("Database backup, without `network-key`", path))
     }
 
+    /// The request has taken effect, so a failure to renew the credential file does not fail the command.
     async fn send_request(&self, request: AdminRequest) -> Result<AdminResponse, Error> {
+        let (response, renewal) = self.exchange_messages(request).await?;
+        match renewal {
+            Err(error) => eprintln!("The credential file could not be renewed, and will expire: {error}"),
+            // The controller counts a certificate as renewed once a request other than `GetStatus` has used it.
+            Ok(()) if response.renewed_certificate.is_some() => {
+                _ = self.exchange_messages(AdminRequest::ListNodes).await
+            }
+            Ok(()) => {}
+        }
+        Ok(response)
+    }
+
+    /// Also returns the result of updating the credential file.
+    async fn exchange_messages(&self, request: AdminRequest) -> Result<(AdminResponse, Result<(), Error>), Error> {
         let path = self.get_credential_path();
         let stored = AdminCredential::load(&path)?;
         let target = format!("{ADMIN_PATH}?{COMMAND_ID_PREFIX}{}", self.command_id);
         let credential = self.select_controllers(stored.clone());
-        let mut response = credential.post_request(&self.context.dialer, &target, &request).await?;
+        let (mut response, address) = credential.post_request(&self.context.dialer, &target, &request).await?;
         if let AdminReply::WithWarning { reply, warning } = response.reply {
             eprintln!("{warning}");
             response.reply = *reply;
         }
-        // Following rotations keeps a stolen older key from posing as the controller.
-        let (pinned_key, controllers) = (response.newest_key, response.status.controllers.clone());
-        let certificate = response.renewed_certificate.clone().unwrap_or_else(|| stored.certificate.clone());
-        if (pinned_key, &controllers, &certificate) != (stored.pinned_key, &stored.controllers, &stored.certificate)
-            && let Err(error) = (AdminCredential { pinned_key, controllers, certificate, ..stored }).save(&path)
-        {
-            eprintln!("The credential file could not be renewed, and will expire: {error}");
+        let renewal = stored.update_file(&path, &response, address);
+        Ok((response, renewal))
+    }
+
+    /// Keeps the admin from backing up an outdated `network-key` of this machine, whose replica may be stopped or may
+    /// not have read the database yet.
+    async fn update_local_key_file(&self, status: &NetworkStatus, newest_key: VerifyingKey) -> Result<(), Error> {
+        let AdminContext { controller: config, state_directory, .. } = self.context;
+        let is_current = |authority: &Authority| {
+            authority.chain().get_key(status.newest_key_index) == Some(newest_key)
+                && authority.oldest_key_index >= status.oldest_key_index
+        };
+        if KeyFile::load(state_directory).ok().is_none_or(|key_file| is_current(&key_file.authority)) {
+            return Ok(());
         }
-        Ok(response)
+        let update_file = async {
+            if let DatabaseLocation::PostgreSql(_) = config.locate_database()? {
+                let controller = Controller::open(config.clone(), state_directory.clone()).await?;
+                controller.close().await;
+                if is_current(&controller.get_snapshot().authority) {
+                    return controller.flush_key_file().await;
+                }
+            }
+            Err(Error::InvalidConfig("controller.database is not that of the controller that answered".into()))
+        };
+        update_file.await.map_err(|error| {
+            let message = format!(
+                "the signing keys have changed, but {} is not up to date: {error}; back up the file of a running replica",
+                state_directory.path().join(key_file::FILE_NAME).display()
+            );
+            refuse_input(None, message).into()
+        })
     }
 
     fn select_controllers(&self, mut credential: AdminCredential) -> AdminCredential {

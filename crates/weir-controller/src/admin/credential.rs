@@ -1,6 +1,8 @@
 //! An admin's credential file.
 
 use std::{
+    cmp::max_by_key,
+    fs::File,
     path::Path,
     time::{Duration, Instant},
 };
@@ -60,26 +62,60 @@ impl AdminCredential {
         Ok(directory.save_file(file_name, self)?)
     }
 
+    /// Applies `response`, which came from `address`, to the file that held `self` before the request.
+    pub(super) fn update_file(&self, path: &Path, response: &AdminResponse, address: String) -> Result<(), Error> {
+        let mut controllers = response.status.controllers.clone();
+        // A restored database can name former addresses, so the one that works stays until another has answered.
+        if self.controllers.contains(&address) && !controllers.contains(&address) {
+            controllers.push(address);
+        }
+        let has_new_controllers = response.status.catching_up.is_none() && controllers != self.controllers;
+        if !has_new_controllers && response.newest_key == self.pinned_key && response.renewed_certificate.is_none() {
+            return Ok(());
+        }
+        let describe_failure = || Error::from_io(format!("cannot access {}", path.display()));
+        let path = path.canonicalize().map_err(describe_failure())?;
+        let lock = File::open(split_path(&path)?.0.path()).map_err(describe_failure())?;
+        // NFS cannot lock a directory, and the credential must still be renewed there.
+        let _ = lock.lock();
+        // Another command may have saved a later response, or another credential.
+        let mut current = Self::load(&path)?;
+        if current.certificate.body.key != self.certificate.body.key {
+            return Ok(());
+        }
+        // Following rotations keeps a stolen older key from posing as the controller.
+        if current.pinned_key == self.pinned_key {
+            current.pinned_key = response.newest_key;
+        }
+        if has_new_controllers && current.controllers == self.controllers {
+            current.controllers = controllers;
+        }
+        if let Some(renewed) = response.renewed_certificate.clone() {
+            current.certificate = max_by_key(current.certificate, renewed, |it| (it.body.key_index, it.issued_at));
+        }
+        current.save(&path)
+    }
+
     pub async fn send_request(
         &self,
         dialer: &Dialer,
         request: &AdminRequest,
     ) -> Result<AdminResponse, weir_enrollment::Error> {
-        self.post_request(dialer, ADMIN_PATH, request).await
+        Ok(self.post_request(dialer, ADMIN_PATH, request).await?.0)
     }
 
-    /// `target` is [`ADMIN_PATH`] with an optional query.
+    /// `target` is [`ADMIN_PATH`] with an optional query. Also returns the address that answered.
     pub(super) async fn post_request(
         &self,
         dialer: &Dialer,
         target: &str,
         request: &AdminRequest,
-    ) -> Result<AdminResponse, weir_enrollment::Error> {
+    ) -> Result<(AdminResponse, String), weir_enrollment::Error> {
         let (addresses, authorization) = (self.controllers.clone(), Some(encode_authorization(&self.certificate)));
         let client = Client { dialer, addresses, key: &self.key, pinned_key: self.pinned_key, authorization };
         let (deadline, mut retry_delay) = (Instant::now() + ADMIN_TIMEOUT, MIN_RETRY_DELAY);
         loop {
-            match client.send_request(target, request, ADMIN_TIMEOUT).await {
+            match client.send_observed_request(target, request, ADMIN_TIMEOUT, &|| ()).await {
                 Err(weir_enrollment::Error::Refused(Refusal::Superseded)) if Instant::now() < deadline => {}
                 result => return result,
             }

@@ -1,6 +1,7 @@
 //! Tests of real controllers on loopback, driven through `weir admin` and the node library.
 
 mod admin;
+mod admin_files;
 mod compatibility;
 mod database;
 mod enrollment;

@@ -84,7 +84,7 @@ impl Config {
         };
         let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let mut config = Self::parse(&text).with_context(|| path.display().to_string())?;
-        config.resolve_paths(std::path::absolute(&path)?.parent().unwrap_or(Path::new("")));
+        config.resolve_paths(std::path::absolute(&path)?.parent().unwrap_or(Path::new("")))?;
         Ok(Self { path: Some(path), ..config })
     }
 
@@ -144,7 +144,7 @@ impl Config {
         Ok(())
     }
 
-    fn resolve_paths(&mut self, base_directory: &Path) {
+    fn resolve_paths(&mut self, base_directory: &Path) -> Result<()> {
         let paths = [
             &mut self.state_directory,
             &mut self.log.file,
@@ -158,6 +158,9 @@ impl Config {
         for path in paths.into_iter().flatten() {
             *path = base_directory.join(&path);
         }
+        #[cfg(feature = "server")]
+        self.controller.resolve_database_path(base_directory)?;
+        Ok(())
     }
 
     pub fn get_state_directory(&self) -> Result<StateDirectory> {

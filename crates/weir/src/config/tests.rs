@@ -37,6 +37,22 @@ fn errors_name_the_key_and_value() {
 
 #[cfg(feature = "server")]
 #[test]
+fn sqlite_path_is_relative_to_the_file() {
+    let directory = tempfile::Builder::new().suffix("?%20").tempdir().unwrap();
+    let path = directory.path().join("weir.toml");
+    let load_url = |url: &str| {
+        fs::write(&path, format!("controller.database = '{url}'")).unwrap();
+        Config::load(Some(&path)).map(|config| config.controller.database.unwrap())
+    };
+    let expected = format!("sqlite://{}/data/weir.db", directory.path().display()).replace("?%", "%3F%25");
+    assert_eq!(load_url("sqlite://data/weir.db").unwrap(), expected);
+    assert_eq!(load_url("sqlite:///var/weir.db").unwrap(), "sqlite:///var/weir.db");
+    // Tests run in the package's directory.
+    assert!(format!("{:#}", load_url("sqlite://Cargo.toml").unwrap_err()).contains("use an absolute path"));
+}
+
+#[cfg(feature = "server")]
+#[test]
 fn server_errors_name_the_key_and_value() {
     for (setting, expected) in [
         ("relay.total_buffer_limit = \"4MB\"", "expected a size from 4 MiB"),
