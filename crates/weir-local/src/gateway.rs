@@ -8,7 +8,7 @@ use weir_endpoint::{AttachError, AttachRequest, Attached, Client, InputFilter, R
 
 use crate::{
     browser::{HeadScanner, HostPolicy},
-    diagnosis::{Diagnosis, explain_lookup_error},
+    diagnosis::{Diagnosis, Observation, explain_lookup_error},
     socket::close_with_reply,
     target::Target,
 };
@@ -37,6 +37,14 @@ impl Gateway {
             Ok(service) => Ok(service),
             Err(error) => Err(explain_lookup_error(&self.client, destination, error).await),
         }
+    }
+
+    /// Like [`Self::resolve_service`], for a command that opens no stream whose destination a connector would check.
+    pub async fn resolve_current_service(&self, destination: &Destination) -> Result<Name, Diagnosis> {
+        if destination.may_move() {
+            Observation::take(&self.client).await;
+        }
+        self.resolve_service(destination).await
     }
 
     /// Returns once the service has accepted. A stream that starts with a foreign page's request is reset.

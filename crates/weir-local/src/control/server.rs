@@ -130,14 +130,15 @@ impl ControlServer {
                 create_json_response(StatusCode::OK, &Status::new(client, Observation::take(client).await, addresses))
             }
             (&Method::GET, PING_PATH, Some(destination)) => {
-                let service = gateway.resolve_service(&destination).await?;
+                let service = gateway.resolve_current_service(&destination).await?;
                 match client.ping(&service).await {
                     Ok(rtts) => create_json_response(StatusCode::OK, &Ping::new(service, rtts)),
                     Err(reason) => return Err(explain_refusal(client, &service, reason).await),
                 }
             }
             (&Method::GET, DIAGNOSIS_PATH, destination) => {
-                let service = OptionFuture::from(destination.as_ref().map(|it| gateway.resolve_service(it))).await;
+                let service =
+                    OptionFuture::from(destination.as_ref().map(|it| gateway.resolve_current_service(it))).await;
                 let forwards: Vec<_> = self.list_addresses().await.forwards.into_keys().collect();
                 create_json_response(StatusCode::OK, &diagnose_client(client, service.transpose()?, &forwards).await)
             }

@@ -43,12 +43,13 @@ impl Observation {
             let status = client.get_status().await;
             let snapshot = &status.snapshot;
             let is_heard = snapshot.links.iter().any(|link| !link.is_silent && link.silence < elapsed);
-            // The relay's time comes with its directory, which the list of services depends on.
             let has_round_trip = is_heard && snapshot.relay_time.is_some();
             if snapshot.links.is_empty() && (snapshot.refusal.is_some() || status.last_dial_error.is_some()) {
                 deadline = deadline.min(Instant::now() + FAILURE_GRACE);
             }
-            if has_round_trip || Instant::now() >= deadline || snapshot.refusal == Some(AdmissionError::Revoked) {
+            // The list of services depends on the directory, which may arrive after a ping's reply.
+            let is_current = has_round_trip && snapshot.directory_age < elapsed;
+            if is_current || Instant::now() >= deadline || snapshot.refusal == Some(AdmissionError::Revoked) {
                 return Self { status, has_round_trip };
             }
             sleep(POLL_INTERVAL).await;

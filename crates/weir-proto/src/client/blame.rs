@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use weir_directory::{Name, path::Path};
 
-use super::Client;
+use super::{Client, requests::OPEN_TIMEOUT};
 use crate::{
     Instant,
     wire::{Reason, Teardown},
@@ -54,6 +54,12 @@ impl Client {
             && path.relays.contains(relay)
         {
             self.isolation.record_failure(now, &path.relays[0], relay);
+        }
+        // The penalty can end before the session's next build, which would then take the same shortest path.
+        if let (Reason::Busy | Reason::BufferLimit, Some(reporter)) = (teardown.reason, &teardown.reporter)
+            && path.is_some_and(|path| path.relays[1..].contains(reporter))
+        {
+            self.suspects.insert(reporter.clone(), now + OPEN_TIMEOUT);
         }
         let (suspects, duration): (Vec<&Name>, _) = match teardown.reason {
             Reason::RelayLinkLost | Reason::ConnectorLinkLost if self.has_reported_another(now, teardown) => {

@@ -202,7 +202,8 @@ impl Client {
         let longest = Duration::from_millis(longest);
         state.backoff.record_failure(now, Duration::from_millis(first), longest, &mut self.rng);
         // An urgent build goes on elsewhere, since the node that refused is now penalized.
-        if !is_urgent || state.backoff.failure_count() > 1 {
+        let immediate_count = if teardown.reason == Reason::BufferLimit { LAST_RELAY_ATTEMPT_COUNT } else { 1 };
+        if !is_urgent || state.backoff.failure_count() > immediate_count {
             state.backoff.postpone(
                 now,
                 Duration::from_millis(teardown.retry_after_ms.into()).min(longest),

@@ -23,6 +23,8 @@ pub struct ClientSnapshot {
     pub refusal: Option<AdmissionError>,
     /// A relay's wall clock, in Unix seconds.
     pub relay_time: Option<u64>,
+    /// The time since a relay last answered a query for the directory.
+    pub directory_age: Duration,
 }
 
 #[derive(Debug, Clone)]
@@ -79,6 +81,7 @@ impl Client {
             sessions: sessions.collect(),
             services: services.map(|(name, service)| (name.clone(), service.port)).collect(),
             refusal: self.refusal().or(self.entries.refusals.get_any().filter(|_| !self.is_online())),
+            directory_age: self.relay_clock.map_or(Duration::MAX, |(_, read_at)| now - read_at),
             relay_time: self
                 .relay_clock
                 .map(|(unix_time, read_at)| unix_time.saturating_add((now - read_at).as_secs())),
@@ -105,9 +108,7 @@ impl Client {
     pub fn refresh(&mut self, now: Instant) {
         self.check_all_links(now);
         self.shorten_backoffs(now);
-        if let Some(link) = self.select_any_entry(now) {
-            self.entries.request_directory(link);
-        }
+        self.entries.request_directories(None);
         self.request_tick();
     }
 

@@ -105,6 +105,11 @@ fn every_interface_follows_a_host_to_another_service() {
         previous = Some((application, connection));
     }
     assert!(fixture.app.try_accept_connection().or(fixture.other.try_accept_connection()).is_none());
+    for (command, name) in [("ping", "other"), ("doctor", "app")] {
+        assign_host(&fixture, HOST, name);
+        let output = read_output(&mut client.create_command(&[command, HOST, "--json"]));
+        assert!(output.contains(name), "{output}");
+    }
 }
 
 #[test]

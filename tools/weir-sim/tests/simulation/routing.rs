@@ -1,13 +1,13 @@
 //! New streams reach a connector that can serve them, whatever the client has cached.
 
 use weir_directory::{Contents, Name, Role};
-use weir_proto::wire::{Outcome, Reason};
+use weir_proto::wire::{Frame, Item, Outcome, Reason, Teardown};
 use weir_sim::{
     AccessLink, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StreamHandle, StreamPlan, Topology,
     get_service_name,
 };
 
-use crate::support::*;
+use crate::{endpoints::create_item_interceptor, support::*};
 
 /// Site 0 has two connectors and site 1 has one. Idle sessions outlast each test.
 fn create_replicated_topology(relay_count: usize) -> Topology {
@@ -187,11 +187,13 @@ fn a_site_whose_only_connector_is_revoked_is_offline() -> TestResult {
 }
 
 #[test]
-fn an_accepted_stream_survives_an_outage_before_the_answer_to_its_open() -> TestResult {
-    for create_fault in [Fault::Pause, |host| Fault::Cut(host, Direction::Both)] {
+fn a_stream_survives_an_outage_between_its_open_and_the_answer() -> TestResult {
+    let faults = [Fault::Pause, |host| Fault::Cut(host, Direction::Both)];
+    for (create_fault, has_arrived) in faults.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let (mut simulation, client, _) = start_idle_session(create_replicated_topology(6), 1)?;
         let handle = simulation.add_stream(create_request(client, 0));
-        run_until(&mut simulation, seconds(1), |it| it.get_stream(handle).service.is_some())?;
+        simulation.run_for(millis(1))?;
+        run_until(&mut simulation, seconds(1), |it| it.get_stream(handle).service.is_some() == has_arrived)?;
         simulation.inject_fault(create_fault(client))?;
         simulation.inject_fault(Fault::ChangeAddress(client))?;
         simulation.run_for(seconds(50))?;
@@ -321,5 +323,41 @@ fn a_connector_whose_service_is_unhealthy_is_the_last_resort() -> TestResult {
     simulation.inject_fault(Fault::Crash(second))?;
     simulation.run_for(seconds(1))?;
     assert_eq!(complete_request(&mut simulation, client, 0)?, first);
+    Ok(())
+}
+
+/// Makes `relays` answer every `Create` with a refusal.
+fn refuse_circuits(simulation: &mut Simulation, relays: Vec<HostId>, reason: Reason) {
+    let topology = simulation.topology().clone();
+    simulation.has_forged_cells = true;
+    simulation.interceptor = Some(create_item_interceptor(move |route, item| match item {
+        Item::Frame(Frame::Created { circuit, .. }) if relays.contains(&route.source) => {
+            let teardown = Teardown::reported_by(reason, topology.get_name(route.source));
+            let teardown = Teardown { retry_after_ms: 2000, ..teardown };
+            Some(Frame::Destroy { teardown, circuits: vec![circuit] }.encode_record())
+        }
+        _ => None,
+    }));
+}
+
+#[test]
+fn streams_take_a_detour_around_the_full_relays_of_their_site() -> TestResult {
+    for (reason, timeout) in [(Reason::BufferLimit, seconds(4)), (Reason::Busy, seconds(15))] {
+        let mut topology = Topology::default();
+        topology.inter_region_rtt = millis(80);
+        topology.set_region_rtt(0, 1, millis(10));
+        let relays: Vec<_> = (0..12).map(|index| topology.add_relay(index / 4)).collect();
+        topology.add_connector(1, 0);
+        topology.set_region_rtt(1, 2, millis(5));
+        topology.set_region_rtt(1, 3, millis(5));
+        topology.add_relay(3);
+        topology.add_client(0, AccessLink::BROADBAND);
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        simulation.run_for(seconds(5))?;
+        refuse_circuits(&mut simulation, relays[4..8].to_vec(), reason);
+        let handle = simulation.add_stream(create_request(client, 0));
+        simulation.run_for(timeout)?;
+        assert!(simulation.get_stream(handle).is_complete(), "{reason:?}");
+    }
     Ok(())
 }

@@ -28,7 +28,7 @@ fn get_first_host(simulation: &Simulation, role: Role) -> HostId {
 }
 
 /// Replaces each frame or run for which `rewrite` returns bytes.
-fn create_item_interceptor(mut rewrite: impl FnMut(&Route, Item<'_>) -> Option<Vec<u8>> + 'static) -> Interceptor {
+pub fn create_item_interceptor(mut rewrite: impl FnMut(&Route, Item<'_>) -> Option<Vec<u8>> + 'static) -> Interceptor {
     Box::new(move |route, record| {
         let (mut scratch, mut output) = (record.clone(), Vec::new());
         let mut rest = scratch.as_mut_slice();
