@@ -41,6 +41,44 @@ enum ResponseState {
     Failed(ResponseError),
 }
 
+/// Sends a body that ends with the service's connection in chunks, where a missing end is evident and the application's
+/// connection stays open.
+#[derive(Default)]
+struct ChunkEncoder {
+    /// The unwritten part of a size line, or of a chunk's last byte and its line end.
+    unwritten_data: Vec<u8>,
+    /// The bytes of the current chunk that the engine still holds.
+    remaining_size: usize,
+    has_last_byte: bool,
+}
+
+impl ChunkEncoder {
+    fn poll_write(&mut self, peer: &Peer, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
+        if self.remaining_size == 0 {
+            (self.remaining_size, self.unwritten_data) = (data.len(), format!("{:x}\r\n", data.len()).into());
+        }
+        // As with a head, the last byte is taken only once what follows it is written.
+        if self.remaining_size == 1 && !std::mem::replace(&mut self.has_last_byte, true) {
+            self.unwritten_data.extend([data[0], b'\r', b'\n']);
+        }
+        ready!(drain_buffer(peer, context, &mut self.unwritten_data))?;
+        let size = if std::mem::take(&mut self.has_last_byte) {
+            1
+        } else {
+            ready!(peer.poll_write(context, &data[..data.len().min(self.remaining_size - 1)]))?
+        };
+        self.remaining_size -= size;
+        Poll::Ready(Ok(size))
+    }
+}
+
+fn drain_buffer(peer: &Peer, context: &mut Context<'_>, buffer: &mut Vec<u8>) -> Poll<io::Result<()>> {
+    while !buffer.is_empty() {
+        buffer.drain(..ready!(peer.poll_write(context, buffer))?);
+    }
+    Poll::Ready(Ok(()))
+}
+
 /// One request and its response.
 struct Exchange {
     /// The part that the engine has not taken.
@@ -50,6 +88,7 @@ struct Exchange {
     options: ResponseOptions,
     response: ResponseState,
     has_response_started: bool,
+    chunk_encoder: Option<ChunkEncoder>,
 }
 
 impl Exchange {
@@ -61,6 +100,7 @@ impl Exchange {
             options: request.options,
             response: ResponseState::ReadingHead(Vec::new()),
             has_response_started: false,
+            chunk_encoder: None,
         }
     }
 
@@ -152,6 +192,11 @@ impl Translator {
         }
         (exchange.is_request_complete() && exchange.is_response_complete())
             .then_some(Ok(exchange.options.is_persistent))
+    }
+
+    /// Returns what the caller must write after a complete exchange.
+    pub fn get_response_suffix(&self) -> &'static [u8] {
+        if self.exchange.chunk_encoder.is_some() { b"0\r\n\r\n" } else { b"" }
     }
 
     pub fn handle_stream_closed(&mut self) {
@@ -256,9 +301,7 @@ impl Translator {
                 Ok(size - previous_size)
             }
             ResponseState::WritingHead(head_data, framing) => {
-                while !head_data.is_empty() {
-                    head_data.drain(..ready!(peer.poll_write(context, head_data))?);
-                }
+                ready!(drain_buffer(peer, context, head_data))?;
                 let written_head_size = offsets.written_head_size + offsets.pending_head_size + 1;
                 *offsets = DeliveryOffsets { written_head_size, ..DeliveryOffsets::default() };
                 exchange.response = framing.map_or(ResponseState::ReadingHead(Vec::new()), ResponseState::Body);
@@ -268,20 +311,30 @@ impl Translator {
             ResponseState::Body(framing) => {
                 let mut lookahead = *framing;
                 let body_size = lookahead.scan_bytes(data).map_err(io::Error::other)?;
-                let size = ready!(peer.poll_write(context, &data[..body_size]))?;
+                let size = ready!(match &mut exchange.chunk_encoder {
+                    Some(encoder) => encoder.poll_write(peer, context, data),
+                    None => peer.poll_write(context, &data[..body_size]),
+                })?;
                 offsets.body_size += size as u64;
                 framing.scan_bytes(&data[..size]).map_err(io::Error::other)
             }
         })
     }
 
-    fn accept_head(&mut self, head: ResponseHead) -> Result<(), HeadError> {
+    fn accept_head(&mut self, mut head: ResponseHead) -> Result<(), HeadError> {
         let exchange = &mut self.exchange;
         let framing = head.parse_framing(exchange.options)?;
         if let Some(framing) = framing {
+            // Beside an unfinished request, the service's FIN must pass as a FIN.
+            if framing == BodyFraming::UntilClose
+                && exchange.is_request_complete()
+                && head.try_add_chunking(exchange.options)
+            {
+                exchange.chunk_encoder = Some(ChunkEncoder::default());
+            }
+            let has_end_marker = framing != BodyFraming::UntilClose || exchange.chunk_encoder.is_some();
             // An application that is told to close may omit the rest of its request.
-            exchange.options.is_persistent &=
-                framing != BodyFraming::UntilClose && (head.is_persistent || exchange.is_request_complete());
+            exchange.options.is_persistent &= has_end_marker && (head.is_persistent || exchange.is_request_complete());
             self.is_reusable &=
                 head.is_persistent && exchange.options.is_persistent && exchange.options.minor_version > 0;
         }

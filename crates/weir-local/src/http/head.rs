@@ -269,6 +269,17 @@ impl ResponseHead {
         Ok(Some((Self { status, reason: response.reason.unwrap_or_default().into(), headers, is_persistent }, size)))
     }
 
+    /// Announces the chunked coding, and returns whether the response allows that.
+    pub fn try_add_chunking(&mut self, options: ResponseOptions) -> bool {
+        let is_allowed = options.minor_version > 0
+            && !self.status.is_informational()
+            && self.headers.list_values(TRANSFER_ENCODING).next().is_none();
+        if is_allowed {
+            self.headers.add_header("Transfer-Encoding", "chunked");
+        }
+        is_allowed
+    }
+
     /// Returns `None` for an interim response.
     pub fn parse_framing(&self, options: ResponseOptions) -> Result<Option<BodyFraming>, HeadError> {
         Ok(match self.status {

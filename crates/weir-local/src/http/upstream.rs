@@ -136,7 +136,9 @@ impl Upstream {
                 wait_for_end().await
             }
         };
-        result.map_err(|error| self.classify_error(error))
+        let is_persistent = result.map_err(|error| self.classify_error(error))?;
+        let suffix = self.shared.translator.lock().get_response_suffix();
+        peer.write_all(suffix).await.map(|()| is_persistent).or(Err(UpstreamError::Http(ResponseError::TruncatedBody)))
     }
 
     fn classify_error(&self, error: ResponseError) -> UpstreamError {

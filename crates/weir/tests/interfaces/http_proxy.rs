@@ -1,7 +1,7 @@
 //! Plain requests through the HTTP proxy.
 
 use std::{
-    io::{Read, Write},
+    io::{BufRead, BufReader, Read, Write},
     net::{Shutdown, TcpStream},
     thread,
 };
@@ -400,6 +400,30 @@ fn chunk_extensions_trailers_and_repeated_lengths_pass() {
     assert!(forward_response(&fixture, "HEAD http://app/ HTTP/1.1", &format!("{head}\r\n")).starts_with(head));
     let response = "HTTP/1.1 200 OK\r\nTransfer-Encoding: identity\r\nContent-Length: 4\r\n\r\nrows";
     assert!(forward_response(&fixture, "GET http://app/ HTTP/1.1", response).ends_with("\r\n\r\nrows"));
+}
+
+#[test]
+fn body_that_ends_with_the_services_connection_arrives_in_chunks() {
+    let fixture = Fixture::start(&[]);
+    let mut application = send_request(fixture.client.http, "");
+    for payload in [0, 1, 4 << 20].map(create_payload) {
+        application.write_all(format_request("app", "/").as_bytes()).unwrap();
+        let (mut service, response) =
+            (fixture.app.accept_connection(), [b"HTTP/1.0 200 OK\r\n\r\n", &payload[..]].concat());
+        read_head(&mut service);
+        thread::spawn(move || service.write_all(&response));
+        assert!(read_head(&mut application).contains("chunked"));
+        let (mut reader, mut body) = (BufReader::new(&application), Vec::new());
+        loop {
+            let size = u64::from_str_radix(&(&mut reader).lines().next().unwrap().unwrap(), 16).unwrap();
+            (&mut reader).take(size).read_to_end(&mut body).unwrap();
+            assert_received(&mut reader, "\r\n");
+            if size == 0 {
+                break;
+            }
+        }
+        assert!(body == payload);
+    }
 }
 
 #[test]
