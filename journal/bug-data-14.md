@@ -14,6 +14,6 @@ Found by a model tester of the client.
 
 **Test.** `interfaces::http_proxy::break_fails_a_write_although_both_directions_are_blocked`, which fails without the fix.
 
-**Rerun.** Not yet run.
+**Rerun.** `client/http_reset_never_arrives.py` holds with and without `upgrade=1`: the write failed after 4.1 s. `client/upgraded_stream_leaks.py` holds.
 
 **Cost.** That of [data-2](bug-data-2.md).

@@ -14,6 +14,6 @@ Found by a model tester of the client.
 
 **Test.** `interfaces::guards::no_part_of_a_long_or_split_refused_request_reaches_the_service`, which fails without the fix.
 
-**Rerun.** Not yet run.
+**Rerun.** `client/refused_request_partly_delivered.py` holds: the service received 0 bytes.
 
 **Cost.** A tunnel that starts with an incomplete HTTP head is delayed by up to 3 s. A held head is outside `buffer_limit`.

@@ -14,6 +14,6 @@ Found by a model tester of the client.
 
 **Test.** `interfaces::commands::connect_ignores_a_hangup_under_nohup_and_otherwise_reports_its_offset`, which fails with cdf109b.
 
-**Rerun.** Not yet run.
+**Rerun.** `client/connect_cut_by_ignored_hangup.py` holds.
 
 **Cost.** After SIGHUP the command runs until the data before its reset has been delivered.

@@ -14,6 +14,6 @@ Found by a model tester of the client.
 
 **Test.** `interfaces::http_proxy::acknowledged_upload_reaches_a_slow_service_after_its_sender_has_gone`, which fails without the fix.
 
-**Rerun.** Not yet run.
+**Rerun.** `client/http_upload_cut_after_close.py` holds with `mode=close` and `mode=reset`: 0 of 20 uploads were cut in each.
 
 **Cost.** That of [data-2](bug-data-2.md).

@@ -14,6 +14,6 @@ Found by a model tester of the client.
 
 **Test.** `interfaces::http_proxy::cut_or_invalid_head_on_a_reused_connection_invites_no_retry`, which fails without the fix.
 
-**Rerun.** Not yet run.
+**Rerun.** `client/http_post_arrives_twice.py` holds for all four responses with Chromium, and for `cut_head` with curl.
 
 **Cost.** If the service resets within a head, that part is never confirmed, so the 502 waits for the flush timeout.

@@ -12,7 +12,7 @@ Found by a model tester of the connector.
 
 **Failed attempts.** None.
 
-**Test.** `local_socket::tests::unacknowledged_data_times_out_only_if_the_peer_is_silent` covers a silent peer and one that does not read. It calls a new function, so it was not run against cdf109b.
+**Test.** `local_socket::tests::unacknowledged_data_times_out_only_if_the_peer_is_silent` covers a silent peer and one that does not read. It fails with the new check disabled.
 
 **Rerun.** `connector/vanished_host_with_data.py` holds: the reset came after 60.0 s.
 

@@ -14,6 +14,6 @@ Found by a model tester of the client.
 
 **Test.** `interfaces::http_proxy::chunk_extensions_trailers_and_repeated_lengths_pass` and `interfaces::guards::control_api_accepts_the_standard_host_of_a_connect`, which both fail without the fix.
 
-**Rerun.** Not yet run.
+**Rerun.** `client/valid_http_refused.py` holds in its three modes.
 
 **Cost.** That of [data-2](bug-data-2.md).

@@ -12,8 +12,8 @@ Found by a model tester of the client.
 
 **Failed attempts.** None.
 
-**Test.** `interfaces::http_proxy::browser_is_told_to_name_the_origin_of_a_pages_own_forms`, which fails without the fix. `browser::tests::requests_of_foreign_pages_are_refused` covers `Origin: null`.
+**Test.** `interfaces::http_proxy::browser_is_told_to_name_the_origin_of_a_pages_own_forms`, which fails without the fix. `browser::tests::requests_of_foreign_pages_are_refused` covers `Origin: null`. `interfaces::known_issues::own_form_of_a_page_without_referrers_passes_through_socks` shows the open part, and is expected to fail.
 
-**Rerun.** Not yet run.
+**Rerun.** `client/own_form_refused.py` holds, and still fails with `interface=socks`. `access/hotel_origin.py` passes.
 
 **Cost.** The service gets `Referer` from its own pages.

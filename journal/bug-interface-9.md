@@ -14,6 +14,6 @@ Found by a model tester of the client.
 
 **Test.** `networks::service_sockets::unanswered_connect_is_refused_as_a_timeout` and `interfaces::http_proxy::service_cannot_claim_that_it_received_nothing`, which both fail without the fix.
 
-**Rerun.** Not yet run.
+**Rerun.** `client/wrong_refusal_codes.py` holds in both modes.
 
 **Cost.** A cdf109b client does not try a replica after an upgraded connector's `timeout`.

@@ -14,6 +14,6 @@ Found by a model tester, by reading, as a part of lead 11; a model tester of the
 
 **Test.** `interfaces::differential::http_upgrade_matches_tcp`, which fails without the fix. It fails on another difference of the same copy loop; only the script below covers the timers.
 
-**Rerun.** Not yet run.
+**Rerun.** `history/upgrade_data_before_reset.py` holds.
 
 **Cost.** That of [data-2](bug-data-2.md).

@@ -12,7 +12,7 @@ Found by a model tester, as the second part of lead 4.
 
 **Failed attempts.** None.
 
-**Test.** `interfaces::library::dropping_a_stream_is_a_reset_only_if_data_is_unread` and `pump::pipe::tests::unread_pipes_stay_within_the_budget_and_return_it`.
+**Test.** `interfaces::library::dropping_a_stream_is_a_reset_only_if_data_is_unread`, which fails with the check for unread input removed, and `pump::pipe::tests::unread_pipes_stay_within_the_budget_and_return_it`.
 
 **Rerun.** The lead has no script.
 

@@ -14,6 +14,6 @@ Found by model testers of the client, streams and the request history.
 
 **Test.** `interfaces::http_proxy::unread_responses_stay_within_the_buffer_limit`, which fails without the fix.
 
-**Rerun.** Not yet run.
+**Rerun.** `client/http_proxy_exceeds_buffer_limit.py`, `history/http_proxy_memory.py` and `streams/proxy_memory.py` hold. In the last, the client grew by 90 MiB and reported 90 MiB as reserved.
 
 **Cost.** That of [data-2](bug-data-2.md).
