@@ -180,6 +180,8 @@ impl Session {
         // The handshake and this cell have crossed the path in both directions.
         self.engine.end_outage(now, self.key);
         self.evict_subflow(now, key);
+        // Signals may have waited for a subflow, and the first cell need not be a `Progress`.
+        self.engine.schedule_session(now, self.key);
         Ok(())
     }
 

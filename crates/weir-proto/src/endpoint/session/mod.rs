@@ -119,6 +119,8 @@ pub(crate) struct Session {
     answer_end: u64,
     /// The end of its last urgent signal from a stream.
     stream_end: u64,
+    /// The end of its last signal of any kind from a stream.
+    signal_end: u64,
     deferred: DeferredSignals,
     is_routing_pending: bool,
     /// The end of the last `Routing` in the interactive channel.
@@ -298,6 +300,7 @@ impl Engine {
             urgent_end: 0,
             answer_end: 0,
             stream_end: 0,
+            signal_end: 0,
             deferred: DeferredSignals::default(),
             is_routing_pending: false,
             routing_end: 0,

@@ -34,8 +34,11 @@ impl Session {
     pub(super) fn has_interactive_output(&self, index: usize) -> bool {
         let (channel, subflow) = (&self.channels[INTERACTIVE], &self.subflows[index]);
         let cursor = subflow.cursors[INTERACTIVE].max(channel.sender.acknowledged());
+        // An `Ack` may have crossed the end of a body, or left on another subflow. A scheduled flush sends it too.
+        let signal_end = if index == 0 && self.flush_at == Instant::NEVER { self.signal_end } else { 0 };
         // An answer needs no reply, but the subflows that carry copies must not leave it out.
-        cursor < self.urgent_end.max(self.answer_end) || (self.has_unwritten_signals() && !channel.is_blocked)
+        cursor < self.urgent_end.max(self.answer_end).max(signal_end)
+            || (self.has_unwritten_signals() && !channel.is_blocked)
     }
 
     /// Returns the subflow for a paced channel. Bulk data stays on the preferred one until the client moves it.

@@ -140,6 +140,7 @@ impl Engine {
             let sender = &mut session.channels[INTERACTIVE].sender;
             let is_urgent =
                 stream.write_control(now, rtt, sender) | stream.write_data(Lane::Interactive, sender, max_end);
+            session.signal_end = sender.end();
             if is_urgent {
                 session.stream_end = if is_answer { session.stream_end } else { sender.end() };
                 *(if is_answer { &mut session.answer_end } else { &mut session.urgent_end }) = sender.end();

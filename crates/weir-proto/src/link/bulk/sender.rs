@@ -83,7 +83,8 @@ impl Ledger {
                 self.window += packet_count as f64 / self.window;
             }
             *byte_count += u64::from(record.size);
-            newest = Some(record);
+            // A keepalive has no offset, and the rate controller waits for that of the last record before it.
+            newest = newest.into_iter().chain([record]).max_by_key(|record: &SentRecord| record.end_offset);
         }
         Ok(newest)
     }
@@ -245,6 +246,15 @@ mod tests {
         assert_eq!(apply_counts(&[0, 2, 3, 0]), Err(Violation::UnexpectedFrame));
         assert_eq!(byte_count, 5 * PACKET_SIZE as u64);
         assert_eq!(sender.get_oldest_record().map(|record| record.end_offset), Some(6));
+    }
+
+    #[test]
+    fn a_keepalive_does_not_hide_the_records_that_its_report_adds() {
+        let mut sender = BulkSender::default();
+        send_packets(&mut sender, FIRST, 1..4);
+        sender.record_sent(FIRST, SentRecord::for_keepalive(get_time(5)), RTT, false);
+        let newest = sender.apply_counts(&[0, 4], &mut 0).unwrap();
+        assert_eq!(newest.map(|(_, record)| record.end_offset), Some(3));
     }
 
     #[test]
