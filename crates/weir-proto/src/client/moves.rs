@@ -78,6 +78,8 @@ pub(super) struct MoveHistory {
     alternative_rtt: Duration,
     /// The paced lane that has stalled on the preferred subflow.
     stalled_lane: Option<Lane>,
+    /// The subflow that still worked when the session left it, until the connector has acknowledged the move.
+    planned_from: Option<CircuitKey>,
 }
 
 impl MoveHistory {
@@ -102,6 +104,11 @@ impl Client {
     }
 
     pub(super) fn handle_session_event(&mut self, now: Instant, key: SessionKey, event: SessionEvent) {
+        if self.engine.sessions.get(key).is_some_and(|session| session.is_routing_acknowledged())
+            && let Some(circuit) = self.sessions.get_mut(key).and_then(|state| state.moves.planned_from.take())
+        {
+            self.engine.sessions[key].finish_move(circuit);
+        }
         let (Some(session), Some(state)) = (self.engine.sessions.get(key), self.sessions.get_mut(key)) else { return };
         let (preferred, was_copying) = (session.preferred().map(|it| it.circuit), state.copies.is_copying());
         match event {
@@ -237,6 +244,7 @@ impl Client {
                 recent_count: state.moves.recent_count,
                 moved_at: state.moves.moved_at,
                 shared_loss_until: state.moves.shared_loss_until,
+                planned_from: matches!(next, Some((_, MoveReason::Planned))).then_some(current),
                 ..MoveHistory::default()
             };
             if previous.is_some() && !state.moves.is_loss_shared(now) {

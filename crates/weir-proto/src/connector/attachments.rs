@@ -16,7 +16,7 @@ use crate::{
     link::{Dial, Link, LinkId, LinkOptions, credit::CreditPolicy},
     relay::{ACTIVE_HEARTBEAT, MAX_GOSSIP_SIZE, STATUS_REFRESH_INTERVAL},
     time::Backoff,
-    wire::{CloseReason, Gossip},
+    wire::{CloseReason, Gossip, Reason},
 };
 
 /// A relay that has not answered by then is passed over, although its dial goes on.
@@ -47,6 +47,8 @@ struct RelayState {
     backoff: Backoff,
     /// When a link that this relay had admitted last failed.
     failed_at: Instant,
+    /// The relay has closed its last link only because this connector's credential was outdated.
+    needs_renewal: bool,
     is_draining: bool,
     /// Spreads the connectors of a region over its relays.
     random_cost: Duration,
@@ -108,8 +110,18 @@ impl ConnectorShared {
 }
 
 impl Attachments {
+    /// The credential has changed, so the relays that refused the old one are dialed at once.
+    pub fn clear_refusals(&mut self) {
+        self.relays
+            .values_mut()
+            .filter(|relay| relay.needs_renewal)
+            .for_each(|relay| relay.backoff = Backoff::default());
+    }
+
     pub fn get_history(&self) -> RelayHistory {
-        let attached = self.relays.iter().filter(|(_, relay)| relay.is_attached() && !relay.is_draining);
+        let is_working =
+            |relay: &RelayState| relay.needs_renewal || relay.links.iter().flatten().any(|it| it.is_welcomed);
+        let attached = self.relays.iter().filter(|(_, relay)| is_working(relay) && !relay.is_draining);
         let attached = attached.map(|(name, relay)| (name.clone(), relay.failed_at)).collect();
         RelayHistory { attached, disconnected_at: self.disconnected_at }
     }
@@ -164,6 +176,7 @@ impl Attachments {
                 links: vec![None],
                 backoff: Backoff::default(),
                 failed_at: Instant::ZERO,
+                needs_renewal: false,
                 is_draining: false,
                 random_cost: Duration::from_micros(rng.random_range(0..1000)),
                 sent_sequence: 0,
@@ -274,6 +287,8 @@ impl Connector {
         if relay.links.iter().all(Option::is_none) {
             (relay.links, relay.is_draining) = (vec![None], false);
         }
+        relay.needs_renewal =
+            matches!(reason, CloseReason::Refused(error) if Reason::Refused(error).is_outdated_credential());
         if link.is_welcomed() && !matches!(reason, CloseReason::Idle | CloseReason::Refused(_)) {
             relay.failed_at = now;
         }

@@ -13,8 +13,8 @@ use crate::{
     endpoint::{
         CircuitKey, Subflow, SubflowState,
         expiry::{
-            EVIDENCE_LIFETIME, MAX_IDLE_HOLD, Outage, RECONNECT_TIMEOUT, RESUME_TIMEOUT, get_roaming_hold,
-            has_enough_relays,
+            EVIDENCE_LIFETIME, MAX_IDLE_HOLD, Outage, PATH_RELAY_COUNT, RECONNECT_TIMEOUT, RESUME_TIMEOUT,
+            get_roaming_hold, has_enough_relays,
         },
     },
     time::to_u32,
@@ -117,19 +117,16 @@ pub(super) struct RelayHistory {
 }
 
 impl RelayHistory {
-    /// A relay that has just failed does not count even if it is back, because the client's deadline does
-    /// not wait for it. That needs a link that has survived: otherwise the fault may have been this site's own.
+    /// A relay that has just failed does not count even if it is back, because the client's deadline does not wait for
+    /// it. If all links were lost, or those of several relays that are back, the fault was probably this site's own.
     fn has_path(&self, now: Instant, outage: &Outage) -> bool {
-        let is_evidence = |failed_at: Instant| {
-            self.disconnected_at < outage.failed_at
-                && failed_at >= outage.failed_at
-                && now - failed_at < EVIDENCE_LIFETIME
-        };
-        let working: Vec<_> =
-            self.attached.iter().filter(|(_, time)| !is_evidence(*time)).map(|(name, _)| name).collect();
+        let is_recent = |time: Instant| time >= outage.failed_at && now - time < EVIDENCE_LIFETIME;
+        let returned = self.attached.iter().filter(|(_, time)| is_recent(*time)).map(|(relay, _)| (None, relay));
+        let is_own_fault = self.disconnected_at >= outage.failed_at || returned.clone().count() > 1;
         let Teardown { reporter, neighbor, .. } = &outage.cause;
-        let failed_link = neighbor.iter().filter(|_| is_evidence(outage.failed_at));
-        has_enough_relays(&working, failed_link.map(|relay| (reporter.as_ref(), relay)))
+        let reported = neighbor.iter().filter(|_| is_recent(outage.failed_at)).map(|relay| (reporter.as_ref(), relay));
+        let working: Vec<_> = self.attached.iter().map(|(name, _)| name).collect();
+        has_enough_relays(&working, returned.chain(reported).filter(|_| !is_own_fault))
     }
 }
 
@@ -158,7 +155,7 @@ impl Session {
         // A client also closes the builds that it no longer needs.
         let is_finished = cause.reason == Reason::Finished && session.find_subflow(circuit).is_some();
         if let Some(outage) = &mut session.outage {
-            outage.is_closed_by_client |= is_finished || cause.reason == Reason::ClientLinkLost;
+            outage.is_abandoned |= is_finished || cause.reason == Reason::ClientLinkLost;
             let mut outages = self.shared.outages.lock();
             outages.held_sessions.insert(self.number, self.address.clone());
             outages.is_counting_relays |= cause.neighbor.is_some();
@@ -180,7 +177,10 @@ impl Session {
         // A client that has a path and does not use it is asleep or slow. Its last circuit may have ended before its
         // entry relay could report that.
         let is_awaited = !session.streams.is_empty() || now < outage.failed_at + MAX_IDLE_HOLD;
-        let may_return = is_awaited && !outage.is_closed_by_client && relays.has_path(now, outage);
+        let (has_path, deadline) = (relays.has_path(now, outage), outage.failed_at + outage.hold);
+        let is_at_deadline = (deadline..deadline + 2 * super::TICK_INTERVAL).contains(&now);
+        outage.is_abandoned |= is_at_deadline && !has_path && relays.attached.len() == PATH_RELAY_COUNT;
+        let may_return = is_awaited && !outage.is_abandoned && has_path;
         if !session.subflows.iter().all(is_stale) || may_return || handshake_at.is_some() {
             outage.path_expected_at = now + super::TICK_INTERVAL;
         }

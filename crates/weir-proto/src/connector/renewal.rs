@@ -17,6 +17,7 @@ impl Connector {
     pub fn set_credential(&mut self, signed: SignedCredential) {
         let links = self.links.iter().map(|(id, _)| id).collect();
         self.pending_renewal = Some(PendingRenewal { signed: Arc::new(signed), links });
+        self.shared.attachments.lock().clear_refusals();
         self.send_renewal();
     }
 

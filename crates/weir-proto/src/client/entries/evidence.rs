@@ -54,6 +54,13 @@ impl Client {
         path: Option<&Path>,
         teardown: &Teardown,
     ) {
+        // No path starts at the only relay that the connector is attached to, but one may start at another.
+        let connector = self.engine.sessions[key].peer.as_ref();
+        if teardown.reason == Reason::SiteOffline
+            && self.get_attached_connectors(&self.sessions[key].route.site).any(|name| Some(name) == connector)
+        {
+            return;
+        }
         let state = &mut self.sessions[key];
         match (teardown.reason, &teardown.neighbor) {
             (Reason::RelayLinkLost | Reason::RelayUnreachable, Some(relay)) => {

@@ -235,8 +235,12 @@ impl Client {
     pub(super) fn update_heartbeats(&mut self, now: Instant) {
         let mut active_links = Vec::new();
         for session in self.engine.sessions.values().filter(|session| !session.streams.is_empty()) {
-            let link = session.preferred().map(|subflow| self.circuits[subflow.circuit].link);
-            active_links.extend(link.filter(|link| !active_links.contains(link)));
+            // The loss of a subflow that the session has just left is still a break.
+            for subflow in session.preferred().into_iter().chain(session.subflows.iter().filter(|it| !it.is_released()))
+            {
+                let link = self.circuits[subflow.circuit].link;
+                active_links.extend(Some(link).filter(|link| !active_links.contains(link)));
+            }
         }
         for id in self.entries.list.iter().map(|entry| entry.link).collect::<Vec<_>>() {
             if active_links.contains(&id) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{
-    SessionEvent, Subflow, SubflowState,
+    Session, SessionEvent, Subflow, SubflowState,
     expiry::{Outage, RESUME_TIMEOUT, estimate_failure_time},
 };
 use crate::{
@@ -15,6 +15,14 @@ use crate::{
 /// Idle sessions exchange their `Break`s within this time. All at once, those of a failed relay would queue ahead of
 /// other sessions' keystrokes. See `journal/failover-storm.md`.
 pub(crate) const IDLE_SPREAD: Duration = Duration::from_millis(900);
+
+impl Session {
+    /// Both ends have left the subflow of `circuit` while it worked, so its loss no longer interrupts a stream.
+    pub fn finish_move(&mut self, circuit: CircuitKey) {
+        let left = self.subflows.iter_mut().filter(|subflow| subflow.circuit == circuit);
+        left.filter_map(|subflow| subflow.unreleased.as_mut()).for_each(|(_, stream_limit)| *stream_limit = 0);
+    }
+}
 
 impl Engine {
     /// Handles evidence that the subflow of `circuit` does not work. It is a break if the subflow carried the session.
@@ -48,8 +56,7 @@ impl Engine {
             !is_carrier || session.subflows.iter().any(|it| !it.is_suspect() && it.answered_at >= noticed_at);
         if !has_path {
             let (cause, path_expected_at) = (cause.clone(), Instant::ZERO);
-            session.outage =
-                Some(Outage { cause, failed_at, noticed_at, hold, path_expected_at, is_closed_by_client: false });
+            session.outage = Some(Outage { cause, failed_at, noticed_at, hold, path_expected_at, is_abandoned: false });
         }
         let needs_report = !is_reported && !session.streams.is_empty();
         if needs_report {

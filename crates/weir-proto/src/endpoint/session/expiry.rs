@@ -45,8 +45,8 @@ pub(crate) struct Outage {
     pub hold: Duration,
     /// The last time without such evidence.
     pub path_expected_at: Instant,
-    /// Connector only: the client's side has closed a circuit or its link, as it does when the client exits or dies.
-    pub is_closed_by_client: bool,
+    /// Connector only: the client's side has closed a circuit or its link, or the client had no path at its deadline.
+    pub is_abandoned: bool,
 }
 
 /// Dates the failure that a teardown reports. `silence` comes from a relay, so it counts only within bounds, and only
@@ -122,7 +122,7 @@ mod tests {
                 noticed_at: Instant::ZERO,
                 hold: RESUME_TIMEOUT,
                 path_expected_at,
-                is_closed_by_client: false,
+                is_abandoned: false,
             };
             outage.get_expiry_time(Duration::from_secs(60))
         };

@@ -19,6 +19,9 @@ use crate::{
 /// A long path gets eight RTTs, which TCP can need to repair a lost retransmission.
 const STALL_TIMEOUT: Duration = Duration::from_millis(2000);
 const MAX_BACKOFF: Duration = Duration::from_secs(6);
+/// Where TCP has needed retransmission timeouts, as behind a policer, it may need three more doublings of them.
+const REPAIR_FACTOR: u32 = 8;
+const MAX_REPAIR_TIME: Duration = Duration::from_secs(10);
 /// For this long after a loss, records alternate between connections, so that the next loss shows as reordering.
 const LOSS_MEMORY: Duration = Duration::from_secs(60);
 /// A record is lost if one that was sent a quarter of an RTT and this much later has arrived.
@@ -46,12 +49,26 @@ pub(super) struct Outbound {
     multipath_until: Instant,
     last_pong_at: Instant,
     backoff_end: Instant,
+    /// When a record last arrived that was in flight with the oldest missing one.
+    progress_at: Instant,
+    /// The longest time that a record has taken within `LOSS_MEMORY`, and when it arrived.
+    slowest_delivery: (Duration, Instant),
 }
 
 impl Outbound {
     pub fn new(rtt: Duration) -> Self {
         let (sender, backlog_bytes, multipath_until, last_pong_at, backoff_end) = Default::default();
-        Self { sender, controller: RateController::new(rtt), backlog_bytes, multipath_until, last_pong_at, backoff_end }
+        let (progress_at, slowest_delivery) = Default::default();
+        Self {
+            progress_at,
+            slowest_delivery,
+            sender,
+            controller: RateController::new(rtt),
+            backlog_bytes,
+            multipath_until,
+            last_pong_at,
+            backoff_end,
+        }
     }
 
     /// Returns the least loaded of as few connections as can carry the controller's window.
@@ -150,6 +167,18 @@ impl Outbound {
             return Ok(());
         };
         let (rtt, in_flight) = (controller.get_path_rtt(), controller.count_in_flight_bytes());
+        if let Some(oldest) = oldest {
+            let has_arrived = sender.get_oldest_record().is_none_or(|record| record.sent_at > oldest.sent_at);
+            if has_arrived || newest.sent_at <= oldest.sent_at + 2 * controller.get_rtt() {
+                self.progress_at = now;
+                // A report can be a second late, but the record was certainly missing at the last pong.
+                let delay = self.last_pong_at - if has_arrived { oldest.sent_at } else { newest.sent_at };
+                let (longest, arrived_at) = self.slowest_delivery;
+                if delay >= longest || now - arrived_at > LOSS_MEMORY {
+                    self.slowest_delivery = (delay, now);
+                }
+            }
+        }
         let mut has_loss = false;
         // A saturated node serves its connections late and in turn, which looks like reordering or a retransmission.
         let margin = if report.is_cpu_saturated { MIN_RETRANSMISSION_TIMEOUT } else { REORDERING_MARGIN };
@@ -188,7 +217,9 @@ impl Outbound {
         if silence > STALL_TIMEOUT {
             self.backoff_end = now + silence.min(MAX_BACKOFF);
         }
-        now > record.sent_at.max(self.backoff_end) + (STALL_TIMEOUT + 2 * rtt).max(8 * rtt)
+        let repair_time = (REPAIR_FACTOR * self.slowest_delivery.0.saturating_sub(rtt)).min(MAX_REPAIR_TIME);
+        now > record.sent_at.max(self.backoff_end).max(self.progress_at)
+            + (STALL_TIMEOUT + 2 * rtt).max(8 * rtt).max(repair_time)
     }
 }
 
@@ -205,4 +236,35 @@ fn find_spike(delays: Delays, rtt: Duration) -> Option<Duration> {
     let rise = Duration::from_micros(delays.max_rise.into());
     let is_recovery = (rtt * 3 / 4..rtt * 3).contains(&rise) || rise >= MIN_RETRANSMISSION_TIMEOUT;
     (is_recovery && rise > MIN_RETRANSMISSION_DELAY).then_some(rise)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RTT: Duration = Duration::from_millis(100);
+
+    /// Sends 100 records at once. Each second then has a report of `get_count(second)` records, and a pong. Returns the
+    /// first second in which the connection counts as stalled.
+    fn find_stall_second(get_count: impl Fn(u16) -> u16) -> Option<u16> {
+        let (mut outbound, sent_at) = (Outbound::new(RTT), Instant::ZERO + Duration::from_secs(100));
+        for sequence in 0..100 {
+            let header = RecordHeader { sequence, sent_at: 0, is_report_requested: false };
+            outbound.record_sent(sent_at, Connection::Bulk(0), header, PACKET_SIZE, true);
+        }
+        (1..=40).find(|&second| {
+            let (now, record_counts) = (sent_at + Duration::from_secs(second.into()), &[0, get_count(second)]);
+            let report = Report { record_counts, delays: None, is_cpu_saturated: false };
+            outbound.handle_report(now, report, PingBaseline::default(), &mut BulkConnections::new(true)).unwrap();
+            outbound.handle_pong(now, now - RTT, RTT)
+        })
+    }
+
+    #[test]
+    fn a_connection_is_stalled_only_if_its_backlog_stops_arriving() {
+        assert_eq!(find_stall_second(|second| second), None);
+        assert_eq!(find_stall_second(|second| second.min(3) + second / 7), None);
+        assert_eq!(find_stall_second(|_| 0), Some(3));
+        assert_eq!(find_stall_second(|second| second.min(5)), Some(16));
+    }
 }

@@ -259,6 +259,10 @@ impl RateController {
     }
 
     pub fn record_loss(&mut self, now: Instant, record: &SentRecord) {
+        // A keepalive has no offset or sending rate to estimate a limit from.
+        if record.size == 0 {
+            return;
+        }
         self.loss_limit.count_loss();
         let was_capped = self.is_capped(now);
         // A competing link leaves the response to its kernels.
@@ -335,5 +339,34 @@ impl RateController {
         let queue_delay = estimator.allowance + estimator.get_target() + self.pacer.coarse_burst.get_slack();
         let feedback_delay = estimator.path_rtt + 1.5 * estimator.get_round() / REPORTS_PER_ROUND;
         self.window = estimator.rate.min(max_rate) * (feedback_delay + queue_delay) + PACKET + self.pacer.get_sizes().1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_keepalive_does_not_change_the_loss_cap() {
+        let get_time = |milliseconds: u64| Instant::from_micros(milliseconds * 1000);
+        let mut controller = RateController::new(Duration::from_millis(50));
+        for index in 1..=2 {
+            let (sent_at, end_offset) = (get_time(10_000 + 100 * index), 50_000 * index);
+            let record = SentRecord {
+                sent_at,
+                end_offset,
+                size: 1000,
+                sending_rate: 5e5,
+                was_bottleneck_hidden: true,
+                ..SentRecord::default()
+            };
+            controller.record_loss(sent_at, &record);
+        }
+        controller.record_delivery(get_time(10_300), 50_000, get_time(10_300));
+        let now = get_time(11_000);
+        let expected_rate = controller.loss_limit.get_rate(now);
+        assert!(expected_rate.is_finite() && expected_rate > 1e5);
+        controller.record_loss(now, &SentRecord::for_keepalive(get_time(10_900)));
+        assert_eq!(controller.loss_limit.get_rate(now), expected_rate);
     }
 }

@@ -185,3 +185,21 @@ fn a_connector_redials_as_soon_after_losing_many_links_to_a_relay_as_after_losin
         simulation.inject_fault(Fault::ChangeAddress(simulation.get_path(handle).unwrap()[3]))
     })
 }
+
+/// A full site link does this: every relay keeps working, but each loses a link to the connector now and then.
+#[test]
+fn a_stream_survives_the_loss_of_a_link_from_its_connector_to_every_relay() -> TestResult {
+    let mut topology = create_topology(6);
+    (topology.relay_config.worker_count, topology.client_config.standby_circuits) = (4, false);
+    assert_stream_survives(topology, AccessLink::BROADBAND, 4, |simulation, client, handle| {
+        let [.., last_relay, connector] = simulation.get_path(handle).unwrap();
+        suspend_client(simulation, client, seconds(8))?;
+        for relay in simulation.topology().select_hosts(Role::Relay) {
+            let lost_count = if relay == last_relay { usize::MAX } else { 1 };
+            for (socket, _) in simulation.find_connections(connector, relay).into_iter().take(lost_count) {
+                simulation.reset_socket(socket);
+            }
+        }
+        Ok(())
+    })
+}
