@@ -23,7 +23,7 @@ pub(crate) struct Circuit {
     pub session: Option<SessionKey>,
     /// Encoded messages, each with the index of its innermost layer.
     outbox: VecDeque<(usize, Vec<u8>)>,
-    /// By lane, the cells without a message that are due.
+    /// By lane, the cells that are due even if there is no message for them.
     padding_counts: [u8; Lane::ALL.len()],
 }
 
@@ -44,10 +44,10 @@ impl Circuit {
         }
     }
 
-    /// A receiver checks a chunk only when it has as many cells as the first one announces. With a probe, this padding
+    /// A receiver checks a chunk only when it has as many cells as the first one announces. This padding
     /// replaces any that were dropped from the chunk of a segment of up to `segment_size` bytes.
     pub(super) fn request_padding(&mut self, lane: Lane, segment_size: usize) {
-        self.padding_counts[lane as usize] = (segment_size / CELL_SIZE).min(MAX_CHUNK_LENGTH - 2) as u8;
+        self.padding_counts[lane as usize] = (segment_size / CELL_SIZE + 1).min(MAX_CHUNK_LENGTH - 1) as u8;
     }
 
     /// Returns whether the outbox had anything for `cell`.
@@ -118,15 +118,15 @@ impl CellSource<CircuitKey> for Engine {
             return Fill { cell_count: 1, has_more: !circuit.outbox.is_empty() || circuit.session.is_some() };
         }
         let Some(session) = circuit.session else { return Fill::NOTHING };
-        if let count @ 1.. = &mut circuit.padding_counts[lane as usize] {
-            *count -= 1;
-            return Fill { cell_count: circuit.layers.seal_chunk(lane, cells, 0), has_more: true };
-        }
         let mut writer = BodyWriter::new(get_body_mut(cells));
         let has_more = self.write_session_messages(now, session, key, lane, &mut writer);
-        match writer.finish() {
-            0 => Fill::NOTHING,
-            body_size => Fill { cell_count: self.circuits[key].layers.seal_chunk(lane, cells, body_size), has_more },
+        let (body_size, circuit) = (writer.finish(), &mut self.circuits[key]);
+        let padding_count = &mut circuit.padding_counts[lane as usize];
+        if body_size == 0 && *padding_count == 0 {
+            return Fill::NOTHING;
         }
+        let cell_count = circuit.layers.seal_chunk(lane, cells, body_size);
+        *padding_count = padding_count.saturating_sub(cell_count as u8);
+        Fill { cell_count, has_more: (has_more && body_size > 0) || *padding_count > 0 }
     }
 }
