@@ -10,7 +10,7 @@ Found by a model tester of the operator's tools.
 
 **Fix.** `weir admin` confirms the delivery after it has written the tokens, and until then a repetition gets them again. A secret is now an HMAC of the name and generation, under a key derived from the signing key. So a repetition gives the same tokens, and a lost confirmation voids nothing. The database still holds only hashes.
 
-**Failed attempts.** None.
+**Failed attempts.** The first version listed a name with an undelivered token as `not-invited`, which `operator/admin_load.py` reported. It is `invited`.
 
 **Test.** `interruptions::repeated_command_delivers_the_tokens_of_a_lost_reply` and `repeated_command_delivers_the_tokens_that_could_not_be_written` of weir-controller, which fail with cdf109b.
 

@@ -8,7 +8,7 @@ Found by a model tester of the operator's tools.
 
 **Cause.** The command counted only the credentials that the database listed.
 
-**Fix.** Published enrollments are counted (journal/bug-access-7.md). Admins and the enrollments of earlier releases are not published, so the command also refuses for one credential lifetime after a restoration.
+**Fix.** Published enrollments are counted (journal/bug-access-7.md). Offline admins and the enrollments of earlier releases are not published, so the command also refuses for one credential lifetime after a restoration.
 
 **Failed attempts.** None.
 

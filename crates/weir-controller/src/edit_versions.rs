@@ -42,6 +42,8 @@ pub(crate) enum Field<'a> {
     Connector(&'a Name),
     /// The groups of one technician.
     Memberships(&'a Name),
+    /// When this database recorded the use of the name's token.
+    Enrollment(&'a Name),
 }
 
 impl Field<'_> {
@@ -59,6 +61,7 @@ impl Field<'_> {
             Self::Relay(name) => format!("relay {name}"),
             Self::Connector(name) => format!("connector {name}"),
             Self::Memberships(name) => format!("memberships {name}"),
+            Self::Enrollment(name) => format!("enrollment {name}"),
         }
     }
 }

@@ -17,7 +17,7 @@ use crate::{
     edit_versions::Field,
     error::Error,
     identities::Invitee,
-    records::{Enrollment, Invitation, Kind, Record, Subject, load_record, save_enrollments},
+    records::{ADMIN_GROUPS, Enrollment, Invitation, Kind, Record, Subject, load_record, save_enrollments},
     transaction::Transaction,
 };
 
@@ -91,6 +91,7 @@ impl Controller {
                 let enrollment = transaction.start_generation(subject, keys, Some(&record));
                 // Only the directory can tell a restored database that the token is used and the credential exists.
                 transaction.publish_generation(&enrollment.subject);
+                transaction.record_edit(Field::Enrollment(&name));
                 enrollment
             }
         };
@@ -149,9 +150,13 @@ impl Transaction<'_> {
         Enrollment { subject, keys, key_index: self.authority.chain().newest_index(), expires_at }
     }
 
-    fn publish_generation(&mut self, subject: &Subject) {
-        // With the groups, a restored database can tell an enrolled laptop from a revoked one.
-        let groups = (subject.kind == Kind::Technician).then(|| subject.groups.clone());
+    pub fn publish_generation(&mut self, subject: &Subject) {
+        // With the groups, a restored database can tell an enrollment from a revocation. A node has its keys for that.
+        let groups = match subject.kind {
+            Kind::Technician => Some(subject.groups.clone()),
+            Kind::Admin => Some(ADMIN_GROUPS.to_vec()),
+            Kind::Relay | Kind::Connector => None,
+        };
         let identity = IdentityOverride { minimum_generation: subject.generation, groups };
         self.contents_mut().identities.insert(subject.name.clone(), identity);
     }

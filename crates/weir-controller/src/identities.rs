@@ -1,7 +1,7 @@
 //! What an admin does to identities: regroup, revoke and list.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashMap},
     time::Duration,
 };
 
@@ -16,7 +16,7 @@ use crate::{
     controller::Controller,
     edit_versions::Field,
     error::{Error, refuse_input},
-    records::{Kind, Record, Restoration, Subject, load_records, load_unfinished_ids, save_records},
+    records::{Kind, Record, Restoration, Subject, load_records, save_records},
     transaction::{Transaction, create_serial_number},
 };
 
@@ -98,17 +98,8 @@ impl Controller {
     /// In name order.
     pub(crate) async fn list_identities(&self) -> Result<Vec<IdentitySummary>, Error> {
         let restoration = self.load_restoration().await?;
-        let mut connection = self.database.pool.acquire().await?;
-        let (records, unfinished_ids) =
-            (load_records(&mut connection, None).await?, load_unfinished_ids(&mut connection).await?);
-        let snapshot = self.get_snapshot();
-        Ok(summarize_identities(
-            records,
-            snapshot.directory.contents(),
-            &unfinished_ids,
-            restoration,
-            get_unix_seconds(),
-        ))
+        let records = load_records(&mut *self.database.pool.acquire().await?, None).await?;
+        Ok(summarize_identities(records, self.get_snapshot().directory.contents(), restoration, get_unix_seconds()))
     }
 }
 
@@ -209,10 +200,13 @@ impl Transaction<'_> {
     }
 }
 
-/// Only the directory knows a technician whose rows a restoration lost. It has groups for no other kind of name.
 pub(crate) fn is_active_technician(contents: &Contents, name: &Name, record: &Record) -> bool {
-    let is_published = contents.identities.get(name.as_str()).is_some_and(|identity| identity.groups.is_some());
-    record.get_active_kind(contents).map_or(is_published, |kind| kind == Kind::Technician)
+    find_active_kind(contents, name, Some(record)) == Some(Kind::Technician)
+}
+
+/// Returns the kind of an unrevoked enrollment or token. Only the directory knows one whose rows a restoration lost.
+pub(crate) fn find_active_kind(contents: &Contents, name: &Name, record: Option<&Record>) -> Option<Kind> {
+    record.and_then(|record| record.get_active_kind(contents)).or(Kind::find_in_identities(contents, name.as_str()))
 }
 
 /// A name in the topology is a relay or a connector, and any other a technician.
@@ -222,7 +216,7 @@ pub(crate) fn resolve_invitee(
     record: Option<&Record>,
 ) -> Result<(Kind, Vec<GroupId>), String> {
     let kind = Kind::find_in_topology(contents, name.as_str()).unwrap_or(Kind::Technician);
-    if record.is_some_and(|record| record.get_active_kind(contents) == Some(Kind::Admin)) {
+    if find_active_kind(contents, name, record) == Some(Kind::Admin) {
         return Err(format!("{name:?} is the name of an admin"));
     }
     if kind != Kind::Technician && !groups.is_empty() {
@@ -266,7 +260,6 @@ impl<'a> GroupNames<'a> {
 fn summarize_identities(
     mut records: BTreeMap<Name, Record>,
     contents: &Contents,
-    unfinished_ids: &HashSet<i64>,
     restoration: Restoration,
     now: UnixSeconds,
 ) -> Vec<IdentitySummary> {
@@ -280,7 +273,7 @@ fn summarize_identities(
     let summarize = |(name, record): (Name, Record)| {
         let is_technician = is_active_technician(contents, &name, &record);
         let kind = Kind::find_in_topology(contents, name.as_str())
-            .or(is_technician.then_some(Kind::Technician))
+            .or(find_active_kind(contents, &name, Some(&record)))
             .or(record.get_newest_subject().map(|subject| subject.kind))?;
         let identity = contents.identities.get(name.as_str());
         let enrollment = record.enrollment.as_ref().filter(|enrollment| !enrollment.subject.is_revoked(contents));
@@ -293,9 +286,10 @@ fn summarize_identities(
             (Some(row), _) => (IdentityState::Expired, row.expires_at),
             _ if nodes.get(&name).is_some_and(Option::is_some) => (IdentityState::Enrolled, 0),
             // A restoration has lost the enrollment, and the credential has not been renewed since.
-            _ if record.has_credential(identity) && restoration.is_recent(now) => (IdentityState::Unknown, 0),
+            _ if record.has_credential(identity) && (restoration.is_recent(now) || kind == Kind::Admin) => {
+                (IdentityState::Unknown, 0)
+            }
             _ if record.has_credential(identity) && restoration.has_occurred() => (IdentityState::Expired, 0),
-            (_, Some(row)) if unfinished_ids.contains(&row.request_id) => (IdentityState::NotInvited, 0),
             (_, Some(row)) if row.expires_at > now => (IdentityState::Invited, row.expires_at),
             (_, Some(row)) if !row.is_void() => (IdentityState::TokenExpired, row.expires_at),
             _ if is_technician && (invitation.is_none() || restoration.is_recent(now)) => (IdentityState::Unknown, 0),

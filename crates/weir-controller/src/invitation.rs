@@ -83,7 +83,7 @@ impl Controller {
         let lifetime = lifetime.unwrap_or(self.config.token_lifetime);
         check_lifetime("the token lifetime", lifetime).map_err(Refusal::InvalidRequest)?;
         Ok(Terms {
-            request_id: context.command_id.unwrap_or_else(|| rand::random_range(1..=i64::MAX)),
+            request_id: context.options.command_id.unwrap_or_else(|| rand::random_range(1..=i64::MAX)),
             expires_at: get_unix_seconds() + lifetime.as_secs(),
             allow_reissue: false,
             reenrolled: HashSet::new(),
@@ -106,7 +106,7 @@ impl Controller {
         for (batch_index, batch) in sorted.chunks(BATCH_SIZE).enumerate() {
             let mut transaction = self.begin_transaction(context.actor.as_str()).await?;
             transaction.invite_batch(batch, &terms, &mut tokens).await?;
-            if context.command_id.is_none() && batch_index + 1 == batch_count {
+            if context.options.command_id.is_none() && batch_index + 1 == batch_count {
                 finish_request(transaction.connection(), terms.request_id).await?;
             } else if batch.iter().any(|(index, _)| tokens[*index].is_some()) {
                 let lease = MIN_LEASE_SECONDS + invitees.len() as u64 / TOKENS_PER_LEASE_SECOND;
@@ -187,7 +187,8 @@ impl Transaction<'_> {
             let (needs_reenrollment, allow_reenrollment) =
                 (self.has_enrolled_or_is_revoked(&subject, record, terms), terms.reenrolled.contains(&invitee.name));
             let is_valid = |row: &&Invitation| row.expires_at > self.now && !row.subject.is_revoked(self.contents());
-            let kept = record.invitation.as_ref().filter(is_valid).filter(|_| !needs_reenrollment && !allow_reissue);
+            let valid = record.invitation.as_ref().filter(is_valid);
+            let kept = valid.filter(|_| !needs_reenrollment && !allow_reissue);
             if (needs_reenrollment && !allow_reenrollment)
                 || kept.is_some_and(|row| !unfinished_ids.contains(&row.request_id))
             {
@@ -207,6 +208,10 @@ impl Transaction<'_> {
             let undelivered =
                 kept.filter(|row| Token::hash_secret(&derive_secret(&token_key, &row.subject)) == row.secret_hash);
             subject.generation = undelivered.map_or(subject.generation, |row| row.subject.generation);
+            if valid.is_some() && undelivered.is_none() {
+                // A new directory exposes an old disk, on which the voided token would be valid.
+                self.require_signature();
+            }
             let is_repeated = undelivered.is_some_and(|row| row.subject.groups == subject.groups);
 
             let (name, groups, kind) = (invitee.name.clone(), group_names.get_names(&subject.groups), subject.kind);

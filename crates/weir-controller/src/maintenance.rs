@@ -29,6 +29,8 @@ pub(crate) struct Maintenance {
     controller: Arc<Controller>,
     metrics: Metrics,
     copied_version: u64,
+    /// A replica shortens the directory only once, because another may still have a longer `directory_lifetime`.
+    has_checked_lifetime: bool,
     last_heartbeat: Instant,
     save_files_at: Instant,
 }
@@ -39,7 +41,14 @@ impl Maintenance {
         let copy = controller.load_directory_copy();
         let copied_version = copy.as_ref().map_or(0, |directory| directory.version());
         controller.catch_up.send_replace(Some(CatchUp::new(copy, controller.refresh_snapshot().await?, false)));
-        Ok(Self { controller, metrics, copied_version, last_heartbeat: Instant::now(), save_files_at: Instant::now() })
+        Ok(Self {
+            controller,
+            metrics,
+            copied_version,
+            has_checked_lifetime: false,
+            last_heartbeat: Instant::now(),
+            save_files_at: Instant::now(),
+        })
     }
 
     pub async fn run(mut self) {
@@ -82,6 +91,7 @@ impl Maintenance {
                 transaction.commit().await?;
             }
         }
+        self.has_checked_lifetime = true;
         if Instant::now() >= self.save_files_at
             && let Err(error) = self.save_files().await
         {
@@ -110,6 +120,8 @@ impl Maintenance {
         let (snapshot, lifetime) =
             (self.controller.get_snapshot(), self.controller.config.directory_lifetime.as_secs());
         let remaining = snapshot.directory.head().expires_at.saturating_sub(get_unix_seconds());
-        remaining < lifetime - lifetime / 10 || snapshot.authority.chain() != &snapshot.directory.head().chain
+        remaining < lifetime - lifetime / 10
+            || (remaining > lifetime && !self.has_checked_lifetime)
+            || snapshot.authority.chain() != &snapshot.directory.head().chain
     }
 }

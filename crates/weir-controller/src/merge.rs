@@ -211,6 +211,21 @@ impl<'a> Merge<'a, '_> {
             let minimum_generation = minimum_generation.max(token.map_or(0, |row| row.subject.generation + 1));
             return (IdentityOverride { minimum_generation, groups }, is_unknown.then_some(UNKNOWN_GROUPS));
         };
+        if [self.own, self.other]
+            .iter()
+            .any(|it| Kind::find_in_identities(it.contents(), name.as_str()) == Some(Kind::Admin))
+        {
+            return (own.filter(|_| own_generation > other.minimum_generation).unwrap_or(other).clone(), None);
+        }
+        // Each branch has accepted the same token, and the directory cannot tell the two credentials apart.
+        if own_generation == other.minimum_generation
+            && other_version < self.versions.get_version(Field::Enrollment(name), 0)
+        {
+            return (
+                IdentityOverride { minimum_generation: minimum_generation + 1, groups: None },
+                is_later.then_some(other_groups),
+            );
+        }
         if let Some(revocation) = own.filter(|own| own.groups.is_none() && own_generation > other.minimum_generation) {
             return (revocation.clone(), is_later.then_some(other_groups));
         }

@@ -51,6 +51,12 @@ impl Kind {
         }
     }
 
+    /// Returns the kind of an unrevoked technician or admin who has an entry in the directory.
+    pub(crate) fn find_in_identities(contents: &Contents, name: &str) -> Option<Self> {
+        let groups = contents.identities.get(name)?.groups.as_deref()?;
+        Some(if groups == ADMIN_GROUPS { Self::Admin } else { Self::Technician })
+    }
+
     /// Returns the kind of a relay or connector in the topology.
     pub(crate) fn find_in_topology(contents: &Contents, name: &str) -> Option<Self> {
         contents.relays.get(name).map(|_| Self::Relay).or(contents.connectors.get(name).map(|_| Self::Connector))
@@ -108,6 +114,8 @@ const VOID_EXPIRY: UnixSeconds = 1;
 
 /// Replaces the groups of a row if a restoration may have lost a change to them. No group has this id.
 pub(crate) const UNKNOWN_GROUPS: &[GroupId] = &[GroupId(0)];
+/// The groups of an admin's entry in the directory, which tell it from a revocation. No group has this id.
+pub(crate) const ADMIN_GROUPS: &[GroupId] = &[GroupId(1)];
 
 /// Everything that the database holds about one name.
 #[derive(Debug, Clone, Default)]
@@ -133,7 +141,7 @@ impl Record {
             return Some(&subject.groups);
         }
         let stored = enrolled.or(self.get_newest_subject()).map(|subject| &subject.groups[..]);
-        published.and_then(|it| it.groups.as_deref()).or(stored)
+        published.and_then(|it| it.groups.as_deref()).filter(|groups| *groups != ADMIN_GROUPS).or(stored)
     }
 
     /// Returns whether the name has an unrevoked credential, which after a restoration only `published` may show.
@@ -210,6 +218,17 @@ pub(crate) async fn load_records(
 
 pub(crate) async fn load_record(connection: &mut AnyConnection, name: &Name) -> Result<Record, Error> {
     Ok(load_records(connection, Some(std::slice::from_ref(name))).await?.remove(name).unwrap_or_default())
+}
+
+/// Loads the subject and request id of each token that is unused and has not expired at `now`.
+pub(crate) async fn load_unused_tokens(
+    connection: &mut AnyConnection,
+    now: UnixSeconds,
+) -> Result<Vec<(Subject, i64)>, Error> {
+    let statement = "SELECT * FROM invitations WHERE expires_at > $1 AND NOT EXISTS (SELECT 1 FROM enrollments \
+                     WHERE enrollments.name = invitations.name AND enrollments.generation >= invitations.generation)";
+    let rows = sqlx::query(statement).bind(now as i64).fetch_all(connection).await?;
+    rows.iter().map(|row| Ok((Subject::parse_row(row)?, row.try_get("request_id")?))).collect()
 }
 
 pub(crate) async fn save_records(connection: &mut AnyConnection, records: Vec<Record>) -> Result<(), Error> {

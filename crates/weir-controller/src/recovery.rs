@@ -17,8 +17,6 @@ use crate::{
 
 /// A replica's own copy of the directory, which exposes a restored database even when no relay is up.
 const DIRECTORY_COPY_FILE: &str = "published-directory";
-/// A node that can reach a controller polls it within this time.
-const MAX_POLL_DELAY: Duration = Duration::from_secs(3);
 /// Versions are stored as signed integers and must be able to rise.
 const MAX_VERSION: u64 = 1 << 62;
 
@@ -60,16 +58,9 @@ impl Controller {
         Ok(())
     }
 
-    /// Waits until the database includes this replica's copy, and the directories of the nodes that can reach it.
-    pub(crate) async fn wait_for_reachable_directories(&self) -> Result<(), Error> {
-        let elapsed = self.catch_up.borrow().as_ref().map_or(Duration::MAX, |state| state.started_at.elapsed());
-        let _ =
-            self.wait_until_caught_up(self.config.catch_up_period.min(MAX_POLL_DELAY).saturating_sub(elapsed)).await;
-        self.recover_from_own_state().await
-    }
-
     /// Ends the catch-up on an admin's word that the missing relays will not report.
     pub(crate) async fn skip_catch_up(&self, actor: &str) -> Result<(), Error> {
+        self.recover_from_own_state().await?;
         let mut transaction = self.begin_recovery_transaction(actor).await?;
         if let Err(state) = self.check_caught_up() {
             transaction.record_audit("skip-catch-up", "", state.to_string());
@@ -111,7 +102,12 @@ impl Controller {
 
     /// Makes the stored directory include everything in `other`, signing a new one only if neither includes the other.
     pub(crate) async fn merge_directory(&self, other: &Directory, source: &str) -> Result<(), Error> {
-        Self::commit_merge(self.begin_recovery_transaction(CONTROLLER_ACTOR).await?, other, source).await
+        let transaction = self.begin_recovery_transaction(CONTROLLER_ACTOR).await?;
+        // Many nodes upload the same directory at once.
+        if self.is_known_directory(other.head().compute_digest()).await? {
+            return Ok(());
+        }
+        Self::commit_merge(transaction, other, source).await
     }
 
     async fn commit_merge(mut transaction: Transaction<'_>, other: &Directory, source: &str) -> Result<(), Error> {

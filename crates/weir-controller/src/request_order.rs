@@ -12,6 +12,7 @@ use weir_directory::{Name, encode};
 use weir_enrollment::api::Refusal;
 
 use crate::{
+    admin::api::RequestOptions,
     database::get_encoded,
     error::{Error, refuse_input},
 };
@@ -30,8 +31,7 @@ struct WriteScope {
 /// One attempt of an admin request.
 pub(crate) struct RequestContext {
     pub actor: Name,
-    /// Given by a caller that confirms the delivery of its tokens, and reads warnings.
-    pub command_id: Option<i64>,
+    pub options: RequestOptions,
     /// The digest of the staff list that the request applies.
     pub staff_digest: Option<Vec<u8>>,
     /// Writes up to this one precede the request, or are in `concurrent_subjects`.
@@ -42,9 +42,9 @@ pub(crate) struct RequestContext {
 
 impl RequestContext {
     /// `write_count` was observed before the caller's TLS handshake.
-    pub fn new(actor: Name, command_id: Option<i64>, write_count: u64) -> Self {
+    pub fn new(actor: Name, options: RequestOptions, write_count: u64) -> Self {
         let concurrent_subjects = BTreeSet::new();
-        Self { actor, command_id, staff_digest: None, write_count, concurrent_subjects, has_written: false }
+        Self { actor, options, staff_digest: None, write_count, concurrent_subjects, has_written: false }
     }
 
     /// Records a write to `subjects`, unless a concurrent request has changed one of them or the actor. `connection`

@@ -27,7 +27,7 @@ use weir_enrollment::{
 use weir_transport::{HandshakePermit, Incoming, Listener, ListenerConfig};
 
 use crate::{
-    admin::api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminResponse, COMMAND_ID_PREFIX},
+    admin::api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminResponse, RequestOptions},
     config::ControllerConfig,
     controller::Controller,
     error::{Error, refuse_input},
@@ -232,11 +232,10 @@ impl Caller<'_> {
         let certificate = read_authorization(&request)?;
         self.controller.authenticate_admin(&certificate, self.tls_key).await?;
         self.permit.release();
-        let command_id = request.uri().query().and_then(|query| query.strip_prefix(COMMAND_ID_PREFIX)?.parse().ok());
+        let options = RequestOptions::parse_query(request.uri().query().unwrap_or_default());
         let request = read_body(request, MAX_AUTHENTICATED_REQUEST_SIZE).await?;
         let previous_version = self.controller.get_snapshot().directory.version();
-        let response =
-            self.controller.handle_admin_request(&certificate, request, command_id, self.write_count).await?;
+        let response = self.controller.handle_admin_request(&certificate, request, options, self.write_count).await?;
         if response.status.directory_version > previous_version {
             self.controller.poll_contacts.wait_for_relay(response.status.directory_version).await;
         }

@@ -1,18 +1,22 @@
 //! Makes the technicians match a staff list: invites joiners, changes groups and revokes leavers.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
-use weir_directory::{Name, encode};
+use weir_directory::{GroupId, Name, encode};
+use weir_enrollment::get_unix_seconds;
 
 use crate::{
     controller::Controller,
     edit_versions::Field,
     error::{Error, refuse_input},
-    identities::{IdentityState, Invitee, IssuedToken, Roster, join_names},
+    identities::{GroupNames, IdentityState, Invitee, IssuedToken, Roster, join_names},
     invitation::{BATCH_SIZE, Terms},
-    records::{Kind, Record},
+    records::{Kind, Record, load_unfinished_ids, load_unused_tokens},
     request_order::RequestContext,
     topology::{Change, create_change},
 };
@@ -37,6 +41,12 @@ pub struct SyncReply {
     pub revoked: Vec<Name>,
     pub is_applied: bool,
     pub tokens: Vec<IssuedToken>,
+}
+
+/// A token that is valid and unused.
+struct PendingToken {
+    groups: Vec<GroupId>,
+    is_delivered: bool,
 }
 
 #[derive(Default)]
@@ -95,8 +105,18 @@ impl Controller {
         Ok(SyncReply { is_applied: true, ..reply })
     }
 
+    async fn load_pending_tokens(&self) -> Result<HashMap<Name, PendingToken>, Error> {
+        let mut connection = self.database.pool.acquire().await?;
+        let tokens = load_unused_tokens(&mut connection, get_unix_seconds()).await?.into_iter();
+        let unfinished_ids = load_unfinished_ids(&mut connection).await?;
+        Ok(tokens
+            .map(|(it, id)| (it.name, PendingToken { groups: it.groups, is_delivered: !unfinished_ids.contains(&id) }))
+            .collect())
+    }
+
     async fn plan_sync(&self, staff: Vec<Invitee>, allow_reinstatement: bool) -> Result<Plan, Error> {
         let (mut identities, snapshot) = (self.list_identities().await?, self.get_snapshot());
+        let (tokens, group_names) = (self.load_pending_tokens().await?, GroupNames::new(snapshot.directory.contents()));
         identities.retain(|identity| identity.kind == Kind::Technician);
         let (mut plan, listed) = (Plan::default(), staff.iter().map(|it| it.name.clone()).collect::<HashSet<_>>());
         let describe_groups = |groups: &[Name]| Some(format!("groups [{}]", join_names(groups)));
@@ -107,6 +127,7 @@ impl Controller {
             let published = snapshot.directory.contents().identities.get(invitee.name.as_str());
             let has_credential =
                 identity.is_some_and(|it| it.key_index.is_some()) || Record::default().has_credential(published);
+            let token = tokens.get(&invitee.name);
             let (list, before) = match identity.map(|it| it.state).or(published.map(|_| IdentityState::Revoked)) {
                 Some(IdentityState::Revoked) if !allow_reinstatement => {
                     plan.reply.revoked.push(invitee.name);
@@ -117,9 +138,14 @@ impl Controller {
                     (&mut plan.joiners, None)
                 }
                 None | Some(IdentityState::NotInvited | IdentityState::TokenExpired) => (&mut plan.joiners, None),
+                Some(IdentityState::Invited) if token.is_some_and(|it| !it.is_delivered) => (&mut plan.joiners, None),
                 // A restoration has voided the token.
                 Some(IdentityState::Unknown) if !has_credential => (&mut plan.joiners, None),
-                _ if identity.is_some_and(|it| it.groups == invitee.groups) => continue,
+                _ if identity.is_some_and(|it| it.groups == invitee.groups) => {
+                    let groups = token.map(|token| group_names.get_names(&token.groups));
+                    let Some(groups) = groups.filter(|groups| *groups != invitee.groups) else { continue };
+                    (&mut plan.regrouped, describe_groups(&groups).map(|text| format!("token with {text}")))
+                }
                 _ => (&mut plan.regrouped, identity.and_then(|it| describe_groups(&it.groups))),
             };
             let after = describe_groups(&invitee.groups);

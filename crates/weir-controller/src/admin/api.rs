@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
-use weir_directory::{Name, UnixSeconds, VerifyingKey};
+use url::form_urlencoded;
+use weir_directory::{Name, Signature, UnixSeconds, VerifyingKey, encode};
 
 pub use super::certificate::AdminCertificate;
 pub use crate::{
@@ -17,10 +19,36 @@ pub use crate::{
 
 /// [`AdminRequest`] to [`AdminResponse`], with an [`AdminCertificate`] as the authorization.
 pub(crate) const ADMIN_PATH: &str = "/v1/admin";
-/// Starts a query with the command's random id. With it, the tokens of a reply count as undelivered until
-/// [`AdminRequest::ConfirmDelivery`], and the reply may be [`AdminReply::WithWarning`]. Earlier releases ignore it.
-pub(crate) const COMMAND_ID_PREFIX: &str = "command=";
+/// For [`AdminRequest::SkipCatchUpWithKey`], the network's newest key signs the admin's public key in this context.
+pub(crate) const SKIP_CONTEXT: &str = "weir/2 skip-catch-up";
 pub(crate) const ADMIN_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// The query of a request, which earlier releases ignore.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct RequestOptions {
+    /// The command's random id. With it, the tokens of a reply count as undelivered until
+    /// [`AdminRequest::ConfirmDelivery`], and the reply may be [`AdminReply::WithWarning`].
+    pub command_id: Option<i64>,
+    /// [`AdminRequest::Apply`] makes no other changes than those with this digest.
+    pub preview_digest: Option<i64>,
+}
+
+impl RequestOptions {
+    pub fn parse_query(query: &str) -> Self {
+        let get_value = |name| form_urlencoded::parse(query.as_bytes()).find(|(key, _)| key == name)?.1.parse().ok();
+        Self { command_id: get_value("command"), preview_digest: get_value("preview") }
+    }
+
+    pub fn to_query(self) -> String {
+        let pairs = [("command", self.command_id), ("preview", self.preview_digest)];
+        let pairs = pairs.into_iter().filter_map(|(name, value)| Some((name, value?.to_string())));
+        form_urlencoded::Serializer::new(String::new()).extend_pairs(pairs).finish()
+    }
+}
+
+pub(crate) fn compute_preview_digest(changes: &[Change]) -> i64 {
+    i64::from_le_bytes(*digest(&SHA256, &encode(changes)).as_ref().first_chunk().expect("a digest has 32 bytes"))
+}
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -43,6 +71,7 @@ pub enum AdminRequest {
     ListServices,
     ListSessions { name: Option<Name> },
     ConfirmDelivery { command_id: i64 },
+    SkipCatchUpWithKey { signature: Signature },
 }
 
 /// What an admin has agreed to. A request that would do anything else changes nothing, and its reply is a preview.

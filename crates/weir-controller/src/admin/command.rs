@@ -13,8 +13,8 @@ use weir_transport::Dialer;
 
 use super::{
     api::{
-        ADMIN_PATH, AdminReply, AdminRequest, AdminResponse, Approval, AuditVerification, COMMAND_ID_PREFIX,
-        InviteRequest, Invitee, IssuedToken, Kind, NetworkStatus, Roster, SyncRequest,
+        ADMIN_PATH, AdminReply, AdminRequest, AdminResponse, Approval, AuditVerification, InviteRequest, Invitee,
+        IssuedToken, Kind, NetworkStatus, RequestOptions, Roster, SKIP_CONTEXT, SyncRequest, compute_preview_digest,
     },
     arguments::{AdminArgs, AdminCommand, ApprovalArgs, InviteArgs, RosterArgs, SyncArgs},
     credential::AdminCredential,
@@ -59,7 +59,8 @@ pub struct AdminContext {
 /// Writes the command's result to `output`, and remarks that a script should not parse to standard error.
 pub async fn run(args: AdminArgs, context: &AdminContext, output: &mut (dyn Write + Send)) -> Result<(), Error> {
     let command_id = rand::random_range(1..=i64::MAX);
-    let mut session = Session { context, is_json: args.json, command_id, has_tokens_in_output: false };
+    let mut session =
+        Session { context, is_json: args.json, command_id, preview_digest: None, has_tokens_in_output: false };
     let text = session.execute_command(args.command).await?;
     match output.write_all(text.as_bytes()).and_then(|()| output.flush()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe && !session.has_tokens_in_output => {}
@@ -75,6 +76,7 @@ struct Session<'a> {
     context: &'a AdminContext,
     is_json: bool,
     command_id: i64,
+    preview_digest: Option<i64>,
     has_tokens_in_output: bool,
 }
 
@@ -88,7 +90,9 @@ impl Session<'_> {
             AdminCommand::AddAdmin { name, output, offline } => return self.add_admin(name, &output, offline).await,
             AdminCommand::Backup { file } => return self.save_backup(&file).await,
             AdminCommand::Status => (AdminRequest::GetStatus, None),
-            AdminCommand::SkipCatchUp => (AdminRequest::SkipCatchUp, Some("The controller answers requests.".into())),
+            AdminCommand::SkipCatchUp => {
+                (self.create_skip_request().await?, Some("The controller answers requests.".into()))
+            }
             AdminCommand::Nodes => (AdminRequest::ListNodes, None),
             AdminCommand::Services => (AdminRequest::ListServices, None),
             AdminCommand::Sessions { name } => (AdminRequest::ListSessions { name }, None),
@@ -168,7 +172,20 @@ impl Session<'_> {
         Ok(self.confirm_file(&format!("Created the network. Back up {}.\nAdmin credential", key_path.display()), &path))
     }
 
-    async fn apply_file(&self, file: &Path, args: ApprovalArgs) -> Result<String, Error> {
+    async fn create_skip_request(&self) -> Result<AdminRequest, Error> {
+        let is_catching_up = self.send_request(AdminRequest::GetStatus).await?.status.catching_up.is_some();
+        match KeyFile::load(&self.context.state_directory) {
+            Ok(KeyFile { authority, .. }) if is_catching_up => {
+                let admin_key = AdminCredential::load(&self.get_credential_path())?.key.verifying_key();
+                Ok(AdminRequest::SkipCatchUpWithKey {
+                    signature: authority.signing_key().sign(SKIP_CONTEXT, &admin_key),
+                })
+            }
+            _ => Ok(AdminRequest::SkipCatchUp),
+        }
+    }
+
+    async fn apply_file(&mut self, file: &Path, args: ApprovalArgs) -> Result<String, Error> {
         let (topology, mut approval) = (read_text(file)?, args.to_approval());
         let (changes, losses, version) = loop {
             let response = self.send_request(AdminRequest::Apply { topology: topology.clone(), approval }).await;
@@ -178,7 +195,7 @@ impl Session<'_> {
                 break (changes, losses, status.directory_version);
             }
             request_confirmation(format_changes(&changes) + &format_losses(&losses))?;
-            approval = Approval::Exactly(losses);
+            (approval, self.preview_digest) = (Approval::Exactly(losses), Some(compute_preview_digest(&changes)));
         };
         if self.is_json {
             let reply =
@@ -334,7 +351,8 @@ impl Session<'_> {
     async fn exchange_messages(&self, request: AdminRequest) -> Result<(AdminResponse, Result<(), Error>), Error> {
         let path = self.get_credential_path();
         let stored = AdminCredential::load(&path)?;
-        let target = format!("{ADMIN_PATH}?{COMMAND_ID_PREFIX}{}", self.command_id);
+        let options = RequestOptions { command_id: Some(self.command_id), preview_digest: self.preview_digest };
+        let target = format!("{ADMIN_PATH}?{}", options.to_query());
         let credential = self.select_controllers(stored.clone());
         let (mut response, address) = credential.post_request(&self.context.dialer, &target, &request).await?;
         if let AdminReply::WithWarning { reply, warning } = response.reply {

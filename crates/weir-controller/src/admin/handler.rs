@@ -6,7 +6,8 @@ use weir_directory::SigningKey;
 use weir_enrollment::get_unix_seconds;
 
 use super::api::{
-    AdminCertificate, AdminReply, AdminRequest, AdminResponse, IdentityState, Invitee, NetworkStatus, TopologyEntry,
+    AdminCertificate, AdminReply, AdminRequest, AdminResponse, IdentityState, Invitee, NetworkStatus, RequestOptions,
+    SKIP_CONTEXT, TopologyEntry, compute_preview_digest,
 };
 use crate::{
     audit::{load_audit_entries, verify_audit_log},
@@ -19,16 +20,18 @@ use crate::{
     transaction::Transaction,
 };
 
+const KEY_REQUIRED_MESSAGE: &str = "a controller that has not caught up cannot tell whether an admin is revoked; run \
+    `skip-catch-up` with its configuration, so that the state directory holds its `network-key`";
 const RESTORATION_WARNING: &str = "The database was restored recently. It cannot list a leaver whom an earlier release \
     enrolled after the backup; `revoke --force NAME` ends such a credential.";
 
 impl Controller {
-    /// See [`RequestContext`] for `command_id` and `write_count`.
+    /// See [`RequestContext`] for `write_count`.
     pub(crate) async fn handle_admin_request(
         &self,
         certificate: &AdminCertificate,
         request: AdminRequest,
-        command_id: Option<i64>,
+        options: RequestOptions,
         write_count: u64,
     ) -> Result<AdminResponse, Error> {
         // The admin may have been revoked through another replica.
@@ -47,10 +50,13 @@ impl Controller {
                 }
                 AdminReply::Problems(problems)
             }
-            AdminRequest::SkipCatchUp => {
-                // A restored database may lack this admin's revocation.
-                self.wait_for_reachable_directories().await?;
-                self.check_admin(certificate).await?;
+            AdminRequest::SkipCatchUp if self.check_caught_up().is_ok() => AdminReply::Done,
+            AdminRequest::SkipCatchUp => return Err(refuse_input(None, KEY_REQUIRED_MESSAGE).into()),
+            AdminRequest::SkipCatchUpWithKey { signature } => {
+                let key = self.get_snapshot().authority.chain().newest_key();
+                if !key.verify(SKIP_CONTEXT, &certificate.body.key, &signature) {
+                    return Err(refuse_input(None, KEY_REQUIRED_MESSAGE).into());
+                }
                 self.skip_catch_up(actor).await?;
                 AdminReply::Done
             }
@@ -59,7 +65,7 @@ impl Controller {
                 // The catch-up may have brought its revocation.
                 self.record_admin(self.check_admin(certificate).await?).await?;
                 let is_key_change = matches!(request, AdminRequest::RotateKey | AdminRequest::RetireKeys { .. });
-                let mut context = RequestContext::new(certificate.body.name.clone(), command_id, write_count);
+                let mut context = RequestContext::new(certificate.body.name.clone(), options, write_count);
                 let reply = self.execute_request(&mut context, request).await?;
                 if is_key_change {
                     self.flush_key_file().await.map_err(describe_unsaved_key)?;
@@ -85,7 +91,9 @@ impl Controller {
         let actor = context.actor.clone();
         let begin = || self.begin_urgent_transaction(actor.as_str());
         let (transaction, reply) = match request {
-            AdminRequest::GetStatus | AdminRequest::SkipCatchUp => return Ok(AdminReply::Done),
+            AdminRequest::GetStatus | AdminRequest::SkipCatchUp | AdminRequest::SkipCatchUpWithKey { .. } => {
+                return Ok(AdminReply::Done);
+            }
             AdminRequest::GetTopology => {
                 let entries = describe_contents(self.get_snapshot().directory.contents()).into_iter();
                 let entries =
@@ -111,7 +119,8 @@ impl Controller {
             AdminRequest::Sync { request, approval } => {
                 let reply =
                     AdminReply::Synced(self.sync_staff(context, request, |changes| approval.allows(changes)).await?);
-                if context.command_id.is_some() && self.load_restoration().await?.is_recent(get_unix_seconds()) {
+                if context.options.command_id.is_some() && self.load_restoration().await?.is_recent(get_unix_seconds())
+                {
                     return Ok(AdminReply::WithWarning { reply: Box::new(reply), warning: RESTORATION_WARNING.into() });
                 }
                 return Ok(reply);
@@ -133,7 +142,10 @@ impl Controller {
                 let topology = Topology::parse(&topology)?;
                 let mut transaction = begin().await?;
                 let losses = transaction.find_losses(&topology).await?;
-                let (changes, is_applied) = (transaction.apply_topology(&topology).await?, approval.allows(&losses));
+                let changes = transaction.apply_topology(&topology).await?;
+                let is_previewed =
+                    context.options.preview_digest.is_none_or(|it| it == compute_preview_digest(&changes));
+                let is_applied = approval.allows(&losses) && (is_previewed || changes.is_empty());
                 let reply = AdminReply::Changes { changes, losses, is_applied };
                 if !is_applied {
                     return Ok(reply);
@@ -154,6 +166,7 @@ impl Controller {
             AdminRequest::AddAdmin { name, key } => {
                 let mut transaction = begin().await?;
                 let certificate = transaction.add_admin(name, key).await?;
+                transaction.publish_generation(&certificate.to_enrollment(0).subject);
                 (transaction, AdminReply::Certificate(certificate))
             }
             AdminRequest::RotateKey => {

@@ -14,8 +14,8 @@ use crate::{
     controller::{Controller, LOCAL_ACTOR},
     edit_versions::Field,
     error::Error,
-    identities::{GroupNames, is_active_technician, join_names},
-    records::{Kind, Record, UNKNOWN_GROUPS, load_records},
+    identities::{GroupNames, find_active_kind, is_active_technician, join_names},
+    records::{ADMIN_GROUPS, Kind, UNKNOWN_GROUPS, load_records},
     transaction::Transaction,
 };
 
@@ -139,9 +139,11 @@ impl Transaction<'_> {
         let records = load_records(self.connection(), Some(&names)).await?;
         for (name, offset) in &topology.nodes {
             let kind = if topology.relays.contains_key(name) { Kind::Relay } else { Kind::Connector };
-            let current_kind = Kind::find_in_topology(self.contents(), name.as_str())
-                .or_else(|| records.get(name)?.get_active_kind(self.contents()))
-                .or(is_active_technician(self.contents(), name, &Record::default()).then_some(Kind::Technician));
+            let current_kind = Kind::find_in_topology(self.contents(), name.as_str()).or(find_active_kind(
+                self.contents(),
+                name,
+                records.get(name),
+            ));
             if let Some(other) = current_kind.filter(|current| *current != kind) {
                 let message = format!("{name:?} is already the name of {}", other.get_noun_phrase());
                 return Err(topology.refuse_at(*offset, message).into());
@@ -154,7 +156,7 @@ impl Transaction<'_> {
     pub async fn allocate_group_id(&mut self) -> Result<GroupId, Error> {
         loop {
             let id = GroupId(rand::rng().random());
-            if !UNKNOWN_GROUPS.contains(&id) && self.reserve_group_id(id).await? {
+            if !UNKNOWN_GROUPS.contains(&id) && !ADMIN_GROUPS.contains(&id) && self.reserve_group_id(id).await? {
                 return Ok(id);
             }
         }

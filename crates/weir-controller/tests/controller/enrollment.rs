@@ -322,3 +322,16 @@ async fn key_chain_that_exceeds_a_handshake_message_locks_nobody_out() {
     }
     network.add_node("ada --re-enroll").await;
 }
+
+#[tokio::test]
+async fn lowered_directory_lifetime_takes_effect_at_the_start() {
+    let mut network = Network::start().await;
+    network.stop_replica(0).await;
+    network.config.directory_lifetime = Duration::from_secs(3600);
+    network.start_replica(0).await;
+    wait_until("the directory is signed again", async || {
+        let expires_at = network.query_admin("status").await["directory_expires_at"].as_u64().unwrap();
+        expires_at <= weir_enrollment::get_unix_seconds() + 3600
+    })
+    .await;
+}

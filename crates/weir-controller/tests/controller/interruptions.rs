@@ -78,7 +78,7 @@ async fn repeated_command_delivers_the_tokens_of_a_lost_reply() {
         let network = Network::start().await;
         write_staff_list(&network, 3);
         abandon_command(&network, command, async || _ = network.get_version().await).await;
-        assert_eq!(network.query_admin("audit user-2").await[0]["action"], "invite");
+        assert_eq!(network.get_state("user-2").await, "invited");
 
         let tokens = &network.query_admin(command).await["tokens"];
         assert_eq!(tokens.as_array().unwrap().len(), 3, "{command}");
@@ -125,4 +125,19 @@ async fn output_file_that_appears_during_the_command_is_not_overwritten() {
         let results = <[_; 2]>::from(tokio::join!(run("ada"), run("bo")));
         assert_eq!(results.iter().flatten().count(), 1, "{results:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_command_writes_nothing_after_its_admin_is_revoked() {
+    let network = Network::start().await;
+    network.run_admin("add-admin bo --output @bo").await.unwrap();
+    let mut context = network.create_admin_context();
+    context.admin.credential = Some(network.get_path("bo"));
+    write_staff_list(&network, 20 * 2048);
+    let revoke_admin = async {
+        wait_until("a batch is written", async || network.query_admin("audit user-0").await != json!([])).await;
+        network.run_admin("revoke bo").await.unwrap();
+    };
+    let _ = tokio::join!(network.run_admin_as(&context, "invite --csv @list.csv"), revoke_admin);
+    assert_eq!(network.query_admin("audit bo --limit 1").await[0]["action"], "revoke");
 }

@@ -174,17 +174,41 @@ async fn re_enrollment_after_a_restoration_regains_no_removed_group() {
     }
 }
 
-#[tokio::test]
-async fn controller_with_an_old_disk_refuses_a_used_token() {
+/// Returns a network, its relay, and a token of `bo` that is unused in the stopped controller's copy `disk.db`.
+async fn start_with_disk_copy() -> (Network, Node, String) {
     let (mut network, mut relay, _) = start_with_backup().await;
     let token = network.invite("bo").await;
     network.stop_replica(0).await;
     fs::copy(network.get_path("replica-0/controller.db"), network.get_path("disk.db")).unwrap();
     network.start_replica(0).await;
     relay.synchronize_directory().await;
+    (network, relay, token)
+}
+
+#[tokio::test]
+async fn controller_with_an_old_disk_refuses_a_used_token() {
+    let (mut network, mut relay, token) = start_with_disk_copy().await;
     let mut bo = network.enroll(&token, "bo").await.unwrap();
     restore_and_recover(&mut network, &mut relay, Some("disk.db")).await;
 
     network.enroll(&token, "second-laptop").await.unwrap_err();
     bo.renew_identity().await.unwrap();
+}
+
+#[tokio::test]
+async fn merge_revokes_a_name_whose_token_was_used_in_both_branches() {
+    let (mut network, mut relay, token) = start_with_disk_copy().await;
+    network.enroll(&token, "bo").await.unwrap();
+    restore_and_fork(&mut network, &mut relay, Some("disk.db")).await;
+    let second_laptop = network.enroll(&token, "second-laptop").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&second_laptop), Err(AdmissionError::Revoked));
+}
+
+#[tokio::test]
+async fn controller_with_an_old_disk_refuses_a_replaced_token() {
+    let (mut network, mut relay, token) = start_with_disk_copy().await;
+    network.invite("bo").await;
+    restore_and_recover(&mut network, &mut relay, Some("disk.db")).await;
+    assert!(network.enroll(&token, "bo").await.is_err());
 }

@@ -4,7 +4,7 @@ use serde_json::json;
 use weir_directory::{AdmissionError, Directory, DirectoryError, Scope};
 use weir_enrollment::api::Refusal;
 
-use crate::support::*;
+use crate::{merge::restore_and_recover, staff::sync_rows, support::*};
 
 #[tokio::test]
 async fn restored_controller_answers_only_after_it_has_the_newest_directory() {
@@ -191,21 +191,41 @@ async fn revocation_just_after_a_start_is_confirmed_only_once_a_relay_holds_it()
 }
 
 #[tokio::test]
-async fn revoked_admin_cannot_skip_the_catch_up_before_a_reachable_relay_reports() {
+async fn admin_who_was_revoked_after_the_backup_cannot_skip_the_catch_up() {
     let mut network = Network::start().await;
-    let mut relay = network.add_node("relay-0").await;
+    network.add_node("relay-0").await;
     let mut context = network.create_admin_context();
-    context.admin.credential = Some(network.get_path("grace"));
+    (context.admin.credential, context.state_directory) =
+        (Some(network.get_path("grace")), network.get_state_directory("laptop"));
     for command in ["add-admin grace --output @grace", "backup @backup.db", "revoke grace"] {
         network.run_admin(command).await.unwrap();
     }
-    relay.synchronize_directory().await;
-    network.config.catch_up_period = Duration::from_secs(3);
     network.restore_disk(Some("backup.db")).await;
-    let report_directory = async {
-        tokio::time::sleep(Duration::from_millis(300)).await;
-        relay.synchronize_directory().await;
-    };
-    let (result, ()) = tokio::join!(network.run_admin_as(&context, "skip-catch-up"), report_directory);
-    assert!(result.unwrap_err().contains("revoked"));
+    assert!(network.run_admin_as(&context, "skip-catch-up").await.unwrap_err().contains("network-key"));
+    assert_eq!(network.query_admin("status").await["state"], "catching-up");
+}
+
+#[tokio::test]
+async fn admins_who_were_added_after_the_backup_are_listed_and_are_no_leavers() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    let commands = [
+        "add-admin bo --output @lost",
+        "backup @backup.db",
+        "revoke bo",
+        "add-admin bo --output @bo",
+        "add-admin cy --output @cy",
+    ];
+    for command in commands {
+        network.run_admin(command).await.unwrap();
+    }
+    restore_and_recover(&mut network, &mut relay, Some("backup.db")).await;
+    sync_rows(&network, "ada,field", "--yes").await.unwrap();
+
+    assert_eq!([network.get_state("bo").await, network.get_state("cy").await], ["unknown"; 2]);
+    assert!(network.run_admin("invite cy").await.unwrap_err().contains("name of an admin"));
+    let mut context = network.create_admin_context();
+    context.admin.credential = Some(network.get_path("cy"));
+    network.run_admin_as(&context, "revoke bo").await.unwrap();
+    assert_eq!([network.get_state("bo").await, network.get_state("cy").await], ["revoked", "enrolled"]);
 }

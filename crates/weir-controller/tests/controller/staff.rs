@@ -91,3 +91,14 @@ async fn reinstated_name_is_invited_again_after_its_token_expires() {
     let reply = sync_rows(&network, "ada,field", "--yes").await.unwrap();
     network.enroll(reply["tokens"][0]["token"].as_str().unwrap(), "laptop").await.unwrap();
 }
+
+#[tokio::test]
+async fn sync_withdraws_a_group_from_a_pending_token() {
+    let network = Network::start().await;
+    network.add_node("ada --group field").await;
+    let token = network.invite("ada --re-enroll --group field,ops").await;
+    for expected in [json!([["change", "ada"]]), json!([])] {
+        assert_eq!(summarize_changes(&sync_rows(&network, "ada,field", "--yes").await.unwrap()), expected);
+    }
+    assert_eq!(network.enroll(&token, "laptop").await.unwrap().identity.credential().groups.len(), 1);
+}

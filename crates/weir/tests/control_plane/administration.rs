@@ -4,7 +4,7 @@ use std::{
     fs,
     io::{Read, Write},
     net::Shutdown,
-    process::Stdio,
+    process::{Command, Stdio},
     time::{Instant, SystemTime},
 };
 
@@ -145,4 +145,26 @@ fn connector_logs_who_reached_what_when_and_how_many_bytes() {
         assert_eq!((&line["peer"], &line["service"]), (&"client-0".into(), &"files".into()));
         assert!((started_at..=SystemTime::now()).contains(&get_timestamp(&line)));
     }
+}
+
+#[test]
+fn confirmation_covers_only_the_changes_of_its_preview() {
+    let network = start_network(&["--relays=3"]);
+    let [file_path, output_path] = ["renamed.toml", "terminal.txt"].map(|name| network.directory().join(name));
+    fs::write(&file_path, fs::read_to_string(&network.topology).unwrap().replace("technicians", "renamed")).unwrap();
+    let apply = network.get_node(CONTROLLER).create_command(&["admin", "apply", file_path.to_str().unwrap()]);
+    let words: Vec<_> = [apply.get_program()].into_iter().chain(apply.get_args()).map(|it| format!("{it:?}")).collect();
+    // `script` gives the command a terminal.
+    let mut command = Command::new("script");
+    command.args(["--quiet", "--return", "--command", &words.join(" "), "/dev/null"]).env("SHELL", "/bin/sh");
+    let mut process = Process::spawn(command.stdin(Stdio::piped()).stdout(fs::File::create(&output_path).unwrap()));
+    let count_matches = |text| fs::read_to_string(&output_path).unwrap().matches(text).count();
+    wait_until("the command asks", || count_matches("to continue") == 1);
+
+    network.apply_topology(|topology| add_services(topology, ["later".into()]));
+    writeln!(process.0.stdin.as_ref().unwrap(), "yes").unwrap();
+    wait_until("the command answers", || count_matches("to continue") + count_matches("Changes made") == 2);
+    assert_eq!((count_matches("to continue"), count_matches("- service later")), (2, 1));
+    writeln!(process.0.stdin.as_ref().unwrap(), "yes").unwrap();
+    assert!(process.wait_for_exit().success());
 }
