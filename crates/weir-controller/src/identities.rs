@@ -179,7 +179,7 @@ impl Transaction<'_> {
             // The directory forgets the groups, so the rows must have them for a later `invite --re-enroll`.
             if let Some(record) = records.get(name)
                 && let Some(groups) = record.get_groups(self.contents().identities.get(name.as_str()))
-                && record.get_groups(None) != Some(groups)
+                && record.get_newest_subject().is_some_and(|subject| subject.groups != groups)
             {
                 outdated.push(record.clone().with_groups(groups));
             }

@@ -102,3 +102,12 @@ async fn sync_withdraws_a_group_from_a_pending_token() {
     }
     assert_eq!(network.enroll(&token, "laptop").await.unwrap().identity.credential().groups.len(), 1);
 }
+
+#[tokio::test]
+async fn revoked_name_keeps_its_groups_and_not_those_of_an_unused_token() {
+    let network = Network::start().await;
+    network.add_node("ada --group field").await;
+    network.invite("ada --re-enroll --group ops").await;
+    network.run_admin("revoke ada").await.unwrap();
+    assert_eq!(network.query_admin("invite ada --re-enroll").await["tokens"][0]["groups"], json!(["field"]));
+}
