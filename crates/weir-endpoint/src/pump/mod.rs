@@ -276,7 +276,8 @@ impl StreamPump {
         let progress = application.transfer(engine, now, key, allowances.unwrap_or([max_size; 2]));
         if let Some((allowances, service)) = allowances.zip(application.rate_limited_service.as_ref()) {
             let waker = application.waker.context().waker();
-            limits.settle_transfer(service, &mut application.rate_turns, (allowances, progress), waker);
+            let client = engine.describe_stream(now, key).and_then(|report| report.peer);
+            limits.settle_transfer((service, &client), &mut application.rate_turns, (allowances, progress), waker);
         } else if progress.iter().any(|progress| progress.has_more) {
             self.queue_bulk(key);
         }
