@@ -100,6 +100,7 @@ impl Worker for RelayWorker {
     }
 
     fn record_load(&mut self, cpu_percent: u8) {
+        self.driver.measure_losses(&mut self.relay);
         self.load.cpu_percent.store(cpu_percent, Relaxed);
         self.load.object_count.store(self.driver.link_count() + self.relay.circuit_count(), Relaxed);
     }

@@ -46,6 +46,8 @@ pub(crate) struct ConnectionIo {
     unsent_limit: usize,
     /// The kernel may hold more than a heartbeat for this socket.
     was_busy: bool,
+    /// The kernel's totals at the last call of `take_segment_counts`.
+    segment_counts: platform::SegmentCounts,
     pub is_read_queued: bool,
     pub is_write_queued: bool,
 }
@@ -75,6 +77,7 @@ impl ConnectionIo {
             needs_flush: false,
             unsent_limit: platform::UNSENT_LIMIT,
             was_busy: false,
+            segment_counts: Default::default(),
             is_read_queued: false,
             is_write_queued: false,
         }
@@ -231,6 +234,13 @@ impl ConnectionIo {
             self.unsent_limit = limit;
             let _ = platform::set_unsent_limit(&self.socket, limit);
         }
+    }
+
+    /// Returns the segments that were sent and lost since the last call.
+    pub fn take_segment_counts(&mut self) -> (u32, i32) {
+        let counts = platform::get_segment_counts(&self.socket).unwrap_or(self.segment_counts);
+        let earlier = std::mem::replace(&mut self.segment_counts, counts);
+        (counts.sent.wrapping_sub(earlier.sent), counts.lost.wrapping_sub(earlier.lost) as i32)
     }
 
     /// Skips the system call for a socket that has carried only heartbeats since it was last found empty.

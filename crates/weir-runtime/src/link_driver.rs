@@ -169,6 +169,20 @@ impl LinkDriver {
         LinkStatistics { kernel_bytes, buffer_bytes: self.buffers.reserved() + tunnel_bytes, ..self.statistics }
     }
 
+    /// Reports the kernel's retransmissions to the links to relays and connectors that have bulk connections.
+    pub fn measure_losses(&mut self, node: &mut impl Node) {
+        for (&link, slots) in self.links.iter_mut().filter(|(_, slots)| slots.len() > 1) {
+            if classify_connection(node, (link, Connection::Interactive)) == TrafficClass::Client {
+                continue;
+            }
+            for slot in slots.iter_mut().flatten() {
+                let Slot::Open(io, _) = slot else { continue };
+                let (sent_count, lost_count) = io.take_segment_counts();
+                node.links().record_segments(link, sent_count, lost_count);
+            }
+        }
+    }
+
     /// For a driver that another thread has taken over.
     pub fn move_to_current_runtime(&mut self) {
         for slot in self.links.values_mut().flatten().flatten() {

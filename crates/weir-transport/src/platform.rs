@@ -125,6 +125,19 @@ pub fn get_socket_memory(socket: &Socket) -> io::Result<SocketMemory> {
     system::get_socket_memory(&SockRef::from(socket.tcp_stream()))
 }
 
+/// A connection's data segments. Both totals wrap.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct SegmentCounts {
+    pub sent: u32,
+    /// Retransmissions, less those that the peer has reported as duplicates, so it can also fall.
+    pub lost: u32,
+}
+
+/// Only Linux has this query.
+pub fn get_segment_counts(socket: &Socket) -> io::Result<SegmentCounts> {
+    system::get_segment_counts(&SockRef::from(socket.tcp_stream()))
+}
+
 /// Returns the free pages of glibc's heap to the kernel. Does nothing with another C library.
 pub fn trim_heap() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
@@ -217,15 +230,28 @@ mod system {
         let mut entry = libc::pollfd { fd: socket.as_raw_fd(), events: libc::POLLRDHUP, revents: 0 };
         // SAFETY: `entry` is one valid `pollfd`.
         unix::check_status(unsafe { libc::poll(&raw mut entry, 1, 0) })?;
-        let words: [u32; size_of::<libc::tcp_info>() / 4] = unix::get_option(socket, libc::SOL_TCP, libc::TCP_INFO)?;
-        // SAFETY: the structure has only integer fields.
-        let info: libc::tcp_info = unsafe { std::mem::transmute(words) };
+        let info = get_tcp_info(socket)?;
         Ok(PeerState {
             has_error: entry.revents & libc::POLLERR != 0,
             is_input_closed: entry.revents & libc::POLLRDHUP != 0,
             probe_count: info.tcpi_probes,
             retransmission_count: info.tcpi_retransmits,
             silence: std::time::Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into()),
+        })
+    }
+
+    fn get_tcp_info(socket: &SockRef<'_>) -> io::Result<libc::tcp_info> {
+        const WORD_COUNT: usize = size_of::<libc::tcp_info>() / 4;
+        let words = unix::get_option(socket, libc::SOL_TCP, libc::TCP_INFO)?;
+        // SAFETY: the structure has only integer fields.
+        Ok(unsafe { std::mem::transmute::<[u32; WORD_COUNT], libc::tcp_info>(words) })
+    }
+
+    pub fn get_segment_counts(socket: &SockRef<'_>) -> io::Result<SegmentCounts> {
+        let info = get_tcp_info(socket)?;
+        Ok(SegmentCounts {
+            sent: info.tcpi_data_segs_out,
+            lost: info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups),
         })
     }
 
@@ -254,6 +280,10 @@ mod system {
 
     pub fn set_congestion_control(_: &SockRef<'_>, _: Option<&str>) -> io::Result<()> {
         Ok(())
+    }
+
+    pub fn get_segment_counts(_: &SockRef<'_>) -> io::Result<SegmentCounts> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 
     pub fn is_reno(_: &SockRef<'_>) -> bool {

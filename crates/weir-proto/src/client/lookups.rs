@@ -1,11 +1,11 @@
 //! Brings the directory up to date before a refusal becomes final, and applies each new version.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use weir_directory::Name;
 
 use super::{Client, requests::OPEN_TIMEOUT};
-use crate::{Instant, endpoint::SessionKey, wire::Reason};
+use crate::{Instant, endpoint::SessionKey, link::LinkId, wire::Reason};
 
 /// An idle client fetches the directory this often, and ten times in its credential's lifetime, so that it learns of new
 /// relays, controllers and signing keys while the old ones still work.
@@ -25,6 +25,15 @@ pub(super) struct Lookups {
     pub second_needed_until: Instant,
     /// The directory version that the statuses, sessions and requests were last checked against.
     applied_version: u64,
+    /// The links whose last answer has left out an update, with their relay's version.
+    newer_versions: BTreeMap<LinkId, u64>,
+}
+
+impl Lookups {
+    pub fn record_version(&mut self, link: LinkId, newer_version: Option<u64>) {
+        self.newer_versions.remove(&link);
+        self.newer_versions.extend(newer_version.map(|version| (link, version)));
+    }
 }
 
 impl Client {
@@ -75,14 +84,22 @@ impl Client {
         let since = self.lookups.requested_at.max(self.get_latest_lookup_time(now));
         let credential = self.identity.credential();
         let interval = Duration::from_secs(credential.expires_at.saturating_sub(credential.issued_at) / 10);
-        if let Some(since) = since {
+        self.lookups
+            .newer_versions
+            .retain(|&link, version| self.links.get(link).is_some() && *version > self.directory.version());
+        let is_behind = !self.lookups.newer_versions.is_empty();
+        if is_behind {
+            if !self.is_receiving_update(now) {
+                self.entries.request_directories(None);
+            }
+        } else if let Some(since) = since {
             let answered = self.lookups.answers.first().filter(|(sent_at, _)| *sent_at >= since);
             self.entries.request_directories(answered.map(|(_, relay)| relay));
             self.lookups.second_needed_until = now + SECOND_ENTRY_HOLD;
         } else if now - self.get_answer_time(0) > interval.clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL) {
             self.entries.request_directories(None);
         }
-        since.is_none()
+        since.is_none() && !is_behind
     }
 
     /// Stops using the nodes and the resolved names that a new directory no longer has.

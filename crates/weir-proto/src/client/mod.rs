@@ -1,5 +1,6 @@
 //! The client: chooses entry relays, builds circuits, and keeps each session on those that work.
 
+mod account;
 mod blame;
 mod builder;
 mod copies;
@@ -131,9 +132,11 @@ pub struct Client {
 impl Client {
     pub fn new(identity: Arc<Identity>, directory: Arc<Directory>, config: ClientConfig, seed: [u8; 32]) -> Self {
         let mut rng = StdRng::from_seed(seed);
+        // The simulator's recorded seeds replay their scenarios only if the first value is skipped.
+        rng.random::<u64>();
         let engine = Engine::new(Budget::new(config.buffer_limit), true);
         Self {
-            account: AccountId(rng.random()),
+            account: account::derive_account(&identity),
             static_key: StaticKey::new(identity.keys.agreement),
             groups: identity.credential().groups.clone(),
             identity,
@@ -356,6 +359,7 @@ impl Node for Client {
             }
             Incoming::Welcome { .. } => self.handle_welcome(now, link),
             Incoming::Gossip(gossip) => self.handle_gossip(now, link, *gossip),
+            Incoming::Update(update) => self.handle_update(now, *update),
             Incoming::Heartbeat(_) => {}
             Incoming::Create { .. } => return Err(CloseReason::Protocol(Violation::UnexpectedFrame)),
         }

@@ -325,7 +325,7 @@ impl Node for Connector {
             }
             Incoming::Welcome { worker_count } => self.handle_welcome(now, link, worker_count),
             Incoming::Gossip(gossip) => self.handle_gossip(now, link, *gossip),
-            Incoming::Notice { .. } | Incoming::Created { .. } | Incoming::Heartbeat(_) => {}
+            Incoming::Notice { .. } | Incoming::Created { .. } | Incoming::Heartbeat(_) | Incoming::Update(_) => {}
         }
         Ok(())
     }

@@ -98,6 +98,11 @@ impl GossipBuffer {
         Self { bytes: Vec::new(), max_size, storage: Storage::Budget, reservation, slot, request_at: Instant::NEVER }
     }
 
+    /// Returns an empty buffer with the same limits.
+    pub fn create_sibling(&self) -> Self {
+        Self::new(self.max_size, &GossipMemory { budget: self.reservation.budget().clone(), slot: self.slot.clone() })
+    }
+
     pub fn reserved_bytes(&self) -> usize {
         self.reservation.size()
     }
@@ -135,7 +140,7 @@ impl GossipBuffer {
             self.request_at = self.request_at.min(now + REQUEST_DELAY);
             return Ok(None);
         }
-        decode_prefix(&bytes).map(Some).ok_or(INVALID)
+        Gossip::decode(&bytes).map(Some).ok_or(INVALID)
     }
 
     /// A large gossip must leave an eighth of the budget and as much as it takes, so that no peer can fill the budget with one.

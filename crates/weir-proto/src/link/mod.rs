@@ -15,11 +15,13 @@ mod outgoing_gossip;
 mod ping;
 mod rate;
 mod receive;
+mod segment_loss;
 mod selection;
 mod table;
 #[cfg(test)]
 mod test_support;
 mod transmit;
+mod update_transfer;
 mod urgency;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -29,17 +31,8 @@ use weir_directory::{Name, Role, SignedCredential, SignedHead};
 
 pub(crate) use self::cpu_load::SATURATED_MARK_LIFETIME;
 pub(crate) use self::table::ENDPOINT_GOSSIP_BUDGET;
-use self::{
-    accounts::{Accounts, ShareKey, Shares},
-    bulk::{BulkLimit, BulkTransport},
-    credit::{CreditPolicy, LaneReceiver, LaneSender, LinkReceiver, LinkSender, Permit, Urgency},
-    gossip_buffer::{GossipBuffer, GossipMemory},
-    liveness::Liveness,
-    ping::PingTracker,
-    selection::Class,
-    table::Deferral,
-};
 pub use self::{
+    accounts::BandwidthPool,
     bulk::ConnectionSet,
     gossip_buffer::UpdateSlot,
     liveness::LinkHealth,
@@ -49,9 +42,22 @@ pub use self::{
     transmit::Fill,
     urgency::OutputUrgency,
 };
+use self::{
+    accounts::{Accounts, GossipGrant, ShareKey, Shares},
+    bulk::{BulkLimit, BulkTransport},
+    credit::{CreditPolicy, LaneReceiver, LaneSender, LinkReceiver, LinkSender, Permit, Urgency},
+    gossip_buffer::{GossipBuffer, GossipMemory},
+    liveness::Liveness,
+    ping::PingTracker,
+    segment_loss::SegmentLoss,
+    selection::Class,
+    table::Deferral,
+    update_transfer::{UpdateReceiver, UpdateSender},
+};
 pub(crate) use self::{
     gossip_buffer::{MEMORY_REFUSAL, SMALL_GOSSIP_SIZE},
     outgoing_gossip::{EncodedUpdate, OutgoingGossip},
+    update_transfer::MIN_UPDATE_WINDOW,
 };
 use crate::{
     Instant,
@@ -212,6 +218,7 @@ struct PendingControl {
     reclaim: Option<u32>,
     returned: bool,
     gossip_request: bool,
+    update_credit: u32,
 }
 
 #[derive(Debug)]
@@ -253,6 +260,7 @@ pub struct Link<T> {
     deferral: Deferral,
     bulk_limit: BulkLimit,
     bulk: BulkTransport,
+    pub(crate) segment_loss: SegmentLoss,
     liveness: Liveness,
     peer_heartbeat_interval: Duration,
     pings: PingTracker,
@@ -265,6 +273,9 @@ pub struct Link<T> {
     destroyed: VecDeque<(Teardown, Vec<CircuitId>)>,
     destroyed_count: usize,
     outgoing_gossip: Option<Box<OutgoingGossip>>,
+    update_sender: Option<Box<UpdateSender>>,
+    update_receiver: Option<Box<UpdateReceiver>>,
+    gossip_grant: GossipGrant,
     incoming_gossip: GossipBuffer,
     /// The peer has discarded a gossip.
     is_gossip_requested: bool,
@@ -313,6 +324,7 @@ impl<T: Copy> Link<T> {
             deferral: Deferral::default(),
             bulk_limit: BulkLimit::None,
             bulk: BulkTransport::new(options.tuning.pacing),
+            segment_loss: SegmentLoss::default(),
             liveness: Liveness::new(now, options.heartbeat_interval, is_client_link),
             peer_heartbeat_interval: Duration::ZERO,
             pings: PingTracker::default(),
@@ -322,6 +334,9 @@ impl<T: Copy> Link<T> {
             destroyed: VecDeque::new(),
             destroyed_count: 0,
             outgoing_gossip: None,
+            update_sender: None,
+            update_receiver: None,
+            gossip_grant: GossipGrant::default(),
             is_gossip_requested: false,
             incoming_gossip: GossipBuffer::new(options.max_gossip_size, memory),
             housekeeping_at: now,
@@ -414,6 +429,10 @@ impl<T: Copy> Link<T> {
         self.outgoing_gossip.is_some()
     }
 
+    pub fn is_sending_update(&self) -> bool {
+        self.update_sender.is_some()
+    }
+
     /// The bytes that credit and floors promise, and the bytes reserved for them, which are never fewer.
     pub fn get_credit_bytes(&self) -> (usize, usize) {
         (self.receiver.committed_bytes(), self.receiver.reserved_bytes())
@@ -421,7 +440,9 @@ impl<T: Copy> Link<T> {
 
     /// What incomplete and unsent gossip has reserved.
     pub fn count_gossip_bytes(&self) -> usize {
-        self.incoming_gossip.reserved_bytes() + self.outgoing_gossip.as_ref().map_or(0, |it| it.reserved_bytes())
+        self.incoming_gossip.reserved_bytes()
+            + self.update_sender.as_ref().map_or(0, |it| it.gossip.reserved_bytes())
+            + self.outgoing_gossip.as_ref().map_or(0, |it| it.reserved_bytes())
     }
 
     pub fn get_credit_balance(&self) -> credit::CreditBalance {

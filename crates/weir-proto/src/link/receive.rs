@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_directory::{AdmissionError, Role};
+use weir_directory::{AdmissionError, Role, Update};
 
 use super::{
     Class, Connection, Link, MEMORY_REFUSAL, Slot,
@@ -21,6 +21,8 @@ use crate::{
 
 /// A peer that opens circuits without reading the refusals loses its link at this backlog.
 const MAX_DESTROY_BACKLOG: usize = 4096;
+/// A longer interactive run is the start of a transfer.
+const MAX_KEYSTROKE_CELLS: u64 = 3;
 
 /// What a link passes up to its node.
 #[derive(Debug)]
@@ -63,6 +65,8 @@ pub enum Incoming<'a, T> {
         notice: Notice,
     },
     Gossip(Box<Gossip>),
+    /// Only for a client that has granted an `update_window`.
+    Update(Box<Update>),
     /// The peer changed its heartbeat interval.
     Heartbeat(Duration),
 }
@@ -166,6 +170,9 @@ impl<T: Copy> Link<T> {
         let (slot, mut is_first) = (self.find_slot(id), false);
         let incoming = slot.and_then(|slot| get_circuit(&mut self.circuits, slot)).map(|circuit| {
             is_first = is_paced && accounts.activate_share(&mut self.shares.entries[circuit.share]);
+            if is_paced || cell_count > MAX_KEYSTROKE_CELLS {
+                accounts.record_transfer(now, &self.shares.entries[circuit.share]);
+            }
             let receiver = &mut circuit.lanes[lane as usize].receiver;
             receiver.skip_idle_time(now, self.liveness.rtt());
             match receiver.accept_cells(&mut self.receiver, lane, uses_floor, cell_count) {
@@ -258,6 +265,14 @@ impl<T: Copy> Link<T> {
             Frame::Gossip { is_last, fragment } => {
                 let gossip = self.incoming_gossip.append_fragment(now, is_last, fragment).map_err(Failure::Local)?;
                 return Ok(gossip.map(Incoming::Gossip));
+            }
+            Frame::Update { is_last, fragment } => {
+                return self.append_update(now, is_last, fragment).map_err(Failure::Local);
+            }
+            Frame::UpdateCredit { size } => {
+                self.update_sender
+                    .iter_mut()
+                    .for_each(|it| it.credit_size = it.credit_size.saturating_add(size as usize));
             }
             // A client's query is not kept. It asks again on a new link.
             Frame::GossipRequest if self.peer.role == Role::Client => return Err(Failure::Local(MEMORY_REFUSAL)),

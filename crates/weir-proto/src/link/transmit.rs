@@ -17,6 +17,10 @@ use crate::{
 const SMALL_FRAME_SIZE: usize = 48;
 const MAX_IDS_PER_DESTROY: usize = 128;
 const MAX_GOSSIP_FRAGMENT_SIZE: usize = 4096;
+/// A quarter of the first window, so that credit returns before it is used up.
+const MAX_UPDATE_FRAGMENT_SIZE: usize = super::MIN_UPDATE_WINDOW as usize / 4;
+/// This much of a gossip, which covers statuses and a revocation, does not wait for the bandwidth limit.
+const UNPACED_GOSSIP_SIZE: usize = 8 << 10;
 
 /// What a node did when it was asked for cells.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -53,7 +57,7 @@ impl<T: Copy> Link<T> {
                 self.write_control(now, writer, accounts);
             }
             let cell_count = self.write_cells(now, (Class::Interactive, usize::MAX), writer, accounts, source);
-            self.write_gossip(writer);
+            self.write_gossip(now, writer, accounts);
             self.write_ping(now, writer);
             // A paced record has already counted the prepaid cells.
             self.bulk.record_interactive_bytes(writer.len().min(cell_count * CELL_SIZE + SMALL_FRAME_SIZE));
@@ -77,6 +81,8 @@ impl<T: Copy> Link<T> {
             || control.link_blocked
             || control.returned
             || control.gossip_request
+            || control.update_credit > 0
+            || self.update_sender.as_ref().is_some_and(|sender| sender.credit_size > 0)
             || control.reclaim.is_some()
             || self.bulk.has_interactive_output()
             || control.circuit_credit
@@ -105,6 +111,9 @@ impl<T: Copy> Link<T> {
             std::mem::take(&mut control.link_blocked).then_some(Frame::Blocked(None)),
             std::mem::take(&mut control.returned).then_some(Frame::Returned { total: self.sender.returned() }),
             std::mem::take(&mut control.gossip_request).then_some(Frame::GossipRequest),
+            Some(std::mem::take(&mut control.update_credit))
+                .filter(|&size| size > 0)
+                .map(|size| Frame::UpdateCredit { size }),
             control.reclaim.take().map(|keep| Frame::Reclaim { keep }),
             std::mem::take(&mut connections.is_request_pending)
                 .then_some(Frame::ConnectionRequest { count: connections.requested_count() }),
@@ -171,12 +180,30 @@ impl<T: Copy> Link<T> {
         }
     }
 
-    fn write_gossip(&mut self, writer: &mut RecordWriter<'_>) {
-        let Some(gossip) = &mut self.outgoing_gossip else { return };
-        let room = writer.remaining().saturating_sub(2 * SMALL_FRAME_SIZE).min(MAX_GOSSIP_FRAGMENT_SIZE);
+    /// Writes one fragment of the gossip, or else of the separate update.
+    fn write_gossip(&mut self, now: Instant, writer: &mut RecordWriter<'_>, accounts: &mut Accounts) {
+        let is_update = self.outgoing_gossip.is_none();
+        let (gossip, max_size) = match (&mut self.outgoing_gossip, &mut self.update_sender) {
+            (Some(gossip), _) => (&mut **gossip, MAX_GOSSIP_FRAGMENT_SIZE),
+            (None, Some(sender)) => (&mut sender.gossip, sender.credit_size.min(MAX_UPDATE_FRAGMENT_SIZE)),
+            (None, None) => return,
+        };
+        let mut room = writer.remaining().saturating_sub(2 * SMALL_FRAME_SIZE).min(max_size);
+        if is_update || gossip.sent_size() >= UNPACED_GOSSIP_SIZE {
+            room = self.gossip_grant.request_bytes(now, self.id, accounts, room);
+        }
         let (fragment, is_last) = gossip.get_fragment(room);
-        if !fragment.is_empty() && writer.write_frame(&Frame::Gossip { is_last, fragment }) {
-            gossip.record_sent(fragment.len());
+        let size = fragment.len();
+        let frame = if is_update { Frame::Update { is_last, fragment } } else { Frame::Gossip { is_last, fragment } };
+        if size == 0 || !writer.write_frame(&frame) {
+            return;
+        }
+        self.gossip_grant.spend_bytes(size);
+        gossip.record_sent(size);
+        if is_update {
+            self.update_sender.iter_mut().for_each(|sender| sender.credit_size -= size);
+            self.update_sender.take_if(|_| is_last);
+        } else {
             self.outgoing_gossip.take_if(|_| is_last);
         }
     }

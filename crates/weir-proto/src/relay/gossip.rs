@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Instant, TokenBucket,
-    link::{LinkId, OutgoingGossip},
+    link::{LinkId, MIN_UPDATE_WINDOW, OutgoingGossip},
     wire::Gossip,
 };
 
@@ -68,6 +68,7 @@ pub(super) struct GossipState {
     status_cursor: u64,
     /// A client's unanswered query.
     query_sites: Option<Vec<Name>>,
+    update_window: Option<u32>,
     /// The link is in `Relay::unanswered_links`.
     is_answer_queued: bool,
     forgeries: Option<Box<TokenBucket>>,
@@ -103,6 +104,7 @@ impl Relay {
         let (peer_name, role) = (link.peer().name.clone(), link.peer().role);
         if role == Role::Client {
             state.gossip.peer_version = Some(gossip.directory_version);
+            state.gossip.update_window = gossip.update_window;
             state.gossip.query_sites = Some(gossip.query_sites);
             self.refresh_directory(now);
             self.answer_query(now, id);
@@ -212,12 +214,15 @@ impl Relay {
         let mut update = None;
         if let (Some(directory), Some(peer_version)) = (&self.directory, state.peer_version)
             && peer_version < directory_version
+            && !link.is_sending_update()
         {
             update = self.shared.get_update(directory, peer_version, scope);
-            if update.is_none() && peer.role == Role::Client {
+            if update.is_none() && peer.role == Role::Client && state.update_window.is_none() {
                 return;
             }
         }
+        let is_separate = state.update_window.is_some();
+        let separate_update = update.take_if(|it| is_separate && it.bytes.len() > MIN_UPDATE_WINDOW as usize);
         let mut has_news = state.announced != Some((announcement, is_subscribed));
         if let (Some(sites), Some(directory), Some(signed)) =
             (&state.query_sites, &self.directory, &peer.signed_credential)
@@ -255,6 +260,9 @@ impl Relay {
             self.links.send_encoded_gossip(id, gossip);
         }
         let state = &mut self.link_states[id].gossip;
+        if let (Some(update), Some(window @ 1..)) = (separate_update, state.update_window) {
+            self.links.send_update(id, OutgoingGossip::new(&Gossip::default(), Some(update)), window);
+        }
         (state.peer_version, state.status_cursor) = (peer_version, status_cursor);
         (state.query_sites, state.announced) = (None, Some((announcement, is_subscribed)));
     }

@@ -68,7 +68,8 @@ impl LinkSample {
         Self {
             pong: link.get_slowest_pong().zip(link.min_rtt()),
             bytes_per_second,
-            lost_bytes_per_second: f64::from(estimate.loss_rate) * bytes_per_second as f64,
+            lost_bytes_per_second: f64::from(estimate.loss_rate.max(link.segment_loss.get_rate()))
+                * bytes_per_second as f64,
             waiting_count: if bytes_per_second > 0 { link.count_backlogged_accounts() } else { 0 },
         }
     }

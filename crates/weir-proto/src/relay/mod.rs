@@ -75,7 +75,7 @@ impl Default for RelayConfig {
             circuit_buffer_limit: 16 << 20,
             worker_count: 1,
             bandwidth_limit: None,
-            max_links_per_identity: 16,
+            max_links_per_identity: 256,
             max_circuits_per_identity: 1024,
             client_link_timeout: Duration::from_secs(60),
             tuning: Tuning::default(),
@@ -167,7 +167,7 @@ pub struct Relay {
 
 impl Relay {
     pub fn new(shared: Arc<RelayShared>, worker_index: u8, seed: [u8; 32]) -> Self {
-        let bandwidth_limit = shared.config.bandwidth_limit.map(|limit| limit / u64::from(shared.config.worker_count));
+        let bandwidth_limit = shared.bandwidth_pool.as_ref().map(|pool| pool.for_worker(worker_index));
         Self {
             worker_index,
             rng: StdRng::from_seed(seed),
@@ -255,7 +255,8 @@ impl Relay {
         if now >= self.sweep_at {
             let cell_count = self.forwarder.forwarded_cell_count - self.swept_cell_count;
             let interval = now - self.sweep_at + SWEEP_INTERVAL;
-            self.shared.record_forwarding(self.worker_index, cell_count * CELL_SIZE as u64, interval);
+            let byte_count = cell_count * CELL_SIZE as u64 + self.links.take_overhead_bytes();
+            self.shared.record_forwarding(self.worker_index, byte_count, interval);
             (self.sweep_at, self.swept_cell_count) = (now + SWEEP_INTERVAL, self.forwarder.forwarded_cell_count);
             self.sweep_links(now);
             if self.worker_index == 0 {
@@ -337,6 +338,7 @@ impl Node for Relay {
                 }
             }
             Incoming::Gossip(gossip) => self.handle_gossip(now, link, *gossip),
+            Incoming::Update(_) => {}
             Incoming::Heartbeat(interval) => self.handle_peer_heartbeat(link, interval),
             Incoming::Welcome { .. } => self.handle_link_ready(now, link),
         }

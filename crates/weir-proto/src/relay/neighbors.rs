@@ -34,6 +34,8 @@ const LINK_RESERVATION: usize = 4 << 10;
 const MAX_LINKS_PER_NEIGHBOR: usize = 256;
 /// The same for one worker at least, since links that have failed can outlast their replacements' dials.
 const MIN_LINKS_PER_NEIGHBOR: usize = 8;
+/// An identity's further links leave an eighth of the budget to other clients.
+const GUARANTEED_LINKS_PER_IDENTITY: usize = 16;
 pub(crate) const MAX_GOSSIP_SIZE: usize = 64 << 20;
 const MAX_CLIENT_GOSSIP_SIZE: usize = 1 << 10;
 
@@ -108,6 +110,7 @@ impl Relay {
                 Err(error) => return Err(CloseReason::Refused(error)),
             }
         }
+        self.check_identity_links(now, &peer.name)?;
         let mut reservation = self.shared.budget().create_reservation();
         if !reservation.try_resize(LINK_RESERVATION, self.get_connection_headroom(peer.role, purpose)) {
             return Err(MEMORY_REFUSAL);
@@ -155,10 +158,29 @@ impl Relay {
         }
     }
 
+    /// Makes room for a client's further link. It replaces one that carries no circuit or does not answer, so that a
+    /// client that has changed address is never locked out. A link in use belongs to another process, and stays.
+    fn check_identity_links(&mut self, now: Instant, name: &Name) -> Result<(), CloseReason> {
+        let Some(ClientLinks { ids, .. }) = self.client_links.get(name) else { return Ok(()) };
+        let (pool, limit) = (&self.shared.credit_pool, self.shared.config.max_links_per_identity);
+        let is_memory_short = pool.count_admissible_bytes() < pool.budget().limit() / 8;
+        if ids.len() < if is_memory_short { limit.min(GUARANTEED_LINKS_PER_IDENTITY) } else { limit } {
+            return Ok(());
+        }
+        let links = ids.iter().filter_map(|&id| Some((id, self.links.get(id)?)));
+        let unused =
+            links.filter(|(_, link)| (ids.len() >= limit && link.circuit_count() == 0) || link.is_overdue(now));
+        let Some((id, _)) = unused.min_by_key(|(_, link)| link.last_received_at()) else {
+            ids.iter().for_each(|&id| self.links.check_liveness(now, id));
+            return Err(CloseReason::Unavailable { retry_after_ms: 500 });
+        };
+        self.links.close(id, CloseReason::Replaced);
+        Ok(())
+    }
+
     fn register_client_link(&mut self, name: Name, id: LinkId) {
         self.shared.client_link_count.fetch_add(1, Relaxed);
         let ids = &mut self.client_links.entry(name).or_default().ids;
-        make_room_for_link(&mut self.links, ids, self.shared.config.max_links_per_identity);
         ids.reserve_exact(1);
         ids.push(id);
         ids.iter().for_each(|&id| self.links.set_sibling_count(id, ids.len()));

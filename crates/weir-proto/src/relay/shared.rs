@@ -28,7 +28,7 @@ use crate::{
     Instant,
     budget::Budget,
     handshake::StaticKey,
-    link::{EncodedUpdate, UpdateSlot, credit::CreditPool},
+    link::{BandwidthPool, EncodedUpdate, UpdateSlot, credit::CreditPool},
     wire::{CloseReason, Hello},
 };
 
@@ -50,6 +50,7 @@ pub struct RelayShared {
     pub(super) link_samples: Mutex<Vec<Vec<(Name, LinkSample)>>>,
     /// The relays that the first worker cannot reach. Only it keeps links that carry no circuits.
     pub(super) unreachable_relays: Mutex<BTreeSet<Name>>,
+    pub(super) bandwidth_pool: Option<BandwidthPool>,
     pub(super) credit_pool: CreditPool,
     pub(super) placements: Mutex<Placements>,
     pub(super) client_link_count: AtomicUsize,
@@ -91,6 +92,7 @@ impl RelayShared {
             credit_pool: CreditPool::new(config.total_buffer_limit),
             link_samples: Mutex::new(vec![Vec::new(); config.worker_count.into()]),
             unreachable_relays: Mutex::default(),
+            bandwidth_pool: config.bandwidth_limit.map(|limit| BandwidthPool::new(limit, config.worker_count)),
             placements: Mutex::default(),
             client_link_count: AtomicUsize::new(0),
             config,
@@ -281,9 +283,7 @@ impl RelayShared {
     pub fn get_load_percent(&self) -> u8 {
         // Admission stops at three quarters of the budget.
         let memory_percent = (u32::from(self.budget().used_percent()) * 4 / 3).min(100) as u8;
-        let highest_rate = self.forwarding_rates.iter().map(|rate| rate.load(Relaxed)).max().unwrap_or(0);
-        let get_percent =
-            |limit: u64| (100 * highest_rate * u64::from(self.config.worker_count) / limit.max(1)).min(100) as u8;
+        let get_percent = |limit: u64| (100 * self.get_forwarding_rate() / limit.max(1)).min(100) as u8;
         memory_percent.max(self.cpu_percent.load(Relaxed)).max(self.config.bandwidth_limit.map_or(0, get_percent))
     }
 

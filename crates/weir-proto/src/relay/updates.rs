@@ -9,7 +9,7 @@ use weir_directory::{Directory, Scope};
 
 use crate::{
     budget::Budget,
-    link::{EncodedUpdate, SMALL_GOSSIP_SIZE},
+    link::{EncodedUpdate, MIN_UPDATE_WINDOW, SMALL_GOSSIP_SIZE},
 };
 
 /// So many updates of a scope may exist outside the budget, like the directory itself, so that one of any size leaves
@@ -52,7 +52,10 @@ impl UpdateCache {
         {
             let bytes = weir_directory::encode(&directory.create_update(base_version, scope)).into_boxed_slice();
             let mut reservation = budget.create_reservation();
-            if reservation.try_resize(bytes.len(), get_gossip_headroom(budget, scope, bytes.len()))
+            // Peers choose their base versions, and must not fill the budget with a copy for each.
+            let max_size = budget.limit() / if bytes.len() > MIN_UPDATE_WINDOW as usize { 16 } else { 8 };
+            let has_room = self.list_reserved_sizes().sum::<usize>() + bytes.len() <= max_size;
+            if (has_room && reservation.try_resize(bytes.len(), get_gossip_headroom(budget, scope, bytes.len())))
                 || self.list_reserved_sizes().filter(|&size| size == 0).count() < MAX_UNRESERVED_COUNT
             {
                 let update = self.latest.insert(Arc::new(EncodedUpdate { bytes, reservation }));

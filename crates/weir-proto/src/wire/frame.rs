@@ -60,7 +60,7 @@ impl Hello {
     }
 }
 
-/// Marks the circuits of one client, among which no hop divides anything. The client draws it at random, so it tells a
+/// Marks the circuits of one client, among which no hop divides anything. The client derives it from its key, so it tells a
 /// later hop nothing about the identity. The entry relay gives all of an identity's circuits the same one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AccountId(pub u64);
@@ -167,6 +167,16 @@ pub enum Frame<'a> {
     Head(Box<SignedHead>),
     /// The sender has discarded a gossip for lack of memory, and asks for everything that it may lack.
     GossipRequest,
+    /// A fragment of an encoded [`Gossip`] that holds only an update, which an answer to a client has left out.
+    Update {
+        is_last: bool,
+        #[serde(serialize_with = "super::serialize_bytes")]
+        fragment: &'a [u8],
+    },
+    /// The client accepts this many more bytes of the current `Update`.
+    UpdateCredit {
+        size: u32,
+    },
     /// A frame or notice of a later release. It is never sent, and new variants go above it.
     #[serde(other)]
     Unknown,
@@ -215,9 +225,17 @@ pub struct Gossip {
     pub catch_up: Option<Box<crate::relay::CatchUpEvidence>>,
     /// From the relay or connector that dialed: its credential, if it has renewed since it started.
     pub credential: Option<Arc<SignedCredential>>,
+    /// From a client: leave out a large update, and send this many bytes of it separately. It may be absent on the wire.
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    pub update_window: Option<u32>,
 }
 
 impl Gossip {
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Box<Self>> {
+        let (gossip, rest) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Box::new(Self { update_window: decode_prefix(rest).flatten(), ..gossip }))
+    }
+
     /// Returns the offset of the byte that says whether the encoded gossip has an update.
     fn find_update_tag(bytes: &[u8]) -> Option<usize> {
         let (_, rest) = postcard::take_from_bytes::<(u64, [bool; 3], Vec<Name>)>(bytes).ok()?;
@@ -264,6 +282,7 @@ pub fn read_item<'a>(record: &mut &'a mut [u8]) -> Result<Item<'a>, Violation> {
 pub struct RecordWriter<'a> {
     buffer: &'a mut [u8],
     length: usize,
+    cell_count: usize,
     /// The header and the cell count of the run that ends at `length`, while more cells may join it.
     open_run: Option<(RunHeader, usize)>,
 }
@@ -271,7 +290,7 @@ pub struct RecordWriter<'a> {
 impl<'a> RecordWriter<'a> {
     pub fn new(buffer: &'a mut [u8]) -> Self {
         let capacity = buffer.len().min(MAX_RECORD_SIZE);
-        Self { buffer: &mut buffer[..capacity], length: 0, open_run: None }
+        Self { buffer: &mut buffer[..capacity], length: 0, cell_count: 0, open_run: None }
     }
 
     pub fn len(&self) -> usize {
@@ -282,11 +301,15 @@ impl<'a> RecordWriter<'a> {
         self.length == 0
     }
 
+    pub fn cell_count(&self) -> usize {
+        self.cell_count
+    }
+
     pub fn remaining(&self) -> usize {
         self.buffer.len() - self.length
     }
 
-    /// Discards what was written after the writer had `length` bytes.
+    /// Discards the frames written after the writer had `length` bytes.
     pub fn truncate(&mut self, length: usize) {
         (self.length, self.open_run) = (length, None);
     }
@@ -334,6 +357,7 @@ impl<'a> RecordWriter<'a> {
             (offset - earlier_count * CELL_SIZE - RUN_HEADER_SIZE, earlier_count + cell_count);
         self.buffer[header_offset..][..RUN_HEADER_SIZE].copy_from_slice(&header.encode(total_count));
         self.length = offset + cell_count * CELL_SIZE;
+        self.cell_count += cell_count;
         self.open_run = (!header.uses_floor).then_some((header, total_count));
     }
 }

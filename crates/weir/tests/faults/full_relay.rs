@@ -17,9 +17,9 @@ use crate::{
 };
 
 const ARGUMENTS: &str =
-    "--relays 3 --clients 2 --set relay.total_buffer_limit=4MiB --set relay.max_links_per_identity=1000";
+    "--relays 3 --clients 4 --set relay.total_buffer_limit=4MiB --set relay.max_links_per_identity=1000";
 
-/// Opens connections to `relay-0` as `client-1`.
+/// Opens connections to `relay-0` as each client but the first in turn.
 struct ConnectionSource<'a> {
     scenario: &'a Scenario<'a>,
     dialer: Dialer,
@@ -35,7 +35,10 @@ impl<'a> ConnectionSource<'a> {
 
     /// Returns the worker index and the token, if the relay answers with `Welcome`.
     fn open_connection(&mut self, purpose: Purpose) -> Option<(u8, u64)> {
-        let (relay, identity) = (self.scenario.get_node("relay-0"), self.scenario.get_client(1).load_identity());
+        let (relay, identity) = (
+            self.scenario.get_node("relay-0"),
+            self.scenario.get_client(1 + self.connections.len() % 3).load_identity(),
+        );
         let (tls, key) = (LinkTls::new(&identity.keys.signing), relay.load_identity().credential().keys.signing);
         let (addresses, signed_credential) = ([relay.listen.unwrap().to_string()], identity.signed_credential);
         let mut record = self.runtime.block_on(async {

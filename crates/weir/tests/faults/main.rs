@@ -8,6 +8,7 @@ mod endpoint_failure;
 mod full_relay;
 mod integrity;
 mod limits;
+mod link_loss;
 mod load;
 mod relay_failure;
 mod roaming;

@@ -232,3 +232,21 @@ fn a_hot_relay_sheds_circuits_only_while_another_has_room() -> TestResult {
     assert!(shed_count <= 8 && load_percent >= 90, "{shed_count} circuits, {load_percent}%");
     Ok(())
 }
+
+#[test]
+fn a_link_over_the_limit_replaces_one_with_circuits_only_if_that_does_not_answer() -> TestResult {
+    let mut topology = create_topology(3);
+    topology.relay_config.max_links_per_identity = 1;
+    let (mut simulation, host) = start_simulation(topology, 1)?;
+    simulation.inject_fault(Fault::Crash(host))?;
+    let mut first = RawClient::connect_as_host(&mut simulation, host);
+    let circuit = first.build_full_circuit(&mut simulation).unwrap();
+    for is_answering in [true, false] {
+        let second = RawClient::connect_as_host(&mut simulation, host);
+        assert!(matches!(second.close_reason, Some(CloseReason::Unavailable { .. })), "{:?}", second.close_reason);
+        assert!(!is_answering || first.ping_hop(&mut simulation, circuit, 0));
+        simulation.run_for(seconds(2))?;
+    }
+    assert_eq!(RawClient::connect_as_host(&mut simulation, host).close_reason, None);
+    Ok(())
+}

@@ -1,6 +1,7 @@
 //! Scenario tests, one module for each promise and for each kind of bad input.
 
 mod admission;
+mod bandwidth_limit;
 mod bulk_window;
 mod credit;
 mod delivery;

@@ -1,9 +1,13 @@
 //! Promise 4 among identities: more circuits, streams or small writes gain a client nothing.
 
-use std::time::Duration;
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use weir_directory::Role;
-use weir_proto::{link::credit::CELL_COST, relay::Relay, wire::CELL_SIZE};
+use weir_proto::{
+    link::credit::CELL_COST,
+    relay::Relay,
+    wire::{CELL_SIZE, Frame, Item, read_item},
+};
 use weir_sim::{AccessLink, Expectation, Failure, Fault, HostId, Simulation, Source, StreamPlan, Topology};
 
 use crate::{
@@ -255,5 +259,30 @@ fn many_paused_clients_give_up_their_queues_and_keep_their_streams() -> TestResu
         run_until(&mut simulation, seconds(60), |it| handles.iter().all(|&handle| it.get_stream(handle).is_closed()))?;
         assert!(handles.iter().all(|&handle| simulation.get_stream(handle).is_complete()), "rtt = {rtt:?}");
     }
+    Ok(())
+}
+
+#[test]
+fn every_process_of_an_identity_uses_the_same_account() -> TestResult {
+    let mut topology = create_topology(3);
+    let other_client = topology.add_client(0, AccessLink::BROADBAND);
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    let accounts = Rc::new(RefCell::new(BTreeSet::new()));
+    let output = accounts.clone();
+    simulation.interceptor = Some(Box::new(move |_, mut record| {
+        let mut rest = record.as_mut_slice();
+        while let Ok(item) = read_item(&mut rest) {
+            if let Item::Frame(Frame::Create { account, .. }) = item {
+                output.borrow_mut().insert(account.0);
+            }
+        }
+        vec![record]
+    }));
+    for host in [client, client, other_client] {
+        simulation.add_stream(StreamPlan::download(host, 0, 1));
+        simulation.run_until_closed(seconds(5))?;
+        [Fault::Crash(host), Fault::Recover(host)].into_iter().try_for_each(|it| simulation.inject_fault(it))?;
+    }
+    assert_eq!(accounts.borrow().len(), 2);
     Ok(())
 }

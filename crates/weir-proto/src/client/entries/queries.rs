@@ -2,13 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use weir_directory::{Directory, DirectoryError, Name, Scope};
+use weir_directory::{Directory, DirectoryError, Name, Scope, Update};
 
 use super::Entries;
 use crate::{
     Instant,
     client::Client,
-    link::{Link, LinkId},
+    link::{Link, LinkId, MIN_UPDATE_WINDOW},
     relay::insert_statuses,
     wire::Gossip,
 };
@@ -60,6 +60,7 @@ impl Entries {
 
 impl Client {
     pub(in crate::client) fn send_queries(&mut self, now: Instant) {
+        let update_link = self.select_update_link(now);
         for entry in self.entries.list.iter_mut().filter(|entry| entry.sent_query.is_none()) {
             if self.links.get(entry.link).is_some_and(Link::is_connected)
                 && let Some(mut sites) = entry.next_query.take()
@@ -68,18 +69,58 @@ impl Client {
                 entry.next_query = Some(sites).filter(|rest| !rest.is_empty());
                 entry.sent_query = Some((query_sites.clone(), now));
                 let directory_version = self.directory.version();
-                self.links.send_gossip(entry.link, &Gossip { directory_version, query_sites, ..Gossip::default() });
+                let update_window = Some(if update_link == Some(entry.link) { MIN_UPDATE_WINDOW } else { 0 });
+                self.links.send_gossip(
+                    entry.link,
+                    &Gossip { directory_version, query_sites, update_window, ..Gossip::default() },
+                );
             }
         }
     }
 
+    pub(in crate::client) fn is_receiving_update(&self, now: Instant) -> bool {
+        self.links.iter().any(|(_, link)| link.is_receiving_update(now))
+    }
+
+    /// Chooses the one link whose next query asks for a large update. They take turns, so that no relay can withhold it.
+    fn select_update_link(&mut self, now: Instant) -> Option<LinkId> {
+        let entries = self.entries.list.iter().filter(|entry| entry.sent_query.is_none() && entry.next_query.is_some());
+        let links =
+            entries.filter_map(|entry| Some((entry.link, self.links.get(entry.link).filter(|it| it.is_connected())?)));
+        let (id, _) =
+            links.min_by_key(|(_, link)| link.get_update_request_time()).filter(|_| !self.is_receiving_update(now))?;
+        self.links.expect_update(now, id, true);
+        Some(id)
+    }
+
+    /// Returns whether the directory has changed.
+    fn apply_update(&mut self, update: Update) -> bool {
+        let result = Directory::apply_update(Some(&self.directory), &self.identity.chain, Scope::Public, update);
+        if let Err(error) = &result
+            && !matches!(error, DirectoryError::NotNewer { .. })
+        {
+            tracing::warn!(event = "directory_refused", %error);
+        }
+        result.map(|directory| self.directory = Arc::new(directory)).is_ok()
+    }
+
+    pub(in crate::client) fn handle_update(&mut self, now: Instant, update: Update) {
+        if self.apply_update(update) {
+            // Earlier answers may have had statuses of nodes that the directory did not list.
+            self.entries.list.iter_mut().for_each(|entry| entry.answered_sites.clear());
+            self.entries.request_directories(None);
+            self.apply_directory(now);
+        }
+    }
+
     pub(in crate::client) fn handle_gossip(&mut self, now: Instant, id: LinkId, mut gossip: Gossip) {
-        if let Some(update) = gossip.update.take() {
-            match Directory::apply_update(Some(&self.directory), &self.identity.chain, Scope::Public, update) {
-                Ok(directory) => self.directory = Arc::new(directory),
-                Err(DirectoryError::NotNewer { .. }) => {}
-                Err(error) => tracing::warn!(event = "directory_refused", %error),
-            }
+        let has_update = gossip.update.take().map(|update| self.apply_update(update)).is_some();
+        let is_behind = !has_update && gossip.directory_version > self.directory.version();
+        self.lookups.record_version(id, is_behind.then_some(gossip.directory_version));
+        if is_behind {
+            self.request_tick();
+        } else {
+            self.links.expect_update(now, id, false);
         }
         insert_statuses(&mut self.statuses, &self.directory, &mut gossip, now);
         self.apply_directory(now);
@@ -98,7 +139,9 @@ impl Client {
         if let Some((sites, sent_at)) = entry.sent_query.take() {
             entry.answered_sites.extend(sites.into_iter().map(|site| (site, now)));
             let relay = entry.name.clone();
-            self.record_answer(now, relay, sent_at);
+            if !is_behind {
+                self.record_answer(now, relay, sent_at);
+            }
         }
         self.continue_waiting_builds(now, id);
         self.continue_reviews(now);

@@ -5,17 +5,24 @@
 //! `journal/identity-shares.md` has the reasons.
 
 mod bandwidth;
+mod bandwidth_pool;
+mod gossip_grant;
 mod shares;
 
 use slotmap::SlotMap;
 
-use self::bandwidth::{BandwidthLimiter, BandwidthState};
-pub(super) use self::shares::{Share, ShareKey, Shares};
+use self::bandwidth::{BandwidthLimiter, BandwidthState, WaitingShare};
+pub use self::bandwidth_pool::BandwidthPool;
+pub(super) use self::{
+    bandwidth::Recipient,
+    gossip_grant::GossipGrant,
+    shares::{Share, ShareKey, Shares},
+};
 use super::LinkId;
 use crate::{
     Instant,
     allowance::{AllowanceSource, InteractiveAllowance},
-    wire::AccountId,
+    wire::{AccountId, CpuLoad},
 };
 
 slotmap::new_key_type! {
@@ -41,12 +48,20 @@ pub(super) struct Accounts {
     keys_by_id: foldhash::HashMap<AccountId, AccountKey>,
     allowances: Option<AllowanceSource>,
     limiter: Option<BandwidthLimiter>,
+    /// What `record_overhead` has charged since this was last taken.
+    pub overhead_bytes: u64,
 }
 
 impl Accounts {
-    pub fn new(allowances: Option<AllowanceSource>, bandwidth_limit: Option<u64>) -> Self {
+    pub fn new(allowances: Option<AllowanceSource>, bandwidth_limit: Option<BandwidthPool>) -> Self {
         let (accounts, keys_by_id) = Default::default();
-        Self { accounts, keys_by_id, allowances, limiter: bandwidth_limit.map(BandwidthLimiter::new) }
+        Self {
+            accounts,
+            keys_by_id,
+            allowances,
+            limiter: bandwidth_limit.map(BandwidthLimiter::new),
+            overhead_bytes: 0,
+        }
     }
 
     fn add_link(&mut self, id: AccountId) -> AccountKey {
@@ -115,6 +130,26 @@ impl Accounts {
         }
     }
 
+    /// Cells of the account have arrived that are more than keystrokes.
+    pub fn record_transfer(&mut self, now: Instant, share: &Share) {
+        if self.limiter.is_some() {
+            self.accounts[share.account].bandwidth.record_transfer(now);
+        }
+    }
+
+    /// The mark that the bandwidth limit puts on runs.
+    pub fn get_bandwidth_load(&self, now: Instant) -> CpuLoad {
+        self.limiter.as_ref().map_or(CpuLoad::Normal, |limiter| limiter.get_load(now))
+    }
+
+    /// Charges the bandwidth limit for bytes that were sent without waiting for it.
+    pub fn record_overhead(&mut self, now: Instant, byte_count: usize) {
+        if let Some(limiter) = &self.limiter {
+            limiter.pool.record_overhead(now, byte_count);
+            self.overhead_bytes += byte_count as u64;
+        }
+    }
+
     /// Returns how many cells without priority the bandwidth limit lets `share` send.
     pub fn count_bandwidth_cells(&mut self, now: Instant, share: &Share) -> usize {
         self.limiter.as_mut().map_or(usize::MAX, |limiter| share.granted_count + limiter.count_spare_cells(now))
@@ -136,14 +171,15 @@ impl Accounts {
     }
 
     /// Queues `share` for a turn at the bandwidth limit.
-    pub fn request_grant(&mut self, now: Instant, share: &Share, recipient: (LinkId, ShareKey)) {
+    pub fn request_grant(&mut self, now: Instant, share: &Share, (link, key): (LinkId, ShareKey)) {
         if let Some(limiter) = &mut self.limiter {
+            let recipient = WaitingShare { link, key, is_demoted: share.is_demoted };
             limiter.enqueue_share(now, share.account, &mut self.accounts[share.account].bandwidth, recipient);
         }
     }
 
     /// Calls `grant_cells` for each share whose turn has come. It returns whether the share still exists.
-    pub fn grant_turns(&mut self, now: Instant, grant_cells: impl FnMut(LinkId, ShareKey, usize) -> bool) {
+    pub fn grant_turns(&mut self, now: Instant, grant_cells: impl FnMut(LinkId, Recipient, usize) -> bool) {
         if let Some(limiter) = &mut self.limiter {
             limiter.grant_turns(now, &mut self.accounts, grant_cells);
         }

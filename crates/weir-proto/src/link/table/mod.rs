@@ -13,8 +13,9 @@ use weir_directory::{Directory, Name, Role, SignedHead, VerifyingKey};
 pub(super) use self::deferral::{Deferral, MAX_DEFERRED_COUNT};
 use self::timers::COARSE_TIMER_STEP;
 use super::{
-    BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, OutgoingGossip, Peer, UpdateSlot, WaitCounts,
-    accounts::Accounts, cpu_load::CpuMonitor, credit::TurnQueue, gossip_buffer::GossipMemory, receive::Failure,
+    BandwidthPool, BulkLimit, Connection, Incoming, Link, LinkId, LinkOptions, OutgoingGossip, Peer, UpdateSender,
+    UpdateSlot, WaitCounts, accounts::Accounts, cpu_load::CpuMonitor, credit::TurnQueue, gossip_buffer::GossipMemory,
+    receive::Failure,
 };
 use crate::{
     Instant,
@@ -23,11 +24,16 @@ use crate::{
     node::CellSource,
     round_quota::RoundQuota,
     time::{TimerQueue, to_u32},
-    wire::{CloseReason, CpuLoad, Frame, Gossip, MAX_BULK_CONNECTION_COUNT, Purpose, Reason, RecordWriter, Teardown},
+    wire::{
+        CELL_SIZE, CloseReason, CpuLoad, Frame, Gossip, MAX_BULK_CONNECTION_COUNT, Purpose, Reason, RecordWriter,
+        Teardown,
+    },
 };
 
 /// For the incomplete gossip of all of an endpoint's links. One of them may take 7/16 of it.
 pub(crate) const ENDPOINT_GOSSIP_BUDGET: usize = 64 << 20;
+/// What the driver adds to a record: the TLS header, content type and tag.
+const TLS_RECORD_OVERHEAD: usize = 22;
 
 /// A connection for the driver to open. It must report the result with `handle_connected` or `handle_failure`.
 #[derive(Debug, Clone)]
@@ -139,8 +145,8 @@ impl<T: Copy> LinkTable<T> {
         Self::new(Accounts::new(Some(allowances), None), gossip_budget, None)
     }
 
-    /// `bandwidth_limit`, in bytes per second, covers the cells of all links together.
-    pub fn for_relay(budget: Budget, slot: UpdateSlot, bandwidth_limit: Option<u64>) -> Self {
+    /// `bandwidth_limit` covers the records of all links together.
+    pub fn for_relay(budget: Budget, slot: UpdateSlot, bandwidth_limit: Option<BandwidthPool>) -> Self {
         Self::new(Accounts::new(Some(AllowanceSource::Relay), bandwidth_limit), budget, Some(slot))
     }
 
@@ -174,6 +180,11 @@ impl<T: Copy> LinkTable<T> {
         let mut counts = WaitCounts::default();
         self.links.values().filter(|link| link.has_active_lanes).for_each(|link| link.count_waiting(&mut counts));
         counts
+    }
+
+    /// Returns the bytes beside cells that the bandwidth limit has been charged since the last call.
+    pub(crate) fn take_overhead_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.accounts.overhead_bytes)
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -226,6 +237,13 @@ impl<T: Copy> LinkTable<T> {
     /// The driver reports that an overloaded relay has refused a link before its handshake.
     pub fn handle_refusal(&mut self, id: LinkId, retry_after_ms: u32) {
         self.remove_link(id, CloseReason::Unavailable { retry_after_ms }, true);
+    }
+
+    /// The driver reports TCP segments. `lost_count` is negative if earlier retransmissions have proved needless.
+    pub fn record_segments(&mut self, id: LinkId, sent_count: u32, lost_count: i32) {
+        if let Some(link) = self.links.get_mut(id) {
+            link.segment_loss.record_segments(sent_count, lost_count);
+        }
     }
 
     /// The driver reports that bytes arrived.
@@ -337,6 +355,17 @@ impl<T: Copy> LinkTable<T> {
         });
     }
 
+    /// Starts to send `gossip` in `Update` frames, unless the link is already sending one.
+    pub(crate) fn send_update(&mut self, id: LinkId, gossip: OutgoingGossip, window: u32) {
+        self.update_link(id, |link| {
+            link.update_sender.get_or_insert_with(|| Box::new(UpdateSender { gossip, credit_size: window as usize }));
+        });
+    }
+
+    pub(crate) fn expect_update(&mut self, now: Instant, id: LinkId, is_expected: bool) {
+        self.links.get_mut(id).into_iter().for_each(|link| link.expect_update(now, is_expected));
+    }
+
     /// Returns whether the peer has discarded a gossip since the last call.
     pub(crate) fn take_gossip_request(&mut self, id: LinkId) -> bool {
         self.links.get_mut(id).is_some_and(|link| std::mem::take(&mut link.is_gossip_requested))
@@ -401,6 +430,7 @@ impl<T: Copy> LinkTable<T> {
         link.bulk.is_cpu_saturated =
             if link.peer.role == Role::Client { link.cpu_load > CpuLoad::Normal } else { self.cpu.is_full(now) };
         link.receiver.is_saturated = self.cpu.is_any_saturated(now);
+        link.cpu_load = link.cpu_load.max(self.accounts.get_bandwidth_load(now));
         let mut writer = RecordWriter::new(buffer);
         let had_request = link.bulk.connections.is_request_pending;
         link.write_record(now, connection, &mut writer, &mut self.accounts, source);
@@ -414,6 +444,8 @@ impl<T: Copy> LinkTable<T> {
         }
         start_bulk_dial(&mut self.actions, now, id, link);
         if !writer.is_empty() {
+            let charged_size = writer.cell_count() * CELL_SIZE + link.gossip_grant.take_spent_size();
+            self.accounts.record_overhead(now, writer.len() + TLS_RECORD_OVERHEAD - charged_size);
             self.record_write(now, id);
         }
         writer.len()

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{LinkEvent, LinkTable, queue_transmit};
 use crate::{
     Instant,
-    link::{BulkLimit, Link, LinkId},
+    link::{BulkLimit, Link, LinkId, accounts::Recipient},
     wire::CloseReason,
 };
 
@@ -54,10 +54,20 @@ impl<T: Copy> LinkTable<T> {
     }
 
     fn grant_bandwidth(&mut self, now: Instant) {
-        self.accounts.grant_turns(now, |id, share, cell_count| {
+        self.accounts.grant_turns(now, |id, recipient, cell_count| {
             let Some(link) = self.links.get_mut(id) else { return false };
             queue_transmit(&mut self.actions, id, link);
-            link.shares.grant_cells(share, cell_count)
+            match recipient {
+                Recipient::Share(key) => link.shares.grant_cells(key, cell_count),
+                Recipient::DemotedShare(key) => {
+                    link.shares.entries.get_mut(key).into_iter().for_each(|share| share.has_just_prepaid = false);
+                    link.shares.grant_cells(key, cell_count)
+                }
+                Recipient::Gossip => {
+                    link.gossip_grant.add_cells(cell_count);
+                    true
+                }
+            }
         });
     }
 

@@ -120,3 +120,10 @@ pub fn create_cell_interceptor(
         vec![output]
     })
 }
+
+/// Each adds about 50 bytes to the directory of clients.
+pub fn add_sites(simulation: &mut Simulation, count: usize) -> TestResult {
+    simulation.edit_directory(|contents| {
+        (0..count).for_each(|index| contents.sites.insert(format!("site-{index:043}").parse().unwrap(), ()));
+    })
+}
