@@ -9,8 +9,16 @@ use weir_directory::Name;
 use super::connect::{ConnectError, Purpose, TargetDialer};
 
 const DEFAULT_INTERVAL: Duration = Duration::from_secs(10);
-/// Bounds the descriptors that probes of silent hosts hold.
-const MAX_PROBE_COUNT: usize = 128;
+
+/// Bounds the descriptors that probes of silent hosts hold, to a quarter of the process's.
+fn get_max_probe_count() -> usize {
+    const MAX_COUNT: u64 = 1 << 14;
+    #[cfg(unix)]
+    if let Ok(limit) = weir_transport::platform::get_descriptor_limit() {
+        return (limit / 4).clamp(1, MAX_COUNT) as usize;
+    }
+    MAX_COUNT as usize
+}
 
 /// Dropping it ends the probes.
 pub struct HealthMonitor {
@@ -20,19 +28,21 @@ pub struct HealthMonitor {
 
 impl HealthMonitor {
     pub fn start(runtime: &Handle, dialers: &BTreeMap<Name, Arc<TargetDialer>>) -> Self {
-        let (results, permits) = (Arc::<Mutex<BTreeMap<_, _>>>::default(), Arc::new(Semaphore::new(MAX_PROBE_COUNT)));
+        let (results, permits) =
+            (Arc::<Mutex<BTreeMap<_, _>>>::default(), Arc::new(Semaphore::new(get_max_probe_count())));
         let mut tasks = JoinSet::new();
         for (service, dialer) in dialers.clone() {
             let (results, permits) = (results.clone(), permits.clone());
             let probe_forever = async move {
                 loop {
                     let permit = permits.acquire().await;
+                    let interval = sleep(dialer.target.health_check_interval.unwrap_or(DEFAULT_INTERVAL));
                     match dialer.connect(Purpose::Probe).await.map(drop) {
                         Err(ConnectError::Shortage(_) | ConnectError::NoPort) => {}
                         result => drop(results.lock().insert(service.clone(), result.is_ok())),
                     }
                     drop(permit);
-                    sleep(dialer.target.health_check_interval.unwrap_or(DEFAULT_INTERVAL)).await;
+                    interval.await;
                 }
             };
             tasks.spawn_on(probe_forever, runtime);
@@ -48,5 +58,31 @@ impl HealthMonitor {
     /// A stream's own connect is more recent than a result that has not been taken.
     pub fn discard_result(&self, service: &Name) {
         self.results.lock().remove(service);
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use weir_transport::{Answer, Resolver};
+
+    use super::*;
+    use crate::Target;
+
+    #[tokio::test]
+    async fn silent_targets_do_not_delay_the_probe_of_another() {
+        // Linux drops the SYNs of a listener whose queue is full.
+        let [silent, healthy] = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        socket2::SockRef::from(&silent).listen(0).unwrap();
+        let _queued = std::net::TcpStream::connect(silent.local_addr().unwrap()).unwrap();
+        let services = (0..200).map(|index| (format!("a-{index}"), &silent)).chain([("z".into(), &healthy)]);
+        let dialers = services.map(|(name, listener)| {
+            let target = Target::new(listener.local_addr().unwrap().to_string());
+            (name.parse().unwrap(), Arc::new(TargetDialer::new(target, Resolver::new(Answer::query_system))))
+        });
+        let monitor = HealthMonitor::start(&Handle::current(), &dialers.collect());
+        while monitor.results.lock().is_empty() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert_eq!(monitor.take_results(), [("z".parse().unwrap(), true)].into());
     }
 }
