@@ -313,7 +313,8 @@ impl Client {
         };
         attempts.refusals.extend(session.peer.clone());
         attempts.unhealthy.extend(session.peer.clone().filter(|_| reason == Reason::ServiceUnhealthy));
-        attempts.last_refusal = session.peer.clone().map(|connector| (reason, connector));
+        let final_reason = if reason == Reason::ServiceUnhealthy { Reason::ServiceDown } else { reason };
+        attempts.last_refusal = session.peer.clone().map(|connector| (final_reason, connector));
         attempts.retry_period = attempts.retry_period.or(retry_timeout.map(|timeout| (now, now + timeout)));
         self.engine.restart_stream(now, key);
         if reason == Reason::Draining && self.sessions[session_key].is_accepting {

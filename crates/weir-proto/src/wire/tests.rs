@@ -163,6 +163,14 @@ fn a_frame_of_a_later_release_is_skipped_or_mapped() {
 }
 
 #[test]
+fn fields_that_an_earlier_release_omits_take_their_defaults() {
+    let service = "app".parse().unwrap();
+    let open = Signal::Open { stream: 1, service, granted: 2, destination: None, has_replica: false };
+    assert_eq!(decode_prefix(&encode(&(3u8, 1u8, "app", 2u8))), Some(open));
+    assert!(matches!(decode_prefix(&[7]), Some(Acceptance { token: 7, ended: None })));
+}
+
+#[test]
 fn the_fields_after_an_unknown_reason_are_read() {
     let teardown = Teardown { retry_after_ms: 500, ..Teardown::reported_by(Reason::Busy, &"relay".parse().unwrap()) };
     let other_fields = encode(&teardown).split_off(encode(&teardown.reason).len());

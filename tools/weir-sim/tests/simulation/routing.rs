@@ -361,3 +361,12 @@ fn streams_take_a_detour_around_the_full_relays_of_their_site() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn an_idle_client_fetches_a_new_directory_within_15_minutes() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+    simulation.edit_directory(|contents| contents.sites.insert(get_site_name(1), ()))?;
+    simulation.run_for(seconds(910))?;
+    assert_eq!(simulation.get_client(client).unwrap().directory().version(), 2);
+    Ok(())
+}
