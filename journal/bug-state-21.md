@@ -12,7 +12,7 @@ Found by a model tester of the operator's tools.
 
 **Failed attempts.** None.
 
-**Test.** `admin_files::slow_command_does_not_revert_the_credential` of weir-controller.
+**Test.** `admin_files::slow_command_does_not_revert_the_credential` of weir-controller, which fails without the fix.
 
 **Rerun.** `slow_command_reverts_credential.py` holds.
 

@@ -12,7 +12,7 @@ Found by a model tester of the operator's tools.
 
 **Failed attempts.** None.
 
-**Test.** `admin_files::restored_controller_does_not_replace_the_working_address` of weir-controller.
+**Test.** `admin_files::restored_controller_does_not_replace_the_working_address` of weir-controller, which fails without the fix.
 
 **Rerun.** `restore_reverts_admin_addresses.py` holds.
 

@@ -12,7 +12,7 @@ Found by a model tester of the operator's tools.
 
 **Failed attempts.** None.
 
-**Test.** `retirement_waits_for_an_admin_whose_file_cannot_be_written` and `renewal_follows_a_link_and_keeps_the_owner` of weir-controller's `admin_files`.
+**Test.** `retirement_waits_for_an_admin_whose_file_cannot_be_written` and `renewal_follows_a_link_and_keeps_the_owner` of weir-controller's `admin_files`, which fail without the fix.
 
 **Rerun.** `admin_credential_file.py` holds in its three cases.
 

@@ -12,7 +12,7 @@ Found by a model tester of the operator's tools.
 
 **Failed attempts.** None.
 
-**Test.** `config::tests::sqlite_path_is_relative_to_the_file` of weir.
+**Test.** `config::tests::sqlite_path_is_relative_to_the_file` of weir, which fails without the fix.
 
 **Rerun.** `relative_database_path.py` holds.
 

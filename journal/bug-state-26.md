@@ -12,7 +12,7 @@ Found by a model tester of the operator's tools.
 
 **Failed attempts.** None.
 
-**Test.** `admin_files::key_changes_reach_the_key_file_of_a_stopped_local_replica` of weir-controller.
+**Test.** `admin_files::key_changes_reach_the_key_file_of_a_stopped_local_replica` of weir-controller, which fails without the fix.
 
 **Rerun.** `known_leads.py case=rotation_backup` holds.
 

@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use sqlx::{AnyConnection, Row, any::AnyRow};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, MutexGuard, watch};
 use weir_directory::{Authority, Contents, Directory, KeyChain, Scope, StateDirectory};
 use weir_enrollment::api::Refusal;
 
@@ -124,10 +124,23 @@ impl Controller {
         Err(Refusal::CatchingUp { reported_count, relay_count })
     }
 
+    /// Locks the replica, and then runs `connect`. Callers that queue for the lock share its holder's failure to
+    /// connect, so that they try another replica after one timeout instead of one for each of them.
+    pub(crate) async fn lock_replica<T>(
+        &self,
+        connect: impl Future<Output = sqlx::Result<T>>,
+    ) -> Result<(MutexGuard<'_, Replica>, T), Error> {
+        let replica = tokio::select! {
+            biased;
+            replica = self.replica.lock() => replica,
+            () = self.database.wait_until_unreachable() => return Err(Refusal::Unavailable.into()),
+        };
+        Ok((replica, self.database.track_reachability(connect).await?))
+    }
+
     /// Picks up other replicas' writes, and returns the database's heartbeat count.
     pub(crate) async fn refresh_snapshot(&self) -> Result<u64, Error> {
-        let mut replica = self.replica.lock().await;
-        let mut connection = self.database.pool.acquire().await?;
+        let (mut replica, mut connection) = self.lock_replica(self.database.pool.acquire()).await?;
         let network = sqlx::query("SELECT * FROM network").fetch_one(&mut *connection).await?;
         self.synchronize_snapshot(&mut replica, &mut connection, &network).await?;
         get_unsigned(&network, "heartbeat_count")

@@ -8,6 +8,7 @@ use sqlx::{
     any::{AnyArguments, AnyConnectOptions, AnyPoolOptions, AnyRow},
     sqlite::SqliteConnectOptions,
 };
+use tokio::{sync::watch, task::JoinSet};
 use weir_directory::{Name, StateDirectory};
 
 use crate::{
@@ -26,10 +27,16 @@ const POSTGRESQL_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '10
     SET application_name = 'weir-controller'; \
     SET default_transaction_isolation = 'read committed'; \
     SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
-/// Only the holder of the write lock has a transaction id and waits for its client.
-const TERMINATE_STALLED_WRITER: &str = "SELECT pid FROM pg_stat_activity WHERE CASE WHEN datname = current_database() \
+/// Only the holder of the write lock has a transaction id and waits for its client. The server cannot tell a frozen
+/// client from one that computes or sends a large statement, so a heartbeat extends the wait to the idle timeout.
+const TERMINATE_STALLED_WRITER: &str = "SELECT pid FROM pg_stat_activity AS writer \
+    WHERE CASE WHEN datname = current_database() \
     AND application_name = 'weir-controller' AND backend_xid IS NOT NULL AND wait_event_type = 'Client' \
-    AND state_change < clock_timestamp() - $1 * interval '1 second' THEN pg_terminate_backend(pid) END";
+    AND state_change < clock_timestamp() - $1 * interval '1 second' \
+    AND (state_change < clock_timestamp() - interval '10 seconds' OR NOT EXISTS (SELECT FROM pg_stat_activity \
+        WHERE application_name = 'weir-heartbeat ' || writer.pid \
+        AND state_change > clock_timestamp() - interval '1 second')) THEN pg_terminate_backend(pid) END";
+const SEND_WRITER_HEARTBEAT: &str = "SELECT set_config('application_name', 'weir-heartbeat ' || $1, false)";
 /// Sessions are rewritten every few seconds, which would fill the write-ahead log and its archive.
 const STOP_LOGGING_SESSIONS: &str = "DO $$ BEGIN \
     IF (SELECT relpersistence FROM pg_class WHERE oid = 'session_reports'::regclass) = 'p' \
@@ -45,6 +52,9 @@ pub(crate) struct Database {
     pub is_sqlite: bool,
     /// Writes that wait for the lock can occupy all of `pool`.
     preemption_pool: AnyPool,
+    heartbeat_pool: AnyPool,
+    /// The latest wait for a connection failed, and none has opened since.
+    is_unreachable: watch::Sender<bool>,
     primary: Arc<Primary>,
     _tunnel: Option<Tunnel>,
 }
@@ -72,21 +82,26 @@ impl Database {
         };
         let settings = if is_sqlite { SQLITE_SETTINGS } else { POSTGRESQL_SETTINGS };
         let pool_primary = (!is_sqlite).then(|| primary.clone());
+        let is_unreachable = watch::Sender::new(false);
+        let pool_is_unreachable = is_unreachable.clone();
         let pool_options =
             AnyPoolOptions::new().acquire_timeout(Duration::from_secs(5)).after_connect(move |connection, _| {
-                let primary = pool_primary.clone();
+                let (primary, is_unreachable) = (pool_primary.clone(), pool_is_unreachable.clone());
                 Box::pin(async move {
                     if let Some(primary) = primary {
                         primary.check_new_connection(connection).await?;
                     }
+                    is_unreachable.send_replace(false);
                     sqlx::raw_sql(settings).execute(connection).await.map(drop)
                 })
             });
         let options = options.disable_statement_logging();
         let preemption_pool = pool_options.clone().max_connections(1).connect_lazy_with(options.clone());
+        let heartbeat_options = pool_options.clone().max_connections(1).min_connections((!is_sqlite).into());
+        let heartbeat_pool = heartbeat_options.connect_lazy_with(options.clone());
         let pool = pool_options.max_connections(8).connect_with(options).await?;
         if let Some(tunnel) = &mut tunnel {
-            tunnel.update_pools([pool.clone(), preemption_pool.clone()]);
+            tunnel.update_pools([pool.clone(), preemption_pool.clone(), heartbeat_pool.clone()]);
         }
         sqlx::migrate!().run(&pool).await.map_err(sqlx::Error::from)?;
         let query = sqlx::query("UPDATE network SET upgraded_at = $1 WHERE upgraded_at = 0");
@@ -94,7 +109,30 @@ impl Database {
         if !is_sqlite {
             sqlx::raw_sql(STOP_LOGGING_SESSIONS).execute(&pool).await?;
         }
-        Ok(Self { pool, is_sqlite, preemption_pool, primary, _tunnel: tunnel })
+        Ok(Self { pool, is_sqlite, preemption_pool, heartbeat_pool, is_unreachable, primary, _tunnel: tunnel })
+    }
+
+    /// Runs `connect`, which takes a connection from the pool. Its failure ends [`Self::wait_until_unreachable`].
+    pub async fn track_reachability<T>(&self, connect: impl Future<Output = sqlx::Result<T>>) -> Result<T, Error> {
+        let result = connect.await;
+        self.is_unreachable.send_if_modified(|it| std::mem::replace(it, result.is_err()) != result.is_err());
+        Ok(result?)
+    }
+
+    pub async fn wait_until_unreachable(&self) {
+        let _ = self.is_unreachable.subscribe().wait_for(|is_unreachable| *is_unreachable).await;
+    }
+
+    /// Shows that this replica still runs the write of the server process `pid`, until the result is dropped.
+    pub fn start_writer_heartbeats(&self, pid: i32) -> JoinSet<()> {
+        let (pool, mut task) = (self.heartbeat_pool.clone(), JoinSet::new());
+        task.spawn(async move {
+            loop {
+                tokio::time::sleep(STALL_CHECK_INTERVAL).await;
+                let _ = sqlx::query(SEND_WRITER_HEARTBEAT).bind(pid).execute(&pool).await;
+            }
+        });
+        task
     }
 
     /// Fails if `connection` leads to a server that may lack committed writes without having lost them.

@@ -112,8 +112,14 @@ pub(crate) struct Fleet<'a> {
 impl Controller {
     /// `credential` has a valid signature, and the caller holds its key. It takes no write lock.
     pub(crate) async fn save_report(&self, credential: &Credential, request: ReportRequest) -> Result<(), Error> {
-        if self.get_snapshot().directory.get_node(credential.name.as_str()) != Some((credential.role, credential.keys))
-        {
+        let Credential { name, role, keys, .. } = credential;
+        let is_listed = || self.get_snapshot().directory.get_node(name.as_str()) == Some((*role, *keys));
+        // The refusal keeps the node from trying another replica, so it needs a current directory.
+        if !is_listed() {
+            self.refresh_snapshot().await?;
+            self.check_caught_up()?;
+        }
+        if !is_listed() {
             return Err(AdmissionError::NotListed.into());
         }
         let sessions = request.sessions.map(|sessions| ("session_reports", encode(&sessions)));

@@ -6,8 +6,8 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use sqlx::{Any, AnyConnection};
-use tokio::sync::MutexGuard;
+use sqlx::{Any, AnyConnection, AssertSqlSafe, Row};
+use tokio::{sync::MutexGuard, task::JoinSet};
 use weir_directory::{Authority, Contents, Directory, Scope, UnixSeconds};
 use weir_enrollment::get_unix_seconds;
 
@@ -26,6 +26,7 @@ use crate::{
 pub(crate) struct Transaction<'a> {
     sql: sqlx::Transaction<'static, Any>,
     replica: MutexGuard<'a, Replica>,
+    _heartbeats: Option<JoinSet<()>>,
     pub controller: &'a Controller,
     pub base: Arc<Snapshot>,
     pub authority: Authority,
@@ -57,16 +58,19 @@ impl Controller {
     }
 
     async fn lock_network(&self, actor: &str, is_heartbeat: bool) -> Result<Transaction<'_>, Error> {
-        let mut replica = self.replica.lock().await;
-        let mut sql = self.database.pool.begin().await?;
+        let (mut replica, mut sql) = self.lock_replica(self.database.pool.begin()).await?;
         let statement = "UPDATE network SET write_count = write_count + 1, heartbeat_count = heartbeat_count + $1 \
                          RETURNING write_count - 1 AS write_count, heartbeat_count, directory_version, restored_at";
-        let network = sqlx::query(statement).bind(i64::from(is_heartbeat)).fetch_one(&mut *sql).await?;
+        let pid_column = if self.database.is_sqlite { "" } else { ", pg_backend_pid() AS pid" };
+        let query = sqlx::query(AssertSqlSafe(format!("{statement}{pid_column}")));
+        let network = query.bind(i64::from(is_heartbeat)).fetch_one(&mut *sql).await?;
+        let heartbeats = network.try_get("pid").ok().map(|pid| self.database.start_writer_heartbeats(pid));
         self.synchronize_snapshot(&mut replica, &mut sql, &network).await?;
         let base = self.get_snapshot();
         Ok(Transaction {
             sql,
             replica,
+            _heartbeats: heartbeats,
             controller: self,
             authority: base.authority.clone(),
             base,

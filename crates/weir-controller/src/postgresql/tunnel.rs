@@ -41,7 +41,7 @@ impl Tunnel {
     }
 
     /// Keeps the connect options of `pools` current.
-    pub fn update_pools(&mut self, pools: [AnyPool; 2]) {
+    pub fn update_pools(&mut self, pools: [AnyPool; 3]) {
         let mut options = self.options.clone();
         self.tasks.spawn(async move {
             while options.changed().await.is_ok() {

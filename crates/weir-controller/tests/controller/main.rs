@@ -4,6 +4,7 @@ mod admin;
 mod admin_files;
 mod compatibility;
 mod database;
+mod database_link;
 mod enrollment;
 mod failover;
 mod interruptions;

@@ -1,0 +1,120 @@
+//! Two replicas, the first of which has a slow or silent link to the database.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::future::join_all;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::Notify,
+    task::{JoinHandle, JoinSet},
+    time::{sleep, timeout},
+};
+use weir_directory::NodeReport;
+use weir_enrollment::{
+    api::{ReportRequest, ReportedState},
+    poll_directory, send_report,
+};
+
+use crate::support::{postgresql::PostgreSql, *};
+
+/// The link delays the first statement that holds this name.
+const SLOW_NAME: &str = "slow-name";
+
+struct Replicas {
+    network: Network,
+    /// It stays open after `proxy` has ended, so that new connections get no answer.
+    _listener: Arc<TcpListener>,
+    proxy: JoinHandle<()>,
+    delay_start: Arc<Notify>,
+    _database: PostgreSql,
+}
+
+impl Replicas {
+    async fn start() -> Self {
+        let (address, listener) = (reserve_address(), Arc::new(TcpListener::bind(reserve_address()).await.unwrap()));
+        let (database, delay_start) = (PostgreSql::start(address), Arc::new(Notify::new()));
+        let (proxy_listener, signal) = (listener.clone(), Arc::new(std::sync::Mutex::new(Some(delay_start.clone()))));
+        let proxy = tokio::spawn(async move {
+            let mut tasks = JoinSet::new();
+            while let Ok((near, _)) = proxy_listener.accept().await {
+                let ((mut near_reader, mut near_writer), signal) = (near.into_split(), signal.clone());
+                let (mut far_reader, mut far_writer) = TcpStream::connect(address).await.unwrap().into_split();
+                tasks.spawn(async move { _ = tokio::io::copy(&mut far_reader, &mut near_writer).await });
+                tasks.spawn(async move {
+                    let mut buffer = [0; 8192];
+                    while let Ok(length @ 1..) = near_reader.read(&mut buffer).await {
+                        let is_slow = String::from_utf8_lossy(&buffer[..length]).contains(SLOW_NAME);
+                        let delay_start = signal.lock().unwrap().take_if(|_| is_slow);
+                        if let Some(delay_start) = delay_start {
+                            delay_start.notify_one();
+                            sleep(Duration::from_secs(3)).await;
+                        }
+                        let _ = far_writer.write_all(&buffer[..length]).await;
+                    }
+                });
+            }
+        });
+        let mut network = Network::start_with(2, |config| config.database = Some(database.get_url())).await;
+        network.stop_replica(0).await;
+        network.config.database = Some(format!("postgres://weir@{}/postgres", listener.local_addr().unwrap()));
+        network.start_replica(0).await;
+        let replicas = Self { network, _listener: listener, proxy, delay_start, _database: database };
+        replicas.run_admin_on(0, "list").await.unwrap();
+        replicas
+    }
+
+    async fn run_admin_on(&self, index: usize, command_line: &str) -> Result<String, String> {
+        let mut context = self.network.create_admin_context();
+        context.admin.controllers = vec![self.network.addresses[index].to_string()];
+        self.network.run_admin_as(&context, command_line).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_commands_do_not_abort_a_slow_write() {
+    let (replicas, command_line) = (Replicas::start().await, format!("revoke --force {SLOW_NAME}"));
+    let run_others = async {
+        replicas.delay_start.notified().await;
+        let commands = [(0, "nodes"), (1, "nodes"), (1, "revoke --force bo")];
+        join_all(commands.map(|(index, command_line)| replicas.run_admin_on(index, command_line))).await
+    };
+    let (result, others) = tokio::join!(replicas.run_admin_on(0, &command_line), run_others);
+    assert!(result.is_ok() && others.iter().all(Result::is_ok), "{result:?}, {others:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replica_without_its_database_leaves_a_new_nodes_report_to_the_other() {
+    let replicas = Replicas::start().await;
+    let mut token: weir_enrollment::Token = replicas.network.invite("york-0").await.parse().unwrap();
+    replicas.proxy.abort();
+    token.controllers.remove(0);
+    let node = replicas.network.enroll(&token.to_string(), "york-0").await.unwrap();
+    let report = NodeReport {
+        is_synchronized: true,
+        is_draining: false,
+        is_accepting: true,
+        load_percent: 0,
+        circuit_count: 0,
+        linked_relay_count: 1,
+        services: Vec::new(),
+    };
+    let state = ReportedState { version: "1".parse().unwrap(), directory_version: node.directory.version(), report };
+    send_report(&create_dialer(), &node.identity, None, &ReportRequest { state, sessions: None }).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn renewal_does_not_wait_for_a_connect_timeout_of_each_earlier_request() {
+    let replicas = Replicas::start().await;
+    let (mut relay, mut ada) = (replicas.network.add_node("relay-0").await, replicas.network.add_node("ada").await);
+    replicas.proxy.abort();
+    relay.identity.controllers.truncate(1);
+    let dialer = create_dialer();
+    let polls = join_all((0..12).map(|_| poll_directory(&dialer, &relay.identity, None, Duration::ZERO)));
+    let renew = async {
+        sleep(Duration::from_millis(500)).await;
+        // One timeout of the pool takes 5 s. Twelve would last until the request's own, after 25 s.
+        timeout(Duration::from_secs(20), ada.renew_identity()).await
+    };
+    tokio::join!(polls, renew).1.unwrap().unwrap();
+}
