@@ -24,6 +24,7 @@ use crate::{
 const CONTACT_TIMEOUT: u64 = 3 * REPORT_INTERVAL.as_secs();
 /// Seconds that a new directory may take to reach a node.
 const DISTRIBUTION_TIMEOUT: u64 = 5;
+const PATH_RELAY_COUNT: usize = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -221,6 +222,17 @@ impl Fleet<'_> {
         let mut add_problem = |label: String, name| _ = problems.entry(label).or_default().insert(name);
         for node in self.list_nodes().into_iter().filter(|node| node.health != NodeHealth::Ok) {
             add_problem(format!("{}s {}", node.kind.as_str(), format_variant(node.health)), node.name);
+        }
+        let relays = &self.directory.contents().relays;
+        let has_too_few_relays = relays.iter().count() < PATH_RELAY_COUNT;
+        for (name, _) in relays.iter() {
+            if has_too_few_relays {
+                add_problem(format!("fewer relays than the {PATH_RELAY_COUNT} of a path"), name.clone());
+            }
+            let unreachable = self.get_recent_report(name).into_iter().flat_map(|(_, state)| &state.report.services);
+            for (other, _) in unreachable.filter(|(other, _)| self.is_serving(other)) {
+                add_problem("relays unreachable at their new addresses".into(), other.clone());
+            }
         }
         for service in self.list_services() {
             if service.health == ServiceState::Offline {

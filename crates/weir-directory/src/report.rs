@@ -17,7 +17,7 @@ pub struct NodeReport {
     pub circuit_count: usize,
     /// The relays that have admitted the node.
     pub linked_relay_count: usize,
-    /// The services of a connector's site, in name order.
+    /// The services of a connector's site, in name order. A relay lists as down another whose new addresses fail.
     pub services: Vec<(Name, ServiceHealth)>,
 }
 

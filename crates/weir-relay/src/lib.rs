@@ -3,6 +3,7 @@
 //! The caller's runtime accepts connections, runs TLS handshakes and checks credentials. It then hands each socket to
 //! a worker thread, which runs one [`weir_proto::relay::Relay`] and never waits for any of that.
 
+mod address_probe;
 mod admission;
 mod metrics;
 mod worker;
@@ -10,14 +11,14 @@ mod worker;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use prometheus_client::registry::Registry;
-use weir_directory::{DirectoryError, Identity, NodeReport, Role, StateDirectory};
+use weir_directory::{DirectoryError, Identity, Name, NodeReport, Role, ServiceHealth, StateDirectory};
 pub use weir_proto::relay::RelayConfig;
 use weir_proto::relay::RelayShared;
 pub use weir_runtime::StartError;
 use weir_runtime::{Clock, ControlPlane, HeapTrimmer, NodeState, publish_directory};
 use weir_transport::{Dialer, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes};
 
-use self::{admission::Admission, worker::WorkerHandle};
+use self::{address_probe::probe_changed_addresses, admission::Admission, worker::WorkerHandle};
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(500);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -82,10 +83,14 @@ impl Relay {
             };
             std::future::ready(result.inspect(|_| relay_state.mark_synchronized()))
         };
+        let (probe_result, unreachable_relay) = tokio::sync::watch::channel(None);
+        let directories = state.directory.subscribe();
+        state.tasks.spawn(probe_changed_addresses(dialer.clone(), identity.clone(), directories, probe_result));
         let control_plane = ControlPlane::new(&state, dialer);
         state.tasks.spawn(control_plane.clone().follow_controller(adopt));
         let (report_shared, report_workers) = (shared.clone(), workers.clone());
-        let get_report = move || create_report(report_shared.clone(), report_workers.clone());
+        let get_report =
+            move || create_report(report_shared.clone(), report_workers.clone(), unreachable_relay.borrow().clone());
         state.tasks.spawn(control_plane.clone().send_reports(get_report, || std::future::ready(None)));
         tracing::info!(event = "relay_started", name = %identity.name(), address = %local_addresses[0], worker_count);
         Ok(Self { shared, workers, state, control_plane, pending_handshakes, local_addresses, drain_timeout })
@@ -130,7 +135,11 @@ async fn forward_renewals(mut identities: tokio::sync::watch::Receiver<Arc<Ident
     }
 }
 
-async fn create_report(shared: Arc<RelayShared>, workers: Arc<[WorkerHandle]>) -> Option<NodeReport> {
+async fn create_report(
+    shared: Arc<RelayShared>,
+    workers: Arc<[WorkerHandle]>,
+    unreachable_relay: Option<Name>,
+) -> Option<NodeReport> {
     let (mut circuit_count, mut linked_relay_count) = (0, 0);
     for worker in workers.iter() {
         let counts =
@@ -144,7 +153,7 @@ async fn create_report(shared: Arc<RelayShared>, workers: Arc<[WorkerHandle]>) -
         load_percent: shared.get_load_percent(),
         circuit_count,
         linked_relay_count,
-        services: Vec::new(),
+        services: unreachable_relay.into_iter().map(|name| (name, ServiceHealth::Down)).collect(),
     })
 }
 

@@ -75,3 +75,24 @@ fn readiness_script_fails_in_time_for_a_frozen_node_and_an_isolated_relay() {
     wait_until("the links have closed", || network.get_node("relay-0").read_role_metric("unreachable_relays") == 2);
     assert_eq!(run_script("relay-0"), Some(1));
 }
+
+#[test]
+fn status_is_degraded_while_a_topology_leaves_new_clients_no_path() {
+    let ((closed_address, _lock), network) = (reserve_address(), start_network(&["--relays=3"]));
+    let wait_for_problems = |expected: Value| {
+        wait_until(&format!("the problems are {expected}"), || {
+            network.query_admin(&["status"])["problems"] == expected
+        });
+    };
+    let set_address = |address: std::net::SocketAddr| {
+        network.apply_topology(|topology| topology["relay"][0]["addresses"] = vec![address.to_string()].into());
+    };
+    set_address(closed_address);
+    wait_for_problems(json!({ "relays unreachable at their new addresses": ["relay-0"] }));
+    set_address(network.get_node("relay-0").listen.unwrap());
+    wait_for_problems(json!({}));
+
+    edit_table(&network.topology, |topology| _ = topology["relay"].as_array_mut().unwrap().pop());
+    network.run_admin(&["apply", "--yes", network.topology.to_str().unwrap()]);
+    wait_for_problems(json!({ "fewer relays than the 3 of a path": ["relay-0", "relay-1"] }));
+}
