@@ -1,16 +1,16 @@
 //! The audit log. Each entry has a tag that whoever holds only the database cannot compute.
 
 use aws_lc_rs::hmac;
+use futures_util::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use sqlx::{AnyConnection, Row, any::AnyRow};
 use weir_directory::{Name, UnixSeconds, encode};
 
 use crate::{
+    controller::Controller,
     database::{get_unsigned, upsert_rows},
     error::Error,
 };
-
-const VERIFICATION_BATCH_SIZE: i64 = 4096;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditEntry {
@@ -26,16 +26,16 @@ pub struct AuditEntry {
 pub struct AuditVerification {
     pub verified_count: u64,
     pub verified_since: Option<UnixSeconds>,
-    /// The oldest entries, which version 0.1.0 wrote.
+    /// The entries that version 0.1.0 wrote, and that are unchanged since the upgrade.
     pub untagged_count: u64,
-    /// Sequence numbers.
+    /// Sequence numbers, with 0 for an invalid one.
     pub altered: Vec<u64>,
     /// Gaps in the sequence. The loss of the newest entries leaves none, and looks like a restoration.
     pub missing_count: u64,
 }
 
 impl AuditEntry {
-    fn parse_row(row: &AnyRow) -> Result<Self, Error> {
+    pub(crate) fn parse_row(row: &AnyRow) -> Result<Self, Error> {
         Ok(Self {
             sequence: get_unsigned(row, "sequence")?,
             recorded_at: get_unsigned(row, "recorded_at")?,
@@ -46,7 +46,7 @@ impl AuditEntry {
         })
     }
 
-    fn compute_tag(&self, key: &hmac::Key) -> i64 {
+    pub(crate) fn compute_tag(&self, key: &hmac::Key) -> i64 {
         i64::from_le_bytes(*hmac::sign(key, &encode(self)).as_ref().first_chunk().expect("an HMAC has 32 bytes"))
     }
 }
@@ -87,29 +87,26 @@ pub(crate) async fn load_audit_entries(
     query.fetch_all(connection).await?.iter().rev().map(AuditEntry::parse_row).collect()
 }
 
-pub(crate) async fn verify_audit_log(
-    connection: &mut AnyConnection,
-    key: &hmac::Key,
-) -> Result<AuditVerification, Error> {
-    let (mut result, mut last_sequence) = (AuditVerification::default(), 0);
-    loop {
-        let query = sqlx::query("SELECT * FROM audit_log WHERE sequence > $1 ORDER BY sequence LIMIT $2");
-        let rows = query.bind(last_sequence as i64).bind(VERIFICATION_BATCH_SIZE).fetch_all(&mut *connection).await?;
-        if rows.is_empty() {
-            return Ok(result);
-        }
-        for row in &rows {
-            let (entry, tag) = (AuditEntry::parse_row(row)?, row.try_get::<i64, _>("tag")?);
-            result.missing_count += entry.sequence - last_sequence - 1;
-            last_sequence = entry.sequence;
-            if tag == entry.compute_tag(key) {
-                result.verified_count += 1;
-                result.verified_since.get_or_insert(entry.recorded_at);
-            } else if tag == 0 && result.verified_count == 0 {
-                result.untagged_count += 1;
-            } else {
-                result.altered.push(entry.sequence);
+impl Controller {
+    pub(crate) async fn verify_audit_log(&self) -> Result<AuditVerification, Error> {
+        let seals = self.load_audit_seals().await?;
+        let key = self.replica.lock().await.key_file.derive_audit_key();
+        let (mut result, mut last_sequence) = (AuditVerification::default(), 0);
+        // Any condition on `sequence` would skip a row that has been given an invalid or repeated one.
+        let mut rows = sqlx::query("SELECT * FROM audit_log ORDER BY sequence").fetch(&self.database.pool);
+        while let Some(row) = rows.try_next().await? {
+            let (sequence, tag) = (get_unsigned(&row, "sequence").unwrap_or(0), row.try_get::<i64, _>("tag").ok());
+            match AuditEntry::parse_row(&row).ok().filter(|_| sequence > last_sequence) {
+                Some(entry) if tag == Some(entry.compute_tag(&key)) => {
+                    result.verified_count += 1;
+                    result.verified_since.get_or_insert(entry.recorded_at);
+                }
+                Some(entry) if tag == Some(0) && seals.contains_entry(&entry) => result.untagged_count += 1,
+                _ => result.altered.push(sequence),
             }
+            result.missing_count += sequence.saturating_sub(last_sequence + 1);
+            last_sequence = last_sequence.max(sequence);
         }
+        Ok(result)
     }
 }

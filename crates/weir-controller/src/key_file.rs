@@ -11,6 +11,9 @@ use weir_directory::{Authority, SigningKey, StateDirectory};
 use crate::error::Error;
 
 pub(crate) const FILE_NAME: &str = "network-key";
+/// Starts the storage key of a network that never ran 0.1.0, and leaves 192 random bits. Earlier releases read the
+/// file too, so it has no room for another field.
+const AUDIT_TAG_MARKER: &[u8] = b"auditing";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct KeyFile {
@@ -23,7 +26,9 @@ pub(crate) struct KeyFile {
 impl KeyFile {
     pub fn generate(controllers: Vec<String>) -> Self {
         let rng = &mut rand::rng();
-        Self { storage_key: rng.random(), authority: Authority::new(SigningKey::generate(rng), controllers) }
+        let mut storage_key: [u8; 32] = rng.random();
+        storage_key[..AUDIT_TAG_MARKER.len()].copy_from_slice(AUDIT_TAG_MARKER);
+        Self { storage_key, authority: Authority::new(SigningKey::generate(rng), controllers) }
     }
 
     pub fn load(state_directory: &StateDirectory) -> Result<Self, Error> {
@@ -47,9 +52,22 @@ impl KeyFile {
         weir_directory::decode(plaintext.map_err(|_| Error::WrongNetwork)?).ok_or(Error::MalformedRecord("authority"))
     }
 
+    /// Returns whether the network is known to have no audit entry without a tag.
+    pub fn requires_audit_tags(&self) -> bool {
+        self.storage_key.starts_with(AUDIT_TAG_MARKER)
+    }
+
     pub fn derive_audit_key(&self) -> hmac::Key {
+        self.derive_key(b"weir/2 audit")
+    }
+
+    pub fn derive_seal_key(&self) -> hmac::Key {
+        self.derive_key(b"weir/2 audit seal")
+    }
+
+    fn derive_key(&self, context: &[u8]) -> hmac::Key {
         let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(&self.storage_key);
-        secret.expand(&[b"weir/2 audit"], hmac::HMAC_SHA256).expect("one hash is within HKDF's limit").into()
+        secret.expand(&[context], hmac::HMAC_SHA256).expect("one hash is within HKDF's limit").into()
     }
 
     fn create_cipher(&self) -> RandomizedNonceKey {

@@ -5,6 +5,7 @@
 
 pub mod admin;
 mod audit;
+mod audit_seal;
 mod catch_up;
 mod compatibility;
 mod config;

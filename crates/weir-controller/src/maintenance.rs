@@ -39,6 +39,9 @@ impl Maintenance {
     /// Starts the catch-up, so it must be called before any request is served.
     pub async fn start(controller: Arc<Controller>, metrics: Metrics) -> Result<Self, Error> {
         let copy = controller.load_directory_copy();
+        if let Err(error) = controller.seal_audit_log(copy.is_some()).await {
+            tracing::error!(event = "maintenance_failed", %error);
+        }
         let copied_version = copy.as_ref().map_or(0, |directory| directory.version());
         controller.catch_up.send_replace(Some(CatchUp::new(copy, controller.refresh_snapshot().await?, false)));
         Ok(Self {

@@ -10,7 +10,7 @@ use super::api::{
     SKIP_CONTEXT, TopologyEntry, compute_preview_digest,
 };
 use crate::{
-    audit::{load_audit_entries, verify_audit_log},
+    audit::load_audit_entries,
     controller::Controller,
     error::{Error, refuse_input},
     key_file,
@@ -129,11 +129,7 @@ impl Controller {
                 finish_request(&mut *self.database.pool.acquire().await?, command_id).await?;
                 return Ok(AdminReply::Done);
             }
-            AdminRequest::VerifyAudit => {
-                let key = self.replica.lock().await.key_file.derive_audit_key();
-                let mut connection = self.database.pool.acquire().await?;
-                return Ok(AdminReply::AuditVerification(verify_audit_log(&mut connection, &key).await?));
-            }
+            AdminRequest::VerifyAudit => return Ok(AdminReply::AuditVerification(self.verify_audit_log().await?)),
             AdminRequest::GetAudit { name, limit } => {
                 let mut connection = self.database.pool.acquire().await?;
                 return Ok(AdminReply::Audit(load_audit_entries(&mut connection, name.as_ref(), limit).await?));

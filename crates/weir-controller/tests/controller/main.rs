@@ -2,6 +2,7 @@
 
 mod admin;
 mod admin_files;
+mod audit;
 mod compatibility;
 mod database;
 mod database_link;

@@ -1,0 +1,78 @@
+//! Authenticates the audit entries that version 0.1.0 wrote, which have no tag.
+//!
+//! The database cannot say which entries those are, because whoever edits an entry can also remove its tag. So each
+//! replica computes their seals once, at its upgrade, and a file on its own disk keeps it from doing so again. The
+//! last replica to be upgraded covers what 0.1.0 wrote beside the others.
+
+use std::collections::BTreeMap;
+
+use aws_lc_rs::{digest, hmac};
+use sqlx::AnyConnection;
+use weir_directory::encode;
+
+use crate::{audit::AuditEntry, controller::Controller, database::get_encoded, error::Error};
+
+const FILE_NAME: &str = "audit-seals";
+
+/// By sequence number.
+type Seals = BTreeMap<u64, i64>;
+
+pub(crate) struct AuditSeals {
+    key: hmac::Key,
+    seals: Seals,
+}
+
+impl AuditSeals {
+    pub fn contains_entry(&self, entry: &AuditEntry) -> bool {
+        self.seals.get(&entry.sequence) == Some(&entry.compute_tag(&self.key))
+    }
+}
+
+impl Controller {
+    /// Runs at each start. `has_served_before` is false for a replica on a new disk.
+    pub(crate) async fn seal_audit_log(&self, has_served_before: bool) -> Result<(), Error> {
+        let key_file = self.replica.lock().await.key_file.clone();
+        if key_file.requires_audit_tags() {
+            return Ok(());
+        }
+        let mut connection = self.database.pool.acquire().await?;
+        if !self.state_directory.path().join(FILE_NAME).exists() {
+            let query = sqlx::query("SELECT digest FROM audit_seals LIMIT 1");
+            let is_upgrade = has_served_before || query.fetch_optional(&mut *connection).await?.is_none();
+            let query = sqlx::query("SELECT sequence FROM audit_log WHERE sequence = 1 AND tag <> 0");
+            let seals = match query.fetch_optional(&mut *connection).await? {
+                Some(_) => None,
+                None if is_upgrade => Some(compute_seals(&mut connection, &key_file.derive_seal_key()).await?),
+                None => Some(Seals::new()),
+            };
+            self.state_directory.save_file(FILE_NAME, &seals)?;
+        }
+        if let Some(seals) = self.load_own_seals()?.filter(|seals| !seals.is_empty()).as_ref().map(encode) {
+            let query = sqlx::query("INSERT INTO audit_seals VALUES ($1, $2) ON CONFLICT DO NOTHING");
+            query.bind(digest::digest(&digest::SHA256, &seals).as_ref()).bind(seals).execute(&mut *connection).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn load_audit_seals(&self) -> Result<AuditSeals, Error> {
+        let (key, mut seals) = (self.replica.lock().await.key_file.derive_seal_key(), Seals::new());
+        if let Some(own_seals) = self.load_own_seals()? {
+            for row in sqlx::query("SELECT seals FROM audit_seals").fetch_all(&self.database.pool).await? {
+                seals.extend(get_encoded::<Seals>(&row, "seals")?);
+            }
+            seals.extend(own_seals);
+        }
+        Ok(AuditSeals { key, seals })
+    }
+
+    /// Returns `None` if the log began with a tag, so that no entry may lack one.
+    fn load_own_seals(&self) -> Result<Option<Seals>, Error> {
+        Ok(self.state_directory.load_file(FILE_NAME)?.flatten())
+    }
+}
+
+async fn compute_seals(connection: &mut AnyConnection, key: &hmac::Key) -> Result<Seals, Error> {
+    let rows = sqlx::query("SELECT * FROM audit_log WHERE tag = 0").fetch_all(connection).await?;
+    let entries = rows.iter().filter_map(|row| AuditEntry::parse_row(row).ok());
+    Ok(entries.map(|entry| (entry.sequence, entry.compute_tag(key))).collect())
+}

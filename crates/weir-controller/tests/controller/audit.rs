@@ -1,0 +1,89 @@
+//! `audit --verify` on logs with entries that have no tag, as version 0.1.0 and an editor of the database leave them.
+
+use std::fs;
+
+use weir_directory::Authority;
+
+use crate::support::*;
+
+const APPEND_UNTAGGED_ENTRY: &str =
+    "INSERT INTO audit_log SELECT MAX(sequence) + 1, 1, 'bo', 'enroll', 'bo', '', 0 FROM audit_log";
+
+async fn edit_database(network: &Network, statements: &'static str) {
+    execute_sqlite(&network.get_path("replica-0/controller.db"), statements).await;
+}
+
+/// Restarts the replica without the files `removed_names`.
+async fn restart_replica(network: &mut Network, removed_names: &[&str]) {
+    wait_until("the replica has served", async || network.get_path("replica-0/published-directory").exists()).await;
+    network.stop_replica(0).await;
+    for name in removed_names {
+        let _ = fs::remove_file(network.get_path("replica-0").join(name));
+    }
+    network.start_replica(0).await;
+}
+
+/// Returns a network with the key file and audit log of version 0.1.0, whose replica has been upgraded.
+async fn start_upgraded_network() -> Network {
+    let mut network = Network::start().await;
+    let state_directory = network.get_state_directory("replica-0");
+    let (_, authority): ([u8; 32], Authority) = state_directory.load_file("network-key").unwrap().unwrap();
+    state_directory.save_file("network-key", &([7_u8; 32], authority)).unwrap();
+    network.restore_disk(None).await;
+    network.run_admin("skip-catch-up").await.unwrap();
+    network.apply_topology(TOPOLOGY).await.unwrap();
+    edit_database(&network, "UPDATE audit_log SET tag = 0").await;
+    network.run_admin("backup @backup").await.unwrap();
+    restart_replica(&mut network, &["audit-seals"]).await;
+    network.run_admin("audit --verify").await.unwrap();
+    network
+}
+
+async fn assert_edited(network: &Network) {
+    let error = network.run_admin("audit --verify").await.unwrap_err();
+    assert!(error.contains("the audit log has been edited"), "{error}");
+}
+
+#[tokio::test]
+async fn removing_tags_or_leaving_the_sequence_hides_no_edit() {
+    for edit in [
+        "UPDATE audit_log SET actor = 'ada', tag = 0 WHERE sequence = 1",
+        "UPDATE audit_log SET actor = 'ada', tag = 0; UPDATE network SET upgraded_at = 0",
+        "INSERT INTO audit_log VALUES (0, 1, 'ada', 'revoke', 'bo', '', 12345)",
+        "INSERT INTO audit_log VALUES (-1, 1, 'ada', 'revoke', 'bo', '', 0)",
+        APPEND_UNTAGGED_ENTRY,
+    ] {
+        for mut network in <[Network; 2]>::from(tokio::join!(Network::start(), start_upgraded_network())) {
+            edit_database(&network, edit).await;
+            assert_edited(&network).await;
+            edit_database(&network, "DELETE FROM audit_seals").await;
+            restart_replica(&mut network, &[]).await;
+            assert_edited(&network).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn replica_on_a_new_disk_seals_no_edit() {
+    for mut network in [Network::start().await, start_upgraded_network().await] {
+        edit_database(&network, "UPDATE audit_log SET actor = 'ada', tag = 0").await;
+        restart_replica(&mut network, &["audit-seals", "published-directory"]).await;
+        assert_edited(&network).await;
+    }
+}
+
+#[tokio::test]
+async fn entries_of_a_rolling_upgrade_and_of_an_old_backup_verify() {
+    let mut network = start_upgraded_network().await;
+    let untagged_count = network.query_admin("audit --verify").await["untagged_count"].as_u64().unwrap();
+    // The same disk stands for a second replica, which writes as 0.1.0 and is then upgraded.
+    let first_file = fs::read(network.get_path("replica-0/audit-seals"));
+    edit_database(&network, APPEND_UNTAGGED_ENTRY).await;
+    restart_replica(&mut network, &["audit-seals"]).await;
+    assert_eq!(network.query_admin("audit --verify").await["untagged_count"], untagged_count + 1);
+    fs::write(network.get_path("replica-0/audit-seals"), first_file.unwrap()).unwrap();
+    assert_eq!(network.query_admin("audit --verify").await["untagged_count"], untagged_count + 1);
+
+    network.restore_disk(Some("backup")).await;
+    assert_eq!(network.query_admin("audit --verify").await["untagged_count"], untagged_count);
+}
