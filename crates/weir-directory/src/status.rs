@@ -81,7 +81,7 @@ impl SignedStatus {
         Self { signature: identity.keys.signing.sign(STATUS_CONTEXT, &status), status }
     }
 
-    fn verify(&self, directory: &Directory) -> bool {
+    pub fn verify(&self, directory: &Directory) -> bool {
         let expected_role = match self.status.body {
             StatusBody::Relay(_) => Role::Relay,
             StatusBody::Connector(_) => Role::Connector,

@@ -32,6 +32,8 @@ pub(super) struct Attachments {
     region_rtts: BTreeMap<Name, Duration>,
     check_at: Instant,
     published: Option<(Instant, Arc<SignedStatus>)>,
+    /// The highest sequence of this connector's statuses that a relay has shown.
+    held_sequence: u64,
     last_refusal: Option<CloseReason>,
     /// When the last link that had been admitted closed.
     disconnected_at: Instant,
@@ -323,6 +325,13 @@ impl Connector {
         let directory = self.shared.get_directory();
         self.shared.synchronization.lock().record_gossip(&gossip, directory.as_deref(), &self.shared.identity.chain);
         let mut attachments = self.shared.attachments.lock();
+        if let (Some((held, _)), Some(directory)) = (gossip.statuses.first(), &directory)
+            && held.status.name == *self.shared.identity.name()
+            && held.status.sequence > attachments.held_sequence
+            && held.verify(directory)
+        {
+            attachments.held_sequence = held.status.sequence;
+        }
         if let Some(relay) = attachments.relays.get_mut(&name) {
             relay.is_draining |= gossip.is_draining;
             let own_version = directory.as_ref().map_or(0, |directory| directory.version());
@@ -350,6 +359,7 @@ impl Connector {
             let has_load_changed = age >= LOAD_CHANGE_INTERVAL && last.load_percent.abs_diff(load_percent) >= 15;
             age < STATUS_REFRESH_INTERVAL
                 && !has_load_changed
+                && last.sequence >= attachments.held_sequence
                 && last.body == body
                 && last.is_draining != shared.is_accepting_streams()
         });
@@ -357,7 +367,7 @@ impl Connector {
             let (name, is_draining) = (shared.identity.name().clone(), !shared.is_accepting_streams());
             // Another worker may have read the clock later and signed sooner.
             let last_sequence = attachments.published.as_ref().map_or(0, |(_, signed)| signed.status.sequence);
-            let sequence = now.as_micros().max(last_sequence + 1);
+            let sequence = now.as_micros().max(last_sequence.max(attachments.held_sequence).saturating_add(1));
             let status = Status { name, sequence, load_percent, is_draining, body };
             attachments.published = Some((now, Arc::new(SignedStatus::new(&shared.identity, status))));
         }

@@ -243,6 +243,11 @@ impl Relay {
             let statuses = self.shared.statuses.lock();
             gossip.statuses = statuses.select_changes(status_cursor, get_uptime(now));
             status_cursor = statuses.change_count();
+        } else if has_news && peer.role == Role::Connector {
+            // A status from before its restart outranks its new ones if its clock was set back.
+            let statuses = self.shared.statuses.lock();
+            let held = statuses.table().get_signed(peer.name.as_str(), get_uptime(now));
+            gossip.statuses.extend(held.map(|(signed, age)| (signed.clone(), crate::time::to_u32(age.as_millis()))));
         }
         if has_news && peer.role != Role::Client && !state.is_peer_synchronized {
             let create_evidence = |directory| self.shared.with_synchronization(|it, _| it.create_evidence(directory));

@@ -1,13 +1,16 @@
 //! New streams reach a connector that can serve them, whatever the client has cached.
 
-use weir_directory::{Contents, Name, Role};
-use weir_proto::wire::{Frame, Item, Outcome, Reason, Teardown};
+use weir_directory::{Contents, Name, Role, SignedStatus, Status, StatusBody};
+use weir_proto::wire::{Frame, Gossip, Item, Outcome, Reason, Teardown};
 use weir_sim::{
     AccessLink, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StreamHandle, StreamPlan, Topology,
     get_service_name,
 };
 
-use crate::{endpoints::create_item_interceptor, support::*};
+use crate::{
+    endpoints::create_item_interceptor,
+    support::{raw_client::RawClient, *},
+};
 
 /// Site 0 has two connectors and site 1 has one. Idle sessions outlast each test.
 fn create_replicated_topology(relay_count: usize) -> Topology {
@@ -369,4 +372,56 @@ fn an_idle_client_fetches_a_new_directory_within_15_minutes() -> TestResult {
     simulation.run_for(seconds(910))?;
     assert_eq!(simulation.get_client(client).unwrap().directory().version(), 2);
     Ok(())
+}
+
+#[test]
+fn a_connector_replaces_its_status_from_before_its_clock_was_set_back() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_replicated_topology(6), 1)?;
+    let connector = simulation.topology().select_hosts(Role::Connector)[0];
+    simulation.inject_fault(Fault::Crash(connector))?;
+    let peer = RawClient::connect_as_host(&mut simulation, connector);
+    let (name, sequence) = (peer.identity.name().clone(), (simulation.now() + seconds(300)).as_micros());
+    let status =
+        Status { name, sequence, load_percent: 0, is_draining: true, body: StatusBody::Connector(Default::default()) };
+    let gossip = Gossip { statuses: vec![(SignedStatus::new(&peer.identity, status).into(), 0)], ..Gossip::default() };
+    peer.send_frame(&mut simulation, &Frame::Gossip { is_last: true, fragment: &weir_directory::encode(&gossip) });
+    simulation.run_for(seconds(1))?;
+    simulation.inject_fault(Fault::Recover(connector))?;
+    simulation.run_for(seconds(5))?;
+    for isolation_key in 0..20 {
+        simulation.add_stream(StreamPlan { isolation_key, ..create_request(client, 0) });
+    }
+    simulation.run_until_closed(seconds(5))?;
+    assert!(simulation.streams().iter().any(|stream| stream.ends().any(|end| end.host == connector)));
+    Ok(())
+}
+
+#[test]
+fn a_build_skips_the_relays_that_a_connector_has_left() -> TestResult {
+    let mut topology = Topology::default();
+    let relays: Vec<_> = (0..40).map(|index| topology.add_relay(index / 4)).collect();
+    let connector = topology.add_connector(0, 0);
+    topology.client_config.idle_circuit_timeout = seconds(1);
+    topology.add_client(9, AccessLink::new(20_000_000, millis(100)));
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    complete_request(&mut simulation, client, 0)?;
+    relays[..4].iter().try_for_each(|&relay| simulation.inject_fault(Fault::CutPair(connector, relay)))?;
+    simulation.run_for(seconds(35))?;
+    let handle = simulation.add_stream(StreamPlan { isolation_key: 1, ..create_request(client, 0) });
+    simulation.run_for(millis(1200))?;
+    assert_eq!(get_outcome(&simulation, handle), Some(Outcome::Complete));
+    Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The client cannot know that the service has not accepted the stream.
+    #[test]
+    #[should_panic(expected = "Reset(")]
+    fn an_open_that_leaves_just_after_its_connector_hangs_reaches_a_replica() {
+        let (mut simulation, client, connector) = start_idle_session(create_replicated_topology(6), 1).unwrap();
+        simulation.inject_fault(Fault::Pause(connector)).unwrap();
+        complete_request(&mut simulation, client, 0).unwrap();
+    }
 }

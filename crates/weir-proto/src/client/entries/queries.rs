@@ -7,7 +7,7 @@ use weir_directory::{Directory, DirectoryError, Name, Scope, Update};
 use super::Entries;
 use crate::{
     Instant,
-    client::Client,
+    client::{Client, builder::has_connector},
     link::{Link, LinkId, MIN_UPDATE_WINDOW},
     relay::insert_statuses,
     wire::Gossip,
@@ -113,6 +113,17 @@ impl Client {
         }
     }
 
+    /// An answer has the status of every relay that leads to a queried site, so any other that says so is outdated.
+    fn remove_former_attachments(&mut self, id: LinkId, gossip: &Gossip) {
+        let Some((sites, _)) = self.entries.find(id).and_then(|entry| entry.sent_query.as_ref()) else { return };
+        let connectors = sites.iter().flat_map(|site| self.directory.mesh().get_connectors(site));
+        let outdated = self.statuses.iter().filter(|held| {
+            connectors.clone().any(|connector| has_connector(held, connector))
+                && gossip.statuses.iter().all(|(signed, _)| signed.status.name != held.name)
+        });
+        outdated.map(|held| held.name.clone()).collect::<Vec<_>>().iter().for_each(|name| self.statuses.remove(name));
+    }
+
     pub(in crate::client) fn handle_gossip(&mut self, now: Instant, id: LinkId, mut gossip: Gossip) {
         let has_update = gossip.update.take().map(|update| self.apply_update(update)).is_some();
         let is_behind = !has_update && gossip.directory_version > self.directory.version();
@@ -122,6 +133,7 @@ impl Client {
         } else {
             self.links.expect_update(now, id, false);
         }
+        self.remove_former_attachments(id, &gossip);
         insert_statuses(&mut self.statuses, &self.directory, &mut gossip, now);
         self.apply_directory(now);
         self.record_unreachable_relays(now, &gossip.unreachable_relays);
