@@ -27,9 +27,26 @@ const RENEW_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(300);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
+const MIN_REQUESTED_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Bounds the request rate of a node that is refused by relays however often it renews.
 const MAX_REQUESTED_RETRY_DELAY: Duration = Duration::from_secs(15);
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Spaces requested renewals. The delay grows only while they follow each other and bring no newer signing key.
+#[derive(Default)]
+struct RequestLimiter {
+    last_attempt: Option<(Instant, Duration)>,
+}
+
+impl RequestLimiter {
+    /// Returns the delay before the next requested renewal.
+    fn record_attempt(&mut self, now: Instant, has_new_key: bool) -> Duration {
+        let recent = self.last_attempt.filter(|&(time, _)| !has_new_key && now - time < 2 * MAX_REQUESTED_RETRY_DELAY);
+        let delay = recent.map_or(MIN_REQUESTED_RETRY_DELAY, |(_, delay)| (2 * delay).min(MAX_REQUESTED_RETRY_DELAY));
+        self.last_attempt = Some((now, delay));
+        delay
+    }
+}
 
 /// What a node shares with its renewal task.
 #[derive(Debug, Default)]
@@ -64,6 +81,7 @@ pub async fn run_observed_renewal(
     let due_fraction = rand::rng().random_range(0.4..0.6);
     let mut is_requested = false;
     let mut retry_delay = MIN_RETRY_DELAY;
+    let mut request_limiter = RequestLimiter::default();
     let mut save_retries = JoinSet::new();
     loop {
         let identity = publish_stored_identity(&state_directory, &identities);
@@ -98,7 +116,9 @@ pub async fn run_observed_renewal(
                 }
             }
             state.is_renewing.send_replace(false);
-            earliest_request = Instant::now() + add_jitter(delay.min(MAX_REQUESTED_RETRY_DELAY));
+            let has_new_key = identities.borrow().signed_credential.key_index != identity.signed_credential.key_index;
+            let request_delay = request_limiter.record_attempt(Instant::now(), has_new_key);
+            earliest_request = Instant::now() + add_jitter(delay.min(request_delay));
         }
         tokio::select! {
             () = sleep(add_jitter(delay)) => {}
@@ -268,6 +288,15 @@ fn add_jitter(delay: Duration) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_repeated_renewals_without_a_new_key_delay_a_request() {
+        let (mut limiter, now) = (RequestLimiter::default(), Instant::now());
+        assert_eq!(limiter.record_attempt(now, false), MIN_REQUESTED_RETRY_DELAY);
+        assert_eq!((0..6).map(|_| limiter.record_attempt(now, false)).max(), Some(MAX_REQUESTED_RETRY_DELAY));
+        assert_eq!(limiter.record_attempt(now, true), MIN_REQUESTED_RETRY_DELAY);
+        assert_eq!(limiter.record_attempt(now + MAX_CHECK_INTERVAL, false), MIN_REQUESTED_RETRY_DELAY);
+    }
 
     #[test]
     fn age_does_not_depend_on_the_error_of_the_local_clock() {

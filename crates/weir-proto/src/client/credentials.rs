@@ -5,10 +5,13 @@ use std::sync::Arc;
 use weir_directory::{AdmissionError, Identity, SignedHead};
 
 use super::Client;
-use crate::{handshake::StaticKey, wire::CloseReason};
+use crate::{
+    handshake::StaticKey,
+    wire::{CloseReason, Reason},
+};
 
 pub(super) fn is_outdated(error: AdmissionError) -> bool {
-    matches!(error, AdmissionError::Expired | AdmissionError::RetiredKey)
+    Reason::Refused(error).is_outdated_credential()
 }
 
 impl Client {

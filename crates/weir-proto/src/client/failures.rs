@@ -52,6 +52,15 @@ impl Client {
         let Some(state) = self.remove_circuit(now, circuit, teardown.reason) else { return };
         let (key, is_urgent) = (state.session, now >= self.get_urgent_time(now, state.session));
         self.record_evidence(now, key, state.path.as_ref().filter(|_| state.is_ready()), teardown);
+        if teardown.reason == Reason::IdentityLimit
+            && is_urgent
+            && !state.is_ready()
+            && self.remove_standby(now, state.link)
+        {
+            // A `Create` in the same record would overtake the `Destroy`.
+            self.sessions[key].backoff.postpone(now, Duration::from_millis(20), &mut self.rng);
+            return self.wake_session(key, now);
+        }
         // A busy relay refuses standbys first. Leaving it as an entry for that would cause more handshakes still.
         if !matches!(teardown.reason, Reason::Busy | Reason::IdentityLimit) || is_urgent {
             self.assign_blame(now, state.path.as_ref(), teardown);
@@ -72,6 +81,16 @@ impl Client {
             self.entries.record_build_failure(now, state.link);
             self.record_build_failure(now, key, teardown);
         }
+    }
+
+    /// Destroys one standby on `link`, so that a circuit that streams wait for fits within the identity's limit.
+    /// Returns whether there was one.
+    fn remove_standby(&mut self, now: Instant, link: LinkId) -> bool {
+        let mut standbys = self.engine.sessions.values().flat_map(|session| session.subflows.iter().skip(1));
+        let standby =
+            standbys.find(|it| self.circuits[it.circuit].link == link && it.is_released()).map(|it| it.circuit);
+        let state = standby.and_then(|circuit| self.remove_circuit(now, circuit, Reason::IdentityLimit));
+        state.map(|state| self.defer_review(now, state.session)).is_some()
     }
 
     /// Finds out which entry links still work, and drops the builds that would wait for the failed relay.
@@ -186,7 +205,8 @@ impl Client {
 
     pub(super) fn record_build_failure(&mut self, now: Instant, key: SessionKey, teardown: &Teardown) {
         tracing::debug!(event = "circuit_lost", detail = %teardown);
-        let is_urgent = now >= self.get_urgent_time(now, key);
+        // The long backoff of a standby must not delay a move that is already scheduled.
+        let is_urgent = self.get_urgent_time(now, key) != Instant::NEVER;
         let has_failed = |it: &Subflow| it.is_reported() || self.is_link_failing(now, self.circuits[it.circuit].link);
         let has_no_subflow = self.engine.sessions[key].subflows.iter().all(has_failed);
         let is_site_unreachable = teardown.reason == Reason::RelayUnreachable && self.is_site_unreachable(key);

@@ -177,7 +177,9 @@ impl Connector {
         });
         client.verified_credential = verified_credential;
         // Standbys leave half of the limit to the circuits that streams wait for.
-        if client.circuit_count.reserved() >= client.circuit_count.limit().div_ceil(if is_urgent { 1 } else { 2 }) {
+        let limit = client.circuit_count.limit().div_ceil(if is_urgent { 1 } else { 2 });
+        let may_replace = is_urgent && client.sessions.contains_key(&id);
+        if client.circuit_count.reserved() >= limit && !may_replace {
             return Err(Reason::IdentityLimit);
         }
         if !client.sessions.contains_key(&id) {

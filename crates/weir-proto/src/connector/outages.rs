@@ -239,6 +239,8 @@ impl Session {
         let circuit = self.circuits.remove(index);
         if circuit.reservation.size() == 0 {
             self.shared.unjoined_circuits.lock().remove(&(circuit.created_at, self.number, key));
+        } else if let Some(index) = self.find_replacement() {
+            self.circuits[index].reservation = circuit.reservation;
         }
         self.last_used_at = now;
         self.engine.detach_circuit(now, key);

@@ -75,7 +75,7 @@ pub(super) struct SessionCircuit {
     pub attachment: Attachment,
     pub signed_credential: Arc<SignedCredential>,
     pub subflow: u32,
-    /// The handshake had a higher `subflow` than all before it, so it was no replay.
+    /// The handshake had a higher `subflow` than all before it, so it was no replay. Joining clears it.
     pub is_fresh: bool,
     pub created_at: Instant,
     /// Of its identity's circuit count. It is empty until the circuit joins.
@@ -170,10 +170,13 @@ impl Session {
     }
 
     fn join_circuit(&mut self, now: Instant, key: CircuitKey) -> Result<(), Reason> {
+        self.finish_replacement(now);
+        let may_replace = self.circuits.iter().any(|circuit| circuit.reservation.size() > 0);
         let circuit = self.circuits.iter_mut().find(|circuit| circuit.key == key).ok_or(Reason::Finished)?;
-        if !circuit.reservation.try_resize(1, 0) {
+        if !circuit.reservation.try_resize(1, 0) && !may_replace {
             return Err(Reason::IdentityLimit);
         }
+        circuit.is_fresh = false;
         self.shared.unjoined_circuits.lock().remove(&(circuit.created_at, self.number, key));
         (self.signed_credential, self.has_joined) = (circuit.signed_credential.clone(), true);
         self.engine.add_subflow(self.key, key, circuit.subflow, now - circuit.created_at);
@@ -183,6 +186,20 @@ impl Session {
         // Signals may have waited for a subflow, and the first cell need not be a `Progress`.
         self.engine.schedule_session(now, self.key);
         Ok(())
+    }
+
+    /// Returns the index of the subflow that exceeds `max_circuits_per_identity`, because it replaces another one.
+    pub(super) fn find_replacement(&self) -> Option<usize> {
+        self.circuits.iter().position(|it| it.reservation.size() == 0 && self.engine.circuits[it.key].session.is_some())
+    }
+
+    /// Destroys a standby if the session exceeds the limit, since the client has not dropped the replaced subflow.
+    fn finish_replacement(&mut self, now: Instant) {
+        if self.find_replacement().is_some_and(|index| !self.circuits[index].reservation.try_resize(1, 0))
+            && let Some(standby) = self.engine.sessions[self.key].subflows.iter().skip(1).next_back()
+        {
+            self.remove_circuit(now, standby.circuit, &self.shared.create_teardown(Reason::IdentityLimit));
+        }
     }
 
     /// Makes room for the circuit that has `joined`, which is the one subflow known to work. The others may all lead to
@@ -240,6 +257,9 @@ impl Session {
             true => Some(AdmissionError::Expired),
             false => is_directory_expired.then_some(AdmissionError::DirectoryExpired),
         });
+        if self.find_replacement().is_some_and(|index| now - self.circuits[index].created_at > RECONNECT_TIMEOUT) {
+            self.finish_replacement(now);
+        }
         // A session that no circuit has joined has no outage to expire.
         if self.circuits.is_empty()
             && self.engine.sessions.get(self.key).is_some_and(|session| session.outage.is_none())

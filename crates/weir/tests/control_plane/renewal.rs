@@ -39,6 +39,9 @@ fn stream_survives_renewal_and_the_expiry_of_every_old_credential() {
         assert!(node.load_identity().credential().expires_at > end_time, "{} has not renewed", node.name);
     }
     assert_no_infrastructure_link_was_refused(&network);
+    for line in network.get_node("client-0").read_events("stream_interrupted") {
+        assert!(!line["detail"].as_str().unwrap().contains(&AdmissionError::Expired.to_string()), "{line}");
+    }
     assert!(RawClient::connect(network.get_node("relay-0"), &old_identity).is_err());
     network.open_echo_stream(0);
 }
@@ -68,6 +71,20 @@ fn stream_survives_key_rotation_and_retirement() {
     network.restart_node("client-1");
     network.wait_for_echo_stream(1);
     assert!(select_enrolled_nodes(&network).iter().all(|node| node.load_identity().signed_credential.key_index == 1));
+}
+
+#[test]
+fn stream_survives_forced_retirements_in_quick_succession() {
+    let network = start_network(&[]);
+    let mut stream = network.open_echo_stream(0);
+    for key_index in 1..=3 {
+        network.run_admin(&["rotate-key"]);
+        network.run_admin(&["retire-keys", "--force"]);
+        wait_until("every node has renewed", || {
+            select_enrolled_nodes(&network).iter().all(|it| it.load_identity().signed_credential.key_index == key_index)
+        });
+        assert_echo(&mut stream, b"after the retirement");
+    }
 }
 
 /// Starts `client-0` with its wall clock `offset_days` off, and checks the offset in its log.

@@ -165,7 +165,10 @@ impl Client {
     }
 
     fn may_dial(&self, now: Instant, name: &Name) -> bool {
-        self.entries.list.iter().all(|entry| entry.name != *name || self.is_link_lost(now, entry.link))
+        self.entries
+            .list
+            .iter()
+            .all(|entry| entry.name != *name || entry.is_superseded || self.is_link_lost(now, entry.link))
             && self
                 .entries
                 .recent_dials
@@ -251,6 +254,7 @@ impl Client {
             link: self.links.dial(now, Dial { is_urgent, ..dial }, options),
             name,
             is_retiring: false,
+            is_superseded: false,
             is_requested: false,
             is_late: false,
             isolated_since: None,

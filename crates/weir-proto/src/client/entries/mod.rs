@@ -69,6 +69,8 @@ struct Entry {
     name: Name,
     /// The relay is draining. Sessions move off, and then the link closes.
     is_retiring: bool,
+    /// The link was dialed with a credential that has been renewed since. It retires once another has been admitted.
+    is_superseded: bool,
     /// A session has asked for this link, although there were enough.
     is_requested: bool,
     /// The other links have been pinged because this one's reply is late.
@@ -87,8 +89,9 @@ struct Entry {
 }
 
 impl Entries {
-    /// The credential has changed.
+    /// The credential has changed. The links and circuits of the old one are replaced before it ends.
     pub fn clear_refusals(&mut self) {
+        self.list.iter_mut().for_each(|entry| entry.is_superseded = true);
         self.backoffs.clear();
         self.refusals = Refusals::default();
     }
@@ -178,6 +181,7 @@ impl Client {
         self.get_health(now, entry.link) != LinkHealth::Dialing
             && !self.is_link_lost(now, entry.link)
             && !entry.is_retiring
+            && !entry.is_superseded
             && !self.is_penalized(now, &entry.name)
     }
 
@@ -338,6 +342,13 @@ impl Client {
             self.entries.refusals.record_admission(now, &name);
         }
         self.entries.failed_dial_count = 0;
+        if self.entries.find(id).is_some_and(|entry| !entry.is_superseded)
+            && self.entries.list.iter().any(|entry| entry.is_superseded && !entry.is_retiring)
+        {
+            self.entries.list.iter_mut().for_each(|entry| entry.is_retiring |= entry.is_superseded);
+            self.request_tick();
+            self.wake_all_sessions(now);
+        }
         self.continue_reviews(now);
     }
 

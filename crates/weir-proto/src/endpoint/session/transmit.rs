@@ -182,6 +182,7 @@ impl Engine {
         let needs_probe = std::mem::take(&mut channel.needs_probe);
         let is_full = channel.window.is_full(cursor - channel.sender.acknowledged());
         let max_size = if is_full { 0 } else { writer.remaining() - MAX_SEGMENT_HEADER_SIZE };
+        let max_size = max_size.min(channel.window.get_max_segment_size());
         self.fill_paced_channel(now, key, lane, cursor, max_size);
         let (rtt, session) = (self.sessions[key].rtt(), &mut self.sessions[key]);
         let channel = &mut session.channels[lane as usize];

@@ -16,6 +16,8 @@ const LONG_RTT: Duration = Duration::from_millis(400);
 /// A request that is answered this many times sooner than the target delay shows that the path is not that slow.
 const MIN_FAST_GAIN: f64 = 3.0;
 const MIN_SIZE: u64 = 24 << 10;
+/// With its headers, this fills four cells, which fit in one packet.
+const SLOW_SEGMENT_SIZE: usize = 960;
 /// The fewest bytes between two requests, if the window has room for twice as many.
 const REQUEST_INTERVAL: u64 = 40 << 10;
 /// The target delay is two RTTs and this margin, which covers scheduling rounds and a TCP retransmission.
@@ -40,11 +42,13 @@ pub(super) struct Window {
     requests: VecDeque<Request>,
     /// When the window was last full or too slow to meet the target delay.
     limited_at: Instant,
+    /// The path delivers less than `MIN_SIZE` within the target delay.
+    is_slow: bool,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { size: MIN_SIZE, requested: 0, requests: VecDeque::new(), limited_at: Instant::ZERO }
+        Self { size: MIN_SIZE, requested: 0, requests: VecDeque::new(), limited_at: Instant::ZERO, is_slow: false }
     }
 }
 
@@ -61,6 +65,11 @@ impl Window {
     /// Returns by how much streams' turns are shortened, so that a window holds several.
     pub fn get_turn_divisor(&self) -> usize {
         (INITIAL_SIZE / self.size).max(1) as usize
+    }
+
+    /// A receiver can use only whole segments, and a slow path needs seconds for one of full size.
+    pub fn get_max_segment_size(&self) -> usize {
+        if self.is_slow && self.size == MIN_SIZE { SLOW_SEGMENT_SIZE } else { usize::MAX }
     }
 
     /// Counts a segment that ends at `offset`, and returns whether it must ask for an acknowledgement.
@@ -86,6 +95,7 @@ impl Window {
         while let Some(request) = self.requests.pop_front_if(|request| request.offset <= offset) {
             let gain = get_target_delay(rtt).div_duration_f64((now - request.sent_at).max(Duration::from_millis(1)));
             let size = (request.in_flight as f64 * gain) as u64;
+            self.is_slow = gain < 1.0 && size < MIN_SIZE && !is_saturated;
             if gain < 1.0 {
                 // A pacer that is starting takes up to twice the target delay for the initial window on any path.
                 // Behind a saturated CPU, the acknowledgements of smaller windows would take the time that is left.

@@ -185,3 +185,56 @@ fn a_stream_opens_as_soon_as_the_network_returns_with_a_new_address() -> TestRes
     assert_eq!(failures, []);
     Ok(())
 }
+
+/// Opens one stream in each of `session_count` sessions, and runs until they have their standbys.
+fn start_sessions(
+    topology: weir_sim::Topology,
+    seed: u64,
+    session_count: u64,
+) -> Result<weir_sim::Simulation, weir_sim::Failure> {
+    let (mut simulation, client) = start_simulation(topology, seed)?;
+    for isolation_key in 0..session_count {
+        simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::keystrokes(client, 0, millis(500), 80) });
+    }
+    simulation.run_for(seconds(6))?;
+    Ok(simulation)
+}
+
+#[test]
+fn sessions_at_the_connectors_circuit_limit_survive_a_new_address() -> TestResult {
+    for limit in [1, 2, 8] {
+        let mut topology = create_topology(6);
+        topology.connector_config.max_circuits_per_identity = limit;
+        let mut simulation = start_sessions(topology, 1, limit as u64)?;
+        simulation.inject_fault(Fault::ChangeAddress(get_first_host(&simulation, Role::Client)))?;
+        simulation.run_for(seconds(20))?;
+        let connector = simulation.get_connector(get_first_host(&simulation, Role::Connector)).unwrap();
+        assert_eq!(connector.count_circuits(), limit);
+        let mut ends = simulation.streams().iter().flat_map(|stream| stream.ends());
+        assert!(
+            ends.all(|end| end
+                .reports
+                .last()
+                .is_some_and(|(_, it)| it.kind == weir_proto::endpoint::ReportKind::Resumed)),
+            "limit {limit}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_drain_interrupts_no_session_at_a_circuit_limit() -> TestResult {
+    for (seed, limits) in (0..12).flat_map(|seed| [(seed, (1, 1024)), (seed, (1024, 1))]) {
+        let mut topology = create_topology(4);
+        (topology.relay_config.max_circuits_per_identity, topology.connector_config.max_circuits_per_identity) = limits;
+        let mut simulation = start_sessions(topology, seed, 1)?;
+        for relay in simulation.topology().select_hosts(Role::Relay) {
+            simulation.inject_fault(Fault::Drain(relay))?;
+            simulation.schedule_fault(seconds(4), Fault::Crash(relay));
+            simulation.schedule_fault(millis(4100), Fault::Recover(relay));
+            simulation.run_for(seconds(9))?;
+        }
+        assert_eq!(count_interruptions(&simulation), 0, "seed {seed}, limits {limits:?}");
+    }
+    Ok(())
+}

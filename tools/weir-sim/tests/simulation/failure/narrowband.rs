@@ -12,7 +12,7 @@ fn no_stream_waits_5_s_for_data() -> TestResult {
     let keys = Source::Periodic { size: 32, interval: millis(100), count: 1000 };
     let bulk = Source::Periodic { size: 16_384, interval: millis(164), count: 1000 };
     let mut failures = Vec::new();
-    for seed in (0..12).chain([37, 39]) {
+    for seed in (0..12).chain([14, 37, 39, 123]) {
         let mut topology = create_topology(9);
         topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::NARROWBAND);
         let (mut simulation, client) = start_simulation(topology, seed)?;

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use weir_directory::Role;
+use weir_directory::{AdmissionError, Role};
+use weir_proto::wire::{CloseReason, Frame};
 use weir_sim::{
     AccessLink, Degradation, Direction, Expectation, Failure, Fault, HostId, LinkConfig, QueueLimit, Simulation,
     StreamHandle, StreamPlan, TcpAlgorithm, Topology,
@@ -200,6 +201,22 @@ fn a_stream_survives_the_loss_of_a_link_from_its_connector_to_every_relay() -> T
                 simulation.reset_socket(socket);
             }
         }
+        Ok(())
+    })
+}
+
+/// After a forced retirement, relays refuse both endpoints until a distant controller has renewed their credentials.
+#[test]
+fn a_stream_survives_while_both_endpoints_renew_retired_credentials() -> TestResult {
+    assert_stream_survives(create_topology(6), create_access_link(300), 4, |simulation, client, handle| {
+        let (connector, retired_at) = (simulation.get_path(handle).unwrap()[3], simulation.now());
+        simulation.interceptor = Some(Box::new(move |route, record| {
+            let is_refused = [(connector, seconds(5)), (client, seconds(12))]
+                .iter()
+                .any(|&(host, duration)| route.destination == host && route.now < retired_at + duration);
+            let refusal = Frame::Close(CloseReason::Refused(AdmissionError::RetiredKey));
+            vec![if is_refused { refusal.encode_record() } else { record }]
+        }));
         Ok(())
     })
 }

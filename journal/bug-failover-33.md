@@ -1,0 +1,15 @@
+# failover-33: a download at 128 kbit/s pauses for over 5 s after a relay's crash
+
+Status: partly fixed
+
+Found by a model tester in the simulator, on seeds 37 and 39 of `failure::narrowband`. Other fixes had shifted those seeds, but 11 of the first 200 still failed, at up to 8.2 s.
+
+**Cause.** Keystrokes leave transfers about 2.5 kB/s. The new subflow first repeats what the old one still delivered, and the receiver can use only whole
+segments of 4 KiB, which take 1.7 s each.
+
+**Fix.** A path that cannot deliver the minimum window within its target delay gets segments of 1 KiB. 4 of 200 seeds still fail: 124, 148, 153 and 187, at up to 6.8 s.
+In the two that were traced, a second subflow's queue kept the link busy for seconds. Removing that needs a way to recall cells from relays, which was not tried.
+
+**Test.** `failure::narrowband::no_stream_waits_5_s_for_data` now also runs 14, 37, 39 and 123. Seeds 14 and 123 failed just before the fix.
+
+**Cost.** About 5% more bytes on such paths, by calculation.
