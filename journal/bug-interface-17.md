@@ -17,3 +17,5 @@ Found by a model tester's reading, and shown by a model tester of the operator's
 **Rerun.** `tester-operator/known_leads.py case=revoked_relay` holds.
 
 **Cost.** None.
+
+**Review.** A model tester of the fix showed that a change of the node's address hid the revocation. Revoked rows now decide, and adding a node deletes its former rows. The test now moves the node first, which fails without this, and `verify-control/revoked_relay_moved.py` holds.

@@ -44,6 +44,13 @@ pub(crate) enum Field<'a> {
     Memberships(&'a Name),
     /// When this database recorded the use of the name's token.
     Enrollment(&'a Name),
+    /// The name's latest revocation by this database.
+    Revocation(&'a Name),
+    /// A staff list gave `group` to the revoked `name`, which another branch may have reinstated.
+    ListedGroup {
+        name: &'a Name,
+        group: &'a Name,
+    },
 }
 
 impl Field<'_> {
@@ -62,6 +69,8 @@ impl Field<'_> {
             Self::Connector(name) => format!("connector {name}"),
             Self::Memberships(name) => format!("memberships {name}"),
             Self::Enrollment(name) => format!("enrollment {name}"),
+            Self::Revocation(name) => format!("revocation {name}"),
+            Self::ListedGroup { name, group } => format!("listed-group {name} {group}"),
         }
     }
 }
@@ -127,6 +136,11 @@ impl EditVersions {
     pub fn get_version(&self, field: Field<'_>, entry_version: u64) -> u64 {
         let untracked = self.resolve_merge(entry_version).min(self.untracked_version);
         self.versions.get(&field.to_key()).map_or(untracked, |version| untracked.max(*version))
+    }
+
+    /// Returns whether `version` follows every directory of an earlier release.
+    pub fn is_tracked(&self, version: u64) -> bool {
+        version > self.untracked_version
     }
 
     /// Returns the newest version from which an entry that is stamped with `version` can have its value.

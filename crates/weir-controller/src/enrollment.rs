@@ -1,6 +1,6 @@
 //! Issues credentials: for a token, for an older credential, or in bulk for local tools.
 
-use std::{num::NonZero, sync::Arc, thread, time::Duration};
+use std::{collections::BTreeMap, num::NonZero, sync::Arc, thread, time::Duration};
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use weir_directory::{
@@ -13,11 +13,14 @@ use weir_enrollment::{
 };
 
 use crate::{
-    controller::{Controller, LOCAL_ACTOR, Snapshot},
+    compatibility::{check_nodes_can_read, find_unreadable_entry, find_unreadable_name},
+    controller::{CONTROLLER_ACTOR, Controller, LOCAL_ACTOR, Snapshot},
     edit_versions::Field,
     error::Error,
     identities::Invitee,
-    records::{ADMIN_GROUPS, Enrollment, Invitation, Kind, Record, Subject, load_record, save_enrollments},
+    records::{
+        ADMIN_GROUPS, Enrollment, Invitation, Kind, Record, Subject, load_record, load_records, save_enrollments,
+    },
     transaction::Transaction,
 };
 
@@ -67,39 +70,29 @@ impl Controller {
         Ok(check_secret(&record, &request.secret).map(drop)?)
     }
 
-    pub(crate) async fn enroll(&self, request: EnrollRequest) -> Result<Grant, Error> {
-        let EnrollRequest { name, secret, keys } = request;
-        let mut transaction = self.begin_transaction(name.as_str()).await?;
-        let record = load_record(transaction.connection(), &name).await?;
-        let invitation = check_secret(&record, &secret)?;
-        let subject = invitation.subject.clone();
-        let topology_kind = Kind::find_in_topology(transaction.contents(), name.as_str());
-        if subject.is_revoked(transaction.contents()) || topology_kind.unwrap_or(Kind::Technician) != subject.kind {
-            return Err(Refusal::InvalidToken.into());
-        }
-        let enrollment = match &record.enrollment {
-            // The node that used the token is retrying after a lost reply.
-            Some(used) if used.subject.generation == subject.generation && used.keys == keys => {
-                if transaction.now >= invitation.expires_at.max(used.expires_at) {
-                    return Err(Refusal::TokenExpired.into());
+    /// Returns a grant without a directory, or a refusal, for each of `requests`.
+    pub(crate) async fn enroll_batch(
+        &self,
+        requests: &[EnrollRequest],
+    ) -> Result<(Vec<Result<Grant, Error>>, Arc<Snapshot>), Error> {
+        let mut transaction = self.begin_transaction(CONTROLLER_ACTOR).await?;
+        let names: Vec<_> = requests.iter().map(|request| request.name.clone()).collect();
+        let mut records = load_records(transaction.connection(), Some(&names)).await?;
+        let (mut enrollments, mut results) = (BTreeMap::new(), Vec::new());
+        for request in requests {
+            let record = records.entry(request.name.clone()).or_default();
+            transaction.actor = request.name.to_string();
+            results.push(match transaction.redeem_token(request, record).await {
+                Err(Error::Refused(refusal)) => Err(refusal.into()),
+                result => {
+                    let enrollment = record.enrollment.insert(result?);
+                    enrollments.insert(&request.name, enrollment.clone());
+                    transaction.create_grant(enrollment)
                 }
-                transaction.extend_enrollment(used.clone())?
-            }
-            Some(used) if used.subject.generation >= subject.generation => return Err(Refusal::TokenUsed.into()),
-            _ if transaction.now >= invitation.expires_at => return Err(Refusal::TokenExpired.into()),
-            _ => {
-                let enrollment = transaction.start_generation(subject, keys, Some(&record));
-                // Only the directory can tell a restored database that the token is used and the credential exists.
-                transaction.publish_generation(&enrollment.subject);
-                transaction.record_edit(Field::Enrollment(&name));
-                enrollment
-            }
-        };
-        let (mut grant, snapshot) = transaction.commit_grant(enrollment).await?;
-        let role = grant.signed_credential.credential.role;
-        grant.directory = Some(snapshot.directory.create_update(0, role.into()));
-        tracing::info!(event = "enrolled", %name, %role);
-        Ok(grant)
+            });
+        }
+        save_enrollments(transaction.connection(), &enrollments.into_values().collect::<Vec<_>>()).await?;
+        Ok((results, transaction.commit().await?))
     }
 
     /// `signed` has a valid signature, and the caller holds its key.
@@ -130,6 +123,41 @@ impl Controller {
 }
 
 impl Transaction<'_> {
+    async fn redeem_token(&mut self, request: &EnrollRequest, record: &Record) -> Result<Enrollment, Error> {
+        let EnrollRequest { name, secret, keys } = request;
+        let invitation = check_secret(record, secret)?;
+        let subject = invitation.subject.clone();
+        let topology_kind = Kind::find_in_topology(self.contents(), name.as_str());
+        if subject.is_revoked(self.contents()) || topology_kind.unwrap_or(Kind::Technician) != subject.kind {
+            return Err(Refusal::InvalidToken.into());
+        }
+        Ok(match &record.enrollment {
+            // The node that used the token is retrying after a lost reply.
+            Some(used) if used.subject.generation == subject.generation && used.keys == *keys => {
+                if self.now >= invitation.expires_at.max(used.expires_at) {
+                    return Err(Refusal::TokenExpired.into());
+                }
+                self.extend_enrollment(used.clone())?
+            }
+            Some(used) if used.subject.generation >= subject.generation => return Err(Refusal::TokenUsed.into()),
+            _ if self.now >= invitation.expires_at => return Err(Refusal::TokenExpired.into()),
+            _ => {
+                // The commit would refuse the whole batch.
+                if let Some(entry) = find_unreadable_name(name)
+                    && find_unreadable_entry(self.contents()).is_none()
+                {
+                    let base = self.base.clone();
+                    check_nodes_can_read(self.connection(), base.directory.contents(), &entry).await?;
+                }
+                let enrollment = self.start_generation(subject, *keys, Some(record));
+                // Only the directory can tell a restored database that the token is used and the credential exists.
+                self.publish_generation(&enrollment.subject);
+                self.record_edit(Field::Enrollment(name));
+                enrollment
+            }
+        })
+    }
+
     /// Enrolls a new generation, and revokes the older ones unless it is known to be the name's first.
     pub fn start_generation(&mut self, subject: Subject, keys: PublicKeys, record: Option<&Record>) -> Enrollment {
         let name = &subject.name;
@@ -180,13 +208,17 @@ impl Transaction<'_> {
         Ok(Enrollment { key_index: self.authority.chain().newest_index(), expires_at, ..enrollment })
     }
 
-    async fn commit_grant(mut self, enrollment: Enrollment) -> Result<(Grant, Arc<Snapshot>), Error> {
-        let grant = Grant {
-            signed_credential: sign_credential(&self.authority, &enrollment, self.now)?,
+    fn create_grant(&self, enrollment: &Enrollment) -> Result<Grant, Error> {
+        Ok(Grant {
+            signed_credential: sign_credential(&self.authority, enrollment, self.now)?,
             chain: self.authority.chain().clone(),
             controllers: self.authority.controllers.clone(),
             directory: None,
-        };
+        })
+    }
+
+    async fn commit_grant(mut self, enrollment: Enrollment) -> Result<(Grant, Arc<Snapshot>), Error> {
+        let grant = self.create_grant(&enrollment)?;
         save_enrollments(self.connection(), &[enrollment]).await?;
         Ok((grant, self.commit().await?))
     }

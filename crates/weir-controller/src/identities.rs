@@ -185,6 +185,7 @@ impl Transaction<'_> {
             }
             self.contents_mut().identities.insert(name.clone(), IdentityOverride { minimum_generation, groups: None });
             self.set_node_keys(name, None);
+            self.record_edit(Field::Revocation(name));
             self.record_audit("revoke", name.as_str(), "");
         }
         save_records(self.connection(), outdated).await

@@ -215,7 +215,9 @@ impl Transaction<'_> {
             let is_repeated = undelivered.is_some_and(|row| row.subject.groups == subject.groups);
 
             let (name, groups, kind) = (invitee.name.clone(), group_names.get_names(&subject.groups), subject.kind);
-            let is_replacement = allow_reenrollment || record.invitation.as_ref().is_some_and(|row| row.is_replacement);
+            let is_replacement = allow_reenrollment
+                || self.contents().get_minimum_generation(name.as_str()) > 0
+                || record.invitation.as_ref().is_some_and(|row| row.is_replacement);
             let token = Token {
                 name: name.clone(),
                 controllers: self.authority.controllers.clone(),
@@ -258,11 +260,13 @@ impl Transaction<'_> {
     fn has_enrolled_or_is_revoked(&self, subject: &Subject, record: &Record, terms: &Terms) -> bool {
         let name = subject.name.as_str();
         if subject.kind != Kind::Technician {
-            // The revocation of a node that was removed and added again does not count.
+            // The revocation of a node that was removed and added again does not count. Such a node has no rows.
             let Contents { relays, connectors, identities, .. } = self.contents();
             let added_version = relays.get_version(&subject.name).max(connectors.get_version(&subject.name));
-            let is_revoked = identities.get_version(&subject.name) >= added_version
-                && record.get_active_kind(self.contents()).is_none();
+            let is_revoked = match record.get_newest_subject() {
+                Some(newest) => newest.is_revoked(self.contents()),
+                None => identities.get_version(&subject.name) >= added_version,
+            };
             return is_revoked || self.base.directory.get_node(name).is_some();
         }
         let published = self.contents().identities.get(name);

@@ -14,6 +14,7 @@ mod creation;
 mod database;
 mod edit_versions;
 mod enrollment;
+mod enrollment_queue;
 mod error;
 mod fleet;
 mod identities;

@@ -198,18 +198,7 @@ impl<'a> Merge<'a, '_> {
         let own_generation = own.map_or(0, |own| own.minimum_generation);
         let minimum_generation = own_generation.max(other.minimum_generation);
         let Some(other_groups) = other.groups.as_deref() else {
-            let is_enrolled =
-                record.enrollment.as_ref().is_some_and(|row| row.subject.generation >= minimum_generation);
-            let groups = own.and_then(|own| own.groups.clone());
-            let groups = groups.filter(|_| is_enrolled || own_generation == minimum_generation);
-            // A revocation does not publish the groups, which may have changed before it.
-            let has_later_token = record.invitation.as_ref().is_some_and(|row| row.subject.generation > other_version);
-            let is_unknown = is_later && own != Some(other) && groups.is_none() && !is_enrolled && !has_later_token;
-            // A token that was issued without `--re-enroll` or `--reinstate` does not undo a revocation.
-            let token = record.invitation.as_ref().filter(|row| row.subject.kind == Kind::Technician);
-            let token = token.filter(|row| !row.is_replacement && !is_enrolled && minimum_generation > own_generation);
-            let minimum_generation = minimum_generation.max(token.map_or(0, |row| row.subject.generation + 1));
-            return (IdentityOverride { minimum_generation, groups }, is_unknown.then_some(UNKNOWN_GROUPS));
+            return self.merge_revocation(name, record, other, other_version, is_later);
         };
         if [self.own, self.other]
             .iter()
@@ -234,8 +223,55 @@ impl<'a> Merge<'a, '_> {
             return (IdentityOverride { minimum_generation, ..other.clone() }, is_changed.then_some(other_groups));
         }
         // A name that a later staff list lacks loses its groups. Only `sync` revokes, since it limits the revocations.
-        let groups = record.get_groups(own).filter(|_| is_active_technician(self.own.contents(), name, record));
-        (IdentityOverride { minimum_generation, groups: Some(groups.unwrap_or_default().to_vec()) }, None)
+        let staff_version = self.versions.get_version(Field::Staff, 0).max(1);
+        let is_listed = |group| self.versions.get_version(Field::ListedGroup { name, group }, 0) == staff_version;
+        let groups = match record.get_groups(own).filter(|_| is_active_technician(self.own.contents(), name, record)) {
+            Some(groups) => groups.to_vec(),
+            None => {
+                self.own.contents().groups.iter().filter(|(group, _)| is_listed(group)).map(|(_, id)| *id).collect()
+            }
+        };
+        (IdentityOverride { minimum_generation, groups: Some(groups) }, None)
+    }
+
+    /// Like [`Self::merge_identity`], for an entry `other` without groups.
+    fn merge_revocation(
+        &self,
+        name: &Name,
+        record: &Record,
+        other: &IdentityOverride,
+        other_version: u64,
+        is_later: bool,
+    ) -> (IdentityOverride, Option<&'a [GroupId]>) {
+        let own = self.own.contents().identities.get(name.as_str());
+        let own_generation = own.map_or(0, |own| own.minimum_generation);
+        let minimum_generation = own_generation.max(other.minimum_generation);
+        let is_enrolled = record.enrollment.as_ref().is_some_and(|row| row.subject.generation >= minimum_generation);
+        let groups = own.and_then(|own| own.groups.clone());
+        let groups = groups.filter(|_| is_enrolled || own_generation == minimum_generation);
+        let is_new = minimum_generation > own_generation
+            || (own != Some(other)
+                && self.versions.is_tracked(other_version)
+                && other_version != self.versions.get_version(Field::Revocation(name), 0));
+        let is_technician = record.get_newest_subject().is_some_and(|subject| subject.kind == Kind::Technician);
+        if !is_new || !is_technician {
+            return (IdentityOverride { minimum_generation, groups }, None);
+        }
+        // A revocation does not publish the groups, which may have changed before it. A later token with other groups
+        // than the name's got them from an admin.
+        let token = record.invitation.as_ref();
+        let has_later_groups = token.is_some_and(|row| {
+            row.subject.generation > other_version && record.get_groups(own) != Some(&row.subject.groups)
+        });
+        let forgotten = (is_later && !has_later_groups).then_some(UNKNOWN_GROUPS);
+        let entry = match token.filter(|row| !row.is_replacement && row.subject.generation >= minimum_generation) {
+            // A token that was issued without `--re-enroll` or `--reinstate` does not undo a revocation.
+            Some(row) => IdentityOverride { minimum_generation: row.subject.generation + 1, groups: None },
+            None => {
+                IdentityOverride { minimum_generation, groups: groups.map(|it| forgotten.map_or(it, <[_]>::to_vec)) }
+            }
+        };
+        (entry, forgotten)
     }
 
     /// Moves the members of each key of `aliases` to its value.

@@ -231,6 +231,13 @@ pub(crate) async fn load_unused_tokens(
     rows.iter().map(|row| Ok((Subject::parse_row(row)?, row.try_get("request_id")?))).collect()
 }
 
+pub(crate) async fn delete_record(connection: &mut AnyConnection, name: &Name) -> Result<(), Error> {
+    for statement in ["DELETE FROM enrollments WHERE name = $1", "DELETE FROM invitations WHERE name = $1"] {
+        sqlx::query(statement).bind(name.as_str()).execute(&mut *connection).await?;
+    }
+    Ok(())
+}
+
 pub(crate) async fn save_records(connection: &mut AnyConnection, records: Vec<Record>) -> Result<(), Error> {
     let (enrollments, invitations): (Vec<_>, Vec<_>) =
         records.into_iter().map(|it| (it.enrollment, it.invitation)).unzip();

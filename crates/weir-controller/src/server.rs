@@ -30,6 +30,7 @@ use crate::{
     admin::api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminResponse, RequestOptions},
     config::ControllerConfig,
     controller::Controller,
+    enrollment_queue::EnrollmentQueue,
     error::{Error, refuse_input},
     maintenance::Maintenance,
     metrics::Metrics,
@@ -40,7 +41,7 @@ const MAX_AUTHENTICATED_REQUEST_SIZE: usize = 256 << 20;
 /// About 400,000 sessions at one connector.
 const MAX_REPORT_SIZE: usize = 32 << 20;
 const NODE_REQUEST_TIMEOUT: Duration = Duration::from_secs(25);
-/// How many enrollments and renewals queue for the write lock, and so how many a revocation can wait behind.
+/// How many renewals queue for the write lock, and so how many a revocation can wait behind.
 const MAX_QUEUED_NODE_WRITES: usize = 4;
 /// How many of the database's connections reports may occupy.
 const MAX_REPORT_WRITES: usize = 2;
@@ -87,7 +88,13 @@ impl Server {
         tracing::info!(event = "controller_started", address = %self.local_address());
         let Self { listener, controller, maintenance, metrics } = self;
         let [node_writes, report_writes] = [MAX_QUEUED_NODE_WRITES, MAX_REPORT_WRITES].map(Semaphore::new);
-        let shared = Arc::new(Shared { controller: controller.clone(), metrics, node_writes, report_writes });
+        let shared = Arc::new(Shared {
+            controller: controller.clone(),
+            metrics,
+            enrollments: Default::default(),
+            node_writes,
+            report_writes,
+        });
         let (stop_sender, stop_receiver) = watch::channel(());
         let handle_link = move |incoming, permit| {
             let (shared, mut stop_receiver) = (shared.clone(), stop_receiver.clone());
@@ -111,6 +118,7 @@ impl Server {
 struct Shared {
     controller: Arc<Controller>,
     metrics: Metrics,
+    enrollments: EnrollmentQueue,
     node_writes: Semaphore,
     report_writes: Semaphore,
 }
@@ -193,9 +201,7 @@ impl Caller<'_> {
         self.controller.check_token(&request).await?;
         self.permit.release();
         self.controller.wait_for_startup().await?;
-        let queue_slot = self.shared.node_writes.acquire().await;
-        let grant = self.controller.enroll(request).await?;
-        drop(queue_slot);
+        let grant = self.shared.enrollments.enroll_node(self.controller, request).await?;
         self.controller.poll_contacts.wait_for_relay(self.controller.get_snapshot().directory.version()).await;
         Ok(grant)
     }

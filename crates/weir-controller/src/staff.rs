@@ -8,9 +8,10 @@ use std::{
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use weir_directory::{GroupId, Name, encode};
-use weir_enrollment::get_unix_seconds;
+use weir_enrollment::{api::Refusal, get_unix_seconds};
 
 use crate::{
+    admin::api::AdminReply,
     controller::Controller,
     edit_versions::Field,
     error::{Error, refuse_input},
@@ -56,6 +57,7 @@ struct Plan {
     reinstated: HashSet<Name>,
     regrouped: Vec<Invitee>,
     leavers: Vec<Name>,
+    still_revoked: Vec<Invitee>,
     reply: SyncReply,
 }
 
@@ -66,7 +68,7 @@ impl Controller {
         context: &mut RequestContext,
         request: SyncRequest,
         is_approved: impl FnOnce(&Vec<Change>) -> bool,
-    ) -> Result<SyncReply, Error> {
+    ) -> Result<AdminReply, Error> {
         let SyncRequest { roster, lifetime, allow_reinstatement, max_revocations } = request;
         let terms = Terms { keeps_groups: false, includes_reinstated: true, ..self.create_terms(context, lifetime)? };
         let staff = self.validate_roster(roster, |invitee, kind| {
@@ -75,16 +77,40 @@ impl Controller {
         });
         let staff = staff.await?;
         context.staff_digest = Some(digest(&SHA256, &encode(&staff)).as_ref().to_vec());
-        let Plan { joiners, reinstated, regrouped, leavers, mut reply } =
-            self.plan_sync(staff, allow_reinstatement).await?;
+        let mut plan = self.plan_sync(staff, allow_reinstatement).await?;
+        let (mut reply, leavers) = (std::mem::take(&mut plan.reply), &plan.leavers);
         if !is_approved(&reply.changes) {
-            return Ok(reply);
+            return Ok(AdminReply::Synced(reply));
         }
         if let Some(limit) = max_revocations.filter(|limit| leavers.len() > *limit) {
             let message =
                 format!("the file would revoke {} technicians, and --max-revocations is {limit}", leavers.len());
             return Err(refuse_input(None, message).into());
         }
+        let mut changed_names = HashSet::new();
+        match self.execute_plan(context, plan, terms, &mut changed_names).await {
+            // The plan of a repetition would lack the changes that are made.
+            Err(Error::Refused(Refusal::Superseded)) if !changed_names.is_empty() => {
+                reply.changes.retain(|change| changed_names.contains(change.name.as_str()));
+                if context.options.command_id.is_some() {
+                    return Ok(AdminReply::PartlySynced(reply.changes));
+                }
+                let message = format!("changes made: {}; {}", reply.changes.len(), Refusal::Superseded);
+                Err(refuse_input(None, message).into())
+            }
+            result => Ok(AdminReply::Synced(SyncReply { is_applied: true, tokens: result?, ..reply })),
+        }
+    }
+
+    /// Adds each name to `changed_names` once its revocation or its groups have committed.
+    async fn execute_plan(
+        &self,
+        context: &mut RequestContext,
+        plan: Plan,
+        terms: Terms,
+        changed_names: &mut HashSet<Name>,
+    ) -> Result<Vec<IssuedToken>, Error> {
+        let Plan { joiners, reinstated, regrouped, leavers, still_revoked, .. } = plan;
         let batch_size = BATCH_SIZE.max((leavers.len() + regrouped.len()).div_ceil(MAX_BATCH_COUNT));
         // This write supersedes abandoned requests, even if the list changes nothing.
         self.begin_urgent_transaction(context.actor.as_str()).await?.commit_request(context).await?;
@@ -92,17 +118,21 @@ impl Controller {
             let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
             transaction.revoke(batch, false).await?;
             transaction.commit_request(context).await?;
+            changed_names.extend(batch.iter().cloned());
         }
         for batch in regrouped.chunks(batch_size) {
             let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
             transaction.set_groups(batch).await?;
             transaction.commit_request(context).await?;
+            changed_names.extend(batch.iter().map(|invitee| invitee.name.clone()));
         }
         let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
         transaction.record_edit(Field::Staff);
+        for Invitee { name, groups, .. } in &still_revoked {
+            groups.iter().for_each(|group| transaction.record_edit(Field::ListedGroup { name, group }));
+        }
         transaction.commit_request(context).await?;
-        reply.tokens = self.issue_tokens(context, joiners, Terms { reenrolled: reinstated, ..terms }).await?.tokens;
-        Ok(SyncReply { is_applied: true, ..reply })
+        Ok(self.issue_tokens(context, joiners, Terms { reenrolled: reinstated, ..terms }).await?.tokens)
     }
 
     async fn load_pending_tokens(&self) -> Result<HashMap<Name, PendingToken>, Error> {
@@ -130,7 +160,8 @@ impl Controller {
             let token = tokens.get(&invitee.name);
             let (list, before) = match identity.map(|it| it.state).or(published.map(|_| IdentityState::Revoked)) {
                 Some(IdentityState::Revoked) if !allow_reinstatement => {
-                    plan.reply.revoked.push(invitee.name);
+                    plan.reply.revoked.push(invitee.name.clone());
+                    plan.still_revoked.push(invitee);
                     continue;
                 }
                 Some(IdentityState::Revoked) => {

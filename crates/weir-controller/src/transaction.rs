@@ -32,7 +32,8 @@ pub(crate) struct Transaction<'a> {
     pub authority: Authority,
     pub now: UnixSeconds,
     pub restoration: Restoration,
-    actor: String,
+    /// Of the next audit entries.
+    pub actor: String,
     edited_contents: Option<Contents>,
     is_signature_required: bool,
     audit_entries: Vec<AuditEntry>,

@@ -96,9 +96,20 @@ impl Contents {
         for_each_table!(stamp);
     }
 
-    fn select_changes(&self, base_version: u64) -> Self {
-        macro_rules! select { ($($table:ident),*) => { Self { $($table: self.$table.select_changes(base_version)),* } } }
-        for_each_table!(select)
+    fn select_changes(&self, base_version: u64, scope: Scope) -> Self {
+        Self {
+            regions: self.regions.select_changes(base_version),
+            sites: self.sites.select_changes(base_version),
+            groups: self.groups.select_changes(base_version),
+            relays: self.relays.select_changes(base_version),
+            connectors: self.connectors.select_changes(base_version),
+            services: self.services.select_changes(base_version),
+            // It has an entry for each technician, which a relay must not scan for each client.
+            identities: match scope {
+                Scope::Public => Table::default(),
+                Scope::Full => self.identities.select_changes(base_version),
+            },
+        }
     }
 
     fn merge_changes(&mut self, changes: Self) {
@@ -252,10 +263,7 @@ impl Directory {
 
     /// Returns what a node that holds `base_version` needs to reach this version.
     pub fn create_update(&self, base_version: u64, scope: Scope) -> Update {
-        let mut changes = self.contents.select_changes(base_version);
-        if scope == Scope::Public {
-            changes.identities = Table::default();
-        }
+        let changes = self.contents.select_changes(base_version, scope);
         Update { head: self.head.clone(), signature: self.signature, base_version, changes }
     }
 

@@ -120,6 +120,8 @@ pub enum AdminReply {
     Services(Vec<ServiceEntry>),
     Sessions(Vec<SessionEntry>),
     WithWarning { reply: Box<AdminReply>, warning: String },
+    // A `sync` made these changes and was then superseded. The caller sends it again.
+    PartlySynced(Vec<Change>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

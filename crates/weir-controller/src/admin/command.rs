@@ -1,6 +1,7 @@
 //! Runs `weir admin` commands.
 
 use std::{
+    collections::HashSet,
     io::{self, IsTerminal, Write},
     path::{Path, PathBuf},
 };
@@ -260,18 +261,42 @@ impl Session<'_> {
         );
         let max_revocations =
             args.max_revocations.or(args.approval.yes.then_some((roster.invitees.len() / 20).max(10)));
-        let request = SyncRequest { max_revocations, roster, lifetime: *lifetime, allow_reinstatement: args.reinstate };
-        let mut reply = loop {
-            let response = self.send_request(AdminRequest::Sync { request: request.clone(), approval }).await;
-            let AdminReply::Synced(reply) = response.map_err(name_file(&args.file))?.reply else {
-                return Err(Error::UnexpectedReply);
-            };
-            if reply.is_applied || args.approval.dry_run {
-                break reply;
+        let mut request =
+            SyncRequest { max_revocations, roster, lifetime: *lifetime, allow_reinstatement: args.reinstate };
+        let mut earlier_changes = Vec::new();
+        let send_requests = async {
+            loop {
+                let response = self
+                    .send_request(AdminRequest::Sync { request: request.clone(), approval: approval.clone() })
+                    .await;
+                let reply = match response.map_err(name_file(&args.file))?.reply {
+                    AdminReply::Synced(reply) => reply,
+                    AdminReply::PartlySynced(changes) => {
+                        let revocation_count = changes.iter().filter(|change| change.after.is_none()).count();
+                        request.max_revocations =
+                            request.max_revocations.map(|limit| limit.saturating_sub(revocation_count));
+                        if let Approval::Exactly(approved) = &mut approval {
+                            let names: HashSet<_> = changes.iter().map(|change| &change.name).collect();
+                            approved.retain(|change| !names.contains(&change.name));
+                        }
+                        earlier_changes.extend(changes);
+                        continue;
+                    }
+                    _ => return Err(Error::UnexpectedReply),
+                };
+                if reply.is_applied || args.approval.dry_run {
+                    return Ok(reply);
+                }
+                request_confirmation(format_changes(&reply.changes) + &format_staff_totals(&reply.changes))?;
+                approval = Approval::Exactly(reply.changes);
             }
-            request_confirmation(format_changes(&reply.changes) + &format_staff_totals(&reply.changes))?;
-            approval = Approval::Exactly(reply.changes);
         };
+        let result = send_requests.await;
+        if result.is_err() && !earlier_changes.is_empty() {
+            eprint!("These changes were made before the attempt that failed:\n{}", format_changes(&earlier_changes));
+        }
+        let mut reply = result?;
+        reply.changes.splice(..0, earlier_changes);
         warn_about_names("Listed but revoked, and invited only with --reinstate", reply.revoked.iter());
         let mut text = format_changes(&reply.changes) + &format_staff_totals(&reply.changes);
         text += &format_change_count(reply.changes.len(), args.approval.dry_run);

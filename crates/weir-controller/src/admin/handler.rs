@@ -117,8 +117,7 @@ impl Controller {
                 return Ok(AdminReply::Sessions(self.list_sessions(name.as_ref()).await?));
             }
             AdminRequest::Sync { request, approval } => {
-                let reply =
-                    AdminReply::Synced(self.sync_staff(context, request, |changes| approval.allows(changes)).await?);
+                let reply = self.sync_staff(context, request, |changes| approval.allows(changes)).await?;
                 if context.options.command_id.is_some() && self.load_restoration().await?.is_recent(get_unix_seconds())
                 {
                     return Ok(AdminReply::WithWarning { reply: Box::new(reply), warning: RESTORATION_WARNING.into() });

@@ -15,7 +15,7 @@ use crate::{
     edit_versions::Field,
     error::Error,
     identities::{GroupNames, find_active_kind, is_active_technician, join_names},
-    records::{ADMIN_GROUPS, Kind, UNKNOWN_GROUPS, load_records},
+    records::{ADMIN_GROUPS, Kind, UNKNOWN_GROUPS, delete_record, load_records},
     transaction::Transaction,
 };
 
@@ -55,6 +55,10 @@ impl Transaction<'_> {
         let previous = base.directory.contents();
         self.check_node_names(topology).await?;
         self.revoke(&find_removed_nodes(previous, topology), false).await?;
+        // Any rows of an added node are revoked, and would make its invitation need `--re-enroll`.
+        for name in topology.nodes.keys().filter(|name| Kind::find_in_topology(previous, name.as_str()).is_none()) {
+            delete_record(self.connection(), name).await?;
+        }
 
         let mut groups = BTreeMap::new();
         for name in topology.groups.keys() {

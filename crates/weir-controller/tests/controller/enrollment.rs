@@ -299,6 +299,7 @@ async fn revoked_node_needs_re_enroll_unless_it_is_added_again() {
     let network = Network::start().await;
     network.add_node("york-0").await;
     network.run_admin("revoke york-0").await.unwrap();
+    network.apply_topology(&TOPOLOGY.replace("\"york\"", "\"leeds\"")).await.unwrap();
     assert!(network.run_admin("invite york-0").await.unwrap_err().contains("--re-enroll"));
     network.apply_topology(&TOPOLOGY.replace("york-0", "york-1")).await.unwrap();
     network.apply_topology(TOPOLOGY).await.unwrap();
@@ -334,4 +335,22 @@ async fn lowered_directory_lifetime_takes_effect_at_the_start() {
         expires_at <= weir_enrollment::get_unix_seconds() + 3600
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn simultaneous_enrollments_share_their_directories() {
+    let network = Network::start().await;
+    let names: String = (0..40_000).map(|index| format!(" former-{index}")).collect();
+    network.run_admin(&format!("revoke --force{names}")).await.unwrap();
+    let names: String = (0..32).map(|index| format!(" user-{index}")).collect();
+    let reply = network.query_admin(&format!("invite{names}")).await;
+    let enrollments = reply["tokens"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|issued| network.enroll(issued["token"].as_str().unwrap(), issued["name"].as_str().unwrap()));
+    let nodes = futures_util::future::try_join_all(enrollments).await.unwrap();
+    let versions: std::collections::BTreeSet<_> = nodes.iter().map(|node| node.directory.version()).collect();
+    assert!(versions.len() <= nodes.len() / 2, "{} directories", versions.len());
+    assert_eq!(network.query_admin("audit user-7 --limit 1").await[0]["actor"], "user-7");
 }

@@ -141,3 +141,18 @@ async fn running_command_writes_nothing_after_its_admin_is_revoked() {
     let _ = tokio::join!(network.run_admin_as(&context, "invite --csv @list.csv"), revoke_admin);
     assert_eq!(network.query_admin("audit bo --limit 1").await[0]["action"], "revoke");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sync_that_starts_again_reports_all_of_its_changes() {
+    let network = Network::start().await;
+    network.add_node("ada").await;
+    write_staff_list(&network, 10_000);
+    let revoke_last_name = async {
+        let is_revoked = async || network.query_admin("audit ada --limit 1").await[0]["action"] == "revoke";
+        wait_until("the leaver is revoked", is_revoked).await;
+        network.run_admin("revoke --force user-9999").await.unwrap();
+    };
+    network.run_admin("revoke --force user-9999").await.unwrap();
+    let (reply, ()) = tokio::join!(network.query_admin("sync @list.csv --yes --reinstate"), revoke_last_name);
+    assert_eq!(reply["changes"].as_array().unwrap().len(), 10_001);
+}

@@ -212,3 +212,34 @@ async fn controller_with_an_old_disk_refuses_a_replaced_token() {
     restore_and_recover(&mut network, &mut relay, Some("disk.db")).await;
     assert!(network.enroll(&token, "bo").await.is_err());
 }
+
+#[tokio::test]
+async fn invitation_before_a_merge_undoes_no_revocation_or_group_removal() {
+    for (arguments, enrolls_before_merge) in
+        [("bo --group field", true), ("ada --re-enroll", false), ("ada --re-enroll", true)]
+    {
+        let (mut network, mut relay, _) = start_with_backup().await;
+        network.run_admin("set-groups ada --none").await.unwrap();
+        network.run_admin("revoke --force ada bo").await.unwrap();
+        restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+        let token = network.invite(arguments).await;
+        if !enrolls_before_merge {
+            relay.synchronize_directory().await;
+        }
+        let laptop = network.enroll(&token, "laptop").await.unwrap();
+        relay.synchronize_directory().await;
+        assert!(relay.admit_node(&laptop).is_err() || !relay.is_authorized(&laptop, "tickets"), "{arguments}");
+    }
+}
+
+#[tokio::test]
+async fn name_that_was_reinstated_after_the_backup_gets_the_groups_of_a_later_staff_list() {
+    let (mut network, mut relay, _) = start_with_backup().await;
+    network.run_admin("revoke ada").await.unwrap();
+    network.run_admin("backup @second.db").await.unwrap();
+    let ada = network.add_node("ada --re-enroll --group ops").await;
+    restore_and_fork(&mut network, &mut relay, Some("second.db")).await;
+    sync_rows(&network, "ada,field", "--yes").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&ada, service)), [true, false]);
+}

@@ -1,0 +1,79 @@
+//! Commits the waiting enrollments together.
+//!
+//! The controller and every relay and connector hash and store each directory whole. So enrollments share one, and
+//! the time between two of them grows with the number of published names.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, PoisonError},
+    time::Duration,
+};
+
+use tokio::{
+    sync::{Mutex, oneshot},
+    time::{Instant, sleep_until},
+};
+use weir_enrollment::api::{EnrollRequest, Grant};
+
+use crate::{
+    controller::{Controller, Snapshot},
+    error::Error,
+};
+
+/// About 0.1 s of the write lock, without the directory.
+const MAX_BATCH_SIZE: usize = 1024;
+/// One second for 40,000 names.
+const INTERVAL_PER_NAME: Duration = Duration::from_micros(25);
+const MAX_INTERVAL: Duration = Duration::from_secs(5);
+
+type Reply = oneshot::Sender<(Result<Grant, Error>, Arc<Snapshot>)>;
+
+#[derive(Default)]
+pub(crate) struct EnrollmentQueue {
+    waiting: std::sync::Mutex<VecDeque<(EnrollRequest, Reply)>>,
+    /// Locked by the caller that commits the next batch.
+    last_commit_at: Mutex<Option<Instant>>,
+}
+
+impl EnrollmentQueue {
+    pub async fn enroll_node(&self, controller: &Controller, request: EnrollRequest) -> Result<Grant, Error> {
+        let (result, snapshot) = loop {
+            let (sender, mut receiver) = oneshot::channel();
+            self.waiting.lock().unwrap_or_else(PoisonError::into_inner).push_back((request.clone(), sender));
+            let reply = loop {
+                tokio::select! {
+                    biased;
+                    reply = &mut receiver => break reply,
+                    mut last_commit_at = self.last_commit_at.lock() => self.commit_batch(controller, &mut last_commit_at).await?,
+                }
+            };
+            // Without a reply, the batch has failed or its committing caller has gone.
+            if let Ok(reply) = reply {
+                break reply;
+            }
+        };
+        let grant = result?;
+        let role = grant.signed_credential.credential.role;
+        tracing::info!(event = "enrolled", name = %request.name, %role);
+        Ok(Grant { directory: Some(snapshot.directory.create_update(0, role.into())), ..grant })
+    }
+
+    async fn commit_batch(&self, controller: &Controller, last_commit_at: &mut Option<Instant>) -> Result<(), Error> {
+        if let Some(time) = *last_commit_at {
+            let name_count = controller.get_snapshot().directory.contents().identities.iter().count();
+            sleep_until(time + INTERVAL_PER_NAME.saturating_mul(name_count as u32).min(MAX_INTERVAL)).await;
+        }
+        let (requests, replies): (Vec<_>, Vec<_>) = {
+            let mut waiting = self.waiting.lock().unwrap_or_else(PoisonError::into_inner);
+            waiting.retain(|(_, reply)| !reply.is_closed());
+            let count = waiting.len().min(MAX_BATCH_SIZE);
+            waiting.drain(..count).unzip()
+        };
+        let (results, snapshot) = controller.enroll_batch(&requests).await?;
+        *last_commit_at = Some(Instant::now());
+        for (reply, result) in replies.into_iter().zip(results) {
+            let _ = reply.send((result, snapshot.clone()));
+        }
+        Ok(())
+    }
+}
