@@ -67,7 +67,8 @@ impl Client {
             is_silent: link.is_silent(),
             has_bulk_connection: link.has_bulk_connection(),
         });
-        let sessions = self.sessions.iter().map(|(key, state)| SessionSnapshot {
+        let sessions = self.sessions.iter().filter(|(_, state)| state.expired_at.is_none());
+        let sessions = sessions.map(|(key, state)| SessionSnapshot {
             site: state.route.site.clone(),
             active_path: self.get_subflow_path(key, 0).cloned(),
             standby_path: self.get_subflow_path(key, 1).cloned(),

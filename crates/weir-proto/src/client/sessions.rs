@@ -157,7 +157,7 @@ impl Client {
 
     fn check_expiry(&mut self, now: Instant, key: SessionKey) -> Instant {
         if let Some(expired_at) = self.sessions[key].expired_at {
-            if now >= expired_at + RECONNECT_TIMEOUT {
+            if now >= expired_at + RECONNECT_TIMEOUT || !self.engine.sessions[key].is_awaited(now) {
                 self.remove_session(now, key, Reason::Timeout);
             }
             return expired_at + RECONNECT_TIMEOUT;

@@ -174,6 +174,8 @@ fn a_connector_that_was_suspended_does_not_hold_streams_that_its_client_has_rese
         simulation.run_for(millis(pause_ms) + seconds(5))?;
         let is_closed: Vec<_> = simulation.get_stream(handle).ends().map(|end| end.outcome.is_some()).collect();
         assert_eq!(is_closed[0], is_closed[1], "{pause_ms} ms, {access:?}");
+        let sessions = simulation.get_client(client).unwrap().create_snapshot(simulation.now()).sessions;
+        assert_eq!(sessions.is_empty(), is_closed[0], "the status lists a session whose streams are reset");
     }
     Ok(())
 }
