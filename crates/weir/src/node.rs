@@ -126,6 +126,8 @@ struct Process {
 impl Process {
     async fn start(role: &str, config: &Config) -> Result<Self> {
         let stop_signals = StopSignals::new()?;
+        // The handler stays installed, so SIGHUP does not end a role that has nothing to reload.
+        ReloadSignal::new()?;
         let descriptor_limit = weir_transport::platform::raise_descriptor_limit()
             .inspect(|&limit| weir_transport::platform::reserve_descriptor_table(limit));
         logging::start(&config.log)?;

@@ -100,7 +100,7 @@ impl Session<'_> {
             AdminCommand::Topology => (AdminRequest::GetTopology, None),
             AdminCommand::List { kind } => (AdminRequest::List { kind }, None),
             AdminCommand::Audit { verify: true, .. } => (AdminRequest::VerifyAudit, None),
-            AdminCommand::Audit { name, limit, .. } => (AdminRequest::GetAudit { name, limit }, None),
+            AdminCommand::Audit { name, limit, .. } => return self.list_audit_entries(name, limit).await,
             AdminCommand::SetGroups { name, groups, .. } => {
                 let confirmation = format!("The groups of {name} are now [{}].", join_names(&groups));
                 (AdminRequest::SetGroups { name, groups }, Some(confirmation))
@@ -133,7 +133,6 @@ impl Session<'_> {
         Ok(match reply {
             AdminReply::Topology(entries) => format_rows(&entries, self.is_json),
             AdminReply::Identities(identities) => format_rows(&identities, self.is_json),
-            AdminReply::Audit(entries) => format_rows(&entries, self.is_json),
             AdminReply::AuditVerification(AuditVerification { altered, missing_count, .. })
                 if !altered.is_empty() || missing_count > 0 =>
             {
@@ -347,6 +346,16 @@ impl Session<'_> {
         };
         create_file(path, |temporary| credential.save(temporary))?;
         Ok(self.confirm_file("Admin credential", path))
+    }
+
+    async fn list_audit_entries(&self, name: Option<Name>, limit: u32) -> Result<String, Error> {
+        let response = self.send_request(AdminRequest::GetAudit { name, limit: limit.saturating_add(1) }).await?;
+        let AdminReply::Audit(mut entries) = response.reply else { return Err(Error::UnexpectedReply) };
+        if entries.len() > limit as usize {
+            entries.remove(0);
+            eprintln!("Only the newest {limit} entries are shown; raise --limit for older ones.");
+        }
+        Ok(format_rows(&entries, self.is_json))
     }
 
     async fn save_backup(&self, path: &Path) -> Result<String, Error> {

@@ -135,9 +135,12 @@ fn parse_row(row: &StringRecord, layout: &Layout) -> Result<(Name, Vec<Name>), S
     if let Some(field) = row.iter().skip(layout.header.len()).find(|field| !field.is_empty()) {
         return Err(format!("the field {field:?} has no column; separate groups with spaces"));
     }
-    let name = row.get(layout.name_column).unwrap_or_default().parse().map_err(|error: NameError| {
+    let name: Name = row.get(layout.name_column).unwrap_or_default().parse().map_err(|error: NameError| {
         format!("{error}; --name-column selects a column other than {:?}", &layout.header[layout.name_column])
     })?;
+    if name.as_str().contains("e+") && name.as_str().parse::<f64>().is_ok() {
+        return Err(format!("{name:?} is a number that a spreadsheet has rounded; export the column as text"));
+    }
     let fields = layout.group_columns.iter().filter_map(|index| row.get(*index));
     let words =
         fields.flat_map(|field| field.split(|character: char| character.is_whitespace() || ",;|".contains(character)));
@@ -254,6 +257,7 @@ mod tests {
             ("name\tgroups\tship\nbo\tfield\t\"\ncy\tfield\t\"\ndi\tfield\tAurora\n", "line 2: a quote (\") joins"),
             ("ship;name;groups\nAurora;ada;field\n\";bo;field\n\";cy;field\n", "line 3: a quote (\") joins"),
             ("name,groups,a,b,c\nbo,field,,,\"tall\ncy,field,screen 15\"\n", "line 2: a quote (\") joins"),
+            ("user,groups\n1.23457E+11,field\n", "line 2: \"1.23457e+11\" is a number that a spreadsheet has rounded"),
             ("ada,field\n", "line 1: expected a header"),
             ("First name;Name;Groups\nAda;Lovelace;field\n", "line 1: beside \"First name\", the column \"Name\" may"),
             ("Vorname;Name;E-Mail;Groups\nAda;Lovelace;ada@example.com;field\n", "line 1: beside \"Vorname\""),

@@ -168,3 +168,27 @@ fn confirmation_covers_only_the_changes_of_its_preview() {
     writeln!(process.0.stdin.as_ref().unwrap(), "yes").unwrap();
     assert!(process.wait_for_exit().success());
 }
+
+#[test]
+fn audit_says_when_it_omits_older_entries() {
+    let network = start_network(&["--relays=3"]);
+    let entries = network.query_admin(&["audit"]).as_array().unwrap().clone();
+    for omitted_count in [0, 1] {
+        let limit = (entries.len() - omitted_count).to_string();
+        let mut command = network.get_node(CONTROLLER).create_command(&["admin", "audit", "--json", "--limit", &limit]);
+        let output = command.output().unwrap();
+        assert_eq!(serde_json::from_slice::<Vec<serde_json::Value>>(&output.stdout).unwrap(), entries[omitted_count..]);
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains("--limit"), omitted_count > 0);
+    }
+}
+
+#[test]
+fn sighup_ends_neither_a_relay_nor_a_controller() {
+    let network = start_network(&["--relays=3"]);
+    let mut stream = network.open_echo_stream(0);
+    for name in [CONTROLLER, "relay-0"] {
+        network.get_node(name).send_signal(rustix::process::Signal::HUP);
+    }
+    network.run_admin(&["status"]);
+    assert_echo(&mut stream, b"after the signals");
+}
