@@ -90,7 +90,11 @@ def check_access_log(stream: Stream, faults: list[Fault]) -> Violations:
     if events and (events[0].peer, events[0].service) != (stream.client, SERVICE):
         yield "access_log", f"wrong peer or service: {events[0]}"
     final_events = [event for event in events if event.name in ("stream_closed", "stream_reset")]
-    if not final_events and any(fault.action == "kill" and fault.node.startswith("connector") for fault in faults):
+    kills = [fault for fault in faults if fault.action == "kill" and fault.node.startswith("connector")]
+    if events and not final_events and any(fault.node == events[0].node for fault in kills):
+        return
+    # A killed connector loses only the lines that it had no time to write.
+    if not events and any(abs(end.opened_at - fault.started_at) < SETTLE_SECONDS for fault in kills):
         return
     if len(final_events) != 1:
         yield "access_log", f"expected stream_opened and one final event: {events}"

@@ -109,7 +109,7 @@ fn peers_that_grant_unlimited_credit_and_never_read_harm_no_other() -> TestResul
         simulation.run_for(seconds(1))?;
         peak_cell_count = peak_cell_count.max(sum_over_relays(&simulation, Relay::queued_cell_count));
     }
-    assert!(peak_cell_count * CELL_COST > 384 << 10, "only {peak_cell_count} cells were stalled");
+    assert!(peak_cell_count * CELL_COST > 1 << 20, "only {peak_cell_count} cells were stalled");
     assert!(simulation.get_stream(handle).is_complete());
     peers.iter().for_each(|peer| simulation.close_raw_socket(peer.socket));
     simulation.run_until_idle(seconds(20))

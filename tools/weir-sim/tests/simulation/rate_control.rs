@@ -95,7 +95,7 @@ fn a_short_reply_on_a_new_or_idle_link_does_not_wait_for_the_pacer() -> TestResu
             Ok::<_, weir_sim::Failure>(simulation.now() - start)
         };
         let one_byte_time = measure_reply(1)?;
-        for size in [7000; 3] {
+        for size in [7000, 10_000] {
             let time = measure_reply(size)?;
             assert!(time <= one_byte_time + millis(4), "{size} bytes in {time:?}, one in {one_byte_time:?}");
         }
