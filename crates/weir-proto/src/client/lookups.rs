@@ -60,7 +60,13 @@ impl Client {
     /// Like [`Self::is_directory_current`], by two relays. One alone may be revoked or cut off without knowing it.
     pub(super) fn is_directory_confirmed(&self, now: Instant, since: Instant) -> bool {
         let rtt = self.links.iter().filter_map(|(_, link)| link.min_rtt()).max().unwrap_or_default();
-        self.get_answer_time(usize::from(now - since < SECOND_ANSWER_TIMEOUT + 6 * rtt)) >= since
+        !self.is_directory_outdated()
+            && self.get_answer_time(usize::from(now - since < SECOND_ANSWER_TIMEOUT + 6 * rtt)) >= since
+    }
+
+    /// Whether an entry relay has announced a newer version.
+    pub(super) fn is_directory_outdated(&self) -> bool {
+        self.lookups.newer_versions.values().any(|&version| version > self.directory.version())
     }
 
     fn get_answer_time(&self, index: usize) -> Instant {
@@ -87,7 +93,7 @@ impl Client {
         self.lookups
             .newer_versions
             .retain(|&link, version| self.links.get(link).is_some() && *version > self.directory.version());
-        let is_behind = !self.lookups.newer_versions.is_empty();
+        let is_behind = self.is_directory_outdated();
         if is_behind {
             if !self.is_receiving_update(now) {
                 self.entries.request_directories(None);

@@ -246,9 +246,10 @@ impl Client {
 
     /// Refuses the streams of a session that never reached a connector.
     pub(super) fn fail_requests(&mut self, now: Instant, session: SessionKey, reason: Reason) {
+        let awaits_directory = reason == Reason::SiteOffline && self.is_directory_outdated();
         let awaits_renewal = self.is_renewing && matches!(reason, Reason::Refused(error) if is_outdated(error));
         for key in self.engine.get_stream_keys(session) {
-            if awaits_renewal && self.requests.contains_key(key) {
+            if (awaits_renewal || awaits_directory) && self.requests.contains_key(key) {
                 self.engine.restart_stream(now, key);
                 self.defer_stream(key, now + MIN_RETRY_DELAY);
             } else if self.requests.get(key).is_some_and(|request| request.attempts.last_refusal.is_some()) {

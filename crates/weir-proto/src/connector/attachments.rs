@@ -133,7 +133,13 @@ impl Attachments {
         let Some(directory) = shared.get_directory() else { return false };
         let min_count = if shared.outages.lock().is_counting_relays { PATH_RELAY_COUNT + 1 } else { 0 };
         let relay_count = shared.config.relay_count.max(min_count);
-        let selected = self.select_relays(now, &directory, relay_count, rng);
+        let mut selected = self.select_relays(now, &directory, relay_count, true, rng);
+        // While too few relays are attached, streams cannot wait for the dials of failed ones to turn out slow.
+        if self.relays.values().filter(|relay| relay.is_attached()).count() < PATH_RELAY_COUNT {
+            let mut replacements = self.select_relays(now, &directory, relay_count, false, rng);
+            replacements.retain(|name| !selected.contains(name));
+            selected.extend(replacements);
+        }
         let is_settled = selected.iter().all(|name| self.relays[name].is_attached());
         let is_complete = is_settled && selected.len() >= relay_count.min(self.relays.len());
         self.check_at = if is_complete { now + SETTLED_CHECK_INTERVAL } else { now };
@@ -171,7 +177,14 @@ impl Attachments {
     }
 
     /// Chooses the nearest usable relays, with a third of them outside the nearest region if there is another.
-    fn select_relays(&mut self, now: Instant, directory: &Directory, count: usize, rng: &mut StdRng) -> Vec<Name> {
+    fn select_relays(
+        &mut self,
+        now: Instant,
+        directory: &Directory,
+        count: usize,
+        includes_failed: bool,
+        rng: &mut StdRng,
+    ) -> Vec<Name> {
         let mut candidates = Vec::new();
         for (name, entry) in directory.enrolled_relays() {
             let relay = self.relays.entry(name.clone()).or_insert_with(|| RelayState {
@@ -189,6 +202,7 @@ impl Attachments {
             // A relay in use gets a margin, so that noise in the measurements moves nothing.
             let cost = match first_link {
                 _ if relay.is_draining => continue,
+                _ if !includes_failed && relay.backoff.failure_count() > 0 && !relay.is_attached() => continue,
                 Some(link) if link.is_welcomed || now - link.created_at < SLOW_DIAL + 4 * rtt.min(SLOW_DIAL) => {
                     rtt * 4 / 5
                 }

@@ -87,16 +87,33 @@ fn stream_survives_forced_retirements_in_quick_succession() {
     }
 }
 
-/// Starts `client-0` with its wall clock `offset_days` off, and checks the offset in its log.
-fn start_client_with_offset(network: &DevNetwork, offset_days: i64) -> Process {
+/// Starts `client` with the wall clock that `specification` describes to libfaketime.
+fn start_with_fake_clock(client: &Node, specification: &str) -> Process {
     let mut libraries =
         fs::read_dir("/usr/lib").unwrap().map(|it| it.unwrap().path().join("faketime/libfaketimeMT.so.1"));
     let library = libraries.find(|path| path.exists()).expect("the Debian package `libfaketime` is installed");
+    let mut command = client.create_command(&["client"]);
+    Process::spawn(
+        command.env("LD_PRELOAD", library).env("FAKETIME", specification).env("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+    )
+}
+
+#[test]
+fn steps_of_the_wall_clock_fail_no_stream() {
+    let network = start_network(&["--relays=3"]);
+    let client = network.get_node("client-0");
+    client.kill();
+    // Each reading advances the clock by 60 s.
+    let _process = start_with_fake_clock(client, "+0 i60");
+    wait_until("the client serves metrics", || fetch_document(client.metrics, "/metrics").is_ok());
+    network.open_echo_stream(0);
+}
+
+/// Starts `client-0` with its wall clock `offset_days` off, and checks the offset in its log.
+fn start_client_with_offset(network: &DevNetwork, offset_days: i64) -> Process {
     let client = network.get_node("client-0");
     let start_count = client.read_events("starting").len();
-    let mut command = client.create_command(&["client"]);
-    command.env("LD_PRELOAD", library).env("FAKETIME", format!("{offset_days:+}d"));
-    let process = Process::spawn(command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1"));
+    let process = start_with_fake_clock(client, &format!("{offset_days:+}d"));
     let logged_at = get_timestamp(&client.wait_for_events("starting", start_count + 1)[start_count]);
     let offset = logged_at.duration_since(SystemTime::now()).unwrap_or_else(|error| error.duration());
     assert!(offset.abs_diff(Duration::from_secs(offset_days.unsigned_abs() * DAY)) < TIMEOUT, "{offset:?}");

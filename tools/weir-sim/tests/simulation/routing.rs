@@ -109,15 +109,18 @@ fn a_stream_waits_two_seconds_for_the_restart_of_a_draining_connector() -> TestR
     Ok(())
 }
 
+fn move_service(contents: &mut Contents, index: usize, site_index: usize) {
+    let mut service = contents.services.get(get_service_name(index).as_str()).unwrap().clone();
+    service.site = get_site_name(site_index);
+    contents.services.insert(get_service_name(index), service);
+}
+
 #[test]
 fn a_stream_follows_a_service_that_has_moved_to_another_site() -> TestResult {
     let (mut simulation, client, _) = start_idle_session(create_replicated_topology(6), 1)?;
     let connector = simulation.topology().select_hosts(Role::Connector)[2];
     simulation.get_connector(connector).unwrap().set_services([(get_service_name(0), Default::default())].into());
-    simulation.edit_directory(|contents| {
-        let service = contents.services.get(get_service_name(1).as_str()).unwrap().clone();
-        contents.services.insert(get_service_name(0), service);
-    })?;
+    simulation.edit_directory(|contents| move_service(contents, 0, 1))?;
     simulation.run_for(seconds(1))?;
     assert_eq!(complete_request(&mut simulation, client, 0)?, connector);
     Ok(())
@@ -411,6 +414,41 @@ fn a_build_skips_the_relays_that_a_connector_has_left() -> TestResult {
     simulation.run_for(millis(1200))?;
     assert_eq!(get_outcome(&simulation, handle), Some(Outcome::Complete));
     Ok(())
+}
+
+#[test]
+fn a_connector_dials_other_relays_beside_those_that_it_has_lost() -> TestResult {
+    for seed in 0..6 {
+        let mut topology = create_topology(10);
+        topology.connector_config.relay_count = 3;
+        topology.intra_region_rtt = millis(10);
+        let (mut simulation, _) = start_simulation(topology, seed)?;
+        let host = simulation.topology().select_hosts(Role::Connector)[0];
+        for relay in simulation.get_connector(host).unwrap().get_attached_relays() {
+            simulation.inject_fault(Fault::CutPair(simulation.topology().find_host(&relay).unwrap(), host))?;
+        }
+        let count_relays = |it: &Simulation| it.get_connector(host).unwrap().get_attached_relays().len();
+        run_until(&mut simulation, seconds(5), |it| count_relays(it) < 3)?;
+        // The backoffs of the lost relays end before the connector's next tick.
+        simulation.inject_fault(Fault::Pause(host))?;
+        simulation.schedule_fault(millis(200), Fault::Recover(host));
+        simulation.run_for(millis(800))?;
+        assert_eq!(count_relays(&simulation), 3, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_site_is_not_reported_offline_while_a_newer_directory_is_arriving() -> TestResult {
+    let mut topology = create_replicated_topology(4);
+    topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(256_000, millis(40)));
+    topology.connector_config.services.entry(get_service_name(1)).or_default();
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    simulation.inject_fault(Fault::Crash(simulation.topology().select_hosts(Role::Connector)[2]))?;
+    simulation.edit_directory(|contents| move_service(contents, 1, 0))?;
+    add_sites(&mut simulation, 3000)?;
+    simulation.run_for(seconds(1))?;
+    complete_request(&mut simulation, client, 1).map(drop)
 }
 
 mod known_issues {
