@@ -18,4 +18,4 @@ Found by a model tester of the operator's tools.
 
 **Cost.** Migration 0007, three statements for each admin write, and a new refusal. A cdf109b `weir admin` takes that for a malformed reply, and tries the next replica. Not measured.
 
-**Review.** A model tester of the fix showed that a `sync` which started again reported only its remaining changes. The controller now returns the changes that it has made, and `weir admin` adds them to its report and counts them against `--max-revocations`. `interruptions::sync_that_starts_again_reports_all_of_its_changes` fails without this, and `verify-control/sync_retry_hides_revocations.py` holds.
+**Review.** The repetition caused state-28.

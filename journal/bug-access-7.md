@@ -22,4 +22,4 @@ Two existing tests asserted the cause. `enrolls_every_role_and_applies_policy` r
 
 **Cost.** Each enrollment signs and distributes a directory. Relays and connectors hold about 43 bytes for each technician, 1.7 MB for 40,000, and so learn all names and groups. Sequential `weir enroll` commands, with SQLite and four nodes on three shared cores, took 44 ms with 40 published names and 137 ms with 40,000, against about 50 ms before (means of 40, one run, the new figures from a build without LTO).
 
-**Review.** A model tester of the fix showed that this cost was too high: among 40,000 names, half of 600 simultaneous enrollments timed out, and three a second raised an echo's p95 to between 26 and 40 ms. Waiting enrollments now share one directory, at most one a second at that size, and an update for a client no longer scans the names. So an enrollment can wait that second. `enrollment::simultaneous_enrollments_share_their_directories` fails without this. `verify-control/enrollment_burst.py count=600` takes 11 s with no failure, and `enrollment_delays_streams.py` gave a p95 of 7.0 and 3.2 ms, with maxima of 44 and 72 ms, on three shared cores. Each node still hashes and saves every directory whole.
+**Review.** The cost above caused state-29, whose fix batches the enrollments.

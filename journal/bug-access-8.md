@@ -18,4 +18,4 @@ Found by a model tester of the operator's tools.
 
 **Cost.** Regrouping invited names now grows the directory. `--re-enroll` asks for `--group` after any recovered revocation, even if the groups had not changed.
 
-**Review.** A model tester of the fix showed that `--re-enroll` between `skip-catch-up` and the merge still gave the backup's groups. The merge now removes such inherited groups, from the token or the credential. `merge::invitation_before_a_merge_undoes_no_revocation_or_group_removal` covers it, and `verify-control/merge_restores_access.py case=re_enroll` holds.
+**Review.** access-22 is a case that this fix missed.

@@ -18,4 +18,4 @@ Found by a model tester of the operator's tools.
 
 **Cost.** That of state-1.
 
-**Review.** A model tester of the fix found two faults. A listed name that was reinstated after the backup lost all groups, and now gets the list's. A token issued without `--re-enroll` survived a merged revocation once it was used, and its credential is now revoked. `merge::name_that_was_reinstated_after_the_backup_gets_the_groups_of_a_later_staff_list` and `invitation_before_a_merge_undoes_no_revocation_or_group_removal` fail without this, and all cases of `verify-control/merge_restores_access.py` hold.
+**Review.** The fix caused state-30, and missed access-22.

@@ -18,4 +18,4 @@ Found by a model tester's reading, and shown by a model tester of the operator's
 
 **Cost.** None.
 
-**Review.** A model tester of the fix showed that a change of the node's address hid the revocation. Revoked rows now decide, and adding a node deletes its former rows. The test now moves the node first, which fails without this, and `verify-control/revoked_relay_moved.py` holds.
+**Review.** interface-22 is a case that this fix missed.

@@ -10,6 +10,7 @@ use crate::{
     database::get_unsigned,
     enrollment::check_enrollment,
     error::{Error, refuse_input},
+    identities::find_active_kind,
     records::{Enrollment, Kind, Record, load_record, save_enrollments},
     transaction::Transaction,
 };
@@ -108,8 +109,10 @@ impl Controller {
 impl Transaction<'_> {
     pub(super) async fn add_admin(&mut self, name: Name, key: VerifyingKey) -> Result<AdminCertificate, Error> {
         let record = load_record(self.connection(), &name).await?;
-        let is_taken = |row: &Enrollment| row.keys.signing != key && !row.subject.is_revoked(self.contents());
-        if record.enrollment.as_ref().is_some_and(is_taken) {
+        let is_retry = |row: &Enrollment| row.keys.signing == key && !row.subject.is_revoked(self.contents());
+        if record.has_credential(self.contents().identities.get(name.as_str()))
+            && !record.enrollment.as_ref().is_some_and(is_retry)
+        {
             return Err(refuse_input(None, format!("the name {name:?} is in use; revoke it first")).into());
         }
         let generation = self.create_generation(&name, Some(&record));
@@ -120,7 +123,11 @@ impl Transaction<'_> {
 
     async fn enroll_admin(&mut self, admin: Enrollment, record: &Record) -> Result<(), Error> {
         let name = &admin.subject.name;
-        let kind = Kind::find_in_topology(self.contents(), name.as_str()).or(record.get_active_kind(self.contents()));
+        let kind = Kind::find_in_topology(self.contents(), name.as_str()).or(find_active_kind(
+            self.contents(),
+            name,
+            Some(record),
+        ));
         if let Some(kind) = kind.filter(|kind| *kind != Kind::Admin) {
             let message = format!("{name:?} is already the name of {}", kind.get_noun_phrase());
             return Err(refuse_input(None, message).into());

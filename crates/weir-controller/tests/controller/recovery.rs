@@ -229,3 +229,15 @@ async fn admins_who_were_added_after_the_backup_are_listed_and_are_no_leavers() 
     network.run_admin_as(&context, "revoke bo").await.unwrap();
     assert_eq!([network.get_state("bo").await, network.get_state("cy").await], ["revoked", "enrolled"]);
 }
+
+#[tokio::test]
+async fn add_admin_takes_no_name_that_only_the_directory_knows() {
+    let mut network = Network::start().await;
+    let (mut relay, _) = (network.add_node("relay-0").await, network.add_node("ada").await);
+    network.run_admin("add-admin bo --output @bo").await.unwrap();
+    restore_and_recover(&mut network, &mut relay, None).await;
+    for name in ["ada", "bo"] {
+        let error = network.run_admin(&format!("add-admin {name} --output @new")).await.unwrap_err();
+        assert!(error.contains("in use"), "{error}");
+    }
+}

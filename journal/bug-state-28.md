@@ -1,0 +1,19 @@
+# state-28: a `sync` that starts again hides its own revocations
+
+Status: fixed
+
+Found by a model tester of the controller's fixes.
+
+**How it showed.** Beside one `set-groups`, `sync` reported 1,088 of 40,002 changes, without its revocation.
+
+**Cause.** The fix of access-6 repeated a superseded request, whose new plan held only the remainder.
+
+**Fix.** The controller returns the changes that it has made. `weir admin` adds them to its report, and counts them against `--max-revocations`. If a replica dies instead, its changes are still only in the audit log.
+
+**Failed attempts.** None.
+
+**Test.** `interruptions::sync_that_starts_again_reports_all_of_its_changes` of weir-controller, which fails without the fix.
+
+**Rerun.** `verify-control/sync_retry_hides_revocations.py` holds.
+
+**Cost.** A new reply. A cdf109b `weir admin` gets an error with the number of changes instead.
