@@ -10,7 +10,7 @@ Status: partly fixed
 
 An `Open` that left before any sign of the death still fails, and no design avoids that. The client sees the same if the connector died before it read the `Open`, or after the service accepted. A second attempt would break "at most once". A further handshake only moves that window to its last message.
 
-**Test.** The simulator's `routing::streams_go_to_a_replica_as_soon_as_a_connector_has_left_a_reply_overdue` fails without the fix. `endpoints::duplicates::a_request_is_not_repeated_after_a_connector_restart` shows the case that must fail.
+**Test.** The simulator's `routing::streams_go_to_a_replica_as_soon_as_a_connector_has_left_a_reply_overdue` fails without the fix. `endpoints::duplicates::a_request_is_not_repeated_after_a_connector_restart` shows the case that must fail, and `routing::known_issues` has the remaining window as an expected failure.
 
 **Rerun.** The load test was not repeated.
 

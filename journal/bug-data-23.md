@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** `Client::fetch_directory` returns when relays have answered a query that was sent after the call. `status` and `doctor` also wait for an answer.
 
-**Test.** `control_plane::outdated_clients::library_connects_to_a_host_that_its_cached_directory_lacks` covers the lookup that every interface now shares. No test forces the former race.
+**Test.** `control_plane::outdated_clients::library_connects_to_a_host_that_its_cached_directory_lacks` fails with cdf109b, whose library refused a new name without a fetch (lead 9). It covers the lookup that every interface now shares. No test forces the former race.
 
 **Rerun.** The tester's `new_host_refused.py` holds: 8 of 8.
 
