@@ -1,0 +1,16 @@
+# lead-14-gossip: gossip bypasses a bandwidth limit
+
+Status: fixed
+
+A model tester found it by reading. In the simulator, 30 clients that fetched an update made a relay send 438% of its limit.
+
+**Cause.** That of limits-16.
+
+**Fix.** Separate updates, and any gossip beyond 8 KiB, wait for turns at the limit, of which they get every second one. Shorter gossip
+counts as overhead.
+
+**Tests.** The simulator's `bandwidth_limit::directory_updates_count`, which fails without the fix.
+
+**Reruns.** There is no script.
+
+**Cost.** A large update takes longer through a limited relay, and a neighbor's statuses wait behind it.

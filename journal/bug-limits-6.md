@@ -1,0 +1,21 @@
+# limits-6: downloads that start at a bandwidth limit delay others' keystrokes
+
+Status: fixed
+
+Found by a model tester of relay. 1,000 downloads delayed keystrokes by 6 s, with 1,769 interruptions.
+
+**Cause.** The priority half of the limit went to whoever came first, and a round of turns took seconds. The downloaders' sessions took that
+for a fault, and their hedges and moves used more of the limit. An account's debt could hold its interactive cells until the circuit timed
+out.
+
+**Fix.** Accounts with a transfer leave half of the priority burst to the others. The quantum shrinks, down to one cell, so that a round
+takes 0.2 s. Debt is at most 0.3 s of a share, and interactive cells get seven of eight turns of an account while the limit is crowded. The
+relay then marks its runs as saturated or overloaded, as for a full CPU. That fixed the keystrokes, but the simulator still showed 28 to 40
+reports of interruptions for 200 downloads. So a suspect circuit's 10 s now count from its last marked cell, for at most 30 s more.
+
+**Tests.** The simulator's `bandwidth_limit::keystrokes_do_not_wait_while_many_downloads_start`, which fails without the fix.
+
+**Reruns.** `relay/bandwidth_limit_crowd.py`, before the last change: longest keystroke 14 ms, and no interruption.
+
+**Cost.** Small quanta have more overhead. A client that types beside its own transfer waits for turns in such a crowd. A saturated circuit
+that delivers cells in one direction only is reported up to 30 s later.
