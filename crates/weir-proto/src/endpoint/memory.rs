@@ -145,7 +145,7 @@ impl Holding {
     /// Counts the stream as a transfer until [`Self::finish_transfer`], and returns its part of the account's share.
     ///
     /// Each of the accounts that have transfers may stall with its share, and nobody knows how many will follow. So a
-    /// share falls with their number and with the square of what is left, which then falls only logarithmically.
+    /// share falls with the root of their number and the square of what is left, which then falls only with that root.
     pub fn request_transfer_window(&mut self, rtt: Duration) -> usize {
         let budget = self.total.budget();
         let (group, reservation) = self.transfer.get_or_insert_with(|| {
@@ -161,7 +161,7 @@ impl Holding {
             return MAX_WINDOW;
         }
         let spare = (budget.available() + reservation.size()).saturating_sub(budget.limit() / 16) as f64;
-        let share = 2.0 * spare * spare / budget.limit() as f64 / (other_count + SHARE_DIVISOR) as f64;
+        let share = spare * spare / budget.limit() as f64 / (2.0 * (other_count as f64 + 4.0).sqrt());
         let weight = rtt.div_duration_f64(FULL_SHARE_RTT).clamp(MIN_RTT_WEIGHT, 1.0);
         let share = (share * weight).max(share.min(INITIAL_WINDOW as f64)) as usize;
         // The account's stalled transfers keep more than an equal part, and must not stop its next one.
