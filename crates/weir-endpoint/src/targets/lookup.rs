@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     io,
     net::IpAddr,
-    sync::{Arc, mpsc},
+    sync::mpsc,
     time::{Duration, Instant},
 };
 
@@ -95,50 +95,89 @@ fn list_search_names(name: &str, config: &resolv_conf::Config) -> Vec<String> {
     names
 }
 
-/// Only a denial leads to the next name, which is another host. The library's own search goes on after any error.
+/// The next name is another host, and the library's own search goes on to it after any error. As with glibc, silence
+/// ends the search. So does a server's error, for a name that has had an address.
 async fn query_dns(names: Vec<String>, has_ipv6: bool) -> Option<SearchResult> {
-    let resolvers = create_resolvers().ok()?;
+    let (mut servers, mut outcome) = (NameServers::load().ok()?, SearchResult::Denied);
     for name in names {
-        let results = match has_ipv6 {
-            true => query_both_families(&resolvers, &name).await?.into(),
-            false => vec![query_family(resolvers.clone(), name.clone(), RecordType::A).await],
-        };
+        let results = servers.query_name(&name, has_ipv6).await?;
         let is_found = results.iter().any(has_addresses);
         let is_denied = results.iter().any(|result| result.as_ref().is_err_and(NetError::is_nx_domain));
-        let mut answer = Answer { addresses: Vec::new(), ttl: MAX_TTL };
+        let is_ipv4_silent = is_unanswered(&results[0]);
+        let (mut answer, mut failure) = (Answer { addresses: Vec::new(), ttl: MAX_TTL }, None);
         for (result, record_type) in results.into_iter().zip([RecordType::A, RecordType::AAAA]) {
             match result {
                 Ok(family) => answer.ttl = answer.ttl.min(family.ttl),
                 Err(error) if is_denied || error.is_no_records_found() => {}
-                Err(error) if !is_found => return Some(SearchResult::Failed(name, error)),
+                Err(error) if !is_found => failure = Some(error),
                 Err(_) if record_type == RecordType::A => answer.ttl = MIN_TTL,
                 Err(_) => {}
             }
             answer.addresses.extend(LAST_ADDRESSES.lock().get(&(name.clone(), record_type)).into_iter().flatten());
         }
-        if is_found {
-            return Some(SearchResult::Found(answer));
+        match failure {
+            _ if is_found => return Some(SearchResult::Found(answer)),
+            Some(error) if is_ipv4_silent || !answer.addresses.is_empty() => {
+                return Some(SearchResult::Failed(name, error));
+            }
+            Some(error) => outcome = SearchResult::Failed(name, error),
+            None => {}
         }
     }
-    Some(SearchResult::Denied)
+    Some(outcome)
 }
 
-/// Returns a resolver for each attempt, in order. The library would race the servers, and a fallback may have another
-/// view of a zone.
-fn create_resolvers() -> Result<Arc<[TokioResolver]>, NetError> {
-    let (config, mut options) = read_system_conf()?;
-    let round_count = std::mem::take(&mut options.attempts).max(1);
-    let servers = std::iter::repeat_n(config.name_servers(), round_count).flatten();
-    let configs = servers.map(|server| ResolverConfig::from_parts(None, Vec::new(), vec![server.clone()]));
-    configs
-        .map(|config| Resolver::builder_with_config(config, Default::default()).with_options(options.clone()).build())
-        .collect()
+/// The library would race the servers, and a fallback may have another view of a zone.
+struct NameServers {
+    resolvers: Vec<TokioResolver>,
+    attempt_count: usize,
+}
+
+impl NameServers {
+    fn load() -> Result<Self, NetError> {
+        let (config, mut options) = read_system_conf()?;
+        let attempt_count = std::mem::take(&mut options.attempts).max(1);
+        let resolvers = config.name_servers().iter().map(|server| {
+            let config = ResolverConfig::from_parts(None, Vec::new(), vec![server.clone()]);
+            Resolver::builder_with_config(config, Default::default()).with_options(options.clone()).build()
+        });
+        Ok(Self { resolvers: resolvers.collect::<Result<_, _>>()?, attempt_count })
+    }
+
+    /// Returns the results of the first server that knows, for both families. Once a later server has replied, a silent
+    /// one is removed, so that it delays a search only once.
+    async fn query_name(&mut self, name: &str, has_ipv6: bool) -> Option<Vec<Result<Answer, NetError>>> {
+        for _ in 0..self.attempt_count {
+            let (mut remaining, mut responsive, mut last_reply) =
+                (self.resolvers.clone().into_iter(), Vec::new(), None);
+            for resolver in &mut remaining {
+                let results = match has_ipv6 {
+                    true => query_both_families(&resolver, name).await?.into(),
+                    false => vec![query_family(resolver.clone(), name.into(), RecordType::A).await],
+                };
+                let is_final =
+                    results.iter().any(has_addresses) || results[0].as_ref().is_err_and(NetError::is_no_records_found);
+                if !results.iter().all(is_unanswered) {
+                    responsive.push(resolver);
+                    last_reply = Some(results);
+                }
+                if is_final {
+                    break;
+                }
+            }
+            if last_reply.is_some() {
+                self.resolvers = responsive.into_iter().chain(remaining).collect();
+                return last_reply;
+            }
+        }
+        Some(vec![Err(NetError::Timeout)])
+    }
 }
 
 /// Returns the results for A and AAAA. A query that is too late goes on, and its answer serves the next lookup.
-async fn query_both_families(resolvers: &Arc<[TokioResolver]>, name: &str) -> Option<[Result<Answer, NetError>; 2]> {
+async fn query_both_families(resolver: &TokioResolver, name: &str) -> Option<[Result<Answer, NetError>; 2]> {
     let [mut ipv4, mut ipv6] = [RecordType::A, RecordType::AAAA]
-        .map(|record_type| tokio::spawn(query_family(resolvers.clone(), name.into(), record_type)));
+        .map(|record_type| tokio::spawn(query_family(resolver.clone(), name.into(), record_type)));
     let (first, is_ipv4_first) = tokio::select! {
         result = &mut ipv4 => (result.ok()?, true),
         result = &mut ipv6 => (result.ok()?, false),
@@ -150,19 +189,8 @@ async fn query_both_families(resolvers: &Arc<[TokioResolver]>, name: &str) -> Op
     Some(if is_ipv4_first { [first, second] } else { [second, first] })
 }
 
-async fn query_family(
-    resolvers: Arc<[TokioResolver]>,
-    name: String,
-    record_type: RecordType,
-) -> Result<Answer, NetError> {
-    let mut result = Err(NetError::Timeout);
-    for resolver in resolvers.iter() {
-        result = resolver.lookup(name.as_str(), record_type).await;
-        if result.as_ref().err().is_none_or(NetError::is_no_records_found) {
-            break;
-        }
-    }
-    let result = result.map(|lookup| Answer {
+async fn query_family(resolver: TokioResolver, name: String, record_type: RecordType) -> Result<Answer, NetError> {
+    let result = resolver.lookup(name.as_str(), record_type).await.map(|lookup| Answer {
         addresses: lookup.answers().iter().filter_map(|record| record.data.ip_addr()).collect(),
         ttl: lookup.valid_until().saturating_duration_since(Instant::now()),
     });
@@ -176,4 +204,8 @@ async fn query_family(
 
 fn has_addresses(result: &Result<Answer, NetError>) -> bool {
     result.as_ref().is_ok_and(|answer| !answer.addresses.is_empty())
+}
+
+fn is_unanswered(result: &Result<Answer, NetError>) -> bool {
+    !matches!(result, Ok(_) | Err(NetError::Dns(_)))
 }

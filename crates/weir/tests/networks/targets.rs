@@ -20,7 +20,8 @@ const LOOPBACK_ADDRESSES: [IpAddr; 2] = [IpAddr::V4(Ipv4Addr::LOCALHOST), IpAddr
 fn set_echo_target(deployment: &mut Deployment, target: &str) {
     let connector = &mut deployment.connector;
     let text = fs::read_to_string(&connector.config).unwrap();
-    fs::write(&connector.config, text.replace(&format!("'127.0.0.1:{ECHO_PORT}'"), &format!("'{target}'"))).unwrap();
+    let line = text.lines().find(|line| line.starts_with("connector.services.echo =")).unwrap();
+    fs::write(&connector.config, text.replace(line, &format!("connector.services.echo = '{target}'"))).unwrap();
     connector.start();
     connector.wait_for_metric("weir_connector_attached_relays", 3.0);
 }
@@ -171,6 +172,38 @@ fn target_has_the_address_that_the_system_resolver_would_give() {
             code.is_none()
         });
     }
+}
+
+#[test]
+fn search_passes_a_stopped_server_once_and_names_that_never_resolve() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    // The site's server fails outside its zone and drops AAAA queries. Its fallback has another view.
+    serve_dns(&deployment.connector, "127.0.0.1", |name, is_ipv4| match name.ends_with(b"\x04site\x04test") {
+        true => is_ipv4.then(|| (0, vec![127, 0, 0, 1])),
+        false => Some((2, Vec::new())),
+    });
+    serve_dns(&deployment.connector, "127.0.0.9", |name, is_ipv4| {
+        match name.ends_with(b"\x04site\x04test") && !is_ipv4 {
+            true => Some((0, Ipv6Addr::LOCALHOST.octets().into())),
+            false => Some((2, Vec::new())),
+        }
+    });
+    let write_settings = |deployment: &Deployment, prefix: &str| {
+        let settings =
+            format!("{prefix}\nnameserver 127.0.0.1\nnameserver 127.0.0.9\nsearch a.test b.test site.test\n");
+        deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
+    };
+    write_settings(&deployment, "nameserver 127.0.0.8");
+    set_echo_target(&mut deployment, &format!("echo.york:{ECHO_PORT}"));
+    let client = deployment.start_client("laptop");
+    open_echo_stream(&client);
+
+    write_settings(&deployment, "options timeout:1");
+    let _other_host = deployment.connector.host.run(|| std::net::TcpListener::bind("[::1]:8").unwrap());
+    set_echo_target(&mut deployment, "echo.york:8");
+    thread::sleep(Duration::from_secs(3));
+    wait_until("the service is down", || client.open_stream("echo", ECHO_PORT).unwrap_err() == SERVICE_DOWN_CODE);
 }
 
 #[test]
