@@ -31,12 +31,20 @@ impl Layout {
     /// Whether the row reads like `User:,jsmith`, as a report's title does.
     fn is_label(&self) -> bool {
         self.header[self.name_column].ends_with(':')
-            && self.header.iter().any(|it| !it.is_empty() && !it.ends_with(':'))
+            && self.header.get(self.name_column + 1).is_some_and(|it| !it.is_empty() && !it.ends_with(':'))
+            && !self.group_columns.contains(&(self.name_column + 1))
     }
 
     /// Without a groups column, only one word marks the header. Returns a later row that may be the real one.
     fn find_rival_header(&self, text: &str) -> Option<StringRecord> {
-        let is_title = |title: String| NAME_HEADERS.contains(&title.as_str()) && !JOB_TITLES.contains(&title.as_str());
+        let is_job_title = |title: &str| {
+            let rows = read_rows(text, self.delimiter).skip(self.header_index + 1).flatten();
+            let is_repeated =
+                || rows.filter(|row| row.iter().any(|field| normalize_header(field) == title)).nth(1).is_some();
+            // A report's title names its author as `User`.
+            JOB_TITLES.contains(&title) && (normalize_header(&self.header[self.name_column]) != "user" || is_repeated())
+        };
+        let is_title = |title: String| NAME_HEADERS.contains(&title.as_str()) && !is_job_title(&title);
         let mut rows = read_rows(text, self.delimiter).take(MAX_HEADER_INDEX).skip(self.header_index + 1).flatten();
         rows.find(|row| {
             self.group_columns.is_empty() && *row != self.header && row.iter().map(normalize_header).any(is_title)
@@ -100,10 +108,15 @@ pub(super) fn parse_roster(text: &str, name_header: Option<&str>, common_groups:
 fn find_stray_quotes(text: &str, layout: &Layout) -> Vec<LineError> {
     let mut reader = create_reader(layout.delimiter).from_reader(text.as_bytes());
     let (mut row, mut errors) = (StringRecord::new(), Vec::new());
+    let mut rows = read_rows(text, layout.delimiter).skip(layout.header_index + 1).flatten();
+    let has_only_emails =
+        rows.all(|row| row.get(layout.name_column).is_none_or(|name| name.is_empty() || name.contains('@')));
     // The caller reports a row that cannot be read.
     while reader.read_record(&mut row).unwrap_or(false) {
         let start = row.position().map_or(0, Position::byte);
-        if let Some(message) = check_quotes(&row, &text[start as usize..reader.position().byte() as usize], layout) {
+        if let Some(message) =
+            check_quotes(&row, &text[start as usize..reader.position().byte() as usize], layout, has_only_emails)
+        {
             errors.push(LineError { line: find_line(text, row.position()).unwrap_or_default(), message });
         }
     }
@@ -111,7 +124,13 @@ fn find_stray_quotes(text: &str, layout: &Layout) -> Vec<LineError> {
 }
 
 /// Returns an error message. `source` is the text from which the untrimmed `row` was read.
-fn check_quotes(row: &StringRecord, source: &str, layout: &Layout) -> Option<String> {
+fn check_quotes(row: &StringRecord, source: &str, layout: &Layout, has_only_emails: bool) -> Option<String> {
+    let delimiter = char::from(layout.delimiter);
+    if row.len() < layout.header.len()
+        && row.iter().any(|field| field.starts_with(delimiter) && field.ends_with(delimiter))
+    {
+        return Some("a quote (\") joins several fields; replace each ditto mark with its value".into());
+    }
     let mut multiline_fields = row.iter().filter(|field| field.contains('\n')).peekable();
     multiline_fields.peek()?;
     let is_quoted = |field: &str| source.contains(&format!("\"{}\"", field.replace('"', "\"\"")));
@@ -120,14 +139,30 @@ fn check_quotes(row: &StringRecord, source: &str, layout: &Layout) -> Option<Str
     }
     // The line on which a stray quote ends has an ignored column, in addition to those that are read.
     let min_field_count = (layout.group_columns.len() + 2).min(layout.header.len());
-    let own_name = row.get(layout.name_column).map(str::trim);
-    source.lines().find_map(|line| {
-        let fields: Vec<_> = line.split(char::from(layout.delimiter)).map(str::trim).collect();
-        let name = *fields.get(layout.name_column)?;
-        (fields.len() >= min_field_count && Some(name) != own_name && name.parse::<Name>().is_ok()).then(|| {
-            format!("a quote (\") joins several lines, of which one looks like the row of {name:?}; remove the quote or the line break")
-        })
-    })
+    let parse_line = |line| {
+        let fields = split_line(line, delimiter);
+        parse_row(&fields, layout).ok().filter(|_| fields.len() >= min_field_count).map(|(name, _)| name)
+    };
+    let mut lines = source.trim_start_matches('\n').lines();
+    parse_line(lines.next()?)?;
+    let name = lines.filter_map(parse_line).find(|name| !has_only_emails || name.as_str().contains('@'))?;
+    Some(format!("a quote (\") joins this line with the row of {name:?}; remove the quote or the line break"))
+}
+
+/// Reads one line in which a quote may lack its partner, or be a whole field.
+fn split_line(line: &str, delimiter: char) -> StringRecord {
+    let (pieces, mut fields): (Vec<_>, _) = (line.split(delimiter).map(str::trim).collect(), StringRecord::new());
+    let mut remaining = &pieces[..];
+    while let [first, ..] = remaining {
+        let is_opening = first.len() > 1 && first.starts_with('"');
+        let closing_index = remaining.iter().position(|piece| is_opening && piece.ends_with('"'));
+        match closing_index {
+            Some(index) => fields.push_field(remaining[..=index].join(" ").trim_matches('"')),
+            None => fields.push_field(first),
+        }
+        remaining = &remaining[closing_index.unwrap_or(0) + 1..];
+    }
+    fields
 }
 
 /// Returns the name and its groups.
@@ -165,7 +200,7 @@ fn find_layout(text: &str, name_header: Option<&str>) -> Result<Layout, Refusal>
         rows.filter_map(move |(index, row)| create_layout(delimiter, index, row.ok()?))
     });
     let best = layouts.min_by_key(|layout| {
-        (layout.group_columns.is_empty(), layout.is_label(), layout.header_index, usize::MAX - layout.header.len())
+        (layout.is_label(), layout.group_columns.is_empty(), layout.header_index, usize::MAX - layout.header.len())
     });
     best.ok_or_else(|| {
         let expected = name_header.unwrap_or("name");
@@ -220,6 +255,9 @@ mod tests {
             "name\tgroups\rada\tfield;ops\rbo\t",
             "Technicians 2027,,\n\n,Groups , E-mail\n,\"field,\nops\", ada \n,,bo\n",
             "sep=;\nuser;phone;group 1;group 2\nada;\"1;2\";field;ops\nbo;;;\n",
+            "ID,\"Cost\ncentre\",Email,Groups\n1,a,ada,field ops\n2,b,bo,\n",
+            "address,user,groups,phone\n\"1 High St\nYork\",ada,field ops,1\n,bo,,\n",
+            "user,groups,address,phone\nada,field ops,\"1 High St\nYork, England\",123\nbo,,,\n",
             "name,groups,address\nada,field ops,\"The \"\"Mill\"\"\nYork, England\" \nbo,,3.5\" disk\n",
         ] {
             assert_eq!(summarize_rows(text).unwrap(), ["ada: field ops", "bo: "], "{text:?}");
@@ -232,9 +270,16 @@ mod tests {
             let roster = parse_roster(text, None, &["field".parse().unwrap()]).map_err(|error| error.to_string())?;
             Ok::<Vec<_>, String>(roster.invitees.iter().map(|invitee| invitee.name.to_string()).collect())
         };
-        for text in ["User:,jsmith\n\nID,Email\n1001,ada\n", "Email:,Job:\nada,Technician\n"] {
+        for text in [
+            "User:,jsmith,Group:,field\nID,Email\n1001,ada\n",
+            "User:,jsmith\n\nID,Email\n1001,ada\n",
+            "Email:,Job:\nada,Technician\n",
+        ] {
             assert_eq!(parse_names(text).unwrap(), ["ada"], "{text:?}");
         }
+        assert!(
+            parse_names("User,jsmith\nID,Technician\n1001,ada\n").unwrap_err().contains("line 2 may be the header")
+        );
         assert!(parse_names("User,jsmith\nID,Email\n1001,ada\n").unwrap_err().contains("line 2 may be the header"));
     }
 
@@ -258,6 +303,8 @@ mod tests {
             ("ship;name;groups\nAurora;ada;field\n\";bo;field\n\";cy;field\n", "line 3: a quote (\") joins"),
             ("name,groups,a,b,c\nbo,field,,,\"tall\ncy,field,screen 15\"\n", "line 2: a quote (\") joins"),
             ("user,groups\n1.23457E+11,field\n", "line 2: \"1.23457e+11\" is a number that a spreadsheet has rounded"),
+            ("a,b,name,groups\n\",\",bo,field\n", "line 2: a quote (\") joins several fields"),
+            ("a,b,name,groups\n\"Ops, North\",\",bo,field\nOps,\",cy,field\n", "line 2: a quote (\") joins"),
             ("ada,field\n", "line 1: expected a header"),
             ("First name;Name;Groups\nAda;Lovelace;field\n", "line 1: beside \"First name\", the column \"Name\" may"),
             ("Vorname;Name;E-Mail;Groups\nAda;Lovelace;ada@example.com;field\n", "line 1: beside \"Vorname\""),
