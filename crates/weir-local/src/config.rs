@@ -52,10 +52,7 @@ impl Default for LocalConfig {
 impl LocalConfig {
     /// Checks that every address is allowed, and that no two conflict.
     pub fn check_addresses(&self) -> Result<(), BindError> {
-        let proxies = [("control", self.control), ("socks", self.socks), ("http", self.http)];
-        let proxies = proxies.into_iter().filter_map(|(key, address)| Some((key.to_owned(), address?)));
-        let forwards = self.forwards.iter().map(|(destination, &address)| (format!("forwards.{destination}"), address));
-        let settings: Vec<_> = proxies.chain(forwards).collect();
+        let settings = self.list_settings();
         for (index, (key, address)) in settings.iter().enumerate() {
             self.check_address(key, *address)?;
             if let Some((other_key, _)) = settings[..index].iter().find(|(_, other)| is_same_port(*address, *other)) {
@@ -69,9 +66,16 @@ impl LocalConfig {
         Ok(())
     }
 
-    /// Returns the forward that cannot listen beside `address`.
-    pub fn find_conflicting_forward(&self, address: SocketAddr) -> Option<&Destination> {
-        self.forwards.iter().find(|(_, other)| is_same_port(address, **other)).map(|(destination, _)| destination)
+    /// Returns the key of the setting that cannot listen beside `address`.
+    pub fn find_conflicting_setting(&self, address: SocketAddr) -> Option<String> {
+        self.list_settings().into_iter().find(|(_, other)| is_same_port(address, *other)).map(|(key, _)| key)
+    }
+
+    fn list_settings(&self) -> Vec<(String, SocketAddr)> {
+        let proxies = [("control", self.control), ("socks", self.socks), ("http", self.http)];
+        let proxies = proxies.into_iter().filter_map(|(key, address)| Some((key.to_owned(), address?)));
+        let forwards = self.forwards.iter().map(|(destination, &address)| (format!("forwards.{destination}"), address));
+        proxies.chain(forwards).collect()
     }
 
     /// `key` names the setting in the error.

@@ -117,12 +117,17 @@ impl ConfigFile {
         let mut file = tempfile::NamedTempFile::new_in(self.path.parent().ok_or(io::ErrorKind::InvalidInput)?)?;
         file.write_all(text.as_bytes())?;
         if let Ok(metadata) = fs::metadata(&self.path) {
+            file.as_file().set_permissions(metadata.permissions())?;
             #[cfg(unix)]
             {
-                use std::os::unix::fs::{MetadataExt, fchown};
-                fchown(&file, Some(metadata.uid()), Some(metadata.gid()))?;
+                use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+                fchown(&file, Some(metadata.uid()), None)?;
+                // The owner need not be in the file's group. The owner's own group then gets what others have.
+                if fchown(&file, None, Some(metadata.gid())).is_err() {
+                    let mode = (metadata.mode() & !0o070) | (metadata.mode() & 0o007) << 3;
+                    file.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
+                }
             }
-            file.as_file().set_permissions(metadata.permissions())?;
         }
         file.as_file().sync_all()?;
         file.persist(&self.path)?;

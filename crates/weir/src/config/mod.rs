@@ -115,8 +115,12 @@ impl Config {
     /// `weir forward` can repair it.
     pub fn check_client_addresses(&self) -> Result<()> {
         self.client.local.check_addresses().map_err(|error| anyhow!("client.{error}"))?;
-        match self.metrics.listen.and_then(|address| self.client.local.find_conflicting_forward(address)) {
-            Some(destination) => Err(anyhow!("client.forwards.{destination} has the port of metrics.listen")),
+        // Another role may serve its metrics on a default port of the client.
+        let identity = self.get_state_directory().ok().and_then(|directory| directory.load_identity().ok()?);
+        let is_client = identity.is_some_and(|identity| identity.credential().role == weir_directory::Role::Client);
+        let key = self.metrics.listen.and_then(|address| self.client.local.find_conflicting_setting(address));
+        match key.filter(|key| is_client || key.starts_with("forwards.")) {
+            Some(key) => Err(anyhow!("client.{key} has the port of metrics.listen")),
             None => Ok(()),
         }
     }

@@ -4,21 +4,18 @@ use std::{
     fs::{self, File},
     io::{self, Seek, Write},
     path::{Path, PathBuf},
-    time::Instant,
 };
 
 #[cfg_attr(not(unix), allow(dead_code))]
 pub struct LineFile {
     file: File,
     path: PathBuf,
-    /// When a write first found no file at `path`.
-    missing_since: Option<Instant>,
 }
 
 pub fn open_file(path: &Path) -> io::Result<LineFile> {
     path.parent().map_or(Ok(()), fs::create_dir_all)?;
     let file = File::options().create(true).append(true).open(path)?;
-    Ok(LineFile { file, path: path.into(), missing_since: None })
+    Ok(LineFile { file, path: path.into() })
 }
 
 #[cfg(unix)]
@@ -28,17 +25,12 @@ impl LineFile {
         use std::{os::unix::fs::MetadataExt, time::Duration};
 
         /// logrotate expects to create the new file itself.
-        const CREATION_DELAY: Duration = Duration::from_secs(1);
-        let is_replaced = match fs::metadata(&self.path) {
-            Ok(listed) => {
-                self.file.metadata().is_ok_and(|open| (open.dev(), open.ino()) != (listed.dev(), listed.ino()))
-            }
-            Err(_) => {
-                self.file.metadata()?.nlink() == 0
-                    || self.missing_since.get_or_insert_with(Instant::now).elapsed() >= CREATION_DELAY
-            }
-        };
-        if is_replaced {
+        const CREATION_DELAY: Duration = Duration::from_millis(100);
+        if !self.path.try_exists()? {
+            std::thread::sleep(CREATION_DELAY);
+        }
+        let get_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        if fs::metadata(&self.path).ok().map(get_id) != Some(get_id(self.file.metadata()?)) {
             *self = open_file(&self.path)?;
         }
         Ok(())
@@ -79,8 +71,12 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let [path, rotated_path] = ["log", "log.1"].map(|name| directory.path().join(name));
         let mut file = open_file(&path).unwrap();
-        fs::rename(&path, &rotated_path).and_then(|()| file.write_all(b"first\n")).unwrap();
-        File::create_new(&path).and_then(|_| file.write_all(b"second\n")).unwrap();
-        assert_eq!([rotated_path, path].map(|path| fs::read_to_string(path).unwrap()), ["first\n", "second\n"]);
+        for creates_file in [true, false] {
+            file.write_all(b"before\n").and_then(|()| fs::rename(&path, &rotated_path)).unwrap();
+            creates_file.then(|| File::create_new(&path).unwrap());
+            file.write_all(b"after\n").unwrap();
+            assert!(fs::read_to_string(&rotated_path).unwrap().ends_with("before\n"));
+            assert_eq!(fs::read_to_string(&path).unwrap(), "after\n");
+        }
     }
 }

@@ -156,3 +156,35 @@ fn failed_reload_keeps_the_working_forwards() {
         fixture.open_tunnel(Interface::Forward);
     }
 }
+
+#[test]
+fn metrics_on_a_proxy_port_are_refused() {
+    let fixture = Fixture::start(&[]);
+    let (client, text) = (&fixture.client, fs::read_to_string(&fixture.client.config).unwrap());
+    fs::write(&client.config, text.replace(&fixture.get_client_node().metrics.to_string(), &client.socks.to_string()))
+        .unwrap();
+    assert!(read_error(&mut client.create_command(&["check-config"])).contains("client.socks has the port"));
+}
+
+#[test]
+fn owner_who_is_not_in_the_group_of_the_file_adds_a_forward() {
+    use std::os::unix::{fs::chown, process::CommandExt};
+
+    const USER_ID: u32 = 33;
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("Not root: no other user is available.");
+    }
+    let (directory, _) = create_config("");
+    let [path, binary] = ["weir.toml", "weir"].map(|name| directory.path().join(name));
+    read_output(std::process::Command::new("cp").arg(env!("CARGO_BIN_EXE_weir")).arg(&binary));
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+    [directory.path(), &path].iter().for_each(|path| chown(path, Some(USER_ID), Some(0)).unwrap());
+    read_output(
+        std::process::Command::new(binary)
+            .uid(USER_ID)
+            .gid(USER_ID)
+            .args(["forward", "add", "a", "4000", "--config"])
+            .arg(&path),
+    );
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+}
