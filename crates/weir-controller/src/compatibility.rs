@@ -2,6 +2,8 @@
 //!
 //! A node that cannot decode a directory misses every later revocation, and 0.1.0 does not say so.
 
+use std::collections::HashSet;
+
 use sqlx::{AnyConnection, Row};
 use weir_directory::{Contents, Name};
 
@@ -14,17 +16,24 @@ pub(crate) fn find_unreadable_name(name: &Name) -> Option<String> {
 
 /// Describes an entry that 0.1.0 cannot decode.
 pub(crate) fn find_unreadable_entry(contents: &Contents) -> Option<String> {
+    find_unreadable_service(contents)
+        .or_else(|| contents.identities.iter().find_map(|(name, _)| find_unreadable_name(name)))
+}
+
+pub(crate) fn find_unreadable_service(contents: &Contents) -> Option<String> {
     let service = contents.services.iter().find(|(_, service)| !service.hosts.is_empty());
-    let service = service.map(|(name, _)| format!("the `hosts` of the service {name:?}"));
-    service.or_else(|| contents.identities.iter().find_map(|(name, _)| find_unreadable_name(name)))
+    service.map(|(name, _)| format!("the `hosts` of the service {name:?}"))
 }
 
 /// Refuses the unreadable `entry` while an enrolled relay or connector may run 0.1.0. That version wrote audit entries
 /// without a tag, and is the only one whose nodes send no reports.
+///
+/// With `running_nodes`, only those count: a node that is off must not block the revocation of an existing name.
 pub(crate) async fn check_nodes_can_read(
     connection: &mut AnyConnection,
     contents: &Contents,
     entry: &str,
+    running_nodes: Option<HashSet<Name>>,
 ) -> Result<(), Error> {
     let query = sqlx::query("SELECT sequence FROM audit_log WHERE sequence = 1 AND tag = 0");
     if query.fetch_optional(&mut *connection).await?.is_none() {
@@ -34,6 +43,7 @@ pub(crate) async fn check_nodes_can_read(
     let upgraded = rows.iter().map(|row| row.try_get(0)).collect::<Result<Vec<String>, _>>()?;
     let relays = contents.relays.iter().map(|(name, relay)| (name, relay.keys));
     let nodes = relays.chain(contents.connectors.iter().map(|(name, connector)| (name, connector.keys)));
+    let nodes = nodes.filter(|(name, _)| running_nodes.as_ref().is_none_or(|names| names.contains(*name)));
     let outdated: Vec<_> =
         nodes.filter(|(name, keys)| keys.is_some() && !upgraded.iter().any(|it| it == name.as_str())).collect();
     let Some((example, _)) = outdated.first() else { return Ok(()) };

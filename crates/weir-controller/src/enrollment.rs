@@ -147,7 +147,8 @@ impl Transaction<'_> {
                     && find_unreadable_entry(self.contents()).is_none()
                 {
                     let base = self.base.clone();
-                    check_nodes_can_read(self.connection(), base.directory.contents(), &entry).await?;
+                    let running_nodes = Some(self.controller.poll_contacts.list_recent_nodes());
+                    check_nodes_can_read(self.connection(), base.directory.contents(), &entry, running_nodes).await?;
                 }
                 let enrollment = self.start_generation(subject, *keys, Some(record));
                 // Only the directory can tell a restored database that the token is used and the credential exists.

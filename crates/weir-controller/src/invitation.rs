@@ -150,7 +150,7 @@ impl Controller {
         }
         // Such a name enters the directory with its enrollment or revocation, which must then be possible.
         if let Some(name) = distinct.iter().find_map(|invitee| find_unreadable_name(&invitee.name)) {
-            check_nodes_can_read(&mut *self.database.pool.acquire().await?, snapshot.directory.contents(), &name)
+            check_nodes_can_read(&mut *self.database.pool.acquire().await?, snapshot.directory.contents(), &name, None)
                 .await?;
         }
         errors.sort_by_key(|error| error.line);

@@ -13,7 +13,7 @@ use weir_enrollment::get_unix_seconds;
 
 use crate::{
     audit::{AuditEntry, append_audit_entries},
-    compatibility::{check_nodes_can_read, find_unreadable_entry},
+    compatibility::{check_nodes_can_read, find_unreadable_entry, find_unreadable_service},
     controller::{Controller, Replica, Snapshot},
     edit_versions::{EditClock, Field},
     error::Error,
@@ -148,7 +148,9 @@ impl Transaction<'_> {
             && let Some(entry) = find_unreadable_entry(contents)
             && find_unreadable_entry(self.base.directory.contents()).is_none()
         {
-            check_nodes_can_read(&mut self.sql, contents, &entry).await?;
+            let running_nodes =
+                find_unreadable_service(contents).is_none().then(|| self.controller.poll_contacts.list_recent_nodes());
+            check_nodes_can_read(&mut self.sql, contents, &entry, running_nodes).await?;
         }
         if !is_edited {
             return self.commit_directory(None).await;

@@ -8,7 +8,7 @@ use crate::support::*;
 async fn entries_that_version_0_1_0_cannot_read_wait_for_the_last_node() {
     let network = Network::start().await;
     for name in ["relay-0", "york-0"] {
-        network.add_node(name).await;
+        network.add_node(name).await.synchronize_directory().await;
     }
     let path = network.get_path("replica-0/controller.db");
     execute_sqlite(&path, "UPDATE audit_log SET tag = 0; INSERT INTO node_reports VALUES ('relay-0', 1, x'00')").await;
@@ -28,4 +28,14 @@ async fn entries_that_version_0_1_0_cannot_read_wait_for_the_last_node() {
     for command in commands {
         network.run_admin(command).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn node_that_is_off_blocks_no_revocation_or_enrollment() {
+    let network = Network::start().await;
+    network.add_node("relay-0").await;
+    let token = network.invite("o'brien --group field").await;
+    execute_sqlite(&network.get_path("replica-0/controller.db"), "UPDATE audit_log SET tag = 0").await;
+    network.enroll(&token, "laptop").await.unwrap();
+    network.run_admin("revoke o'brien").await.unwrap();
 }
