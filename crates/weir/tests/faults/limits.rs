@@ -179,12 +179,28 @@ fn assert_rate_limit(bytes_per_second: f64, read_counters: impl Fn() -> Vec<f64>
     }
 }
 
+/// For counters behind the limiter that were 0 at `started_at`. A later first sample would miss the bytes in transit.
+fn assert_total_rate_limit(bytes_per_second: f64, started_at: Instant, read_counters: impl Fn() -> Vec<f64>) {
+    const BURST_SECONDS: f64 = 0.05;
+    let before = read_counters();
+    thread::sleep(Duration::from_secs(4));
+    let (after, seconds) = (read_counters(), started_at.elapsed().as_secs_f64());
+    for (byte_count, before) in after.into_iter().zip(before) {
+        println!("measured rate limit: {:.0}% of the limit", 100.0 * byte_count / seconds / bytes_per_second);
+        assert!(
+            byte_count > before && byte_count <= bytes_per_second * (seconds + BURST_SECONDS),
+            "{byte_count} bytes"
+        );
+    }
+}
+
 #[test]
 fn a_service_rate_limit_holds_in_each_direction() {
     run_scenario("--set connector.services.load.rate_limit=2MB/s", |mut scenario| {
+        let started_at = Instant::now();
         let load = scenario.start_load(0, "--bulk 4 --direction both --circuits 2");
         scenario.wait_for_streams(0, 4);
-        assert_rate_limit(2e6, || {
+        assert_total_rate_limit(2e6, started_at, || {
             let status = scenario.clients[0].get_status();
             let sum = |key| status["streams"].as_array().unwrap().iter().map(|it| it[key].as_f64().unwrap()).sum();
             vec![sum("confirmed_offset"), sum("received_offset")]
@@ -196,6 +212,7 @@ fn a_service_rate_limit_holds_in_each_direction() {
 #[test]
 fn a_service_rate_limit_holds_over_all_workers_and_is_shared_by_their_streams() {
     run_scenario("--set connector.services.load.rate_limit=2MB/s --set relay.workers=2", |mut scenario| {
+        let started_at = Instant::now();
         let load = scenario.start_load(0, "--bulk 16 --circuits 16");
         scenario.wait_for_streams(0, 16);
         let read_offsets = || {
@@ -203,7 +220,7 @@ fn a_service_rate_limit_holds_over_all_workers_and_is_shared_by_their_streams() 
             let streams = status["streams"].as_array().unwrap().iter();
             streams.map(|it| it["received_offset"].as_f64().unwrap()).collect::<Vec<_>>()
         };
-        assert_rate_limit(2e6, || vec![read_offsets().iter().sum()]);
+        assert_total_rate_limit(2e6, started_at, || vec![read_offsets().iter().sum()]);
         assert_rate_limit(2e6 / 8.0, read_offsets);
         load.abort();
     });
