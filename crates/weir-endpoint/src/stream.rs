@@ -111,7 +111,8 @@ impl Stream {
         self.reports.0.clone()
     }
 
-    /// Resolves when the stream has ended. `Ok` means that both applications got all data and both FINs.
+    /// Resolves when the stream has ended. `Ok` means that both applications got all data, and that the service
+    /// closed cleanly.
     pub fn wait_closed(&self) -> impl Future<Output = Result<StreamReport, StreamError>> + Send + use<> {
         let mut reports = self.reports.clone();
         async move { reports.wait_closed().await }

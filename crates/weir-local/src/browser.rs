@@ -8,7 +8,7 @@
 
 use std::{net::IpAddr, sync::Arc};
 
-use hyper::http::uri::Authority;
+use hyper::{Method, http::uri::Authority};
 use weir_directory::{DOMAIN_SUFFIX, Destination, Directory, Name, normalize_host};
 use wildmatch::WildMatch;
 
@@ -152,12 +152,38 @@ impl Provenance {
     }
 }
 
+/// How far a stream's first line matches the request line of a browser.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum RequestLineState {
+    #[default]
+    Empty,
+    Method,
+    PathStart,
+    Path,
+    /// With the number of matched bytes of `REQUEST_LINE_SUFFIX`.
+    Suffix(usize),
+    Invalid,
+}
+
+impl RequestLineState {
+    fn consume_byte(self, byte: u8) -> Self {
+        match (self, byte) {
+            (Self::Method, b' ') => Self::PathStart,
+            (Self::Empty | Self::Method, _) if Method::from_bytes(&[byte]).is_ok() => Self::Method,
+            (Self::Path, b' ') => Self::Suffix(1),
+            (Self::PathStart, b'/') | (Self::Path, b'!'..=b'~') => Self::Path,
+            (Self::Suffix(size), _) if REQUEST_LINE_SUFFIX.get(size) == Some(&byte) => Self::Suffix(size + 1),
+            _ => Self::Invalid,
+        }
+    }
+}
+
 /// Finds the head of an HTTP request at the start of a stream. Its memory is constant, so that padding does not get a
 /// request past it.
 #[derive(Debug, Default)]
 pub struct HeadScanner {
     is_in_headers: bool,
-    /// The first line's bytes from its first ` /` on.
+    request_line: RequestLineState,
     path_size: usize,
     request_line_suffix: [u8; REQUEST_LINE_SUFFIX.len()],
     line_prefix: Vec<u8>,
@@ -172,7 +198,7 @@ impl HeadScanner {
 
     /// Whether the bytes so far may be a part of a browser's request. Keystrokes of a first line are not.
     pub fn is_within_request(&self) -> bool {
-        self.is_in_headers || self.path_size > MAX_LINE_PREFIX
+        self.is_in_headers || (self.path_size > MAX_LINE_PREFIX && self.request_line != RequestLineState::Invalid)
     }
 
     /// Returns whether the scan is complete.
@@ -182,7 +208,8 @@ impl HeadScanner {
             (false, b'\r' | b' '..=b'~') => {
                 self.request_line_suffix.rotate_left(1);
                 self.request_line_suffix[REQUEST_LINE_SUFFIX.len() - 1] = byte;
-                self.path_size += usize::from(self.path_size > 0 || self.request_line_suffix.ends_with(b" /"));
+                self.request_line = self.request_line.consume_byte(byte);
+                self.path_size += usize::from(self.request_line == RequestLineState::Path);
             }
             (false, _) => return true,
             (true, b'\n') if self.line_prefix.trim_ascii().is_empty() => return true,
@@ -283,6 +310,24 @@ mod tests {
         assert!(check_headers(headers, &["*.tickets.example", "login.example"]).is_err());
         let expected = BrowserError::ForeignOrigin("https://login.example".into());
         assert_eq!(check_headers(headers, &["tickets.example"]), Err(expected));
+    }
+
+    #[test]
+    fn long_first_line_is_held_only_if_it_can_be_a_request_line() {
+        for (prefix, suffix, is_held) in [
+            ("GET /", "", true),
+            ("M-search /", " HTTP/1.1\r", true),
+            (r#"{"command":"ls /tmp","input":""#, r#""}"#, false),
+            ("ls -l /", "", false),
+            (" /", "", false),
+            ("SET /key ", "", false),
+            ("SET /", " value", false),
+            ("LIST /", "\r", false),
+        ] {
+            let mut scanner = HeadScanner::default();
+            scanner.scan_chunk(format!("{prefix}{}{suffix}", "a".repeat(600)).as_bytes());
+            assert_eq!(scanner.is_within_request(), is_held, "{prefix:?} {suffix:?}");
+        }
     }
 
     #[test]

@@ -22,12 +22,17 @@ pub use config::LocalConfig;
 pub use control::ControlClient;
 pub use listeners::{BindError, Interfaces, ListenAddresses, Listeners};
 
-/// The code that reads an application's bytes, for the fuzz targets.
+/// The code that reads the bytes of applications and services, for the fuzz targets.
 #[doc(hidden)]
 pub mod parsers {
     pub use crate::{
         browser::{HeadScanner, HostPolicy},
-        http::head::RequestHead,
+        http::{
+            body::BodyFraming,
+            exchange::Translator,
+            head::{RequestHead, ResponseHead},
+            peer::Peer,
+        },
         socks::{Negotiation, negotiate_target},
     };
 }

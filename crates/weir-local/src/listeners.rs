@@ -182,8 +182,9 @@ where
     loop {
         match listener.accept().await {
             Ok((socket, peer_address)) => {
-                // Another machine can vanish while its connection is idle.
-                if !peer_address.ip().to_canonical().is_loopback() {
+                // Another machine can vanish while its connection is idle. Only a probe tells an application's close
+                // from a half-close, and only on Linux is its answer distinct from a reset.
+                if cfg!(target_os = "linux") || !peer_address.ip().to_canonical().is_loopback() {
                     let _ = socket2::SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE);
                 }
                 let is_reserved = is_descriptor_reserved((&socket).into());

@@ -4,6 +4,7 @@ use std::{
     io,
     net::Shutdown,
     task::{Context, Poll, ready},
+    time::Instant,
 };
 
 use socket2::SockRef;
@@ -108,8 +109,10 @@ pub fn send_fin(socket: &TcpStream) -> io::Result<()> {
 
 /// Takes the error that has ended the connection, which an idle socket reports in no other way. Otherwise returns
 /// whether the peer's FIN is known to have arrived, even behind unread data.
+///
+/// The caller keeps `unanswered_since` between calls. It is when a check first found a probe or a retransmission.
 #[cfg(target_os = "linux")]
-pub fn check_connection(socket: &TcpStream) -> io::Result<bool> {
+pub fn check_connection(socket: &TcpStream, unanswered_since: &mut Option<Instant>) -> io::Result<bool> {
     let options = SockRef::from(socket);
     let Ok(peer) = platform::get_peer_state(&options) else { return Ok(false) };
     if peer.has_error
@@ -124,10 +127,15 @@ pub fn check_connection(socket: &TcpStream) -> io::Result<bool> {
     // Linux suspends keepalive while data is unacknowledged. `TCP_USER_TIMEOUT` would cover that, but it also ends a
     // connection whose peer answers every probe with a closed window.
     let unanswered_count = u32::from(peer.probe_count) + u32::from(peer.retransmission_count);
-    if unanswered_count > 0 && options.keepalive()? {
+    *unanswered_since = (unanswered_count > 0).then(|| unanswered_since.unwrap_or_else(Instant::now));
+    if let Some(unanswered_since) = unanswered_since
+        && options.keepalive()?
+    {
+        // `peer.silence` includes the idle time before the first unanswered segment.
+        let outage_duration = peer.silence.min(unanswered_since.elapsed());
         let retry_count = options.tcp_keepalive_retries()?;
         let timeout = options.tcp_keepalive_time()? + options.tcp_keepalive_interval()? * retry_count;
-        if unanswered_count >= retry_count && peer.silence >= timeout && socket.peer_addr().is_ok() {
+        if unanswered_count >= retry_count && outage_duration >= timeout && socket.peer_addr().is_ok() {
             return Err(io::ErrorKind::TimedOut.into());
         }
     }
@@ -135,7 +143,7 @@ pub fn check_connection(socket: &TcpStream) -> io::Result<bool> {
 }
 
 #[cfg(not(target_os = "linux"))]
-pub fn check_connection(socket: &TcpStream) -> io::Result<bool> {
+pub fn check_connection(socket: &TcpStream, _: &mut Option<Instant>) -> io::Result<bool> {
     socket.take_error()?.map_or(Ok(false), Err)
 }
 
@@ -227,7 +235,7 @@ mod tests {
     #[cfg(target_os = "linux")]
     #[tokio::test]
     async fn unacknowledged_data_times_out_only_if_the_peer_is_silent() {
-        use std::time::{Duration, Instant};
+        use std::time::Duration;
 
         const SECOND: Duration = Duration::from_secs(1);
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -240,16 +248,37 @@ mod tests {
         let (stalled_socket, _stalled_peer) = open_connection().await;
         while stalled_socket.try_write(&[0; 1 << 16]).is_ok() {}
         let started_at = Instant::now();
-        let (socket, silent_peer) = open_connection().await;
+        let ((socket, silent_peer), mut unanswered_since) = (open_connection().await, [None; 2]);
         let drop_all = socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
         SockRef::from(&silent_peer).attach_filter(&[drop_all]).unwrap();
         socket.try_write(b"a").unwrap();
-        while check_connection(&socket).is_ok() {
+        while check_connection(&socket, &mut unanswered_since[0]).is_ok() {
+            assert!(!check_connection(&stalled_socket, &mut unanswered_since[1]).unwrap());
             assert!(started_at.elapsed() < 60 * SECOND, "the silent peer was not noticed");
             tokio::time::sleep(SECOND / 10).await;
         }
         assert!(started_at.elapsed() > 3 * SECOND);
-        assert!(!check_connection(&stalled_socket).unwrap());
+        assert!(!check_connection(&stalled_socket, &mut unanswered_since[1]).unwrap());
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn idle_time_before_a_write_does_not_count_toward_the_timeout() {
+        const SECOND: std::time::Duration = std::time::Duration::from_secs(1);
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (silent_peer, _) = listener.accept().await.unwrap();
+        tokio::time::sleep(3 * SECOND).await;
+        let drop_all = socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
+        SockRef::from(&silent_peer).attach_filter(&[drop_all]).unwrap();
+        let (started_at, mut unanswered_since) = (Instant::now(), None);
+        socket.try_write(b"a").unwrap();
+        let keepalive = socket2::TcpKeepalive::new().with_time(3 * SECOND).with_interval(SECOND).with_retries(1);
+        SockRef::from(&socket).set_tcp_keepalive(&keepalive).unwrap();
+        while check_connection(&socket, &mut unanswered_since).is_ok() && started_at.elapsed() < 60 * SECOND {
+            tokio::time::sleep(SECOND / 10).await;
+        }
+        assert!((4 * SECOND..60 * SECOND).contains(&started_at.elapsed()), "{:?}", started_at.elapsed());
     }
 
     #[test]

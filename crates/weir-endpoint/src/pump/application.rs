@@ -6,6 +6,7 @@ use weir_directory::Name;
 use weir_proto::{
     Instant,
     endpoint::{Engine, StreamKey},
+    wire::Outcome,
 };
 use weir_runtime::{TokenWaker, with_scratch};
 
@@ -80,7 +81,11 @@ impl Application {
         limits: PerDirection<usize>,
     ) -> PerDirection<Progress> {
         if let ApplicationSocket::Adapter(adapter, _) = &self.connection.socket {
-            adapter.start_transfer(&self.waker.context(), engine.get_confirmed_offset(key));
+            adapter.start_transfer(
+                &self.waker.context(),
+                engine.get_confirmed_offset(key),
+                engine.is_peer_flushing(key),
+            );
         }
         with_scratch(|scratch| {
             let (plan, output, free_space) = self.plan_transfer(engine, key, limits);
@@ -149,6 +154,8 @@ impl Application {
             engine.abort_stream(now, key);
         } else if transfer.has_failed {
             engine.start_flush(now, key);
+        } else if transfer.is_peer_closed && is_fin_confirmed() {
+            engine.end_stream(now, key, Outcome::Complete);
         }
         let mut can_read = !self.connection.has_read_fin() && transfer.read_size == plan.read_capacity;
         if can_read {

@@ -188,9 +188,17 @@ impl StreamPump {
                 self.applications.get_mut(&key).into_iter().for_each(|application| application.is_check_due = true);
                 self.queue_interactive(key);
             }
-            StreamEvent::Closed(key, outcome, report) => {
+            StreamEvent::Closed(key, outcome, mut report) => {
                 self.connects.remove(&key);
                 let application = self.applications.remove(&key);
+                // The far end can complete a stream just after a write. A socket's kernel reports that by itself.
+                if outcome == Outcome::Complete
+                    && let Some(ApplicationSocket::Pipe(pipe)) = application.as_ref().map(|it| &it.connection.socket)
+                    && pipe.close_input() > 0
+                {
+                    let cause = StreamReport::for_refusal(report.service.clone(), Reason::ApplicationReset).cause;
+                    (report.kind, report.cause) = (ReportKind::Reset, cause);
+                }
                 context.reporter.publish(&report, application.as_ref().and_then(|application| application.addresses));
                 let Some(Application { connection, owner, .. }) = application.map(|boxed| *boxed) else { return };
                 // The report goes first, so that a library stream finds it when it sees the pipe close.

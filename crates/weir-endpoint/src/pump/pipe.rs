@@ -111,6 +111,13 @@ impl Pipe {
         wake_task(&mut output.reader_waker);
     }
 
+    /// Makes the other end's further writes fail, and returns how many of its bytes are unread.
+    pub fn close_input(&self) -> usize {
+        let input = &mut self.directions.lock()[self.input_index];
+        input.has_fin = true;
+        input.data.len()
+    }
+
     pub fn count_input_bytes(&self) -> usize {
         self.directions.lock()[self.input_index].data.len()
     }

@@ -5,7 +5,7 @@ use std::{
     net::SocketAddr,
     pin::Pin,
     task::{Context, Poll},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use socket2::SockRef;
@@ -30,8 +30,8 @@ pub trait SocketAdapter: Send {
     /// Calls `visit` while the adapter has the socket.
     fn visit_socket(&self, visit: &mut dyn FnMut(&TcpStream));
     /// Precedes each series of the calls below. The waker of `context` asks for another. `confirmed_offset` counts
-    /// the input that the service's kernel has accepted.
-    fn start_transfer(&self, context: &Context<'_>, confirmed_offset: u64);
+    /// the input that the service's kernel has accepted, and is final if `has_service_reset`.
+    fn start_transfer(&self, context: &Context<'_>, confirmed_offset: u64, has_service_reset: bool);
     /// Must ask the kernel, even if the runtime has not seen the socket become readable.
     fn poll_read(&self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>>;
     fn poll_write(&self, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>>;
@@ -147,9 +147,9 @@ impl ApplicationSocket {
     }
 
     /// See [`local_socket::check_connection`].
-    pub fn check_connection(&self) -> io::Result<bool> {
+    pub fn check_connection(&self, unanswered_since: &mut Option<Instant>) -> io::Result<bool> {
         match self {
-            Self::Tcp(socket, _) => local_socket::check_connection(socket),
+            Self::Tcp(socket, _) => local_socket::check_connection(socket, unanswered_since),
             Self::Adapter(adapter, _) => adapter.check_connection(),
             Self::Pipe(pipe) => pipe.check_reset().map(|()| pipe.has_input_fin()),
         }

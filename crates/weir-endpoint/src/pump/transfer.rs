@@ -3,6 +3,7 @@
 use std::{
     io,
     task::{Context, Poll, Waker},
+    time::Instant,
 };
 
 use super::{ApplicationSocket, InputFilter, input::InitialInput, receive_buffer::ReceiveBuffer};
@@ -33,6 +34,8 @@ pub(super) struct Transfer {
     pub unconfirmed_size: Option<u64>,
     pub read_size: usize,
     pub has_read_fin: bool,
+    /// The application has closed cleanly, with all that the far end wrote, and its kernel has forgotten the socket.
+    pub is_peer_closed: bool,
     /// The socket has failed after the application's FIN, and has lost nothing that the far end wrote.
     pub has_failed_after_fin: bool,
     /// The socket has failed in any other way, although it may still hold input.
@@ -57,6 +60,7 @@ pub(super) struct Connection {
     /// The socket has failed, and what it received before that is still being read. `true` if the application had
     /// closed cleanly first, which is the only case in which the EOF at the end is real.
     failure: Option<bool>,
+    unanswered_since: Option<Instant>,
 }
 
 impl Connection {
@@ -80,6 +84,7 @@ impl Connection {
             has_sent_fin,
             has_unconfirmed_bytes,
             failure,
+            unanswered_since: None,
         }
     }
 
@@ -94,8 +99,13 @@ impl Connection {
     /// Writes `output` and then reads into `buffer`, each as far as the socket allows without blocking.
     pub fn transfer(&mut self, plan: Plan, output: [&[u8]; 2], buffer: &mut [u8]) -> Transfer {
         let mut transfer = Transfer::default();
+        let mut is_disconnected = false;
         if plan.is_check_due && self.failure.is_none() {
-            match self.socket.check_connection() {
+            // This precedes the check, which therefore finds any error that ended the connection.
+            if cfg!(target_os = "linux") && self.has_read_fin {
+                self.socket.visit_socket(|socket| is_disconnected = socket.peer_addr().is_err());
+            }
+            match self.socket.check_connection(&mut self.unanswered_since) {
                 Ok(has_received_fin) => self.has_received_fin = has_received_fin,
                 Err(error) => self.record_failure(&error),
             }
@@ -127,9 +137,16 @@ impl Connection {
             // A socket that has closed needs no FIN.
             transfer.has_sent_fin |= plan.has_fin;
             (transfer.has_failed_after_fin, transfer.unconfirmed_size) = (true, Some(0));
+        } else if self.failure.is_some() {
+            (transfer.has_failed, transfer.is_aborted) = (true, is_drained);
+            // The application may have accepted more between the last check and its reset.
+            if cfg!(target_os = "linux")
+                && (std::mem::take(&mut self.has_unconfirmed_bytes) || transfer.written_size > 0)
+            {
+                transfer.unconfirmed_size = self.socket.count_unconfirmed(self.has_sent_fin).ok();
+            }
         } else {
-            transfer.has_failed = self.failure.is_some();
-            transfer.is_aborted = transfer.has_failed && is_drained;
+            transfer.is_peer_closed = is_disconnected && plan.is_open && !plan.has_output && self.is_output_confirmed();
         }
         transfer
     }

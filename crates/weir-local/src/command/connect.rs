@@ -82,17 +82,25 @@ pub async fn copy_standard_streams(
     let upload = spawn_thread(move || upload_input(input, &upload_socket, discard_size));
     let download = spawn_thread(move || download_output(&initial_data, &download_socket, output));
     let report = report.receive_report().map(Result::ok).shared();
+    let (upload_sender, upload_result) = oneshot::channel();
+    // The stream of a service that has closed completes even if the input is still open.
+    let confirm_upload = async {
+        io::stdin().is_terminal() || (upload_result.await == Ok(true) && matches!(socket.socket.take_error(), Ok(None)))
+    };
     let finish = async {
         // The far end counts what reached this socket as confirmed, so all of it is written before a break is reported.
         let is_download_complete = download.await.expect("the download thread does not panic")?;
-        let is_complete = is_download_complete && report.clone().await.is_some_and(|report| report.is_ok());
+        let is_complete =
+            is_download_complete && report.clone().await.is_some_and(|report| report.is_ok()) && confirm_upload.await;
         if let Some(output_socket) = output_socket.as_ref().filter(|_| !is_complete) {
             output_socket.wait_for_delivery().await;
         }
         Ok(is_complete)
     };
     let watch_upload = async {
-        match (upload.await.expect("the upload thread does not panic")?, &output_socket) {
+        let has_reached_eof = upload.await.expect("the upload thread does not panic")?;
+        let _ = upload_sender.send(has_reached_eof);
+        match (has_reached_eof, &output_socket) {
             // Only the exit resets a TCP peer that is blocked in a write, and that therefore does not read.
             (false, Some(output_socket)) => output_socket.wait_for_stall().await,
             _ => std::future::pending().await,
@@ -111,7 +119,8 @@ pub async fn copy_standard_streams(
         output_socket.into_iter().for_each(OutputSocket::allow_clean_close);
         return Ok(());
     }
-    Err(match report.await.filter(|report| !report.is_ok()) {
+    Err(match report.await {
+        Some(report) if report.is_ok() => CommandError::InputUndelivered(service.clone()),
         Some(report) => ControlError::Failed(report).into(),
         None => CommandError::ClientStopped(service.clone()),
     })

@@ -85,6 +85,8 @@ enum CommandError {
     Output(io::Error),
     #[error("The stream to {0} was reset: the client stopped [reason=client_stopped confirmed_offset=unknown]")]
     ClientStopped(Destination),
+    #[error("the stream to {0} was reset: input followed the service's close")]
+    InputUndelivered(Destination),
     /// With the message of the stream's report.
     #[error("SIGHUP cut the stream. {}", .0.as_deref().unwrap_or("[reason=hangup confirmed_offset=unknown]"))]
     Hangup(Option<String>),

@@ -79,6 +79,15 @@ fn drain_buffer(peer: &Peer, context: &mut Context<'_>, buffer: &mut Vec<u8>) ->
     Poll::Ready(Ok(()))
 }
 
+/// A response on the bulk lane can overtake the confirmation of its request's body. If the service closes after that
+/// response, its head waits for the confirmation, which decides whether the application's connection stays open.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum HeadDelay {
+    Allowed,
+    Active,
+    Ended,
+}
+
 /// One request and its response.
 struct Exchange {
     /// The part that the engine has not taken.
@@ -88,6 +97,7 @@ struct Exchange {
     options: ResponseOptions,
     response: ResponseState,
     has_response_started: bool,
+    head_delay: HeadDelay,
     chunk_encoder: Option<ChunkEncoder>,
 }
 
@@ -100,6 +110,7 @@ impl Exchange {
             options: request.options,
             response: ResponseState::ReadingHead(Vec::new()),
             has_response_started: false,
+            head_delay: HeadDelay::Allowed,
             chunk_encoder: None,
         }
     }
@@ -165,7 +176,6 @@ impl Translator {
             exchange,
             offsets,
             request_offsets: RequestOffsets::default(),
-
             is_reusable: true,
             has_read_fin: false,
             is_cut: false,
@@ -182,6 +192,15 @@ impl Translator {
 
     pub fn has_request_started(&self) -> bool {
         self.exchange.has_request_started
+    }
+
+    /// Whether the response's head waits for `request_offsets.confirmed`. No wakeup ends that wait.
+    pub fn is_head_delayed(&self) -> bool {
+        self.exchange.head_delay == HeadDelay::Active
+    }
+
+    pub fn end_head_delay(&mut self) {
+        self.exchange.head_delay = HeadDelay::Ended;
     }
 
     /// Once the exchange has ended, returns whether the application's connection stays open.
@@ -249,7 +268,8 @@ impl Translator {
         }
         if exchange.request_body.is_complete() {
             // The end of the input follows the request at once, so that the service learns that it was abandoned.
-            ready!(peer.poll_input_end(context))?;
+            // It overtakes surplus input and pipelined requests, but not the early data of an upgrade.
+            ready!(peer.poll_input_end(context, !exchange.options.allows_upgrade))?;
         } else {
             let max_size = buffer.len().min(exchange.request_body.get_opaque_size().saturating_add(HEAD_READ_SIZE));
             if let size @ 1.. = ready!(peer.poll_read(context, &mut buffer[..max_size]))? {
@@ -282,6 +302,10 @@ impl Translator {
         let create_surplus_error = || io::Error::other("the service sent data that answers no request");
         let (exchange, offsets) = (&mut self.exchange, &mut self.offsets);
         let peer = self.peer.as_ref().filter(|_| exchange.has_request_started).ok_or_else(create_surplus_error)?;
+        let may_delay_head = exchange.head_delay != HeadDelay::Ended
+            && exchange.options.is_persistent
+            && exchange.is_request_complete()
+            && self.request_offsets.confirmed < self.request_offsets.body_end;
         Poll::Ready(match &mut exchange.response {
             ResponseState::ReadingHead(head_data) => {
                 let previous_size = head_data.len();
@@ -289,6 +313,11 @@ impl Translator {
                 exchange.has_response_started = true;
                 let result = match ResponseHead::parse(head_data) {
                     Ok(None) => Ok(head_data.len()),
+                    Ok(Some((head, _))) if may_delay_head && head.ends_connection(exchange.options) => {
+                        head_data.truncate(previous_size);
+                        exchange.head_delay = HeadDelay::Active;
+                        return Poll::Pending;
+                    }
                     // The last byte stays in the engine, which therefore calls again until the head is written.
                     Ok(Some((head, size))) => self.accept_head(head).map(|()| size - 1),
                     Err(error) => Err(error),
@@ -325,6 +354,7 @@ impl Translator {
         let exchange = &mut self.exchange;
         let framing = head.parse_framing(exchange.options)?;
         if let Some(framing) = framing {
+            let is_service_persistent = !head.ends_connection(exchange.options);
             // Beside an unfinished request, the service's FIN must pass as a FIN.
             if framing == BodyFraming::UntilClose
                 && exchange.is_request_complete()
@@ -333,10 +363,14 @@ impl Translator {
                 exchange.chunk_encoder = Some(ChunkEncoder::default());
             }
             let has_end_marker = framing != BodyFraming::UntilClose || exchange.chunk_encoder.is_some();
-            // An application that is told to close may omit the rest of its request.
-            exchange.options.is_persistent &= has_end_marker && (head.is_persistent || exchange.is_request_complete());
+            // A service that closes without the whole request causes a reset, which must not hit the next request. An
+            // application that is told to close may also omit the rest of this one.
+            let is_request_confirmed =
+                exchange.is_request_complete() && self.request_offsets.confirmed >= self.request_offsets.body_end;
+            exchange.options.is_persistent &= has_end_marker && (is_service_persistent || is_request_confirmed);
+            (exchange.options.allows_upgrade, exchange.head_delay) = (false, HeadDelay::Ended);
             self.is_reusable &=
-                head.is_persistent && exchange.options.is_persistent && exchange.options.minor_version > 0;
+                is_service_persistent && exchange.options.is_persistent && exchange.options.minor_version > 0;
         }
         if head.status == StatusCode::SWITCHING_PROTOCOLS && !self.has_read_fin {
             exchange.request_body = BodyFraming::UntilClose;
@@ -345,7 +379,7 @@ impl Translator {
         Ok(())
     }
 
-    /// The FIN reaches the application unless its connection can carry another request.
+    /// The FIN reaches the application unless its connection can carry another request, or the last chunk is unwritten.
     pub fn handle_service_fin(&mut self) -> io::Result<()> {
         self.is_reusable = false;
         let exchange = &mut self.exchange;
@@ -355,6 +389,7 @@ impl Translator {
         };
         exchange.response = ResponseState::Body(BodyFraming::COMPLETE);
         exchange.options.is_persistent &= exchange.is_request_complete();
-        self.peer.as_ref().filter(|_| !exchange.options.is_persistent).map_or(Ok(()), |peer| peer.send_fin())
+        let is_fin_due = !exchange.options.is_persistent && exchange.chunk_encoder.is_none();
+        self.peer.as_ref().filter(|_| is_fin_due).map_or(Ok(()), |peer| peer.send_fin())
     }
 }

@@ -193,7 +193,8 @@ impl RequestHead {
         let (uri, path_and_query) = parse_target(request.path.unwrap_or_default())?;
         let (minor_version, headers) = (request.version.unwrap_or_default(), Headers::from_parsed(request.headers));
         let body = headers.parse_framing()?.unwrap_or(BodyFraming::COMPLETE);
-        if body == BodyFraming::UntilClose || (body == BodyFraming::CHUNKED && minor_version == 0) {
+        let final_coding = headers.list_elements(TRANSFER_ENCODING).last();
+        if final_coding.is_some_and(|coding| minor_version == 0 || !coding.eq_ignore_ascii_case(b"chunked")) {
             return Err(HeadError::Invalid("Transfer-Encoding"));
         }
         let options = ResponseOptions {
@@ -280,6 +281,12 @@ impl ResponseHead {
         is_allowed
     }
 
+    /// Whether this is a final response after which the service closes its connection.
+    pub fn ends_connection(&self, options: ResponseOptions) -> bool {
+        !self.status.is_informational()
+            && (!self.is_persistent || self.parse_framing(options) == Ok(Some(BodyFraming::UntilClose)))
+    }
+
     /// Returns `None` for an interim response.
     pub fn parse_framing(&self, options: ResponseOptions) -> Result<Option<BodyFraming>, HeadError> {
         Ok(match self.status {
@@ -358,6 +365,8 @@ mod tests {
             "Content-Length: +1",
             "Content-Length:",
             "Transfer-Encoding: chunked, gzip",
+            "Transfer-Encoding: chunked, identity",
+            "Transfer-Encoding: identity\r\nContent-Length: 5",
         ] {
             assert_eq!(parse_request("http://app/", headers).unwrap_err().get_status(), 400, "{headers}");
         }

@@ -1,11 +1,11 @@
 //! The HTTP proxy, and the server of the control API.
 
-mod body;
-mod exchange;
+pub mod body;
+pub mod exchange;
 pub mod head;
 mod pac;
 mod pages;
-mod peer;
+pub mod peer;
 pub mod proxy;
 pub mod server;
 mod upstream;

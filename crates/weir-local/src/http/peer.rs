@@ -9,6 +9,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
+    time::Instant,
 };
 
 use parking_lot::Mutex;
@@ -28,12 +29,13 @@ pub struct Peer {
     /// The kernel reports a failure only once, and both tasks must learn of it.
     failure: OnceLock<io::ErrorKind>,
     has_sent_fin: AtomicBool,
+    unanswered_since: Mutex<Option<Instant>>,
 }
 
 impl Peer {
     pub fn new(socket: TcpStream) -> Self {
-        let (unread_data, failure, has_sent_fin) = Default::default();
-        Self { socket, unread_data, failure, has_sent_fin }
+        let (unread_data, failure, has_sent_fin, unanswered_since) = Default::default();
+        Self { socket, unread_data, failure, has_sent_fin, unanswered_since }
     }
 
     /// Returns the socket and its unread data, unless it has failed.
@@ -50,9 +52,11 @@ impl Peer {
         self.failure.get().map_or(Ok(()), |&kind| Err(kind.into()))
     }
 
-    /// After a failure a read returns EOF, which is real only if Linux has reported a broken pipe.
+    /// After a failure a read returns EOF, which is real only if Linux has reported a broken pipe, or has refused a
+    /// FIN because the application had closed cleanly.
     fn record_read(&self, result: io::Result<usize>) -> io::Result<usize> {
-        let is_eof_real = cfg!(target_os = "linux") && self.failure.get() == Some(&io::ErrorKind::BrokenPipe);
+        let is_eof_real = cfg!(target_os = "linux")
+            && matches!(self.failure.get(), Some(io::ErrorKind::BrokenPipe | io::ErrorKind::NotConnected));
         match self.record_result(result)? {
             0 if !is_eof_real => self.check_failure().map(|()| 0),
             size => Ok(size),
@@ -91,12 +95,14 @@ impl Peer {
         }
     }
 
-    /// Resolves if the end of the input is next. If data is next, no wakeup follows.
-    pub fn poll_input_end(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if self.unread_data.lock().is_empty()
-            && self.record_read(ready!(self.socket.poll_peek(context, &mut ReadBuf::new(&mut [0]))))? == 0
-        {
-            return Poll::Ready(Ok(()));
+    /// Resolves if the end of the input is next, or with `ignores_unread_data` if it has arrived. If the kernel holds
+    /// data, no wakeup follows, and the FIN is found only by a later call.
+    pub fn poll_input_end(&self, context: &mut Context<'_>, ignores_unread_data: bool) -> Poll<io::Result<()>> {
+        if ignores_unread_data || self.unread_data.lock().is_empty() {
+            let size = self.record_read(ready!(self.socket.poll_peek(context, &mut ReadBuf::new(&mut [0]))))?;
+            if size == 0 || (ignores_unread_data && self.check_connection()?) {
+                return Poll::Ready(Ok(()));
+            }
         }
         self.check_failure()?;
         Poll::Pending
@@ -117,6 +123,13 @@ impl Peer {
         self.record_result(local_socket::send_fin(&self.socket)).inspect(|()| self.has_sent_fin.store(true, Relaxed))
     }
 
+    /// If the FIN has been sent, dropping the socket then resets the connection only if input is unread.
+    pub fn clear_linger_after_fin(&self) {
+        if self.has_sent_fin.load(Relaxed) {
+            let _ = socket2::SockRef::from(&self.socket).set_linger(None);
+        }
+    }
+
     /// Returns how many written bytes, without the FIN, a reset would discard.
     pub fn count_unconfirmed(&self) -> io::Result<u64> {
         let has_sent_fin = self.has_sent_fin.load(Relaxed);
@@ -135,6 +148,7 @@ impl Peer {
 
     /// See [`local_socket::check_connection`].
     pub fn check_connection(&self) -> io::Result<bool> {
-        self.check_failure().and_then(|()| self.record_result(local_socket::check_connection(&self.socket)))
+        self.check_failure()?;
+        self.record_result(local_socket::check_connection(&self.socket, &mut self.unanswered_since.lock()))
     }
 }

@@ -81,30 +81,41 @@ impl ProxyConnection<'_> {
         }
         let Some(Err(error)) = head else { return self.finish_connection().await };
         let page = create_error_page(error.get_status(), &format!("The request is not valid HTTP: {error}."));
-        Ending::Close(page.encode(ResponseOptions::default()))
+        self.send_page(page, ResponseOptions::default()).await.break_value().unwrap_or(Ending::Reset)
     }
 
     /// The proxy's own FIN must not hide the loss of an upload that the service answered early.
-    async fn finish_connection(&self) -> Ending {
-        let is_cut = OptionFuture::from(self.upstream.as_ref().map(Upstream::confirm_requests)).await == Some(false);
+    async fn finish_connection(&mut self) -> Ending {
+        let is_cut = !Upstream::finish_stream(&mut self.upstream).await;
         if is_cut || self.peer.send_fin().is_err() { Ending::Reset } else { Ending::Close(Vec::new()) }
     }
 
     async fn handle_request(&mut self, mut request: RequestHead) -> ControlFlow<Ending> {
         let page = match self.route_request(&mut request).await {
-            Ok(target) if request.method == Method::CONNECT => return ControlFlow::Break(Ending::Connect(target)),
+            Ok(target) if request.method == Method::CONNECT => {
+                let is_cut = !Upstream::finish_stream(&mut self.upstream).await;
+                return ControlFlow::Break(if is_cut { Ending::Reset } else { Ending::Connect(target) });
+            }
             Ok(target) => self.forward_request(&target, &request).await?,
             Err(page) => Some(page),
         };
         let Some(page) = page else { return ControlFlow::Continue(()) };
         // The next request's start is unknown if a body may be unread.
         let is_persistent = request.options.is_persistent && request.body.is_complete();
-        let reply = page.encode(ResponseOptions { is_persistent, ..request.options });
-        if !is_persistent {
-            return ControlFlow::Break(Ending::Close(reply));
+        self.send_page(page, ResponseOptions { is_persistent, ..request.options }).await
+    }
+
+    /// A reset follows `page` if an upload that the service answered early is lost.
+    async fn send_page(&mut self, page: Page, options: ResponseOptions) -> ControlFlow<Ending> {
+        let is_cut = !Upstream::finish_stream(&mut self.upstream).await;
+        let reply = page.encode(ResponseOptions { is_persistent: options.is_persistent && !is_cut, ..options });
+        if !options.is_persistent && !is_cut {
+            ControlFlow::Break(Ending::Close(reply))
+        } else if self.peer.write_all(&reply).await.is_err() || is_cut {
+            ControlFlow::Break(Ending::Reset)
+        } else {
+            ControlFlow::Continue(())
         }
-        Upstream::close_stream(&mut self.upstream).await;
-        self.peer.write_all(&reply).await.map_or(ControlFlow::Break(Ending::Reset), ControlFlow::Continue)
     }
 
     /// Rewrites `request` for its target. The error is the proxy's own response.
@@ -182,6 +193,7 @@ impl ProxyConnection<'_> {
             Err(UpstreamError::ClosedOnReuse | UpstreamError::Http(ResponseError::TruncatedBody)) => {
                 return ControlFlow::Break(Ending::Reset);
             }
+            Err(UpstreamError::PreviousRequestCut) => return ControlFlow::Break(Ending::Reset),
             Err(UpstreamError::Refused(reason)) => {
                 Some(create_refusal_page(reason, &explain_refusal(&self.gateway.client, &target.service, reason).await))
             }

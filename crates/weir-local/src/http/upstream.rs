@@ -1,6 +1,7 @@
 //! The HTTP proxy's connection to a service.
 
 use std::{
+    convert::Infallible,
     future::poll_fn,
     io,
     sync::Arc,
@@ -10,7 +11,7 @@ use std::{
 
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
-use tokio::{io::Interest, net::TcpStream};
+use tokio::{io::Interest, net::TcpStream, time::timeout};
 use weir_endpoint::{Attached, Reason, ReportKind, SocketAdapter};
 
 use super::{
@@ -23,6 +24,9 @@ use crate::{gateway::Gateway, target::Target};
 /// The interval between checks for a confirmation doubles from the first to the second.
 const MIN_DELIVERY_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_DELIVERY_INTERVAL: Duration = Duration::from_millis(250);
+/// About 1 s. Unlike a deadline, a count does not expire while the process is paused.
+const MAX_HEAD_DELAY_CHECKS: usize = 12;
+const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Dropping it ends the stream.
 pub struct Upstream {
@@ -30,13 +34,15 @@ pub struct Upstream {
     shared: Arc<SharedState>,
     stream: Attached,
     is_reused: bool,
+    /// The end of the latest request body whose response has been forwarded whole.
+    answered_body_end: u64,
 }
 
 struct SharedState {
     translator: Mutex<Translator>,
     /// Makes the client's task serve the stream.
     stream_waker: AtomicWaker,
-    /// Wakes the proxy's task when the exchange has ended.
+    /// Wakes the proxy's task when the exchange has ended, or a head is delayed.
     result_waker: AtomicWaker,
 }
 
@@ -48,6 +54,8 @@ pub enum UpstreamError {
     Http(ResponseError),
     /// The service closed a reused connection without a byte of response, and may have acted on the request.
     ClosedOnReuse,
+    /// The request was not sent, because the body of an earlier one was lost after its response.
+    PreviousRequestCut,
 }
 
 impl Upstream {
@@ -70,13 +78,16 @@ impl Upstream {
                 return result;
             }
         }
-        Self::close_stream(slot).await;
+        if !Self::finish_stream(slot).await {
+            return Err(UpstreamError::PreviousRequestCut);
+        }
         let (translator, (stream_waker, result_waker)) = (Translator::new(peer.clone(), request), Default::default());
         let shared = Arc::new(SharedState { translator: Mutex::new(translator), stream_waker, result_waker });
         let adapter = Box::new(StreamAdapter(shared.clone()));
         let Target { service, destination, isolation_key } = target.clone();
         let stream = gateway.client.attach_adapter(service, Some(destination), isolation_key, adapter);
-        slot.insert(Self { target: target.clone(), shared, stream, is_reused: false }).wait_for_result(peer).await
+        let upstream = Self { target: target.clone(), shared, stream, is_reused: false, answered_body_end: 0 };
+        slot.insert(upstream).wait_for_result(peer).await
     }
 
     /// Ends the stream in `slot` once the application's kernel has its data. Only then may others use the socket.
@@ -85,12 +96,18 @@ impl Upstream {
         upstream.wait_until(|translator| translator.peer.as_ref().is_none_or(|peer| !peer.has_queued_output())).await;
     }
 
-    /// Returns whether the service's kernel has got every request body, once that is known.
-    pub async fn confirm_requests(&self) -> bool {
-        let is_confirmed =
-            |translator: &Translator| translator.request_offsets.confirmed >= translator.request_offsets.body_end;
-        self.wait_until(|translator| translator.peer.is_none() || is_confirmed(translator)).await;
-        !self.is_request_cut()
+    /// Like [`Self::close_stream`], but first waits until the service's kernel has the body of every answered request.
+    /// Returns `false` if one was lost, after which the application's connection must be reset.
+    #[must_use]
+    pub async fn finish_stream(slot: &mut Option<Self>) -> bool {
+        let Some(upstream) = slot else { return true };
+        let body_end = upstream.answered_body_end;
+        upstream
+            .wait_until(|translator| translator.peer.is_none() || translator.request_offsets.confirmed >= body_end)
+            .await;
+        let is_cut = upstream.is_request_cut();
+        Self::close_stream(slot).await;
+        !is_cut
     }
 
     /// Resolves if the stream is reset before the service has all of a request that it has answered.
@@ -103,14 +120,13 @@ impl Upstream {
     }
 
     fn is_request_cut(&self) -> bool {
-        let body_end = self.shared.translator.lock().request_offsets.body_end;
         self.stream
             .get_report()
-            .is_some_and(|report| report.kind == ReportKind::Reset && report.confirmed_offset < body_end)
+            .is_some_and(|report| report.kind == ReportKind::Reset && report.confirmed_offset < self.answered_body_end)
     }
 
     /// Neither the kernel nor the engine signals a confirmation, so both are asked repeatedly.
-    async fn wait_until(&self, is_met: impl Fn(&Translator) -> bool) {
+    async fn wait_until(&self, mut is_met: impl FnMut(&Translator) -> bool) {
         let mut interval = MIN_DELIVERY_INTERVAL;
         while !is_met(&self.shared.translator.lock()) {
             self.shared.stream_waker.wake();
@@ -119,24 +135,46 @@ impl Upstream {
         }
     }
 
-    async fn wait_for_result(&self, peer: &Peer) -> Result<bool, UpstreamError> {
-        let wait_for_end = || {
-            poll_fn(|context| {
-                self.shared.result_waker.register(context.waker());
-                self.shared.translator.lock().get_result().map_or(Poll::Pending, Poll::Ready)
-            })
-        };
-        let result = tokio::select! {
-            result = wait_for_end() => result,
-            // No read finds a reset that is behind a pipelined request.
-            _ = peer.socket.ready(Interest::ERROR) => {
-                if peer.check_connection().is_err() {
-                    self.shared.stream_waker.wake();
-                }
-                wait_for_end().await
+    /// No read finds a reset or a FIN that is behind a pipelined request.
+    async fn watch_connection(&self, peer: &Peer) -> Infallible {
+        loop {
+            let has_error = timeout(CONNECTION_CHECK_INTERVAL, peer.socket.ready(Interest::ERROR)).await.is_ok();
+            if !matches!(peer.check_connection(), Ok(false)) || has_error {
+                self.shared.stream_waker.wake();
+                return std::future::pending().await;
             }
+        }
+    }
+
+    async fn wait_for_exchange(&self) -> Result<bool, ResponseError> {
+        loop {
+            let wait_for_event = poll_fn(|context| {
+                self.shared.result_waker.register(context.waker());
+                let translator = self.shared.translator.lock();
+                let result = translator.get_result();
+                if result.is_some() || translator.is_head_delayed() { Poll::Ready(result) } else { Poll::Pending }
+            });
+            if let Some(result) = wait_for_event.await {
+                return result;
+            }
+            let mut remaining_checks = 1..MAX_HEAD_DELAY_CHECKS;
+            self.wait_until(|translator| !translator.is_head_delayed() || remaining_checks.next().is_none()).await;
+            self.shared.translator.lock().end_head_delay();
+            self.shared.stream_waker.wake();
+        }
+    }
+
+    async fn wait_for_result(&mut self, peer: &Peer) -> Result<bool, UpstreamError> {
+        let result = tokio::select! {
+            result = self.wait_for_exchange() => result,
+            never = self.watch_connection(peer) => match never {},
         };
+        // A stream can complete before the application's input ends, which must not cost it an unread response.
+        if result.is_err() && self.stream.get_report().is_some_and(|report| report.kind == ReportKind::Completed) {
+            peer.clear_linger_after_fin();
+        }
         let is_persistent = result.map_err(|error| self.classify_error(error))?;
+        self.answered_body_end = self.shared.translator.lock().request_offsets.body_end;
         let suffix = self.shared.translator.lock().get_response_suffix();
         peer.write_all(suffix).await.map(|()| is_persistent).or(Err(UpstreamError::Http(ResponseError::TruncatedBody)))
     }
@@ -168,7 +206,7 @@ impl StreamAdapter {
     fn update_translator<T>(&self, update: impl FnOnce(&mut Translator) -> T) -> T {
         let mut translator = self.0.translator.lock();
         let value = update(&mut translator);
-        if translator.get_result().is_some() {
+        if translator.get_result().is_some() || translator.is_head_delayed() {
             self.0.result_waker.wake();
         }
         value
@@ -180,9 +218,13 @@ impl SocketAdapter for StreamAdapter {
         self.0.translator.lock().peer.iter().for_each(|peer| visit(&peer.socket));
     }
 
-    fn start_transfer(&self, context: &Context<'_>, confirmed_offset: u64) {
+    fn start_transfer(&self, context: &Context<'_>, confirmed_offset: u64, has_service_reset: bool) {
         self.0.stream_waker.register(context.waker());
-        self.0.translator.lock().request_offsets.confirmed = confirmed_offset;
+        let mut translator = self.0.translator.lock();
+        translator.request_offsets.confirmed = confirmed_offset;
+        if has_service_reset {
+            translator.end_head_delay();
+        }
     }
 
     fn poll_read(&self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {

@@ -443,3 +443,108 @@ fn browser_is_told_to_name_the_origin_of_a_pages_own_forms() {
         assert_eq!(received.contains("Referrer-Policy: same-origin"), is_browser, "{received}");
     }
 }
+
+#[test]
+fn last_chunk_precedes_the_fin_of_a_connection_that_is_not_persistent() {
+    let fixture = Fixture::start(&[]);
+    let (mut application, mut service) = fixture.start_http_exchange("Connection: close\r\n", "200 OK\r\n");
+    service.write_all(b"a").unwrap();
+    drop(service);
+    assert_eq!(read_until_eof(&mut application), b"1\r\na\r\n0\r\n\r\n");
+}
+
+/// Sends a body that the client takes whole and the service's kernel does not, and returns both sockets and the head
+/// with which the application is answered.
+fn answer_unconfirmed_upload(fixture: &Fixture, response: &str) -> (TcpStream, TcpStream, String) {
+    let request = format!("PUT http://app/ HTTP/1.1\r\nContent-Length: 200000\r\n\r\n{}", "a".repeat(200_000));
+    let mut application = send_request(fixture.client.http, request);
+    let mut service = fixture.app.accept_connection();
+    read_head(&mut service);
+    thread::sleep(std::time::Duration::from_millis(300));
+    service.write_all(response.as_bytes()).unwrap();
+    let head = read_head(&mut application);
+    (application, service, head)
+}
+
+#[test]
+fn close_of_a_service_that_lacks_a_part_of_the_upload_is_announced() {
+    let fixture = Fixture::start(&[]);
+    for response in [
+        "HTTP/1.1 401 Unauthorized\r\nContent-Length: 0\r\nConnection: close\r\n\r\n",
+        "HTTP/1.0 401 Unauthorized\r\nContent-Length: 0\r\n\r\n",
+        "HTTP/1.1 401 Unauthorized\r\n\r\n",
+    ] {
+        let (_, _, head) = answer_unconfirmed_upload(&fixture, response);
+        assert!(head.contains("Connection: close"), "{response:?} {head}");
+    }
+}
+
+#[test]
+fn lost_upload_is_a_reset_whatever_request_follows_it() {
+    let fixture = Fixture::start(&[]);
+    for request in [&format_request("other", "/"), &format_request("a.example", "/"), CONNECT_REQUEST, "\0"] {
+        let (mut application, service, _) = answer_unconfirmed_upload(&fixture, &format_response(""));
+        application.write_all(request.as_bytes()).unwrap();
+        thread::sleep(std::time::Duration::from_millis(200));
+        reset_connection(service);
+        read_until_reset(&mut application);
+    }
+}
+
+#[test]
+fn data_that_the_service_read_before_its_reset_is_confirmed() {
+    let fixture = Fixture::start(&[]);
+    let (mut application, mut service) = fixture.open_tunnel(Interface::HttpConnect);
+    let (client, connector) = (fixture.get_client_node(), fixture.network.get_node("connector-0"));
+    fill_buffers(&mut application);
+    connector.pause();
+    service.set_read_timeout(Some(std::time::Duration::from_millis(500))).unwrap();
+    let mut received = Vec::new();
+    service.read_to_end(&mut received).unwrap_err();
+    service.write_all(b"done").unwrap();
+    reset_connection(service);
+    connector.resume();
+    let line = client.wait_for_events("stream_reset", 1).remove(0);
+    assert!(line["confirmed_offset"].as_u64().unwrap() >= received.len() as u64, "{} {line}", received.len());
+}
+
+#[test]
+fn connection_stays_open_if_a_closing_service_has_read_each_upload() {
+    let (fixture, body) = (Fixture::start(&[]), "a".repeat(70_000));
+    let mut application = send_request(fixture.client.http, "");
+    for _ in 0..100 {
+        write!(application, "PUT http://app/ HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+        let mut service = fixture.app.accept_connection();
+        read_head(&mut service);
+        assert_received(&mut service, &body);
+        service.write_all(format_response(&body).replace("HTTP/1.1", "HTTP/1.0").as_bytes()).unwrap();
+        assert!(!read_head(&mut application).contains("close"));
+        assert_received(&mut application, &body);
+    }
+}
+
+#[test]
+fn close_behind_surplus_input_reaches_a_silent_service() {
+    let fixture = Fixture::start(&[]);
+    let request = format_request("app", "/");
+    for (early_input, late_input) in [("\r\n", ""), ("", "\r\n"), (&request[..], ""), ("", &request[..])] {
+        let mut application = send_request(fixture.client.http, format!("{request}{early_input}"));
+        let mut service = fixture.app.accept_connection();
+        read_head(&mut service);
+        application.write_all(late_input.as_bytes()).unwrap();
+        thread::sleep(std::time::Duration::from_millis(100));
+        drop(application);
+        assert_eq!(read_until_eof(&mut service), b"");
+    }
+}
+
+#[test]
+fn fin_does_not_overtake_the_early_data_of_an_upgrade() {
+    let fixture = Fixture::start(&[]);
+    let application = send_request(fixture.client.http, format!("GET http://app/ HTTP/1.1\r\n{UPGRADE_HEADERS}\r\nup"));
+    application.shutdown(Shutdown::Write).unwrap();
+    let mut service = fixture.app.accept_connection();
+    read_head(&mut service);
+    service.write_all(format!("HTTP/1.1 101 OK\r\n{UPGRADE_HEADERS}\r\n").as_bytes()).unwrap();
+    assert_eq!(read_until_eof(&mut service), b"up");
+}

@@ -3,6 +3,7 @@
 use std::{
     io::{ErrorKind, Read, Write},
     net::{Shutdown, TcpListener},
+    process::Stdio,
     thread,
     time::Duration,
 };
@@ -54,6 +55,36 @@ fn response_and_fin_wait_for_a_paused_reader_after_the_service_socket_has_failed
     deployment.connector.wait_for_events("stream_reset", 1);
     drop(applications);
     deployment.connector.wait_for_events("stream_closed", 1);
+}
+
+#[test]
+fn stream_completes_after_a_close_although_the_other_end_stays_open() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let (listener, client) = (bind_shell_port(&deployment), deployment.start_client("laptop"));
+    let nodes = [&client, &deployment.connector];
+    nodes.iter().for_each(|node| node.host.set_sysctl("net.ipv4.tcp_fin_timeout", "1").unwrap());
+    drop(client.open_stream("shell", SHELL_PORT).unwrap());
+    let (silent_service, _) = listener.accept().unwrap();
+    let idle_application = client.open_stream("shell", SHELL_PORT).unwrap();
+    drop(listener.accept().unwrap());
+    let commands = ["", "late input"].map(|input| {
+        let command = client.create_command(&["connect", "shell"]).stdin(Stdio::piped()).stdout(Stdio::null()).spawn();
+        drop(listener.accept().unwrap());
+        (command.unwrap(), input)
+    });
+    wait_until("keepalive draws a reset", || list_sockets(&deployment, "close-wait", "dport = :22").is_empty());
+    deployment.connector.wait_for_events("stream_closed", 4);
+    wait_until("the client has no streams", || client.read_metric("weir_client_streams") == 0.0);
+    for mut socket in [silent_service, idle_application] {
+        assert!(socket.take_error().unwrap().is_none());
+        assert_eq!(socket.read(&mut [0]).unwrap(), 0);
+        wait_until("a write fails", || socket.write(b"a").is_err());
+    }
+    for (mut command, input) in commands {
+        command.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+        assert_eq!(command.wait().unwrap().success(), input.is_empty());
+    }
 }
 
 #[test]

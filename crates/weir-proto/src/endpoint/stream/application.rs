@@ -95,6 +95,11 @@ impl Engine {
         self.streams.get(key).map_or(0, |stream| stream.send.confirmed_offset())
     }
 
+    /// Whether the far application has reset its connection, and its data is still being delivered.
+    pub fn is_peer_flushing(&self, key: StreamKey) -> bool {
+        self.streams.get(key).is_some_and(|stream| stream.reader.is_peer_flushing())
+    }
+
     /// The application has closed its sending direction.
     pub fn finish_stream(&mut self, now: Instant, key: StreamKey) {
         if let Some(stream) = self.get_attached_stream(key) {

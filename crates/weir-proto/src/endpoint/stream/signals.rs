@@ -163,10 +163,15 @@ impl Engine {
         if stream.is_live() {
             stream.send.apply_confirmation(confirmed)?;
         }
-        let has_finished = stream.send.is_finished() && stream.receive.is_fin_delivered();
         let outcome = match outcome {
             // An application sees a clean close only after it has been given the far end's FIN.
-            Outcome::Complete if !has_finished => Outcome::Reset(Reason::Protocol(Violation::UnexpectedMessage)),
+            Outcome::Complete if !stream.receive.is_fin_delivered() => {
+                Outcome::Reset(Reason::Protocol(Violation::UnexpectedMessage))
+            }
+            // The far application has closed its socket, which needs no FIN and takes no more data.
+            Outcome::Complete if stream.send.confirmed_offset() < stream.send.end() => {
+                Outcome::Reset(Reason::ApplicationReset)
+            }
             Outcome::Refused(reason) if !self.is_client || stream.phase == Phase::Open => Outcome::Reset(reason),
             outcome => outcome,
         };
