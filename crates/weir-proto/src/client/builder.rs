@@ -142,7 +142,10 @@ impl Client {
         // A relay that has no link to the next hop needs two more round trips to dial.
         let path_rtt = state.path.as_ref().map_or(Duration::ZERO, |path| 3 * path.estimated_rtt);
         let rtt = self.links.get(state.link).and_then(|link| link.min_rtt()).unwrap_or(UNKNOWN_RTT);
-        self.overload.record_delay(now, now - (state.stage_started_at + 2 * rtt + path_rtt), &mut self.rng);
+        // A bypass may have met the relay that it was to avoid, which says nothing about the others.
+        if !self.engine.sessions[state.session].subflows.iter().any(|subflow| subflow.is_suspect()) {
+            self.overload.record_delay(now, now - (state.stage_started_at + 2 * rtt + path_rtt), &mut self.rng);
+        }
         let Stage::Handshaking(initiator) = std::mem::replace(&mut state.stage, Stage::AwaitingPath) else {
             unreachable!()
         };

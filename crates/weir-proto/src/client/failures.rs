@@ -180,7 +180,7 @@ impl Client {
             // On a link that is merely late, only an urgent build cannot afford to wait.
             let is_failing =
                 self.is_link_failing(now, link) && (self.is_link_silent(link) || now >= self.get_urgent_time(now, key));
-            if (is_failing && self.is_online()) || self.is_draining(build) {
+            if (is_failing && self.is_online()) || self.is_draining(build) || self.has_faster_entry(now, link) {
                 self.remove_circuit(now, build, Reason::Finished);
                 self.defer_review(now, key);
             }

@@ -37,7 +37,8 @@ const BYPASS_MEMORY: Duration = Duration::from_secs(10);
 /// A session that a failure has put on a longer path looks this often for the short one, for about ten minutes.
 const DETOUR_REVIEW_INTERVAL: Duration = Duration::from_secs(12);
 const DETOUR_REVIEW_COUNT: u32 = 64;
-const MAX_URGENT_BUILD_COUNT: usize = 2;
+/// Each starts only when the one before it has stalled. Two degraded relays can hold up several.
+const MAX_URGENT_BUILD_COUNT: usize = 4;
 const ROLE_COUNT: usize = 3;
 
 /// A pass over the roles of a session's subflows, each of which may get a better circuit.
@@ -172,7 +173,7 @@ impl Client {
             return;
         }
         // A stalled build goes on beside the new one, because its relay may only be busy.
-        if let Some(&build) = state.builds.first() {
+        if let Some(&build) = state.builds.last() {
             if state.token.is_none() || !self.is_build_stalled(now, build) {
                 return;
             }

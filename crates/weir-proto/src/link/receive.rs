@@ -215,7 +215,8 @@ impl<T: Copy> Link<T> {
                 let Some(rtt) = self.pings.record_pong(now, sent_at) else { return Ok(None) };
                 self.liveness.record_rtt(now, rtt);
                 if self.bulk.handle_pong(now, sent_at, received_at, self.liveness.rtt()) {
-                    return Err(Failure::Local(CloseReason::ConnectionLost));
+                    // The peer has not closed anything, so a connector must not take a client for dead.
+                    return Err(Failure::Local(CloseReason::Silent));
                 }
             }
             Frame::LinkCredit { limit, initial_window, account_window, interactive_reserve } => {

@@ -89,15 +89,7 @@ impl Client {
         // A dial that began during an outage waits out doubled timeouts, and a new one does not. A small network
         // has no relay left to dial before `MAX_CONCURRENT_DIALS` is reached.
         if dials.len() >= self.directory.enrolled_relays().take(MAX_CONCURRENT_DIALS).count() {
-            let max_age = STALE_DIAL_AGE + 4 * self.entries.last_rtt;
-            let is_stale = |it: &&&Entry| self.links.get(it.link).is_some_and(|link| now - link.created_at() > max_age);
-            // Only the newest dial is replaced. The others run until their own timeouts, as a slower network needs.
-            if let Some(entry) = dials.last().filter(is_stale)
-                && dials.len() > 1
-                && !self.entries.last_rtt.is_zero()
-            {
-                self.links.close(entry.link, CloseReason::Idle);
-            }
+            self.replace_stale_dial(now, STALE_DIAL_AGE);
             return self.poll_timer.get_next_time(now);
         }
         let is_deferred = !good_rtts.is_empty()
@@ -119,6 +111,18 @@ impl Client {
             lost_relay.into_iter().chain(other_relay).for_each(|name| self.dial_entry(now, name, good_rtts.is_empty()));
         }
         self.poll_timer.get_next_time(now)
+    }
+
+    /// Cancels the newest dial if it is older than `min_age` and four round trips, which makes room for another. The
+    /// others run until their own timeouts, as a slower network needs.
+    pub(super) fn replace_stale_dial(&mut self, now: Instant, min_age: Duration) {
+        let links = self.entries.list.iter().filter_map(|entry| Some((entry.link, self.links.get(entry.link)?)));
+        if let Some((id, link)) = links.filter(|(_, link)| !link.is_connected()).skip(1).last()
+            && !self.entries.last_rtt.is_zero()
+            && now - link.created_at() > min_age + 4 * self.entries.last_rtt
+        {
+            self.links.close(id, CloseReason::Idle);
+        }
     }
 
     /// How long a dial may take before it is late. TCP and TLS take two round trips.

@@ -155,6 +155,15 @@ impl Client {
         link.is_overdue(now - self.overload.get_delay(now)) && self.links.iter().any(|(_, other)| is_heard(other))
     }
 
+    /// Whether another good link would finish a new circuit before this one has finished a hop.
+    pub(super) fn has_faster_entry(&self, now: Instant, id: LinkId) -> bool {
+        let Some(link) = self.links.get(id) else { return false };
+        let excess = link.rtt().saturating_sub(self.get_relay_rtt(&link.peer().name));
+        let others = self.entries.list.iter().filter(|entry| self.is_good(now, entry) && !entry.is_late);
+        let mut measured = others.filter_map(|entry| self.links.get(entry.link)).filter(|it| it.min_rtt().is_some());
+        link.min_rtt().is_some() && measured.any(|other| excess > 4 * other.rtt() + 3 * SLOW_LINK_MARGIN)
+    }
+
     /// Whether any relay can be heard.
     pub fn is_online(&self) -> bool {
         self.links.iter().any(|(_, link)| link.is_connected() && !link.is_silent())
@@ -223,6 +232,7 @@ impl Client {
             // Doubtful entries take turns, because the nearest may be one from which no path exists.
             let is_doubtful = !self.is_good(now, entry) || entry.is_late || get_excess_delay(entry) > max_excess;
             (
+                self.has_faster_entry(now, entry.link),
                 is_doubtful.then_some((entry.is_retiring, entry.is_late, entry.build_failed_at)),
                 self.rate_entry(model, &entry.name),
             )
@@ -405,6 +415,7 @@ impl Client {
     pub(super) fn shorten_backoffs(&mut self, now: Instant) {
         if !self.is_online() && self.refusal().is_none() {
             self.entries.backoffs.retain(|_, backoff| backoff.is_due(now + Duration::from_secs(2)));
+            self.replace_stale_dial(now, ACTIVE_HEARTBEAT);
         }
     }
 

@@ -213,3 +213,16 @@ fn a_download_pauses_for_at_most_1500_ms() -> TestResult {
 fn an_upload_pauses_for_at_most_1500_ms() -> TestResult {
     check_each_fault(Workload::Upload, has_recovered_quickly)
 }
+
+/// Builds through either relay stall, and must not use up the attempts to bypass both.
+#[test]
+fn a_session_leaves_a_slow_entry_and_one_that_drops_large_packets() -> TestResult {
+    for seed in (0..90).step_by(9) {
+        let delays = measure_delays(Workload::KeystrokesBesideTransfers, seed, |paths| {
+            let degradations = [Degradation::Delay(millis(600)), Degradation::LargePacketLoss];
+            paths.iter().zip(degradations).map(|(path, degradation)| Fault::Degrade(path[0], degradation)).collect()
+        })?;
+        assert!(has_become_healthy(&delays), "seed {seed}: {delays:.1?}");
+    }
+    Ok(())
+}
