@@ -149,7 +149,10 @@ impl Controller {
             distinct.extend((index == distinct.len()).then_some(invitee));
         }
         // Such a name enters the directory with its enrollment or revocation, which must then be possible.
-        if let Some(name) = distinct.iter().find_map(|invitee| find_unreadable_name(&invitee.name)) {
+        let names = distinct.iter().map(|invitee| &invitee.name).filter(|name| find_unreadable_name(name).is_some());
+        let names: Vec<_> = names.cloned().collect();
+        let records = load_records(&mut *self.database.pool.acquire().await?, Some(&names)).await?;
+        if let Some(name) = names.iter().filter(|name| !records.contains_key(*name)).find_map(find_unreadable_name) {
             check_nodes_can_read(&mut *self.database.pool.acquire().await?, snapshot.directory.contents(), &name, None)
                 .await?;
         }

@@ -145,7 +145,12 @@ fn check_quotes(row: &StringRecord, source: &str, layout: &Layout, has_only_emai
     };
     let mut lines = source.trim_start_matches('\n').lines();
     parse_line(lines.next()?)?;
-    let name = lines.filter_map(parse_line).find(|name| !has_only_emails || name.as_str().contains('@'))?;
+    // Text with a closing quote before the first delimiter is the end of a cell, and not the start of a row.
+    let is_end_of_cell = |line: &str| line.split(delimiter).next().is_some_and(|it| it.ends_with('"') && it.len() > 1);
+    let name = lines
+        .filter(|line| !is_end_of_cell(line))
+        .filter_map(parse_line)
+        .find(|name| !has_only_emails || name.as_str().contains('@'))?;
     Some(format!("a quote (\") joins this line with the row of {name:?}; remove the quote or the line break"))
 }
 
@@ -255,6 +260,7 @@ mod tests {
             "name\tgroups\rada\tfield;ops\rbo\t",
             "Technicians 2027,,\n\n,Groups , E-mail\n,\"field,\nops\", ada \n,,bo\n",
             "sep=;\nuser;phone;group 1;group 2\nada;\"1;2\";field;ops\nbo;;;\n",
+            "id,user,groups,address,country,phone\n1,ada,field ops,\"1 High St\nYork\",UK,123\n2,bo,,,,\n",
             "ID,\"Cost\ncentre\",Email,Groups\n1,a,ada,field ops\n2,b,bo,\n",
             "address,user,groups,phone\n\"1 High St\nYork\",ada,field ops,1\n,bo,,\n",
             "user,groups,address,phone\nada,field ops,\"1 High St\nYork, England\",123\nbo,,,\n",

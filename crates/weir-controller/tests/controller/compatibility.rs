@@ -37,5 +37,7 @@ async fn node_that_is_off_blocks_no_revocation_or_enrollment() {
     let token = network.invite("o'brien --group field").await;
     execute_sqlite(&network.get_path("replica-0/controller.db"), "UPDATE audit_log SET tag = 0").await;
     network.enroll(&token, "laptop").await.unwrap();
+    fs::write(network.get_path("staff.csv"), "name,groups\no'brien,ops\n").unwrap();
+    network.run_admin("sync @staff.csv --yes").await.unwrap();
     network.run_admin("revoke o'brien").await.unwrap();
 }

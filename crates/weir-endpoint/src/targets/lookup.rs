@@ -28,6 +28,8 @@ const MAX_TTL: Duration = Duration::from_secs(300);
 /// How long the addresses of one family wait for those of the other. Some servers never answer AAAA queries.
 const IPV4_WAIT: Duration = Duration::from_secs(3);
 const IPV6_WAIT: Duration = Duration::from_millis(500);
+/// The same for a name without an IPv4 address.
+const IPV6_ONLY_WAIT: Duration = Duration::from_secs(3);
 
 /// The last answer to each query, by absolute name. It stands in for a family whose query fails.
 static LAST_ADDRESSES: Mutex<BTreeMap<(String, RecordType), Vec<IpAddr>>> = Mutex::new(BTreeMap::new());
@@ -184,7 +186,8 @@ async fn query_both_families(resolver: &TokioResolver, name: &str) -> Option<[Re
     };
     let (other, wait) = if is_ipv4_first { (ipv6, IPV6_WAIT) } else { (ipv4, IPV4_WAIT) };
     let is_decided = has_addresses(&first) || first.as_ref().is_err_and(NetError::is_nx_domain);
-    let second = timeout(if is_decided { wait } else { Duration::MAX }, other).await;
+    let max_wait = if is_ipv4_first { IPV6_ONLY_WAIT } else { Duration::MAX };
+    let second = timeout(if is_decided { wait } else { max_wait }, other).await;
     let second = second.unwrap_or(Ok(Err(NetError::Timeout))).ok()?;
     Some(if is_ipv4_first { [first, second] } else { [second, first] })
 }
