@@ -10,13 +10,13 @@ use super::{Connector, ConnectorShared, LinkCircuitKey, outages::RelayHistory};
 use crate::{
     Instant,
     endpoint::{
-        expiry::{PATH_RELAY_COUNT, RECONNECT_TIMEOUT, SURVIVAL_EXTENSION},
+        expiry::{PATH_RELAY_COUNT, RECONNECT_TIMEOUT, RESUME_TIMEOUT, SURVIVAL_EXTENSION},
         timeouts::UNKNOWN_RTT,
     },
     link::{Dial, Link, LinkId, LinkOptions, credit::CreditPolicy},
     relay::{ACTIVE_HEARTBEAT, MAX_GOSSIP_SIZE, STATUS_REFRESH_INTERVAL},
     time::Backoff,
-    wire::{CloseReason, Gossip, Reason},
+    wire::{CloseReason, Gossip, Reason, Teardown},
 };
 
 /// A relay that has not answered by then is passed over, although its dial goes on.
@@ -360,7 +360,14 @@ impl Connector {
         let shared = &self.shared;
         let unhealthy_services = shared.services.lock().unhealthy.iter().take(MAX_LISTED_SERVICES).cloned().collect();
         let answered_at = self.links.iter().filter_map(|(_, link)| link.get_answered_ping_time()).max();
-        if attachments.circuits_lost_at.take_if(|lost_at| answered_at >= Some(*lost_at)).is_some() {
+        if let Some(lost_at) = attachments.circuits_lost_at.filter(|&lost_at| answered_at >= Some(lost_at))
+            && attachments.get_history().has_path(
+                now,
+                lost_at - RESUME_TIMEOUT,
+                &Teardown::new(Reason::ConnectorLinkLost),
+            )
+        {
+            attachments.circuits_lost_at = None;
             attachments.survived_at = Some(now);
         }
         let survived_at = attachments.survived_at.filter(|&time| now - time < RECONNECT_TIMEOUT);

@@ -13,8 +13,8 @@ use crate::{
     endpoint::{
         CircuitKey, Subflow, SubflowState,
         expiry::{
-            EVIDENCE_LIFETIME, MAX_IDLE_HOLD, Outage, PATH_RELAY_COUNT, RECONNECT_TIMEOUT, RESUME_TIMEOUT,
-            get_roaming_hold, has_enough_relays,
+            EVIDENCE_LIFETIME, MAX_IDLE_HOLD, PATH_RELAY_COUNT, RECONNECT_TIMEOUT, RESUME_TIMEOUT, get_roaming_hold,
+            has_enough_relays,
         },
     },
     time::to_u32,
@@ -119,12 +119,12 @@ pub(super) struct RelayHistory {
 impl RelayHistory {
     /// A relay that has just failed does not count even if it is back, because the client's deadline does not wait for
     /// it. If all links were lost, or those of several relays that are back, the fault was probably this site's own.
-    fn has_path(&self, now: Instant, outage: &Outage) -> bool {
-        let is_recent = |time: Instant| time >= outage.failed_at && now - time < EVIDENCE_LIFETIME;
+    pub fn has_path(&self, now: Instant, failed_at: Instant, cause: &Teardown) -> bool {
+        let is_recent = |time: Instant| time >= failed_at && now - time < EVIDENCE_LIFETIME;
         let returned = self.attached.iter().filter(|(_, time)| is_recent(*time)).map(|(relay, _)| (None, relay));
-        let is_own_fault = self.disconnected_at >= outage.failed_at || returned.clone().count() > 1;
-        let Teardown { reporter, neighbor, .. } = &outage.cause;
-        let reported = neighbor.iter().filter(|_| is_recent(outage.failed_at)).map(|relay| (reporter.as_ref(), relay));
+        let is_own_fault = self.disconnected_at >= failed_at || returned.clone().count() > 1;
+        let Teardown { reporter, neighbor, .. } = cause;
+        let reported = neighbor.iter().filter(|_| is_recent(failed_at)).map(|relay| (reporter.as_ref(), relay));
         let working: Vec<_> = self.attached.iter().map(|(name, _)| name).collect();
         has_enough_relays(&working, returned.chain(reported).filter(|_| !is_own_fault))
     }
@@ -177,7 +177,8 @@ impl Session {
         // A client that has a path and does not use it is asleep or slow. Its last circuit may have ended before its
         // entry relay could report that.
         let is_awaited = !session.streams.is_empty() || now < outage.failed_at + MAX_IDLE_HOLD;
-        let (has_path, deadline) = (relays.has_path(now, outage), outage.failed_at + outage.hold);
+        let (has_path, deadline) =
+            (relays.has_path(now, outage.failed_at, &outage.cause), outage.failed_at + outage.hold);
         let is_at_deadline = (deadline..deadline + 2 * super::TICK_INTERVAL).contains(&now);
         outage.is_abandoned |= is_at_deadline && !has_path && relays.attached.len() == PATH_RELAY_COUNT;
         let may_return = is_awaited && !outage.is_abandoned && has_path;

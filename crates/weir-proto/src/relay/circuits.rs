@@ -90,6 +90,7 @@ impl Relay {
         {
             (Reason::Busy, self.handshakes.get_retry_delay(is_urgent))
         } else if self.count_client_circuits(&peer.name) >= max_circuit_count {
+            self.close_silent_links(now, &peer.name);
             (Reason::IdentityLimit, FULL_RETRY_DELAY)
         } else if self.has_room_for_circuit(account)
             && let Ok(key) = self.insert_circuit(link, id, hop_index, account, handshake)

@@ -200,6 +200,16 @@ impl Relay {
         ids.filter_map(|&id| self.links.get(id)).map(Link::circuit_count).sum()
     }
 
+    /// Frees the circuits that a client at its limit has left at an old address. Links that may be dead are pinged.
+    pub(super) fn close_silent_links(&mut self, now: Instant, name: &Name) {
+        for &id in self.client_links.get(name).into_iter().flat_map(|links| &links.ids) {
+            match self.links.get(id).is_some_and(Link::is_silent) {
+                true => self.links.close(id, CloseReason::Silent),
+                false => self.links.check_liveness(now, id),
+            }
+        }
+    }
+
     /// Both sides have admitted a link to a relay or a connector.
     pub(super) fn handle_link_ready(&mut self, now: Instant, id: LinkId) {
         let Some(link) = self.links.get(id) else { return };

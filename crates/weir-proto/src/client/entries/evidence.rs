@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use weir_directory::{Name, StatusBody, path::Path};
+use weir_directory::{Name, Status, StatusBody, path::Path};
 
 use super::Entry;
 use crate::{
@@ -115,6 +115,19 @@ impl Client {
         };
         self.directory.get_node(connector.as_str()).is_none()
             || self.sessions[key].connector_lost_at.is_some_and(is_evidence)
+            || (self.sessions[key].backoff.failure_count() > 0
+                && self.have_last_relays_failed(now, connector)
+                && is_evidence(now))
+    }
+
+    /// Whether only failed relays list the connector. Their statuses do so until they expire, even if it is dead too.
+    fn have_last_relays_failed(&self, now: Instant, connector: &Name) -> bool {
+        let is_attached = |status: &&Status| matches!(&status.body, StatusBody::Relay(relay) if relay.connector_rtts.contains_key(connector));
+        let has_failed = |status: &Status| {
+            self.entries.reports.failed_links.get(&status.name).is_some_and(|&(_, time)| now - time < EVIDENCE_LIFETIME)
+        };
+        let mut last_relays = self.statuses.iter().filter(is_attached).peekable();
+        last_relays.peek().is_some() && last_relays.all(has_failed)
     }
 
     /// Requests the status that would show that a connector which is reported lost still holds the session.

@@ -238,3 +238,16 @@ fn a_drain_interrupts_no_session_at_a_circuit_limit() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn sessions_at_every_relays_circuit_limit_survive_a_new_address() -> TestResult {
+    let mut topology = create_topology(3);
+    topology.relay_config.max_circuits_per_identity = 2;
+    let mut simulation = start_sessions(topology, 1, 6)?;
+    assert!(simulation.streams().iter().all(|stream| stream.count_read_bytes() > 0));
+    simulation.inject_fault(Fault::ChangeAddress(get_first_host(&simulation, Role::Client)))?;
+    simulation.run_for(seconds(15))?;
+    let mut ends = simulation.streams().iter().flat_map(|stream| stream.ends());
+    assert!(ends.all(|end| count_reports(end, weir_proto::endpoint::ReportKind::Resumed) > 0));
+    Ok(())
+}

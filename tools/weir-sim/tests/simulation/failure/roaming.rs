@@ -222,3 +222,21 @@ fn a_stream_survives_while_both_endpoints_renew_retired_credentials() -> TestRes
         Ok(())
     })
 }
+
+/// The dead relay's status still lists the connector, and the connector's last one says that it has survived.
+#[test]
+fn a_connector_that_dies_just_after_its_relay_resets_streams_within_5_seconds() -> TestResult {
+    for (seed, create_fault) in (0..8).flat_map(|seed| [(seed, Fault::Crash as fn(_) -> _), (seed, Fault::Pause)]) {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(250), 160));
+        simulation.run_for(seconds(5))?;
+        let [_, _, last_relay, connector] = simulation.get_path(handle).unwrap();
+        simulation.inject_fault(Fault::Crash(last_relay))?;
+        simulation.run_for(millis(200 * seed))?;
+        simulation.inject_fault(create_fault(connector))?;
+        simulation.run_for(seconds(5))?;
+        assert!(simulation.get_stream(handle).client.as_ref().unwrap().outcome.is_some(), "seed {seed}");
+    }
+    Ok(())
+}
