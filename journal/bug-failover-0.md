@@ -10,6 +10,6 @@ Status: fixed
 
 **Test.** The simulator's `routing::a_drain_ends_only_after_the_opens_in_transit_have_been_refused` fails without the fix.
 
-**Rerun.** The scenario passed in 24 of 24 runs, three at a time on the same CPUs.
+**Rerun.** The scenario passed in 24 of 24 runs, and in 30 of 30 with the later fixes of routing, three at a time on the same CPUs.
 
 **Cost.** See failover-5 and failover-6.

@@ -61,6 +61,12 @@ impl Authority {
             public_hash: contents.compute_public_hash(),
             private_hash: contents.compute_private_hash(),
         };
-        Directory { signature: self.key.sign(HEAD_CONTEXT, &head), head, contents, mesh: Default::default() }
+        Directory {
+            signature: self.key.sign(HEAD_CONTEXT, &head),
+            head,
+            contents,
+            mesh: Default::default(),
+            host_index: Default::default(),
+        }
     }
 }

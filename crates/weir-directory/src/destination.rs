@@ -105,13 +105,13 @@ impl Directory {
         if destination.host.ends_with(DOMAIN_SUFFIX) || (is_service_name && destination.port.is_none()) {
             return Ok(None);
         }
-        let listed: Vec<_> = self.list_hosts().filter(|(_, host)| host.host == destination.host).collect();
+        let listed = self.get_host_entries(&destination.host);
         let selected = match destination.port {
             Some(_) => listed.iter().find(|(_, host)| host.port == destination.port),
             None => listed.first().filter(|(first, _)| listed.iter().all(|(service, _)| service == first)),
         };
         if selected.is_some() || listed.is_empty() || is_service_name {
-            return Ok(selected.map(|(service, _)| *service));
+            return Ok(selected.map(|(service, _)| service));
         }
         Err(PortError {
             host: destination.host.clone(),

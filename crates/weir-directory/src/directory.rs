@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AdmissionError, Credential, GroupId, KeyChain, Mesh, Name, PublicKeys, Role, Service, Signature, SignedCredential,
-    Table, UnixSeconds,
+    Table, UnixSeconds, resolution::HostIndex,
 };
 
 pub(crate) const HEAD_CONTEXT: &str = "weir/1 directory";
@@ -223,6 +223,7 @@ pub struct Directory {
     pub(crate) signature: Signature,
     pub(crate) contents: Contents,
     pub(crate) mesh: OnceLock<Mesh>,
+    pub(crate) host_index: OnceLock<HostIndex>,
 }
 
 impl Directory {
@@ -258,7 +259,7 @@ impl Directory {
         if scope == Scope::Full && current.is_some_and(|directory| contents.drops_revocation_of(&directory.contents)) {
             return Err(DirectoryError::DroppedRevocation);
         }
-        Ok(Self { head, signature, contents, mesh: OnceLock::new() })
+        Ok(Self { head, signature, contents, mesh: OnceLock::new(), host_index: OnceLock::new() })
     }
 
     /// Returns what a node that holds `base_version` needs to reach this version.

@@ -1,6 +1,10 @@
 //! What a destination means in one version of the directory. The client and the connector must agree on it.
 
+use std::collections::BTreeMap;
+
 use crate::{DOMAIN_SUFFIX, Destination, Directory, Name};
+
+pub(crate) type HostIndex = BTreeMap<String, Vec<(Name, Destination)>>;
 
 impl Destination {
     /// Whether a directory can give the destination to another service. `NAME.weir` always means `NAME`.
@@ -10,6 +14,19 @@ impl Destination {
 }
 
 impl Directory {
+    /// Returns the services that list `host`, each with its entry. The first call builds an index, because a connector
+    /// checks every stream against each new directory.
+    pub(crate) fn get_host_entries(&self, host: &str) -> &[(Name, Destination)] {
+        let index = self.host_index.get_or_init(|| {
+            let mut index = HostIndex::new();
+            for (service, entry) in self.list_hosts() {
+                index.entry(entry.host().into()).or_default().push((service.clone(), entry.clone()));
+            }
+            index
+        });
+        index.get(host).map_or(&[], Vec::as_slice)
+    }
+
     /// Returns the name of the service that `destination` means, which need not exist.
     pub fn resolve_destination(&self, destination: &Destination) -> Option<Name> {
         self.find_host(destination).ok()?.cloned().or_else(|| destination.to_service_name())
@@ -18,7 +35,7 @@ impl Directory {
     /// Whether `destination` still leads to `service`. A host without a port does so although another service has come
     /// to share it.
     pub fn is_destination_of(&self, destination: &Destination, service: &Name) -> bool {
-        let lists_host = || self.list_hosts().any(|(name, host)| name == service && host.host() == destination.host());
+        let lists_host = || self.get_host_entries(destination.host()).iter().any(|(name, _)| name == service);
         self.resolve_destination(destination)
             .map_or_else(|| destination.port.is_none() && lists_host(), |it| it == *service)
     }
