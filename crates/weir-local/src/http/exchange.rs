@@ -369,8 +369,7 @@ impl Translator {
                 exchange.is_request_complete() && self.request_offsets.confirmed >= self.request_offsets.body_end;
             exchange.options.is_persistent &= has_end_marker && (is_service_persistent || is_request_confirmed);
             (exchange.options.allows_upgrade, exchange.head_delay) = (false, HeadDelay::Ended);
-            self.is_reusable &=
-                is_service_persistent && exchange.options.is_persistent && exchange.options.minor_version > 0;
+            self.is_reusable &= is_service_persistent && exchange.options.is_persistent;
         }
         if head.status == StatusCode::SWITCHING_PROTOCOLS && !self.has_read_fin {
             exchange.request_body = BodyFraming::UntilClose;

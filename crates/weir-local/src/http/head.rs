@@ -222,6 +222,9 @@ impl RequestHead {
     /// Removes the headers that address the proxy, and takes `Host` from the URL (RFC 9112, section 3.2.2).
     pub fn rewrite_headers(&mut self) {
         self.headers.remove_hop_by_hop_headers(self.options.allows_upgrade);
+        if self.options.minor_version == 0 && self.options.is_persistent {
+            self.headers.add_header("Connection", "keep-alive");
+        }
         if let Some(host) = self.uri.authority().and_then(|authority| authority.as_str().rsplit('@').next()) {
             self.headers.remove_header("host");
             self.headers.0.insert(0, ("Host".into(), host.into()));
@@ -242,12 +245,14 @@ pub struct ResponseHead {
     pub headers: Headers,
     /// The service's connection stays open after the response.
     pub is_persistent: bool,
+    /// After an HTTP/1.0 request, it stays open only with `Connection: keep-alive`.
+    has_keep_alive: bool,
 }
 
 impl ResponseHead {
     pub fn new(status: StatusCode) -> Self {
         let reason = status.canonical_reason().unwrap_or_default().into();
-        Self { status, reason, headers: Headers::default(), is_persistent: true }
+        Self { status, reason, headers: Headers::default(), is_persistent: true, has_keep_alive: false }
     }
 
     /// Returns the head at the start of `data`, without the headers that are not forwarded, and its size. It accepts
@@ -265,9 +270,13 @@ impl ResponseHead {
         let status = StatusCode::from_u16(response.code.unwrap_or_default()).or(Err(HeadError::Invalid("status")))?;
         let mut headers = Headers::from_parsed(response.headers);
         let is_persistent = headers.is_persistent(response.version.unwrap_or_default());
+        let has_keep_alive = headers.has_connection_option("keep-alive");
         headers.remove_hop_by_hop_headers(status == StatusCode::SWITCHING_PROTOCOLS);
         headers.remove_header(REASON_HEADER);
-        Ok(Some((Self { status, reason: response.reason.unwrap_or_default().into(), headers, is_persistent }, size)))
+        Ok(Some((
+            Self { status, reason: response.reason.unwrap_or_default().into(), headers, is_persistent, has_keep_alive },
+            size,
+        )))
     }
 
     /// Announces the chunked coding, and returns whether the response allows that.
@@ -283,8 +292,9 @@ impl ResponseHead {
 
     /// Whether this is a final response after which the service closes its connection.
     pub fn ends_connection(&self, options: ResponseOptions) -> bool {
+        let is_persistent = self.is_persistent && (options.minor_version > 0 || self.has_keep_alive);
         !self.status.is_informational()
-            && (!self.is_persistent || self.parse_framing(options) == Ok(Some(BodyFraming::UntilClose)))
+            && (!is_persistent || self.parse_framing(options) == Ok(Some(BodyFraming::UntilClose)))
     }
 
     /// Returns `None` for an interim response.

@@ -548,3 +548,17 @@ fn fin_does_not_overtake_the_early_data_of_an_upgrade() {
     service.write_all(format!("HTTP/1.1 101 OK\r\n{UPGRADE_HEADERS}\r\n").as_bytes()).unwrap();
     assert_eq!(read_until_eof(&mut service), b"up");
 }
+
+#[test]
+fn http_1_0_keep_alive_reuses_the_stream_if_the_service_agrees() {
+    let fixture = Fixture::start(&[]);
+    let request = "GET http://app/ HTTP/1.0\r\nConnection: Keep-Alive\r\n\r\n";
+    let mut application = send_request(fixture.client.http, request.repeat(2));
+    let mut service = fixture.app.accept_connection();
+    for header in ["Connection: keep-alive\r\n", ""] {
+        assert!(read_head(&mut service).contains("Connection: keep-alive"));
+        write!(service, "HTTP/1.1 200 OK\r\n{header}Content-Length: 0\r\n\r\n").unwrap();
+        assert!(read_head(&mut application).contains("Connection: keep-alive"));
+    }
+    assert_eq!(read_until_eof(&mut service), b"");
+}
