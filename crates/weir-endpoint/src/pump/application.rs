@@ -84,7 +84,7 @@ impl Application {
             adapter.start_transfer(
                 &self.waker.context(),
                 engine.get_confirmed_offset(key),
-                engine.is_peer_flushing(key),
+                engine.is_confirmation_current(key),
             );
         }
         with_scratch(|scratch| {

@@ -30,8 +30,8 @@ pub trait SocketAdapter: Send {
     /// Calls `visit` while the adapter has the socket.
     fn visit_socket(&self, visit: &mut dyn FnMut(&TcpStream));
     /// Precedes each series of the calls below. The waker of `context` asks for another. `confirmed_offset` counts
-    /// the input that the service's kernel has accepted, and is final if `has_service_reset`.
-    fn start_transfer(&self, context: &Context<'_>, confirmed_offset: u64, has_service_reset: bool);
+    /// the input that the service's kernel has accepted, and is no older than the output if `is_confirmation_current`.
+    fn start_transfer(&self, context: &Context<'_>, confirmed_offset: u64, is_confirmation_current: bool);
     /// Must ask the kernel, even if the runtime has not seen the socket become readable.
     fn poll_read(&self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>>;
     fn poll_write(&self, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>>;

@@ -126,11 +126,7 @@ impl Connection {
         let is_drained = self.read_input(&mut buffer[..plan.read_capacity], &mut transfer);
         self.socket.visit_socket(|socket| self.receive_buffer.record_read(socket.into(), transfer.read_size));
         // A reply or a FIN acknowledges what came before it in TCP. Asking now lets the stream's `Ack` share its cell.
-        if self.has_unconfirmed_bytes
-            && (transfer.read_size > 0 || transfer.has_read_fin)
-            && transfer.unconfirmed_size.is_none()
-            && self.failure.is_none()
-        {
+        if self.has_unconfirmed_bytes && (transfer.read_size > 0 || transfer.has_read_fin) && self.failure.is_none() {
             self.check_confirmation(&mut transfer);
         }
         if self.failure == Some(true) && !plan.has_output && self.is_output_confirmed() {

@@ -152,6 +152,8 @@ pub struct RequestOffsets {
     /// The end of the latest body.
     pub body_end: u64,
     pub confirmed: u64,
+    /// No later value of `confirmed` was sent before the response's next byte.
+    pub is_confirmation_current: bool,
 }
 
 /// The exchanges of one stream, one at a time.
@@ -305,6 +307,7 @@ impl Translator {
         let may_delay_head = exchange.head_delay != HeadDelay::Ended
             && exchange.options.is_persistent
             && exchange.is_request_complete()
+            && !self.request_offsets.is_confirmation_current
             && self.request_offsets.confirmed < self.request_offsets.body_end;
         Poll::Ready(match &mut exchange.response {
             ResponseState::ReadingHead(head_data) => {

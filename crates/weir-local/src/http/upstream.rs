@@ -24,8 +24,8 @@ use crate::{gateway::Gateway, target::Target};
 /// The interval between checks for a confirmation doubles from the first to the second.
 const MIN_DELIVERY_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_DELIVERY_INTERVAL: Duration = Duration::from_millis(250);
-/// About 1 s. Unlike a deadline, a count does not expire while the process is paused.
-const MAX_HEAD_DELAY_CHECKS: usize = 12;
+/// About 8 s, which covers a failover. Unlike a deadline, a count does not expire while the process is paused.
+const MAX_HEAD_DELAY_CHECKS: usize = 40;
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Dropping it ends the stream.
@@ -218,13 +218,11 @@ impl SocketAdapter for StreamAdapter {
         self.0.translator.lock().peer.iter().for_each(|peer| visit(&peer.socket));
     }
 
-    fn start_transfer(&self, context: &Context<'_>, confirmed_offset: u64, has_service_reset: bool) {
+    fn start_transfer(&self, context: &Context<'_>, confirmed_offset: u64, is_confirmation_current: bool) {
         self.0.stream_waker.register(context.waker());
         let mut translator = self.0.translator.lock();
         translator.request_offsets.confirmed = confirmed_offset;
-        if has_service_reset {
-            translator.end_head_delay();
-        }
+        translator.request_offsets.is_confirmation_current = is_confirmation_current;
     }
 
     fn poll_read(&self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {

@@ -95,9 +95,12 @@ impl Engine {
         self.streams.get(key).map_or(0, |stream| stream.send.confirmed_offset())
     }
 
-    /// Whether the far application has reset its connection, and its data is still being delivered.
-    pub fn is_peer_flushing(&self, key: StreamKey) -> bool {
-        self.streams.get(key).is_some_and(|stream| stream.reader.is_peer_flushing())
+    /// Whether every `Ack` that preceded the next byte of [`Self::peek_stream`] is known to have arrived. Data on a paced
+    /// lane can overtake one, but a `Flush` and data on the interactive lane cannot.
+    pub fn is_confirmation_current(&self, key: StreamKey) -> bool {
+        self.streams
+            .get(key)
+            .is_some_and(|it| it.reader.is_peer_flushing() || it.interactive_received_end > it.receive.delivered())
     }
 
     /// The application has closed its sending direction.

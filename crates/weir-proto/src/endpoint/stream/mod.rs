@@ -96,6 +96,8 @@ pub(crate) struct Stream {
     interactive_allowance: TokenBucket,
     /// The `confirmed` of the last `Ack`.
     acknowledged: u64,
+    /// The end of the latest data that arrived on the interactive lane.
+    interactive_received_end: u64,
 
     pub(super) is_queued: [bool; Lane::ALL.len()],
     pub(super) is_ready_queued: bool,
@@ -241,6 +243,7 @@ impl Engine {
             held_until: None,
             interactive_allowance: TokenBucket::new(INTERACTIVE_RATE, INTERACTIVE_BURST as f64),
             acknowledged: 0,
+            interactive_received_end: 0,
             is_queued: Default::default(),
             is_ready_queued: false,
             is_read_blocked: false,

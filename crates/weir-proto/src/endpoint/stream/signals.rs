@@ -114,6 +114,9 @@ impl Engine {
             Signal::Data { .. } | Signal::Fin { .. } if stream.is_aborting => {}
             Signal::Data { offset, .. } => {
                 stream.receive.insert(offset, data)?;
+                if lane == Lane::Interactive {
+                    stream.interactive_received_end = offset.saturating_add(data.len() as u64);
+                }
                 let session = &mut self.sessions[session];
                 stream.pending.ack |= session.take_ack_request();
                 stream.is_path_saturated = lane != Lane::Interactive && session.is_path_saturated(now);
