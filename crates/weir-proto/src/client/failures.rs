@@ -27,6 +27,7 @@ const LAST_RELAY_ATTEMPT_COUNT: u32 = 4;
 /// A subflow that is suspect for this long while its entry relay answers is lost. Heartbeats find a failed link sooner.
 /// This is for a relay that withholds cells, and must not expire in a queue.
 const SUBFLOW_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_SATURATED_DELAY: Duration = Duration::from_secs(30);
 /// How long a relay that has asked a circuit to leave is avoided.
 const SHED_TIME: Duration = Duration::from_secs(30);
 
@@ -189,7 +190,9 @@ impl Client {
         let get_deadline = |subflow: &Subflow| {
             let SubflowState::Suspect(since) = subflow.state else { return Instant::NEVER };
             if self.get_health(now, self.circuits[subflow.circuit].link) == LinkHealth::Responsive {
-                since.max(self.get_offline_time(now)) + SUBFLOW_TIMEOUT + 2 * subflow.rtt()
+                // A saturated path that still delivers cells is slow, and has not failed.
+                let delivered_at = subflow.get_saturated_delivery_time().min(since + MAX_SATURATED_DELAY);
+                since.max(delivered_at).max(self.get_offline_time(now)) + SUBFLOW_TIMEOUT + 2 * subflow.rtt()
             } else {
                 now + SUBFLOW_TIMEOUT
             }

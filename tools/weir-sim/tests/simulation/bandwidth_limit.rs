@@ -104,7 +104,6 @@ fn keystrokes_do_not_wait_while_many_downloads_start() -> TestResult {
     let clients: Vec<_> = (0..200).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
     let (mut simulation, typist) = start_simulation(topology, 1)?;
     simulation.steps_per_conservation_check = 10_000;
-    simulation.expectation = weir_sim::Expectation::Safety;
     let keystrokes = simulation.add_stream(StreamPlan::keystrokes(typist, 0, millis(200), 1 << 30));
     for (&client, index) in clients.iter().zip(0..) {
         let plan = StreamPlan::keystrokes(client, 0, seconds(100), 2);
@@ -115,6 +114,6 @@ fn keystrokes_do_not_wait_while_many_downloads_start() -> TestResult {
     start_downloads(&mut simulation, &clients);
     simulation.run_for(seconds(30))?;
     let latency = Duration::from_micros(simulation.get_stream(keystrokes).latency_micros.max());
-    assert!(latency < millis(200), "latency = {latency:?}");
+    assert_eq!((latency < millis(200), count_interruptions(&simulation)), (true, 0), "latency = {latency:?}");
     Ok(())
 }

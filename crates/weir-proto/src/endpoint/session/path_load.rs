@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::Session;
+use super::{Session, Subflow};
 use crate::{
     Instant,
     endpoint::{CircuitKey, Engine},
@@ -31,6 +31,13 @@ impl PathLoad {
         let get_end = |level, lifetime| if load >= level { now + lifetime } else { Instant::ZERO };
         self.saturated_until = get_end(CpuLoad::Saturated, SATURATED_MARK_LIFETIME);
         self.overloaded_until = get_end(CpuLoad::Overloaded, OVERLOADED_MARK_LIFETIME);
+    }
+}
+
+impl Subflow {
+    /// When the latest cells arrived, if they were marked as saturated, and otherwise `ZERO`.
+    pub fn get_saturated_delivery_time(&self) -> Instant {
+        self.load.saturated_until - SATURATED_MARK_LIFETIME
     }
 }
 
