@@ -149,6 +149,7 @@ impl<T: Copy> Link<T> {
                 self.shares.advance_excess = self.shares.advance_excess.saturating_sub(run_length);
                 share.has_just_prepaid = turn.circuit.is_none();
                 accounts.spend_bandwidth_cells(share, run_length);
+                self.shares.charge_other_links(now, turn.share, run_length, accounts);
                 cell_count += run_length;
             }
         }

@@ -236,6 +236,7 @@ impl<T: Copy> Link<T> {
             return self.bulk.select_connection(now);
         };
         self.adapt_quantum(now);
+        self.bulk.set_weight(self.shares.get_weight());
         let start = writer.len();
         writer.write_frame(&Frame::Paced(header));
         let max_count = (size.saturating_sub(writer.len() + RUN_HEADER_SIZE) / CELL_SIZE).max(1);

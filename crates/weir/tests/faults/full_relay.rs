@@ -95,8 +95,8 @@ fn partial_records_leave_memory_for_open_streams() {
     });
 }
 
-#[test]
-fn clients_that_fetch_the_directory_slowly_share_one_copy_of_it() {
+/// 200 clients stop reading a large directory. `check` gets the relay and the growth of its resident memory.
+fn stall_directory_fetches(check: impl FnOnce(&Node, u64) + Send) {
     run_scenario(ARGUMENTS, |scenario| {
         let (relay, mut topology) = (scenario.get_node("relay-0"), fs::read_to_string(&scenario.topology).unwrap());
         for index in 0..3000 {
@@ -119,9 +119,13 @@ fn clients_that_fetch_the_directory_slowly_share_one_copy_of_it() {
                 while connection.read_record().await.unwrap().len() < 1000 {}
             });
         }
-        let growth = relay.get_resident_bytes().saturating_sub(initial_bytes);
-        assert!(growth < 4 << 20, "the relay grew by {growth} bytes");
+        check(relay, relay.get_resident_bytes().saturating_sub(initial_bytes));
     });
+}
+
+#[test]
+fn clients_that_fetch_the_directory_slowly_share_one_copy_of_it() {
+    stall_directory_fetches(|_, growth| assert!(growth < 4 << 20, "the relay grew by {growth} bytes"));
 }
 
 /// Returns once the relay has handled every earlier record.
@@ -163,4 +167,16 @@ fn cells_behind_a_missing_record_are_freed_with_their_circuits() {
             });
         assert!(final_bytes < initial_bytes + (4 << 20), "the relay grew from {initial_bytes} to {final_bytes} bytes");
     });
+}
+
+/// Open bugs. Each test is expected to fail, and prints its result, because it is skipped without root.
+mod known_issues {
+    #[test]
+    fn kernel_socket_buffers_stay_within_the_limit() {
+        super::stall_directory_fetches(|relay, _| {
+            let byte_count = relay.read_metric("weir_relay_socket_memory_bytes");
+            let result = if byte_count <= f64::from(4 << 20) { "passed" } else { "failed as expected" };
+            println!("{result}: socket_memory_bytes = {byte_count}");
+        });
+    }
 }

@@ -48,12 +48,12 @@ fn both_ends_learn_the_load_of_any_relay_of_their_circuit_and_its_end() -> TestR
 }
 
 /// Starts 100 uploads into a connector that reports `load` and has 200 Mbit/s. Also returns one of their clients.
-fn start_uploads(load: CpuLoad) -> Result<(Simulation, Vec<StreamHandle>, HostId), Failure> {
+fn start_uploads(load: CpuLoad, seed: u64) -> Result<(Simulation, Vec<StreamHandle>, HostId), Failure> {
     let mut topology = create_topology(3);
     let connector = topology.select_hosts(Role::Connector)[0];
     topology.set_access_link(connector, AccessLink::new(200_000_000, millis(1)));
     let clients: Vec<_> = (0..100).map(|_| topology.add_client(0, AccessLink::new(1_000_000_000, millis(1)))).collect();
-    let (mut simulation, _) = start_simulation(topology, 1)?;
+    let (mut simulation, _) = start_simulation(topology, seed)?;
     simulation.steps_per_conservation_check = 1000;
     simulation.cpu_loads.insert(connector, load);
     let uploads: Vec<_> = clients.iter().map(|&it| simulation.add_stream(StreamPlan::upload(it, 0, 1 << 40))).collect();
@@ -62,8 +62,8 @@ fn start_uploads(load: CpuLoad) -> Result<(Simulation, Vec<StreamHandle>, HostId
 }
 
 /// Returns the bytes uploaded for each interactive cell that the connector sends, and the least and the mean per client.
-fn measure_uploads(load: CpuLoad) -> Result<[u64; 3], Failure> {
-    let (mut simulation, uploads, _) = start_uploads(load)?;
+fn measure_uploads(load: CpuLoad, seed: u64) -> Result<[u64; 3], Failure> {
+    let (mut simulation, uploads, _) = start_uploads(load, seed)?;
     let read_counts = |it: &Simulation| uploads.iter().map(|&handle| count_read_bytes(it, &[handle])).collect();
     let (start_counts, runs): (Vec<_>, _) = (read_counts(&simulation), record_runs(&mut simulation));
     simulation.run_for(seconds(3))?;
@@ -82,11 +82,19 @@ fn measure_uploads(load: CpuLoad) -> Result<[u64; 3], Failure> {
 
 #[test]
 fn uploads_behind_a_saturated_cpu_need_fewer_acknowledgements_and_all_progress() -> TestResult {
-    let [normal, saturated] = [measure_uploads(CpuLoad::Normal)?, measure_uploads(CpuLoad::Saturated)?];
+    let [normal, saturated] = [measure_uploads(CpuLoad::Normal, 1)?, measure_uploads(CpuLoad::Saturated, 1)?];
     println!("bytes per acknowledgement, least and mean: {normal:?} and {saturated:?}");
     let [bytes_per_ack, least, mean] = saturated;
     assert!(bytes_per_ack > 2 * normal[0] && bytes_per_ack > 200 * CELL_SIZE as u64);
-    assert!(mean > normal[2] * 9 / 10 && least > TURN_SIZE);
+    assert!(mean > normal[2] * 9 / 10 && least > mean / 3);
+    Ok(())
+}
+
+#[test]
+fn uploads_share_a_connectors_port_whatever_their_last_relay() -> TestResult {
+    let results: Vec<_> = (1..=8).map(|seed| measure_uploads(CpuLoad::Saturated, seed)).collect::<Result<_, _>>()?;
+    println!("bytes per acknowledgement, least and mean: {results:?}");
+    assert!(results.iter().all(|[_, least, mean]| *least > mean / 3));
     Ok(())
 }
 
@@ -117,7 +125,7 @@ fn a_session_rarely_hedges_while_all_its_paths_are_overloaded() -> TestResult {
 
 #[test]
 fn a_short_request_does_not_wait_for_its_clients_long_turn() -> TestResult {
-    let (mut simulation, _, client) = start_uploads(CpuLoad::Saturated)?;
+    let (mut simulation, _, client) = start_uploads(CpuLoad::Saturated, 1)?;
     for _ in 0..5 {
         let request = simulation.add_stream(StreamPlan::upload(client, 0, 40_000));
         run_until(&mut simulation, millis(100), |it| count_read_bytes(it, &[request]) == 40_000)?;

@@ -286,3 +286,52 @@ fn every_process_of_an_identity_uses_the_same_account() -> TestResult {
     assert_eq!(accounts.borrow().len(), 2);
     Ok(())
 }
+
+/// Returns the lowest payload rate of an ordinary client, in percent of an equal share of a connector's port, beside a
+/// greedy one whose circuits use all six links. Headers take 14% of the port.
+fn measure_port_share(bits_per_second: u64, greed: Greed, seed: u64) -> Result<u64, Failure> {
+    let mut topology = create_topology(9);
+    topology.set_access_link(topology.select_hosts(Role::Connector)[0], AccessLink::new(bits_per_second, millis(20)));
+    let clients = [(); ORDINARY_COUNT].map(|()| topology.add_client(0, AccessLink::BROADBAND));
+    let (mut simulation, greedy_client) = start_simulation(topology, seed)?;
+    (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 1000);
+    let downloads = clients.map(|client| simulation.add_stream(StreamPlan::download(client, 0, 1 << 40)));
+    add_greedy_streams(&mut simulation, greedy_client, greed);
+    simulation.run_for(seconds(10))?;
+    let start_counts = downloads.map(|it| count_read_bytes(&simulation, &[it]));
+    simulation.run_for(seconds(10))?;
+    let counts = downloads.iter().zip(start_counts).map(|(&it, start)| count_read_bytes(&simulation, &[it]) - start);
+    Ok(counts.min().unwrap() * 8 * 10 * (ORDINARY_COUNT as u64 + 1) / bits_per_second)
+}
+
+#[test]
+fn a_client_on_all_of_a_connectors_links_does_not_get_a_share_for_each() -> TestResult {
+    let percents: Vec<_> =
+        (1..=3).map(|seed| measure_port_share(50_000_000, Greed::ManyCircuits, seed)).collect::<Result<_, _>>()?;
+    assert!(percents.iter().sum::<u64>() / 3 >= 45, "{percents:?}");
+    Ok(())
+}
+
+/// Open bugs. Each test is expected to fail.
+mod known_issues {
+    use super::*;
+
+    fn assert_three_quarters_of_a_share(greed: Greed) {
+        for seed in 1..=10 {
+            let percent = measure_port_share(10_000_000, greed, seed).unwrap();
+            assert!(percent >= 86 * 3 / 4, "an ordinary client got only {percent}% with seed {seed}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "an ordinary client got only")]
+    fn many_circuits_gain_nothing_on_a_slow_port() {
+        assert_three_quarters_of_a_share(Greed::ManyCircuits);
+    }
+
+    #[test]
+    #[should_panic(expected = "an ordinary client got only")]
+    fn slow_streams_on_many_circuits_gain_nothing_on_a_slow_port() {
+        assert_three_quarters_of_a_share(Greed::SlowStreams);
+    }
+}

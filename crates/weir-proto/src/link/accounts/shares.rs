@@ -4,10 +4,13 @@ use slotmap::SlotMap;
 
 use super::{AccountKey, Accounts};
 use crate::{
-    link::{Class, Slot, credit::ShareCredit},
+    Instant,
+    link::{BURST_SIZE, Class, Slot, credit::ShareCredit},
     scheduler::Scheduler,
     wire::AccountId,
 };
+
+const MEAN_RUN_COUNT: f32 = 64.0;
 
 slotmap::new_key_type! {
     pub(in crate::link) struct ShareKey;
@@ -40,6 +43,8 @@ pub(in crate::link) struct Share {
     pub recent_cell_count: u32,
     /// Cells that the bandwidth limit has granted.
     pub granted_count: usize,
+    /// At a connector: on how many links the account sends paced cells, and the second in which that was counted.
+    pub(super) sending_links: (u32, u32),
 }
 
 #[derive(Debug, Default)]
@@ -55,6 +60,8 @@ pub(in crate::link) struct Shares {
     pub advance_excess: usize,
     /// A share has been demoted or has prepaid, so the link must be asked for records again.
     pub has_changed_lane: bool,
+    /// The mean over recent paced runs of the other links on which their account sends.
+    other_link_count: f32,
 }
 
 impl Shares {
@@ -75,6 +82,7 @@ impl Shares {
                 debt_count: 0,
                 recent_cell_count: 0,
                 granted_count: 0,
+                sending_links: (1, 0),
             }))
         });
         self.entries[key].credit.circuit_count += 1;
@@ -89,6 +97,21 @@ impl Shares {
             self.keys_by_id.remove(&share.id);
             self.entries.remove(key);
         }
+    }
+
+    /// An account that sends on several links gets one share in all, so a run costs it a turn for each of them.
+    pub fn charge_other_links(&mut self, now: Instant, key: ShareKey, cell_count: usize, accounts: &mut Accounts) {
+        let share = &mut self.entries[key];
+        let other_count = accounts.count_sending_links(now, share) - 1;
+        if self.schedulers[Class::Paced as usize].len() > 1 && share.recent_cell_count >= BURST_SIZE.into() {
+            share.debt_count += other_count * cell_count as u32;
+        }
+        self.other_link_count += (other_count as f32 - self.other_link_count) / MEAN_RUN_COUNT;
+    }
+
+    /// How many shares of the node's port the waiting accounts have on this link.
+    pub fn get_weight(&self) -> f64 {
+        self.schedulers[Class::Paced as usize].len().max(1) as f64 / f64::from(1.0 + self.other_link_count)
     }
 
     /// For a link that has closed.

@@ -186,6 +186,10 @@ impl BulkTransport {
         self.outbound.iter_mut().for_each(|outbound| outbound.record_underuse());
     }
 
+    pub fn set_weight(&mut self, weight: f64) {
+        self.outbound.iter_mut().for_each(|outbound| outbound.set_weight(weight));
+    }
+
     /// When cells that wait should be tried again. A report ends a wait for a window.
     pub fn get_retry_time(&self) -> Instant {
         let outbound = self.outbound.as_ref().filter(|it| !it.is_connection_full(self.current, &self.connections));

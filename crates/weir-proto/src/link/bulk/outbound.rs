@@ -149,6 +149,11 @@ impl Outbound {
         self.sender.record_sent(connection, record, self.controller.get_rtt(), has_runs);
     }
 
+    /// A short backlog is no contest for the bottleneck.
+    pub fn set_weight(&mut self, weight: f64) {
+        self.controller.set_weight(if self.backlog_bytes < MIN_TRANSFER_SIZE { 1.0 } else { weight });
+    }
+
     pub fn record_underuse(&mut self) {
         self.backlog_bytes = 0;
         self.controller.record_underuse();

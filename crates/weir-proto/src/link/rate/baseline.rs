@@ -137,7 +137,7 @@ impl Baseline {
         // More than the RTT means that a clock has jumped.
         let is_possible = |delay: &f64| (0.0..(now - record.sent_at).as_secs_f64() + FLAT_RANGE).contains(delay);
         let mut delay = self.reference.map(measure).filter(is_possible).unwrap_or(0.0);
-        let threshold = STANDING_TARGETS * estimator.get_target();
+        let threshold = STANDING_TARGETS * estimator.get_standing_target();
         self.min_delay = self.min_delay.min(delay);
         if record.sent_at >= self.drain_end && std::mem::take(&mut self.is_drain_result_due) {
             delay = self.record_drain(now, delay, estimator);

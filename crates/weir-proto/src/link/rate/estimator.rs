@@ -23,6 +23,8 @@ const MIN_TARGET: f64 = 0.0004;
 /// bottleneck, which the jitter shows, so that a short queue of other traffic is still recognized.
 const QUEUED_BYTES: f64 = PACKET / 2.0;
 const MAX_SHARED_TARGET: f64 = 0.004;
+/// Up to this part of its maximum, the second delay is proportional to the link's weight.
+const LINEAR_TARGET_FRACTION: f64 = 0.75;
 /// The third bridges the gaps of a path that serves in bursts. It is this many times the jitter above `JITTER_FLOOR`,
 /// which other links' bursts explain, and at most `MAX_JITTER_TARGET` plus the time of `QUEUED_BYTES`.
 const JITTER_GAIN: f64 = 3.0;
@@ -56,6 +58,8 @@ pub(super) struct Estimator {
     pub queue_delay: f64,
     /// How much queue the link tolerates beyond its target, because other traffic holds it.
     pub allowance: f64,
+    /// How many clients' shares of a common bottleneck the link claims.
+    pub weight: f64,
     /// The mean of each report's largest rise in delay. It does not depend on this link's own errors of rate.
     jitter: f64,
     /// The fraction by which the rate grows in a round with an empty queue, unless `get_min_growth` is more.
@@ -75,6 +79,7 @@ impl Estimator {
             path_rtt,
             queue_delay,
             allowance,
+            weight: 1.0,
             jitter,
             growth,
             train_rate,
@@ -123,9 +128,27 @@ impl Estimator {
     }
 
     pub fn get_target(&self) -> f64 {
+        self.get_weighted_target(self.weight)
+    }
+
+    /// The queue that the node's own links may hold. One with a small weight must not take it for other traffic's.
+    pub fn get_standing_target(&self) -> f64 {
+        self.get_weighted_target(self.weight.max(1.0))
+    }
+
+    fn get_weighted_target(&self, weight: f64) -> f64 {
         MIN_TARGET
-            + (QUEUED_BYTES / self.rate).min(MAX_SHARED_TARGET + (JITTER_GAIN * self.jitter).min(MAX_JITTER_TARGET))
+            + self.get_shared_target(weight)
             + (JITTER_GAIN * (self.jitter - JITTER_FLOOR)).clamp(0.0, MAX_JITTER_TARGET + QUEUED_BYTES / self.rate)
+    }
+
+    fn get_shared_target(&self, weight: f64) -> f64 {
+        let max_target = MAX_SHARED_TARGET + (JITTER_GAIN * self.jitter).min(MAX_JITTER_TARGET);
+        let (target, knee) = (QUEUED_BYTES / self.rate, max_target * LINEAR_TARGET_FRACTION);
+        // A large weight only approaches `max_target`, so that a starved link's target is still the highest.
+        let (excess, margin) = ((weight * target - knee).max(0.0), max_target - knee);
+        let weighted_target = (weight * target).min(knee) + margin * excess / (margin + excess);
+        (weight.min(1.0) * target).min(max_target).max(weighted_target)
     }
 
     fn get_min_growth(&self) -> f64 {

@@ -246,6 +246,10 @@ impl RateController {
         self.pacer.record_interactive_bytes(byte_count);
     }
 
+    pub fn set_weight(&mut self, weight: f64) {
+        self.estimator.weight = weight;
+    }
+
     pub fn record_underuse(&mut self) {
         self.underuse_count = self.underuse_count.wrapping_add(1);
     }
