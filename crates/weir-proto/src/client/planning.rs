@@ -12,7 +12,7 @@ use weir_directory::{
 use super::{Client, TIMEOUT_CHECK_INTERVAL, blame::FAILURE_PENALTY, builder::STATUS_MAX_AGE};
 use crate::{
     Instant,
-    endpoint::{SessionKey, Subflow, SubflowState, expiry::RESUME_TIMEOUT},
+    endpoint::{MAX_SUBFLOW_COUNT, SessionKey, Subflow, SubflowState, expiry::RESUME_TIMEOUT},
     link::LinkId,
     wire::{Reason, Teardown},
 };
@@ -120,6 +120,13 @@ impl Client {
 
     /// Starts the build that the session needs next, if any. Returns when to decide again.
     pub(super) fn plan_builds(&mut self, now: Instant, key: SessionKey) -> Instant {
+        // For a further one, the connector would destroy a subflow that is only late, and that the session may move to.
+        let may_work = |it: &&Subflow| !it.is_reported() && !self.is_link_failing(now, self.circuits[it.circuit].link);
+        if self.engine.sessions[key].subflows.iter().filter(may_work).count() + self.sessions[key].builds.len()
+            >= MAX_SUBFLOW_COUNT
+        {
+            return self.poll_timer.get_next_time(now);
+        }
         let urgent_at = self.get_urgent_time(now, key);
         if now >= urgent_at {
             self.start_urgent_build(now, key, urgent_at);
