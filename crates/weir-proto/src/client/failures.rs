@@ -187,11 +187,12 @@ impl Client {
             }
         }
         let subflows = &self.engine.sessions[key].subflows;
+        // A saturated path that still delivers cells is slow, and has not failed. The session's subflows take turns there.
+        let delivered_at = subflows.iter().map(Subflow::get_saturated_delivery_time).max().unwrap_or(Instant::ZERO);
         let get_deadline = |subflow: &Subflow| {
             let SubflowState::Suspect(since) = subflow.state else { return Instant::NEVER };
             if self.get_health(now, self.circuits[subflow.circuit].link) == LinkHealth::Responsive {
-                // A saturated path that still delivers cells is slow, and has not failed.
-                let delivered_at = subflow.get_saturated_delivery_time().min(since + MAX_SATURATED_DELAY);
+                let delivered_at = delivered_at.min(since + MAX_SATURATED_DELAY);
                 since.max(delivered_at).max(self.get_offline_time(now)) + SUBFLOW_TIMEOUT + 2 * subflow.rtt()
             } else {
                 now + SUBFLOW_TIMEOUT
