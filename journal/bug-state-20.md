@@ -12,7 +12,7 @@ Found by a model tester of the clients and connectors.
 
 **Failed attempts.** None.
 
-**Test.** `logging::file::tests::rotation_by_renaming_loses_no_line` of weir. It was not run against cdf109b.
+**Test.** `logging::file::tests::rotation_by_renaming_loses_no_line` of weir.
 
 **Rerun.** The tester's `rotation_loses_audit_lines.py mode=rename` holds.
 

@@ -1,4 +1,4 @@
-# http-1-0-keep-alive: each HTTP/1.0 keep-alive request opens a new stream
+# data-38: each HTTP/1.0 keep-alive request opens a new stream
 
 Status: fixed
 
