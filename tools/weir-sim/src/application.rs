@@ -50,6 +50,8 @@ pub struct Application {
     pub read_bytes_per_second: Option<u64>,
     /// It empties its socket once in each interval, as a slow reader appears to behind a real kernel.
     pub read_interval: Option<Duration>,
+    /// Its endpoint applies the flush timeout of a kernel's socket.
+    pub is_progress_coarse: bool,
     /// When it does not read.
     pub stall: Range<Duration>,
     /// When it resets its connection.
@@ -59,7 +61,15 @@ pub struct Application {
 impl From<Source> for Application {
     fn from(source: Source) -> Self {
         let (closes_after_eof, stall) = (matches!(source, Source::Echo), Duration::ZERO..Duration::ZERO);
-        Self { source, closes_after_eof, read_bytes_per_second: None, read_interval: None, stall, abort_after: None }
+        Self {
+            source,
+            closes_after_eof,
+            read_bytes_per_second: None,
+            read_interval: None,
+            is_progress_coarse: false,
+            stall,
+            abort_after: None,
+        }
     }
 }
 
@@ -217,6 +227,7 @@ impl StreamEnd {
 
     /// Moves bytes from the endpoint to the application. Returns when the application reads next.
     fn deliver_bytes(&mut self, now: Instant, engine: &mut Engine, payload: Payload) -> Result<Instant, String> {
+        engine.set_progress_coarse(self.key, self.application.is_progress_coarse);
         let read_at = loop {
             let read_at = self.read_socket(now);
             let room = self.read_bytes + RECEIVE_BUFFER_SIZE + SEND_BUFFER_SIZE - self.delivered_bytes;

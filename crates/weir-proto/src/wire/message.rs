@@ -111,6 +111,10 @@ pub enum Signal {
         offset: u64,
         is_repeated: bool,
     },
+    /// Answers `Flush`. The sender of this signal will send `End` if its application stops reading.
+    FlushAck {
+        stream: u64,
+    },
     #[serde(other)]
     Unknown,
 }

@@ -2,10 +2,10 @@
 
 use std::{
     fs,
-    io::{Read, Write},
+    io::{ErrorKind, Read, Write},
     net::{Shutdown, TcpStream},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
@@ -136,22 +136,59 @@ fn data_that_precedes_a_reset_arrives() {
 
 #[test]
 fn data_that_precedes_a_reset_waits_for_a_slow_reader() {
-    assert_data_precedes_reset(Duration::ZERO, Duration::from_millis(200));
+    assert_data_precedes_reset(Duration::ZERO, Duration::from_millis(200), false);
 }
 
 /// A reader of 10 kB/s looks the same, because its kernel opens the window only this often.
 #[test]
 fn data_that_precedes_a_reset_waits_for_a_reader_that_pauses() {
-    assert_data_precedes_reset(Duration::from_secs(8), Duration::ZERO);
+    assert_data_precedes_reset(Duration::from_secs(8), Duration::ZERO, false);
 }
 
-fn assert_data_precedes_reset(initial_delay: Duration, read_interval: Duration) {
+#[test]
+fn data_that_precedes_a_reset_waits_for_a_reader_that_also_uploads() {
+    assert_data_precedes_reset(Duration::from_secs(8), Duration::ZERO, true);
+}
+
+#[test]
+fn reset_reaches_a_writer_that_never_reads_after_the_flush_timeout() {
     let fixture = Fixture::start(&[]);
-    let (mut application, mut service) = fixture.open_tunnel(Interface::Forward);
-    service.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
-    rustix::net::sockopt::set_socket_send_buffer_size(&service, 16 << 10).unwrap();
-    let written_size: usize = std::iter::from_fn(|| service.write(&[0; 16 << 10]).ok()).sum();
-    reset_connection(service);
+    let (application, service) = fixture.open_tunnel(Interface::Forward);
+    let (other_application, other_service) = fixture.open_tunnel(Interface::Forward);
+    thread::scope(|scope| {
+        for (sender, receiver) in [(service, application), (other_application, other_service)] {
+            scope.spawn(move || {
+                fill_and_reset_connection(sender);
+                let reset_at = Instant::now();
+                assert_eq!(write_until_error(&receiver), ErrorKind::ConnectionReset);
+                assert!(reset_at.elapsed() < Duration::from_secs(45), "the reset took {:?}", reset_at.elapsed());
+            });
+        }
+    });
+}
+
+fn write_until_error(mut stream: &TcpStream) -> ErrorKind {
+    stream.set_write_timeout(Some(TIMEOUT)).unwrap();
+    std::iter::repeat_with(|| stream.write_all(&[0; 16 << 10])).find_map(Result::err).unwrap().kind()
+}
+
+/// Returns the number of bytes written.
+pub(super) fn fill_and_reset_connection(mut stream: TcpStream) -> usize {
+    stream.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
+    rustix::net::sockopt::set_socket_send_buffer_size(&stream, 16 << 10).unwrap();
+    let written_size = std::iter::from_fn(|| stream.write(&[0; 16 << 10]).ok()).sum();
+    reset_connection(stream);
+    written_size
+}
+
+fn assert_data_precedes_reset(initial_delay: Duration, read_interval: Duration, is_uploading: bool) {
+    let fixture = Fixture::start(&[]);
+    let (mut application, service) = fixture.open_tunnel(Interface::Forward);
+    let written_size = fill_and_reset_connection(service);
+    if is_uploading {
+        let uploader = application.try_clone().unwrap();
+        thread::spawn(move || write_until_error(&uploader));
+    }
     thread::sleep(initial_delay);
     let mut read_size = 0;
     while let Ok(size @ 1..) = application.read(&mut vec![0; written_size / 32]) {

@@ -109,6 +109,16 @@ fn every_order_of_fin_reset_and_break_one_after_another() -> TestResult {
 
 #[test]
 fn two_thousand_streams_aborted_while_stalled_leak_nothing() -> TestResult {
+    assert_aborted_streams_leak_nothing(false, seconds(10))
+}
+
+/// The flush timeout is 30 s instead of 2 s.
+#[test]
+fn two_thousand_streams_aborted_while_stalled_leak_nothing_with_coarse_progress() -> TestResult {
+    assert_aborted_streams_leak_nothing(true, seconds(38))
+}
+
+fn assert_aborted_streams_leak_nothing(is_progress_coarse: bool, timeout: Duration) -> TestResult {
     let mut topology = create_topology(3);
     topology.set_access_link(topology.select_hosts(Role::Client)[0], weir_sim::AccessLink::DATA_CENTER);
     // Half goes to the first streams' initial windows, and 2,000 floors take 26 MiB of the rest.
@@ -121,9 +131,10 @@ fn two_thousand_streams_aborted_while_stalled_leak_nothing() -> TestResult {
         (plan.client.stall, plan.service.stall) = (seconds(0)..seconds(1000), seconds(0)..seconds(1000));
         let aborting_end = if index % 4 < 2 { &mut plan.client } else { &mut plan.service };
         aborting_end.abort_after = Some(seconds(3));
+        (plan.client.is_progress_coarse, plan.service.is_progress_coarse) = (is_progress_coarse, is_progress_coarse);
         simulation.add_stream(plan);
     }
-    simulation.run_until_idle(seconds(10))?;
+    simulation.run_until_idle(timeout)?;
     for stream in simulation.streams() {
         assert!(stream.ends().any(|end| end.delivered_bytes > 32 << 10), "the stream never filled its socket");
         assert!(stream.ends().all(|end| end.outcome == Some(Outcome::Reset(Reason::ApplicationReset))));

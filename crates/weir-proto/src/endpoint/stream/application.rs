@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{INTERACTIVE_BURST, MIN_SEND_BUFFER, Phase, Stream};
+use super::{INTERACTIVE_BURST, MIN_SEND_BUFFER, Phase, RemoteReaderMonitor, Stream};
 use crate::{
     Instant,
     endpoint::{Engine, StreamKey, timeouts::get_ack_delay},
@@ -194,6 +194,7 @@ impl Engine {
     pub fn start_flush(&mut self, now: Instant, key: StreamKey) {
         let Some(stream) = self.get_attached_stream(key).filter(|stream| !stream.is_flushing) else { return };
         (stream.is_flushing, stream.pending.flush) = (true, true);
+        stream.remote_reader = Some(Box::new(RemoteReaderMonitor::new(now, stream.send.confirmed_offset())));
         self.advance_stream(now, key);
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use weir_directory::{Destination, Name};
 
-use self::flush::ReaderMonitor;
+use self::flush::{ReaderMonitor, RemoteReaderMonitor};
 use super::{
     Engine, MemoryAccount, SessionKey, StreamEvent, StreamId, StreamKey,
     memory::{Holding, INITIAL_WINDOW, MIN_WINDOW},
@@ -55,6 +55,7 @@ pub(crate) struct Pending {
     /// The `total` of a `Returned`.
     pub returned: Option<u64>,
     pub flush: bool,
+    pub flush_ack: bool,
     pub end: bool,
 }
 
@@ -82,6 +83,8 @@ pub(crate) struct Stream {
     /// Also, that socket has been read to its end.
     pub(super) is_aborting: bool,
     reader: ReaderMonitor,
+    /// Exists from the start of a flush until its `FlushAck`.
+    remote_reader: Option<Box<RemoteReaderMonitor>>,
     pub(super) created_at: Instant,
 
     pub(super) memory: Holding,
@@ -234,6 +237,7 @@ impl Engine {
             is_aborting: false,
             is_flushing: false,
             reader: ReaderMonitor::default(),
+            remote_reader: None,
             created_at: now,
             memory,
             read_capacity: 0,
@@ -283,6 +287,7 @@ impl Engine {
         stream.phase = Phase::Ended(outcome);
         stream.pending = Pending { end: true, ..Pending::default() };
         (stream.deadline, stream.ack_at, stream.reader) = (None, Instant::NEVER, ReaderMonitor::default());
+        stream.remote_reader = None;
         stream.send.discard_buffer();
         stream.receive.discard_buffer();
         stream.memory.shrink_to(0);

@@ -51,6 +51,34 @@ fn a_reader_whose_kernel_accepts_data_every_few_seconds_gets_all_of_it() -> Test
     assert_data_precedes_reset(&mut simulation, handle, 200_000)
 }
 
+/// Only the receiver has seen the pauses before the reset, so its `FlushAck` must cancel the sender's 30 s.
+#[test]
+fn the_timeout_of_the_receiver_replaces_that_of_the_sender() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+    let mut plan = StreamPlan::download(client, 0, 1 << 40);
+    (plan.service.abort_after, plan.client.read_interval) = (Some(seconds(82)), Some(seconds(40)));
+    let handle = simulation.add_stream(plan);
+    run_until(&mut simulation, seconds(600), |it| it.get_stream(handle).is_closed())?;
+    assert_data_precedes_reset(&mut simulation, handle, 200_000)
+}
+
+/// For 25 s this application is indistinguishable from one that only writes, so neither may be reset earlier.
+#[test]
+fn a_reader_that_pauses_gets_all_data_at_any_upload_rate() -> TestResult {
+    for upload in [Source::Periodic { size: 10, interval: millis(100), count: 1000 }, Source::Bytes(1 << 40)] {
+        let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+        let mut plan = StreamPlan::new(client, 0, upload, Source::Bytes(1 << 40));
+        (plan.client.stall, plan.client.is_progress_coarse) = (seconds(0)..seconds(25), true);
+        plan.service.abort_after = Some(seconds(1));
+        let handle = simulation.add_stream(plan);
+        simulation.run_until_idle(seconds(30))?;
+        let [client, service] = [Side::Client, Side::Service].map(|side| simulation.get_stream(handle).get_end(side));
+        assert!(service.unwrap().sent_bytes > 100_000);
+        assert_eq!(client.unwrap().delivered_bytes, service.unwrap().sent_bytes, "{upload:?}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_stream_ends_when_both_applications_reset_with_data_in_flight() -> TestResult {
     let mut topology = create_topology(3);
