@@ -14,6 +14,4 @@ What remains is the time until the connector has the change, as for a revocation
 
 **Rerun.** All five cases hold: `client/moved_host_reaches_old_service.py` (also `idle=1`), `client/moved_service_refused.py`, `client/pac_file_stays_outdated.py` and `admission/moved_service.py change=host`. `weir connect` works between cdf109b and this version in both directions.
 
-**Cost.** A new field of `Open`. A stream that was opened by a real name is reset when that name moves or is removed. A refusal such as `service_down` takes one more round trip to the entry relay.
-
-**Regression.** A model tester found that the first version scanned all hosts for each stream, so that each directory change stalled a connector with 16,000 streams for 0.2 to 0.3 s. Hosts now have an index, and the tester's `directory_change_stalls_connector.py` shows 0.01 to 0.02 s, as with cdf109b. It has no test, since that would be a timed one.
+**Cost.** A new field of `Open`. A stream that was opened by a real name is reset when that name moves or is removed. A refusal such as `service_down` takes one more round trip to the entry relay. The first version caused [limits-24](bug-limits-24.md) and [interface-27](bug-interface-27.md).

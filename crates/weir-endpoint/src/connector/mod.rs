@@ -180,18 +180,19 @@ impl Connector {
             }
         };
         let _ = tokio::time::timeout(self.drain_timeout, wait_until_empty).await;
-    }
-
-    /// The rest of [`Self::shutdown`], which logs the end of every stream.
-    pub async fn reset_streams(&self) {
-        self.shared.start_draining();
-        flush_resets(|| ready(self.threads.use_worker(0, ConnectorWorker::reset_all_streams))).await;
+        self.threads.use_worker(0, ConnectorWorker::reset_all_streams);
         let wait_for_clients = async {
             while !self.shared.finish_drain() {
                 sleep(SHUTDOWN_POLL_INTERVAL).await;
             }
         };
         let _ = tokio::time::timeout(DRAIN_REPLY_TIMEOUT, wait_for_clients).await;
+    }
+
+    /// The rest of [`Self::shutdown`], which logs the end of every stream.
+    pub async fn reset_streams(&self) {
+        self.shared.start_draining();
+        flush_resets(|| ready(self.threads.use_worker(0, ConnectorWorker::reset_all_streams))).await;
         // The round in which another worker ended the last stream also closes its socket and logs it.
         self.threads.use_workers(|_| {});
         self.control_plane.flush_directory().await;

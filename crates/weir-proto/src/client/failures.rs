@@ -242,6 +242,7 @@ impl Client {
         if state.token.is_none() {
             // One last relay knows only its own links, and over a slow link two attempts take longer than the timeout.
             let is_final = matches!(teardown.reason, Reason::SiteOffline | Reason::IdentityLimit | Reason::Refused(_))
+                || is_site_unreachable
                 || (is_connector_missing && state.backoff.failure_count() > LAST_RELAY_ATTEMPT_COUNT);
             let has_no_replica = teardown.reason == Reason::SiteOffline && !state.excluded_connectors.is_empty();
             if is_final && (now > *state.offline_at.get_or_insert(now + SITE_OFFLINE_TIMEOUT) || has_no_replica) {

@@ -39,6 +39,8 @@ pub(super) struct Request {
     attempts: Attempts,
     /// A stream without a session waits for the answer to a query that is sent from this time on.
     lookup_at: Instant,
+    /// The refusal that stands if that answer takes too long.
+    pending_refusal: Option<Reason>,
 }
 
 /// The refusals of a stream by the connectors of its current target.
@@ -46,7 +48,7 @@ pub(super) struct Request {
 struct Attempts {
     /// The connectors that have refused the stream in this round.
     refusals: Vec<Name>,
-    /// Those of them that did not try the service because of its last probe. They are tried again last.
+    /// Those of them that did not try the service because of its last probe. They are tried again last, in order.
     unhealthy: Vec<Name>,
     is_last_resort: bool,
     last_refusal: Option<(Reason, Name)>,
@@ -75,7 +77,10 @@ impl Client {
             self.engine.create_stream(now, service, Phase::Unsent, &self.memory_account).ok_or(Reason::BufferLimit)?;
         self.engine.streams[key].destination = destination.filter(Destination::may_move).map(Box::new);
         let (target, attempts) = Default::default();
-        self.requests.insert(key, Request { isolation_key, created_at: now, target, attempts, lookup_at: now });
+        self.requests.insert(
+            key,
+            Request { isolation_key, created_at: now, target, attempts, lookup_at: now, pending_refusal: None },
+        );
         if !self.is_online() {
             self.shorten_backoffs(now);
             self.request_tick();
@@ -108,7 +113,8 @@ impl Client {
         }
         let Some((service, site)) = target else { return self.defer_stream(key, now) };
         self.engine.streams[key].has_replica = !request.attempts.is_last_resort
-            && self.directory.mesh().get_connectors(&site).len() > request.attempts.refusals.len() + 1;
+            && self.directory.mesh().get_connectors(&site).len() + request.attempts.unhealthy.len()
+                > request.attempts.refusals.len() + 1;
         let (isolation_key, excluded_connectors) = (request.isolation_key, request.attempts.refusals.clone());
         let session = self.find_session(now, &service, isolation_key, excluded_connectors);
         self.engine.streams[key].service = service;
@@ -173,7 +179,12 @@ impl Client {
                 continue;
             }
             let (target, request) = (self.resolve_target(key), &self.requests[key]);
-            if target.is_some() && target != request.target {
+            // Only a final refusal waits for a large update, since each connector checks the name itself.
+            let may_retry = self.is_directory_outdated()
+                && now >= request.lookup_at
+                && !matches!(request.pending_refusal, Some(Reason::UnknownService | Reason::SiteOffline))
+                && self.has_untried_replica(key);
+            if target.is_some() && (target != request.target || may_retry) {
                 self.route_stream(now, key);
             } else if !self.is_directory_current(request.lookup_at)
                 || (target.is_none() && !self.is_directory_confirmed(now, request.lookup_at))
@@ -234,7 +245,8 @@ impl Client {
                     self.engine.end_stream(now, key, Outcome::Refused(reason));
                 }
                 _ if now - request.created_at >= OPEN_TIMEOUT => {
-                    self.engine.end_stream(now, key, Outcome::Reset(Reason::Timeout));
+                    let refusal = request.pending_refusal.filter(|_| session.is_none());
+                    self.engine.end_stream(now, key, refusal.map_or(Outcome::Reset(Reason::Timeout), Outcome::Refused));
                 }
                 _ => check_at = check_at.min(request.created_at + OPEN_TIMEOUT),
             }
@@ -251,6 +263,7 @@ impl Client {
         for key in self.engine.get_stream_keys(session) {
             if (awaits_renewal || awaits_directory) && self.requests.contains_key(key) {
                 self.engine.restart_stream(now, key);
+                self.requests[key].pending_refusal = Some(reason);
                 self.defer_stream(key, now + MIN_RETRY_DELAY);
             } else if self.requests.get(key).is_some_and(|request| request.attempts.last_refusal.is_some()) {
                 self.engine.restart_stream(now, key);
@@ -264,8 +277,10 @@ impl Client {
     /// No connector is left to try. A temporary refusal starts another round, and any other becomes final.
     fn finish_round(&mut self, now: Instant, key: StreamKey) {
         let attempts = &mut self.requests[key].attempts;
-        if !attempts.unhealthy.is_empty() && !std::mem::replace(&mut attempts.is_last_resort, true) {
-            attempts.refusals.retain(|connector| !attempts.unhealthy.contains(connector));
+        if !attempts.unhealthy.is_empty() {
+            let first = attempts.unhealthy.remove(0);
+            attempts.refusals.retain(|connector| *connector != first);
+            attempts.is_last_resort = true;
             self.defer_stream(key, now);
         } else if let Some((started_at, ends_at)) = attempts.retry_period.filter(|&(_, ends_at)| now < ends_at) {
             attempts.refusals.clear();
@@ -317,6 +332,7 @@ impl Client {
         let final_reason = if reason == Reason::ServiceUnhealthy { Reason::ServiceDown } else { reason };
         attempts.last_refusal = session.peer.clone().map(|connector| (final_reason, connector));
         attempts.retry_period = attempts.retry_period.or(retry_timeout.map(|timeout| (now, now + timeout)));
+        self.requests[key].pending_refusal = Some(final_reason);
         self.engine.restart_stream(now, key);
         if reason == Reason::Draining && self.sessions[session_key].is_accepting {
             self.stop_accepting(now, session_key);

@@ -41,6 +41,8 @@ pub(super) struct Services {
     unadmitted_count: u64,
     healthy: BTreeSet<Name>,
     pub unhealthy: BTreeSet<Name>,
+    /// Those of them whose last connect failed at once, so that another attempt delays no stream.
+    refusing: BTreeSet<Name>,
     is_audit_log_blocked: bool,
     throttle: OpenThrottle,
     /// The streams that wait for the throttle, by ticket.
@@ -61,6 +63,10 @@ struct ServiceState {
 impl Services {
     pub fn new(limits: BTreeMap<Name, ServiceLimits>) -> Self {
         Self { limits, ..Self::default() }
+    }
+
+    fn is_unresponsive(&self, service: &Name) -> bool {
+        self.unhealthy.contains(service) && !self.refusing.contains(service)
     }
 
     /// Ends a connect or the wait for one, and gives the next streams their turns.
@@ -143,12 +149,13 @@ impl Session {
         let account = self.engine.sessions[self.key].account.clone();
         let services = &mut *self.shared.services.lock();
         let limits = services.limits.get(service).ok_or(Reason::ServiceNotConfigured)?;
+        let is_unresponsive = services.is_unresponsive(service);
         let state = services.states.entry(service.clone()).or_default();
         if self.shared.is_draining() {
             return Err(Reason::Draining);
         } else if services.is_audit_log_blocked {
             return Err(Reason::AuditLogBlocked);
-        } else if has_replica && services.unhealthy.contains(service) {
+        } else if has_replica && is_unresponsive {
             return Err(Reason::ServiceUnhealthy);
         } else if state.stream_count >= limits.max_streams {
             return Err(Reason::ServiceLimit);
@@ -175,7 +182,7 @@ impl Session {
     /// A stream that has closed meanwhile returns its ticket with its last event.
     pub(super) fn start_connect(&mut self, now: Instant, key: StreamKey) {
         let Some(stream) = self.engine.streams.get(key).filter(|stream| stream.is_live()) else { return };
-        if stream.has_replica && self.shared.services.lock().unhealthy.contains(&stream.service) {
+        if stream.has_replica && self.shared.services.lock().is_unresponsive(&stream.service) {
             self.refuse_stream(now, key, Reason::ServiceUnhealthy);
         } else {
             self.engine.push_event(StreamEvent::Connect(key, stream.service.clone()));
@@ -194,6 +201,13 @@ impl Session {
 
     /// The connection to the service failed before any byte was written to it.
     pub fn refuse_stream(&mut self, now: Instant, key: StreamKey, reason: Reason) {
+        match (reason, self.engine.streams.get(key)) {
+            (Reason::ServiceDown, Some(stream)) => {
+                _ = self.shared.services.lock().refusing.insert(stream.service.clone())
+            }
+            (Reason::Timeout, Some(stream)) => _ = self.shared.services.lock().refusing.remove(&stream.service),
+            _ => {}
+        }
         self.engine.end_stream(now, key, Outcome::Refused(reason));
     }
 
@@ -223,7 +237,10 @@ impl ConnectorShared {
 
     /// Clients prefer a replica that does not list the service as unhealthy. Streams are still attempted.
     pub fn set_service_health(&self, service: &Name, is_healthy: bool) {
-        let Services { limits, healthy, unhealthy, .. } = &mut *self.services.lock();
+        let Services { limits, healthy, unhealthy, refusing, .. } = &mut *self.services.lock();
+        if is_healthy {
+            refusing.remove(service);
+        }
         let (current, previous) = if is_healthy { (healthy, unhealthy) } else { (unhealthy, healthy) };
         if limits.contains_key(service) && current.insert(service.clone()) && (previous.remove(service) || !is_healthy)
         {

@@ -145,3 +145,18 @@ fn second_stop_signal_leaves_no_stream_without_its_final_line() {
     connector.wait_for_exit();
     assert_eq!(["drain_interrupted", "stream_reset"].map(|event| connector.read_events(event).len()), [1, 5]);
 }
+
+#[test]
+fn second_signal_ends_the_wait_for_a_sleeping_client() {
+    let fixture = Fixture::start(&[]);
+    read_output(&mut fixture.client.create_command(&["ping", "app.weir"]));
+    fixture.get_client_node().pause();
+    let connector = fixture.network.get_node("connector-0");
+    connector.send_signal(Signal::TERM);
+    connector.wait_for_events("drain_started", 1);
+    let signaled_at = std::time::Instant::now();
+    connector.send_signal(Signal::TERM);
+    connector.wait_for_exit();
+    // The wait that the signal ends has a timeout of 5 s.
+    assert!(signaled_at.elapsed().as_secs() < 4);
+}

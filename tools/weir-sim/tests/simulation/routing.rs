@@ -451,8 +451,49 @@ fn a_site_is_not_reported_offline_while_a_newer_directory_is_arriving() -> TestR
     complete_request(&mut simulation, client, 1).map(drop)
 }
 
+#[test]
+fn a_stream_does_not_leave_its_connector_for_an_equally_unhealthy_replica() -> TestResult {
+    let (mut simulation, client, first) = start_idle_session(create_replicated_topology(6), 1)?;
+    for host in simulation.topology().select_hosts(Role::Connector) {
+        simulation.get_connector(host).unwrap().set_service_health(&get_service_name(0), false);
+    }
+    assert_eq!(complete_request(&mut simulation, client, 0)?, first);
+    Ok(())
+}
+
+#[test]
+fn a_refusal_keeps_its_reason_if_a_directory_update_outlasts_the_open() -> TestResult {
+    let mut topology = create_topology(4);
+    topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(64_000, millis(40)));
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    complete_request(&mut simulation, client, 0)?;
+    add_sites(&mut simulation, 9000)?;
+    simulation.run_for(seconds(1))?;
+    let handle = simulation.add_stream(StreamPlan { refusal_count: 9, ..create_request(client, 0) });
+    simulation.run_for(seconds(31))?;
+    assert_eq!(get_outcome(&simulation, handle), Some(Outcome::Refused(Reason::ServiceDown)));
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "not refused as offline")]
+    fn a_site_behind_dead_relays_is_refused_promptly_over_a_satellite_link() {
+        for seed in 0..5 {
+            let mut topology = Topology::default();
+            let relays: Vec<_> = (0..9).map(|index| topology.add_relay(index / 3)).collect();
+            let connector = topology.add_connector(0, 0);
+            topology.add_client(1, AccessLink::SATELLITE);
+            let (mut simulation, client) = start_simulation(topology, seed).unwrap();
+            relays[..3].iter().chain([&connector]).for_each(|&it| simulation.inject_fault(Fault::Crash(it)).unwrap());
+            let handle = simulation.add_stream(StreamPlan { start_delay: seconds(8), ..create_request(client, 0) });
+            simulation.run_for(seconds(13)).unwrap();
+            let expected = Some(Outcome::Refused(Reason::SiteOffline));
+            assert_eq!(get_outcome(&simulation, handle), expected, "not refused as offline within 5 s");
+        }
+    }
 
     /// The client cannot know that the service has not accepted the stream.
     #[test]
