@@ -101,7 +101,7 @@ impl Simulation {
                 stream.exposures.push(index);
                 let path_rtt = self.topology.hosts[state.host.0].access.rtt + active.estimated_rtt;
                 let can_rebuild = path_rtt <= MAX_REBUILD_RTT && self.topology.select_hosts(Role::Relay).len() > 3;
-                stream.lacked_alternative |= !can_rebuild && paths.iter().copied().all(has_relay);
+                stream.lacked_alternative = !can_rebuild && paths.iter().copied().all(has_relay);
                 if now == disturbance.started_at && stream.service.is_some() {
                     self.clock.schedule(now + FAILOVER_TIMEOUT, Event::VerifyFailover(handle, index));
                 }
@@ -120,7 +120,7 @@ impl Simulation {
         let stream = &mut self.streams[handle.0];
         if let Some(index) = self.disturbances.iter().rposition(is_named).filter(|it| !stream.exposures.contains(it)) {
             stream.exposures.push(index);
-            stream.lacked_alternative |= self.topology.hosts[stream.plan.client_host.0].access.rtt > MAX_REBUILD_RTT;
+            stream.lacked_alternative = self.topology.hosts[stream.plan.client_host.0].access.rtt > MAX_REBUILD_RTT;
         }
     }
 
@@ -150,11 +150,17 @@ impl Simulation {
         REBUILD_ROUND_TRIPS * self.topology.hosts[stream.plan.client_host.0].access.rtt.max(MAX_REBUILD_RTT)
     }
 
-    /// Runs 5 s after a relay of the stream's path failed.
-    pub(crate) fn verify_failover(&self, handle: StreamHandle, disturbance_index: usize) -> Result<(), Failure> {
+    /// Runs 5 s after a relay of the stream's path failed, and again at the end of its rebuild time.
+    pub(crate) fn verify_failover(&mut self, handle: StreamHandle, disturbance_index: usize) -> Result<(), Failure> {
+        let deadline =
+            self.disturbances[disturbance_index].started_at + FAILOVER_TIMEOUT + self.get_rebuild_time(handle);
+        if self.clock.now < deadline {
+            self.clock.schedule(deadline, Event::VerifyFailover(handle, disturbance_index));
+        }
         let (stream, disturbance) = (&self.streams[handle.0], &self.disturbances[disturbance_index]);
         let has_lasted = disturbance.kind == DisturbanceKind::Crash
-            || (disturbance.kind == DisturbanceKind::Silence && disturbance.ended_at >= self.clock.now);
+            || (disturbance.kind == DisturbanceKind::Silence
+                && disturbance.ended_at >= disturbance.started_at + FAILOVER_TIMEOUT);
         if self.expectation == Expectation::Safety || !has_lasted {
             return Ok(());
         }
@@ -166,11 +172,11 @@ impl Simulation {
             if end.is_closed() {
                 continue;
             }
-            if !has_reported(end) && !has_moved {
+            if self.clock.now == disturbance.started_at + FAILOVER_TIMEOUT && !has_reported(end) && !has_moved {
                 return Err(self.create_stream_failure(handle, &format!("{side:?}: no report 5 s after the failure")));
             }
             if end.get_interruption_time().is_some()
-                && self.get_rebuild_time(handle).is_zero()
+                && self.clock.now >= deadline
                 && !self.is_endpoint_disturbed(handle, |_, _| true)
             {
                 let message = format!("{side:?}: neither resumed nor reset 5 s after the failure");

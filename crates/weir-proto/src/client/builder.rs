@@ -37,6 +37,8 @@ pub(super) struct CircuitState {
     subflow_id: u32,
     pub path: Option<Path>,
     stage: Stage,
+    /// The build has stalled, and its relays have been penalized for that.
+    is_blamed: bool,
     /// When the current stage began.
     pub stage_started_at: Instant,
     /// The expected RTT of the whole path, as last estimated.
@@ -96,6 +98,7 @@ impl Client {
             subflow_id: state.next_subflow_id,
             path,
             stage: Stage::Handshaking(initiator),
+            is_blamed: false,
             stage_started_at: now,
             delay: Duration::ZERO,
             replaces: None,
@@ -329,6 +332,16 @@ impl Client {
     }
 
     pub(super) fn blame_stalled_build(&mut self, now: Instant, key: CircuitKey) {
+        if std::mem::replace(&mut self.circuits[key].is_blamed, true) {
+            return;
+        }
+        // A relay on the way that has failed before is the likelier cause, and must not look better than the next one.
+        let relays = self.get_path(key).into_iter().flat_map(|path| &path.relays);
+        for relay in relays.take(self.engine.circuits[key].layers.len()).cloned().collect::<Vec<_>>() {
+            if let Some(until) = self.penalties.get_mut(&relay).filter(|until| now < **until) {
+                *until = (*until + FAILURE_PENALTY / 2).min(now + 2 * FAILURE_PENALTY);
+            }
+        }
         if let Some(relay) = self.get_awaited_relay(key).cloned() {
             self.penalize(&relay, now + FAILURE_PENALTY);
         }

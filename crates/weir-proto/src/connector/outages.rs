@@ -13,8 +13,8 @@ use crate::{
     endpoint::{
         CircuitKey, Subflow, SubflowState,
         expiry::{
-            EVIDENCE_LIFETIME, MAX_IDLE_HOLD, PATH_RELAY_COUNT, RECONNECT_TIMEOUT, RESUME_TIMEOUT, get_roaming_hold,
-            has_enough_relays,
+            EVIDENCE_LIFETIME, MAX_IDLE_HOLD, MIN_DETECTION_DELAY, Outage, PATH_RELAY_COUNT, RECONNECT_TIMEOUT,
+            RESUME_TIMEOUT, get_roaming_hold, has_enough_relays,
         },
     },
     time::to_u32,
@@ -25,6 +25,8 @@ use crate::{
 const LOST_CIRCUITS_PER_ROUND: usize = 32;
 /// Dialing and building take 7 round trips, and a proxy adds up to 3.
 const REDIAL_ROUND_TRIPS: u32 = 10;
+/// Up to this RTT, a client detects a failure and builds a circuit within `RESUME_TIMEOUT`.
+const MAX_FAST_RTT: Duration = Duration::from_millis(150);
 const REDIAL_MARGIN: Duration = Duration::from_secs(2);
 /// A silent client is reported this long after its last byte, at most.
 const CLIENT_SILENCE_MS: u32 = 2000;
@@ -117,16 +119,38 @@ pub(super) struct RelayHistory {
 }
 
 impl RelayHistory {
-    /// A relay that has just failed does not count even if it is back, because the client's deadline does not wait for
-    /// it. If all links were lost, or those of several relays that are back, the fault was probably this site's own.
+    /// Iterates over the attached relays that have failed since `failed_at`, and within `EVIDENCE_LIFETIME`.
+    fn select_returned(&self, now: Instant, failed_at: Instant) -> impl Iterator<Item = &Name> {
+        let returned =
+            self.attached.iter().filter(move |(_, time)| *time >= failed_at && now - *time < EVIDENCE_LIFETIME);
+        returned.map(|(relay, _)| relay)
+    }
+
+    /// If all links were lost, or those of several relays that are back, the fault was probably this site's own.
+    fn is_own_fault(&self, now: Instant, failed_at: Instant) -> bool {
+        self.disconnected_at >= failed_at || self.select_returned(now, failed_at).count() > 1
+    }
+
+    /// A relay that has just failed does not count even if it is back, because the client's deadline does not wait for it.
     pub fn has_path(&self, now: Instant, failed_at: Instant, cause: &Teardown) -> bool {
-        let is_recent = |time: Instant| time >= failed_at && now - time < EVIDENCE_LIFETIME;
-        let returned = self.attached.iter().filter(|(_, time)| is_recent(*time)).map(|(relay, _)| (None, relay));
-        let is_own_fault = self.disconnected_at >= failed_at || returned.clone().count() > 1;
+        let returned = self.select_returned(now, failed_at).map(|relay| (None, relay));
+        let is_own_fault = self.is_own_fault(now, failed_at);
         let Teardown { reporter, neighbor, .. } = cause;
-        let reported = neighbor.iter().filter(|_| is_recent(failed_at)).map(|relay| (reporter.as_ref(), relay));
+        let reported =
+            neighbor.iter().filter(|_| now - failed_at < EVIDENCE_LIFETIME).map(|relay| (reporter.as_ref(), relay));
         let working: Vec<_> = self.attached.iter().map(|(name, _)| name).collect();
         has_enough_relays(&working, returned.chain(reported).filter(|_| !is_own_fault))
+    }
+}
+
+/// Whether the client may have been silent before the relay failed, given the `state` and `answered_at` of its subflow.
+fn may_be_asleep(outage: &Outage, state: SubflowState, answered_at: Instant) -> bool {
+    match (outage.cause.silence() < MIN_DETECTION_DELAY, state) {
+        (true, SubflowState::Suspect(_)) => true,
+        (true, SubflowState::Ready) => answered_at < outage.failed_at,
+        // A relay that goes silent may have been cut off together with the client.
+        (false, SubflowState::Suspect(since)) => since < outage.failed_at,
+        (false, SubflowState::Ready) => false,
     }
 }
 
@@ -150,12 +174,21 @@ impl Session {
             Reason::Refused(_) => RECONNECT_TIMEOUT,
             _ => RESUME_TIMEOUT,
         };
+        let carrier = session.find_subflow(circuit).filter(|_| session.outage.is_none());
+        let carrier = carrier.map(|subflow| (subflow.state, subflow.answered_at, subflow.rtt()));
         self.engine.report_failure(now, circuit, cause, hold);
         let session = &mut self.engine.sessions[self.key];
         // A client also closes the builds that it no longer needs.
         let is_finished = cause.reason == Reason::Finished && session.find_subflow(circuit).is_some();
         if let Some(outage) = &mut session.outage {
             outage.is_abandoned |= is_finished || cause.reason == Reason::ClientLinkLost;
+            if let (Some((state, answered_at, rtt)), Reason::RelayLinkLost | Reason::ConnectorLinkLost) =
+                (carrier, cause.reason)
+                && !may_be_asleep(outage, state, answered_at)
+            {
+                let rebuild_time = if rtt > MAX_FAST_RTT { REDIAL_ROUND_TRIPS * rtt } else { Duration::ZERO };
+                outage.return_deadline = outage.failed_at + RESUME_TIMEOUT + rebuild_time;
+            }
             let mut outages = self.shared.outages.lock();
             outages.held_sessions.insert(self.number, self.address.clone());
             outages.is_counting_relays |= cause.neighbor.is_some();
@@ -176,7 +209,16 @@ impl Session {
         let handshake_at = new_circuits.map(|it| it.created_at).max().filter(|&time| now - time < RECONNECT_TIMEOUT);
         // A client that has a path and does not use it is asleep or slow. Its last circuit may have ended before its
         // entry relay could report that.
-        let is_awaited = !session.streams.is_empty() || now < outage.failed_at + MAX_IDLE_HOLD;
+        // A relay that is only degraded can take the client several builds to avoid.
+        let is_relay_up = relays.attached.iter().any(|(name, _)| outage.cause.neighbor.as_ref() == Some(name));
+        if relays.is_own_fault(now, outage.failed_at - RESUME_TIMEOUT)
+            || (is_relay_up && now + 2 * super::TICK_INTERVAL >= outage.return_deadline)
+        {
+            outage.return_deadline = Instant::NEVER;
+        }
+        let awaited_until =
+            if session.streams.is_empty() { outage.failed_at + MAX_IDLE_HOLD } else { outage.return_deadline };
+        let is_awaited = now + super::TICK_INTERVAL < awaited_until;
         let (has_path, deadline) =
             (relays.has_path(now, outage.failed_at, &outage.cause), outage.failed_at + outage.hold);
         let is_at_deadline = (deadline..deadline + 2 * super::TICK_INTERVAL).contains(&now);

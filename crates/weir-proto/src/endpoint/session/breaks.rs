@@ -56,7 +56,15 @@ impl Engine {
             !is_carrier || session.subflows.iter().any(|it| !it.is_suspect() && it.answered_at >= noticed_at);
         if !has_path {
             let (cause, path_expected_at) = (cause.clone(), Instant::ZERO);
-            session.outage = Some(Outage { cause, failed_at, noticed_at, hold, path_expected_at, is_abandoned: false });
+            session.outage = Some(Outage {
+                cause,
+                failed_at,
+                noticed_at,
+                hold,
+                path_expected_at,
+                is_abandoned: false,
+                return_deadline: Instant::NEVER,
+            });
         }
         let needs_report = !is_reported && !session.streams.is_empty();
         if needs_report {

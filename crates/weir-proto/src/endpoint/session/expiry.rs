@@ -47,6 +47,8 @@ pub(crate) struct Outage {
     pub path_expected_at: Instant,
     /// Connector only: the client's side has closed a circuit or its link, or the client had no path at its deadline.
     pub is_abandoned: bool,
+    /// Connector only: a client that was awake at a relay's failure is back by this time, or is gone too.
+    pub return_deadline: Instant,
 }
 
 /// Dates the failure that a teardown reports. `silence` comes from a relay, so it counts only within bounds, and only
@@ -123,6 +125,7 @@ mod tests {
                 hold: RESUME_TIMEOUT,
                 path_expected_at,
                 is_abandoned: false,
+                return_deadline: Instant::NEVER,
             };
             outage.get_expiry_time(Duration::from_secs(60))
         };

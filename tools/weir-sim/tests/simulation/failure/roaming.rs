@@ -240,3 +240,19 @@ fn a_connector_that_dies_just_after_its_relay_resets_streams_within_5_seconds() 
     }
     Ok(())
 }
+
+/// The client was awake when its circuits ended, so it would have been back by then.
+#[test]
+fn a_service_is_reset_within_5_seconds_if_its_client_is_lost_with_the_entry_relays() -> TestResult {
+    for (seed, create_fault) in (0..6).flat_map(|seed| [(seed, Fault::Crash as fn(_) -> _), (seed, Fault::Pause)]) {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 400));
+        simulation.run_for(seconds(5) + millis(90 * seed))?;
+        let entries = [0, 1].map(|index| simulation.get_subflow_path(handle, index).unwrap()[0]);
+        entries.into_iter().chain([client]).try_for_each(|host| simulation.inject_fault(create_fault(host)))?;
+        simulation.run_for(seconds(5))?;
+        assert!(simulation.get_stream(handle).service.as_ref().unwrap().outcome.is_some(), "seed {seed}");
+    }
+    Ok(())
+}
