@@ -35,5 +35,5 @@ a restarted or suspended connector extends no hold.
 
 **Rerun.** `transport/competing_download_resets_streams.py`: 0 of 24 reset. `transport/sleep_resets_streams.py`: 0 of 30.
 
-**Cost.** If a client dies in the moment in which it has no circuit, or all remaining relays are full, the service's connection stays for up to 68 s.
+**Cost.** If an idle client dies in the moment in which its entries crash ([failover-52](bug-failover-52.md)), the service's connection stays for up to 68 s.
 A connector signs two more statuses for each lost link, with a new extension. Clients keep building for 8 s after a connector's death. Speed was not measured.

@@ -133,7 +133,9 @@ def check_availability(stream: Stream, faults: list[Fault]) -> Violations:
             yield "late_reset", f"an abort reached the far application after {delay:.2f} s"
     breaks = [fault for fault in faults if fault.affects(stream) and fault.outcome is Outcome.RESUMED]
     for event in stream.client_events + stream.connector_events:
-        if event.name == "stream_interrupted" and not any(fault.overlaps(event.time, event.time) for fault in breaks):
+        # A fault's record ends when data flows again, which can precede the report that is due for it.
+        ends = [max(it.ended_at, it.started_at + DEADLINE_SECONDS) for it in breaks if it.started_at <= event.time]
+        if event.name == "stream_interrupted" and not any(event.time <= end for end in ends):
             yield "unexplained_interruption", f"{event} {context}"
 
 

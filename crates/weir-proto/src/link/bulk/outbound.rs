@@ -21,6 +21,8 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(2000);
 const MAX_BACKOFF: Duration = Duration::from_secs(6);
 /// Where TCP has needed retransmission timeouts, as behind a policer, it may need three more doublings of them.
 const REPAIR_FACTOR: u32 = 8;
+/// A busy host or a single timeout can delay a record for less.
+const MIN_REPAIR_DELAY: Duration = Duration::from_secs(1);
 const MAX_REPAIR_TIME: Duration = Duration::from_secs(10);
 /// For this long after a loss, records alternate between connections, so that the next loss shows as reordering.
 const LOSS_MEMORY: Duration = Duration::from_secs(60);
@@ -222,7 +224,8 @@ impl Outbound {
         if silence > STALL_TIMEOUT {
             self.backoff_end = now + silence.min(MAX_BACKOFF);
         }
-        let repair_time = (REPAIR_FACTOR * self.slowest_delivery.0.saturating_sub(rtt)).min(MAX_REPAIR_TIME);
+        let delay = Some(self.slowest_delivery.0.saturating_sub(rtt)).filter(|&delay| delay >= MIN_REPAIR_DELAY);
+        let repair_time = (REPAIR_FACTOR * delay.unwrap_or_default()).min(MAX_REPAIR_TIME);
         now > record.sent_at.max(self.backoff_end).max(self.progress_at)
             + (STALL_TIMEOUT + 2 * rtt).max(8 * rtt).max(repair_time)
     }

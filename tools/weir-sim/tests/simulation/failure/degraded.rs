@@ -214,15 +214,31 @@ fn an_upload_pauses_for_at_most_1500_ms() -> TestResult {
     check_each_fault(Workload::Upload, has_recovered_quickly)
 }
 
+fn degrade_both_entries(seed: u64) -> Result<Delays, Failure> {
+    measure_delays(Workload::KeystrokesBesideTransfers, seed, |paths| {
+        let degradations = [Degradation::Delay(millis(600)), Degradation::LargePacketLoss];
+        paths.iter().zip(degradations).map(|(path, degradation)| Fault::Degrade(path[0], degradation)).collect()
+    })
+}
+
 /// Builds through either relay stall, and must not use up the attempts to bypass both.
 #[test]
 fn a_session_leaves_a_slow_entry_and_one_that_drops_large_packets() -> TestResult {
     for seed in (0..90).step_by(9) {
-        let delays = measure_delays(Workload::KeystrokesBesideTransfers, seed, |paths| {
-            let degradations = [Degradation::Delay(millis(600)), Degradation::LargePacketLoss];
-            paths.iter().zip(degradations).map(|(path, degradation)| Fault::Degrade(path[0], degradation)).collect()
-        })?;
+        let delays = degrade_both_entries(seed)?;
         assert!(has_become_healthy(&delays), "seed {seed}: {delays:.1?}");
     }
     Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "slow after the settling time")]
+    fn a_session_leaves_two_degraded_entries_within_3_seconds() {
+        for seed in (0..90).step_by(9) {
+            assert!(degrade_both_entries(seed).unwrap().settled < seconds(1), "slow after the settling time");
+        }
+    }
 }

@@ -3,6 +3,7 @@
 //! The simulator itself checks the deadlines, and that no stream off the failed relay is interrupted.
 
 mod degraded;
+mod known_issues;
 mod large_update;
 mod narrowband;
 mod roaming;

@@ -3,16 +3,23 @@
 use std::time::Duration;
 
 use weir_directory::Role;
-use weir_sim::{AccessLink, Fault, Source, StreamPlan};
+use weir_sim::{AccessLink, Failure, Fault, Source, StreamPlan};
 
 use crate::support::*;
 
 #[test]
 fn no_stream_waits_5_s_for_data() -> TestResult {
+    let failures = find_long_waits((0..12).chain([14, 37, 39, 123]))?;
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}
+
+/// Describes each seed on which a stream waits 5 s for data.
+pub fn find_long_waits(seeds: impl IntoIterator<Item = u64>) -> Result<Vec<String>, Failure> {
     let keys = Source::Periodic { size: 32, interval: millis(100), count: 1000 };
     let bulk = Source::Periodic { size: 16_384, interval: millis(164), count: 1000 };
     let mut failures = Vec::new();
-    for seed in (0..12).chain([14, 37, 39, 123]) {
+    for seed in seeds {
         let mut topology = create_topology(9);
         topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::NARROWBAND);
         let (mut simulation, client) = start_simulation(topology, seed)?;
@@ -38,6 +45,5 @@ fn no_stream_waits_5_s_for_data() -> TestResult {
         let waits = progress.map(|(.., longest_wait)| longest_wait);
         failures.extend(waits.iter().any(|&wait| wait >= seconds(5)).then(|| format!("seed {seed}: {waits:?}")));
     }
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
-    Ok(())
+    Ok(failures)
 }

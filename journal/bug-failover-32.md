@@ -1,0 +1,16 @@
+# failover-32: a degraded relay among three interrupts streams for over 5 s
+
+Status: partly fixed
+
+Found by a model tester that undid the two changes which 7484f4b made to the simulator. Both stay undone.
+
+**Causes and fixes.** A teardown's transit time used up the margin for a killed process, so a reset came just after 5 s (2304). The two are now added. A connector
+without a path announced that it still held its sessions (7206252), and no longer does. Seeds 3650, 6486, 43916, 110272, 112344 and 128442 pass since
+[the rule for resets](bug-failover-1.md), and 31610 passed at the last run.
+
+**Still open.** 42318 and 123130. An entry that drops large packets goes silent and then answers a new dial, exactly as after a fault of the client's own network, for
+which the streams must be held. 2 of 12,000 fresh seeds failed in this class before the last fix, and both passed after it.
+
+**Tests.** `seeds::scenarios_that_once_failed_keep_every_promise`, and `known_issues::a_degraded_relay_among_three_interrupts_for_at_most_5_seconds`.
+
+**Cost.** None known.

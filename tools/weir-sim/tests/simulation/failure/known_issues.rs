@@ -1,0 +1,66 @@
+//! Promises that do not hold yet. A test that depends on one seed's timing prints its result instead of asserting it.
+
+use weir_directory::Role;
+use weir_sim::{Expectation, Fault, LinkConfig, LinkLocation, StreamPlan, run_seed};
+
+use crate::support::*;
+
+/// The connector cannot tell this from a client that was cut off together with the relay.
+#[test]
+#[should_panic(expected = "the stream was reset")]
+fn an_idle_stream_survives_a_relay_that_hangs_at_the_start_of_a_sleep() {
+    let mut topology = create_topology(6);
+    topology.client_config.standby_circuits = false;
+    let (mut simulation, client) = start_simulation(topology, 1).unwrap();
+    simulation.expectation = Expectation::Safety;
+    let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(30), 2));
+    simulation.schedule_fault(seconds(5), Fault::Pause(client));
+    simulation.schedule_fault(seconds(20), Fault::Recover(client));
+    simulation.run_for(seconds(6)).unwrap();
+    simulation.inject_fault(Fault::Pause(simulation.get_path(handle).unwrap()[0])).unwrap();
+    simulation.run_until_closed(seconds(60)).unwrap();
+    assert!(simulation.get_stream(handle).is_complete(), "the stream was reset");
+}
+
+#[test]
+#[should_panic(expected = "no fault touched")]
+fn a_policer_that_starts_during_a_download_interrupts_no_stream() {
+    for seed in 0..12 {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed).unwrap();
+        let link = LinkConfig::default().with_rate_mbit(20.0).with_queue_time(seconds(1)).with_delay(millis(50));
+        simulation.update_port(client, |_| link);
+        simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(200), 200));
+        simulation.add_stream(StreamPlan { start_delay: seconds(8), ..StreamPlan::download(client, 0, 1 << 30) });
+        simulation.run_for(seconds(11)).unwrap();
+        simulation.set_link_config(LinkLocation::Downlink(client), link.with_rate_mbit(0.128).with_policer(20_000));
+        simulation.run_for(seconds(25)).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "no fault touched")]
+fn many_links_that_share_one_slow_port_interrupt_no_stream() {
+    let mut topology = create_topology(6);
+    topology.relay_config.worker_count = 8;
+    (1..40).for_each(|_| _ = topology.add_client(0, weir_sim::AccessLink::BROADBAND));
+    let (connector, clients) = (topology.select_hosts(Role::Connector)[0], topology.select_hosts(Role::Client));
+    let (mut simulation, _) = start_simulation(topology, 1).unwrap();
+    simulation.update_port(connector, |link| link.with_rate_mbit(2.0).with_queue_time(millis(100)));
+    for client in clients {
+        simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(200), 200));
+        simulation.add_stream(StreamPlan { start_delay: seconds(5), ..StreamPlan::download(client, 0, 1 << 30) });
+    }
+    simulation.run_for(seconds(35)).unwrap();
+}
+
+#[test]
+fn a_degraded_relay_among_three_interrupts_for_at_most_5_seconds() {
+    for seed in [42318, 123130] {
+        println!("known issue, seed {seed}: {:?}", run_seed(seed).map(drop));
+    }
+}
+
+#[test]
+fn no_narrowband_download_waits_5_s_for_data() {
+    println!("known issue: {:?}", super::narrowband::find_long_waits([124, 148, 153, 187]));
+}
