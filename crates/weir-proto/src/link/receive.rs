@@ -21,8 +21,6 @@ use crate::{
 
 /// A peer that opens circuits without reading the refusals loses its link at this backlog.
 const MAX_DESTROY_BACKLOG: usize = 4096;
-/// A longer interactive run is the start of a transfer.
-const MAX_KEYSTROKE_CELLS: u64 = 3;
 
 /// What a link passes up to its node.
 #[derive(Debug)]
@@ -170,9 +168,7 @@ impl<T: Copy> Link<T> {
         let (slot, mut is_first) = (self.find_slot(id), false);
         let incoming = slot.and_then(|slot| get_circuit(&mut self.circuits, slot)).map(|circuit| {
             is_first = is_paced && accounts.activate_share(&mut self.shares.entries[circuit.share]);
-            if is_paced || cell_count > MAX_KEYSTROKE_CELLS {
-                accounts.record_transfer(now, &self.shares.entries[circuit.share]);
-            }
+            accounts.record_arrival(now, &self.shares.entries[circuit.share], is_paced, cell_count);
             let receiver = &mut circuit.lanes[lane as usize].receiver;
             receiver.skip_idle_time(now, self.liveness.rtt());
             match receiver.accept_cells(&mut self.receiver, lane, uses_floor, cell_count) {

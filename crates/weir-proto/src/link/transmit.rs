@@ -1,5 +1,7 @@
 //! Chooses what a link sends next: control frames, then interactive cells, then paced bulk cells.
 
+use weir_directory::Role;
+
 use super::{
     BulkLimit, CircuitControl, Class, Connection, Link, OutputUrgency, Slot,
     accounts::Accounts,
@@ -189,7 +191,8 @@ impl<T: Copy> Link<T> {
             (None, None) => return,
         };
         let mut room = writer.remaining().saturating_sub(2 * SMALL_FRAME_SIZE).min(max_size);
-        if is_update || gossip.sent_size() >= UNPACED_GOSSIP_SIZE {
+        // A client's failover may be waiting for its answer, so that is paid for afterwards.
+        if is_update || (gossip.sent_size() >= UNPACED_GOSSIP_SIZE && self.peer.role != Role::Client) {
             room = self.gossip_grant.request_bytes(now, self.id, accounts, room);
         }
         let (fragment, is_last) = gossip.get_fragment(room);

@@ -3,10 +3,13 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use weir_directory::Role;
-use weir_proto::relay::RelayConfig;
-use weir_sim::{AccessLink, Failure, HostId, Simulation, StreamPlan};
+use weir_proto::{
+    relay::RelayConfig,
+    wire::{Frame, Gossip},
+};
+use weir_sim::{AccessLink, Expectation, Failure, HostId, Simulation, StreamPlan};
 
-use crate::support::*;
+use crate::support::{raw_client::RawClient, *};
 
 const TLS_RECORD_OVERHEAD: usize = 22;
 
@@ -74,6 +77,24 @@ fn directory_updates_count() -> TestResult {
     assert_limit_is_used(&mut simulation, 200_000)
 }
 
+/// Such a client's failover waits for the statuses behind the update.
+#[test]
+fn an_answer_to_a_query_without_an_update_window_does_not_wait() -> TestResult {
+    let (mut simulation, clients) = start_network(50_000, 1, 1)?;
+    add_sites(&mut simulation, 4000)?;
+    let mut peer = RawClient::connect_as_host(&mut simulation, clients[0]);
+    peer.await_replies(&mut simulation);
+    let query = weir_directory::encode(&Gossip::default());
+    peer.send_frame(&mut simulation, &Frame::Gossip { is_last: true, fragment: &query });
+    let mut byte_count = 0;
+    for _ in 0..10 {
+        simulation.run_for(millis(100))?;
+        byte_count += std::iter::from_fn(|| simulation.read_raw_record(peer.socket)).map(|it| it.len()).sum::<usize>();
+    }
+    assert!(byte_count > 200_000, "byte_count = {byte_count}");
+    Ok(())
+}
+
 #[test]
 fn clients_that_pause_between_requests_get_no_more_than_others() -> TestResult {
     let (mut simulation, clients) = start_network(500_000, 1, 33)?;
@@ -97,12 +118,13 @@ fn clients_that_pause_between_requests_get_no_more_than_others() -> TestResult {
     Ok(())
 }
 
-#[test]
-fn keystrokes_do_not_wait_while_many_downloads_start() -> TestResult {
+/// Returns a typist's longest round trip and the interruptions of all streams while 200 downloads start.
+fn measure_crowd(bytes_per_second: u64, seed: u64) -> Result<(Duration, usize), Failure> {
     let mut topology = create_topology(3);
-    topology.relay_config.bandwidth_limit = Some(500_000);
+    topology.relay_config.bandwidth_limit = Some(bytes_per_second);
     let clients: Vec<_> = (0..200).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
-    let (mut simulation, typist) = start_simulation(topology, 1)?;
+    let (mut simulation, typist) = start_simulation(topology, seed)?;
+    simulation.expectation = Expectation::Safety;
     simulation.steps_per_conservation_check = 10_000;
     let keystrokes = simulation.add_stream(StreamPlan::keystrokes(typist, 0, millis(200), 1 << 30));
     for (&client, index) in clients.iter().zip(0..) {
@@ -114,6 +136,25 @@ fn keystrokes_do_not_wait_while_many_downloads_start() -> TestResult {
     start_downloads(&mut simulation, &clients);
     simulation.run_for(seconds(30))?;
     let latency = Duration::from_micros(simulation.get_stream(keystrokes).latency_micros.max());
-    assert_eq!((latency < millis(200), count_interruptions(&simulation)), (true, 0), "latency = {latency:?}");
-    Ok(())
+    Ok((latency, count_interruptions(&simulation)))
+}
+
+fn assert_crowd_is_harmless(bytes_per_second: u64, seeds: impl IntoIterator<Item = u64>) {
+    let results: Vec<_> = seeds.into_iter().map(|seed| measure_crowd(bytes_per_second, seed).unwrap()).collect();
+    println!("{results:.1?}");
+    assert!(results.iter().all(|&(latency, count)| latency < millis(200) && count == 0), "streams were delayed");
+}
+
+#[test]
+fn keystrokes_do_not_wait_while_many_downloads_start() {
+    assert_crowd_is_harmless(500_000, [1, 3, 12]);
+}
+
+/// Open bugs. Each test is expected to fail.
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "streams were delayed")]
+    fn no_stream_is_interrupted_at_8_kbit_s_for_each_download() {
+        super::assert_crowd_is_harmless(200_000, 1..=3);
+    }
 }

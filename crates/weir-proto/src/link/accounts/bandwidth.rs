@@ -32,6 +32,10 @@ const MIN_TURN_INTERVAL: Duration = Duration::from_micros(500);
 const ACCOUNT_PRIORITY_FRACTION: f64 = PRIORITY_FRACTION / 8.0;
 /// For this long after its last bulk cell, an account leaves half of the priority burst to those without a transfer.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_KEYSTROKE_CELLS: u64 = 3;
+/// An account is typing once it has had only short interactive runs for this long, with no gap above `MAX_TYPING_GAP`.
+const MIN_TYPING_TIME: Duration = Duration::from_secs(4);
+const MAX_TYPING_GAP: Duration = Duration::from_secs(3);
 /// The most that an account's later turns repay for its interactive cells.
 const MAX_DEBT_CELLS: u32 = ((64 << 10) / CELL_SIZE) as u32;
 /// Nor do they repay more than its share of the limit in this time.
@@ -72,6 +76,8 @@ pub(super) struct BandwidthState {
     /// The limiter's `fair_count` at `granted_at`.
     granted_fair_count: f64,
     transfer_until: Instant,
+    received_at: Instant,
+    typing_since: Instant,
     priority_bucket: TokenBucket,
 }
 
@@ -86,6 +92,8 @@ impl Default for BandwidthState {
             granted_at,
             granted_fair_count,
             transfer_until,
+            received_at: Instant::ZERO,
+            typing_since: Instant::ZERO,
             priority_bucket: TokenBucket::new(0.0, MIN_BURST_BYTES),
         }
     }
@@ -102,8 +110,18 @@ impl BandwidthState {
         }
     }
 
-    pub fn record_transfer(&mut self, now: Instant) {
-        self.transfer_until = now + TRANSFER_TIMEOUT;
+    fn is_typing(&self, now: Instant) -> bool {
+        now - self.typing_since >= MIN_TYPING_TIME
+    }
+
+    /// A long interactive run starts a transfer, unless the account has been typing: then it is a delayed batch.
+    pub fn record_arrival(&mut self, now: Instant, is_paced: bool, cell_count: u64) {
+        if now - std::mem::replace(&mut self.received_at, now) > MAX_TYPING_GAP || now < self.transfer_until {
+            self.typing_since = now;
+        }
+        if is_paced || (cell_count > MAX_KEYSTROKE_CELLS && !self.is_typing(now)) {
+            self.transfer_until = now + TRANSFER_TIMEOUT;
+        }
     }
 }
 
@@ -181,8 +199,11 @@ impl BandwidthLimiter {
     pub fn count_priority_cells(&mut self, now: Instant, account: &mut BandwidthState) -> usize {
         let rate = self.bytes_per_second * ACCOUNT_PRIORITY_FRACTION;
         account.priority_bucket.set_rate(now, rate, get_burst_bytes(rate));
-        let reserve =
-            if now < account.transfer_until { get_burst_bytes(self.bytes_per_second) as usize / 2 } else { 0 };
+        let reserve = match get_burst_bytes(self.bytes_per_second) as usize {
+            burst_size if now < account.transfer_until => burst_size / 2,
+            burst_size if !account.is_typing(now) => burst_size / 4,
+            _ => 0,
+        };
         let shared_count = self.pool.count_priority_tokens(now).saturating_sub(reserve) / CELL_SIZE;
         if shared_count == 0 {
             self.priority_exhausted_until = now + LOAD_HOLD_TIME;

@@ -140,10 +140,10 @@ impl Accounts {
         }
     }
 
-    /// Cells of the account have arrived that are more than keystrokes.
-    pub fn record_transfer(&mut self, now: Instant, share: &Share) {
+    /// A run of the account has arrived.
+    pub fn record_arrival(&mut self, now: Instant, share: &Share, is_paced: bool, cell_count: u64) {
         if self.limiter.is_some() {
-            self.accounts[share.account].bandwidth.record_transfer(now);
+            self.accounts[share.account].bandwidth.record_arrival(now, is_paced, cell_count);
         }
     }
 
