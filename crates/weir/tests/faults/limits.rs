@@ -179,6 +179,17 @@ fn assert_rate_limit(bytes_per_second: f64, read_counters: impl Fn() -> Vec<f64>
     }
 }
 
+/// Returns the last time at which the connector was seen without a stream, or else `started_at`.
+fn wait_for_first_stream(scenario: &Scenario<'_>, mut started_at: Instant) -> Instant {
+    wait_until("the connector has a stream", || {
+        let polled_at = Instant::now();
+        let has_stream = scenario.get_node("connector-0").read_metric("weir_connector_streams") > 0.0;
+        started_at = if has_stream { started_at } else { polled_at };
+        has_stream
+    });
+    started_at
+}
+
 /// For counters behind the limiter that were 0 at `started_at`. A later first sample would miss the bytes in transit.
 fn assert_total_rate_limit(bytes_per_second: f64, started_at: Instant, read_counters: impl Fn() -> Vec<f64>) {
     const BURST_SECONDS: f64 = 0.05;
@@ -199,6 +210,7 @@ fn a_service_rate_limit_holds_in_each_direction() {
     run_scenario("--set connector.services.load.rate_limit=2MB/s", |mut scenario| {
         let started_at = Instant::now();
         let load = scenario.start_load(0, "--bulk 4 --direction both --circuits 2");
+        let started_at = wait_for_first_stream(&scenario, started_at);
         scenario.wait_for_streams(0, 4);
         assert_total_rate_limit(2e6, started_at, || {
             let status = scenario.clients[0].get_status();
@@ -214,6 +226,7 @@ fn a_service_rate_limit_holds_over_all_workers_and_is_shared_by_their_streams() 
     run_scenario("--set connector.services.load.rate_limit=2MB/s --set relay.workers=2", |mut scenario| {
         let started_at = Instant::now();
         let load = scenario.start_load(0, "--bulk 16 --circuits 16");
+        let started_at = wait_for_first_stream(&scenario, started_at);
         scenario.wait_for_streams(0, 16);
         let read_offsets = || {
             let status = scenario.clients[0].get_status();
