@@ -1,6 +1,6 @@
 //! The life of a circuit at a relay: creation, extension and teardown.
 
-use std::{collections::hash_map::Entry, time::Duration};
+use std::{collections::hash_map::Entry, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use weir_directory::{Name, Role};
 
@@ -96,6 +96,7 @@ impl Relay {
             && let Ok(key) = self.insert_circuit(link, id, hop_index, account, handshake)
         {
             *self.circuit_counts.entry(account).or_default() += 1;
+            self.shared.circuit_count.fetch_add(1, Relaxed);
             self.handshakes.push(now, key, request);
             self.note_circuit_added(link);
             return Ok(());
@@ -257,6 +258,7 @@ impl Relay {
     /// Drops the circuit's cells and tells each side that still has it.
     fn destroy_circuit(&mut self, key: CircuitKey, teardown: &Teardown) {
         let Some(circuit) = self.circuits.remove(key) else { return };
+        self.shared.circuit_count.fetch_sub(1, Relaxed);
         if let Entry::Occupied(mut entry) = self.circuit_counts.entry(circuit.account) {
             *entry.get_mut() -= 1;
             if *entry.get() == 0 {

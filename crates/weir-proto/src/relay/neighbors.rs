@@ -12,7 +12,10 @@ use super::{CircuitSide, Relay, gossip::GossipState};
 use crate::{
     Instant, Node,
     budget::Reservation,
-    link::{Dial, Link, LinkId, LinkOptions, LinkTable, MEMORY_REFUSAL, Peer, credit::CreditPolicy},
+    link::{
+        Dial, Link, LinkId, LinkOptions, LinkTable, MEMORY_REFUSAL, Peer,
+        credit::{CreditPolicy, FLOOR_COST},
+    },
     time::Backoff,
     wire::{AccountId, CloseReason, Purpose, Reason, Teardown},
 };
@@ -36,6 +39,9 @@ const MAX_LINKS_PER_NEIGHBOR: usize = 256;
 const MIN_LINKS_PER_NEIGHBOR: usize = 8;
 /// An identity's further links leave an eighth of the budget to other clients.
 const GUARANTEED_LINKS_PER_IDENTITY: usize = 16;
+/// New client links leave memory for this many circuits for each link. Otherwise they would fill a relay while a site is
+/// offline, and no circuit would fit afterwards.
+const CIRCUITS_PER_CLIENT_LINK: usize = 2;
 pub(crate) const MAX_GOSSIP_SIZE: usize = 64 << 20;
 const MAX_CLIENT_GOSSIP_SIZE: usize = 1 << 10;
 
@@ -89,7 +95,11 @@ impl Relay {
     fn get_connection_headroom(&self, role: Role, purpose: Purpose) -> usize {
         let pool = &self.shared.credit_pool;
         match (role, purpose) {
-            (Role::Client, Purpose::Link { .. }) => pool.get_client_link_headroom(),
+            (Role::Client, Purpose::Link { .. }) => {
+                let expected_count = self.shared.count_client_links() * CIRCUITS_PER_CLIENT_LINK;
+                let missing_count = expected_count.saturating_sub(self.shared.circuit_count.load(Relaxed));
+                pool.get_client_link_headroom() + missing_count * 2 * FLOOR_COST
+            }
             // A link works without bulk connections, so they leave a quarter of the budget to new links and circuits.
             (Role::Client, Purpose::Bulk { .. }) => pool.get_admission_headroom() + pool.budget().limit() / 4,
             (_, Purpose::Link { .. }) => 0,

@@ -54,6 +54,7 @@ pub struct RelayShared {
     pub(super) credit_pool: CreditPool,
     pub(super) placements: Mutex<Placements>,
     pub(super) client_link_count: AtomicUsize,
+    pub(super) circuit_count: AtomicUsize,
     directory: RwLock<Option<Arc<Directory>>>,
     /// By scope.
     pub(super) update_caches: [Mutex<UpdateCache>; 2],
@@ -95,6 +96,7 @@ impl RelayShared {
             bandwidth_pool: config.bandwidth_limit.map(|limit| BandwidthPool::new(limit, config.worker_count)),
             placements: Mutex::default(),
             client_link_count: AtomicUsize::new(0),
+            circuit_count: AtomicUsize::new(0),
             config,
             statuses: Mutex::default(),
             impairment: Mutex::default(),

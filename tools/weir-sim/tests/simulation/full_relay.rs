@@ -113,3 +113,20 @@ fn a_discarded_update_is_requested_again() -> TestResult {
     simulation.close_raw_socket(peer.socket);
     run_until(&mut simulation, seconds(2), |it| count_behind(it) == 0)
 }
+
+#[test]
+fn links_without_circuits_leave_memory_for_their_circuits() -> TestResult {
+    let mut topology = create_topology(3);
+    topology.relay_config.total_buffer_limit = 1 << 20;
+    let hosts: Vec<_> = (0..200).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    simulation.expectation = Expectation::Safety;
+    hosts.iter().try_for_each(|&host| simulation.inject_fault(Fault::Crash(host)))?;
+    simulation.run_for(seconds(5))?;
+    let peers: Vec<_> = hosts.iter().map(|&host| RawClient::connect_as_host(&mut simulation, host)).collect();
+    assert!(peers.iter().any(|peer| peer.close_reason.is_some()));
+    for isolation_key in 0..20 {
+        simulation.add_stream(StreamPlan { isolation_key, ..StreamPlan::download(client, 0, 1) });
+    }
+    run_until(&mut simulation, seconds(2), |it| it.streams().iter().all(|stream| stream.is_complete()))
+}
