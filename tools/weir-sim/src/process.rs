@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use rand::RngExt;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use weir_directory::{Directory, Role, VerifyingKey};
 use weir_proto::{
     Instant,
@@ -128,6 +128,12 @@ pub(crate) struct Process {
 }
 
 impl Simulation {
+    fn create_client_rng(&mut self) -> StdRng {
+        let mut rng = StdRng::from_seed(self.rng.random());
+        (0..self.topology.client_rng_offset).for_each(|_| _ = rng.random::<u64>());
+        rng
+    }
+
     pub(crate) fn start_process(&mut self, host: HostId) {
         let (now, first_worker) = (self.clock.now, self.workers.len());
         let (identity, has_controller) = (self.enrollment.get_identity(host).clone(), self.topology.has_controller);
@@ -145,8 +151,12 @@ impl Simulation {
                 worker_indexes.map(create_worker).map(Box::new).map(Machine::Relay).collect()
             }
             Role::Client => {
-                let mut client =
-                    Client::new(identity, directory, self.topology.client_config.clone(), self.rng.random());
+                let mut client = Client::with_rng(
+                    identity,
+                    directory,
+                    self.topology.client_config.clone(),
+                    self.create_client_rng(),
+                );
                 client.set_region_rtts(self.topology.measure_region_rtts(host));
                 vec![Machine::Client(Box::new(client))]
             }

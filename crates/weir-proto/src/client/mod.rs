@@ -131,9 +131,10 @@ pub struct Client {
 
 impl Client {
     pub fn new(identity: Arc<Identity>, directory: Arc<Directory>, config: ClientConfig, seed: [u8; 32]) -> Self {
-        let mut rng = StdRng::from_seed(seed);
-        // The simulator's recorded seeds replay their scenarios only if the first value is skipped.
-        rng.random::<u64>();
+        Self::with_rng(identity, directory, config, StdRng::from_seed(seed))
+    }
+
+    pub fn with_rng(identity: Arc<Identity>, directory: Arc<Directory>, config: ClientConfig, rng: StdRng) -> Self {
         let engine = Engine::new(Budget::new(config.buffer_limit), true);
         Self {
             account: account::derive_account(&identity),

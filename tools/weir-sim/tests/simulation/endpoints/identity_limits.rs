@@ -171,16 +171,10 @@ fn one_relay_that_refuses_the_credential_fails_no_open() -> TestResult {
 fn a_stream_opens_as_soon_as_the_network_returns_with_a_new_address() -> TestResult {
     let mut failures = Vec::new();
     for (relay_count, outage_seconds) in (10..50).flat_map(|it| [(3, it), (6, it)]) {
-        let (mut simulation, client) = start_simulation(create_topology(relay_count), outage_seconds)?;
-        simulation.expectation = Expectation::Safety;
-        simulation.schedule_fault(millis(48), Fault::Cut(client, weir_sim::Direction::Both));
-        simulation.add_stream(StreamPlan::download(client, 0, 100));
-        simulation.run_for(seconds(outage_seconds))?;
-        simulation.inject_fault(Fault::ChangeAddress(client))?;
-        simulation.inject_fault(Fault::Recover(client))?;
-        let handle = simulation.add_stream(StreamPlan::download(client, 0, 100));
-        simulation.run_until_closed(seconds(40))?;
-        failures.extend((!simulation.get_stream(handle).is_complete()).then_some((relay_count, outage_seconds)));
+        failures.extend(
+            (!open_after_outage(create_topology(relay_count), outage_seconds)?)
+                .then_some((relay_count, outage_seconds)),
+        );
     }
     assert_eq!(failures, []);
     Ok(())
@@ -250,4 +244,29 @@ fn sessions_at_every_relays_circuit_limit_survive_a_new_address() -> TestResult 
     let mut ends = simulation.streams().iter().flat_map(|stream| stream.ends());
     assert!(ends.all(|end| count_reports(end, weir_proto::endpoint::ReportKind::Resumed) > 0));
     Ok(())
+}
+
+/// Returns whether a stream completes that opens as the client returns with a new address.
+fn open_after_outage(topology: weir_sim::Topology, outage_seconds: u64) -> Result<bool, weir_sim::Failure> {
+    let (mut simulation, client) = start_simulation(topology, outage_seconds)?;
+    simulation.expectation = Expectation::Safety;
+    simulation.schedule_fault(millis(48), Fault::Cut(client, weir_sim::Direction::Both));
+    simulation.add_stream(StreamPlan::download(client, 0, 100));
+    simulation.run_for(seconds(outage_seconds))?;
+    simulation.inject_fault(Fault::ChangeAddress(client))?;
+    simulation.inject_fault(Fault::Recover(client))?;
+    let handle = simulation.add_stream(StreamPlan::download(client, 0, 100));
+    simulation.run_until_closed(seconds(40))?;
+    Ok(simulation.get_stream(handle).is_complete())
+}
+
+/// Open bugs. Each test is expected to fail.
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "the stream failed")]
+    fn a_stream_opens_after_an_outage_of_48_seconds() {
+        let mut topology = super::create_topology(3);
+        topology.client_rng_offset = 0;
+        assert!(super::open_after_outage(topology, 48).unwrap(), "the stream failed");
+    }
 }
