@@ -98,7 +98,7 @@ impl Relay {
             (Role::Client, Purpose::Link { .. }) => {
                 let expected_count = self.shared.count_client_links() * CIRCUITS_PER_CLIENT_LINK;
                 let missing_count = expected_count.saturating_sub(self.shared.circuit_count.load(Relaxed));
-                pool.get_client_link_headroom() + missing_count * 2 * FLOOR_COST
+                pool.get_client_link_headroom(missing_count * 2 * FLOOR_COST)
             }
             // A link works without bulk connections, so they leave a quarter of the budget to new links and circuits.
             (Role::Client, Purpose::Bulk { .. }) => pool.get_admission_headroom() + pool.budget().limit() / 4,

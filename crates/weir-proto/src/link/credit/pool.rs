@@ -117,10 +117,12 @@ impl CreditPool {
         self.get_transport_headroom() + (self.budget().limit() / 8).saturating_sub(self.0.usage.reserved())
     }
 
-    /// What a new client link must leave available, so that it also gets its smallest idle credit at once.
-    pub fn get_client_link_headroom(&self) -> usize {
+    /// What a new client link must leave available, so that it also gets its smallest idle credit at once, and so that
+    /// floors of `floor_bytes` still fit beside the pool's eighth.
+    pub fn get_client_link_headroom(&self, floor_bytes: usize) -> usize {
         let cell_count = CLIENT_IDLE_WINDOW / MAX_IDLE_CREDIT_DIVISOR * LINK_WINDOW_DIVISOR;
-        self.get_admission_headroom() + cell_count as usize * CELL_COST
+        let pool_surplus = self.0.usage.reserved().saturating_sub(self.budget().limit() / 8);
+        self.get_admission_headroom() + floor_bytes.saturating_sub(pool_surplus) + cell_count as usize * CELL_COST
     }
 
     /// Returns how many more bytes of floors and links would fit if the pool gave up what it can.
