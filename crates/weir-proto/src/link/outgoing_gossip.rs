@@ -55,10 +55,6 @@ impl OutgoingGossip {
         (&part[..size], self.sent_size + size == self.bytes.len() + update.len())
     }
 
-    pub(super) fn sent_size(&self) -> usize {
-        self.sent_size
-    }
-
     pub(super) fn record_sent(&mut self, size: usize) {
         self.sent_size += size;
     }

@@ -1,7 +1,5 @@
 //! Chooses what a link sends next: control frames, then interactive cells, then paced bulk cells.
 
-use weir_directory::Role;
-
 use super::{
     BulkLimit, CircuitControl, Class, Connection, Link, OutputUrgency, Slot,
     accounts::Accounts,
@@ -21,8 +19,6 @@ const MAX_IDS_PER_DESTROY: usize = 128;
 const MAX_GOSSIP_FRAGMENT_SIZE: usize = 4096;
 /// A quarter of the first window, so that credit returns before it is used up.
 const MAX_UPDATE_FRAGMENT_SIZE: usize = super::MIN_UPDATE_WINDOW as usize / 4;
-/// This much of a gossip, which covers statuses and a revocation, does not wait for the bandwidth limit.
-const UNPACED_GOSSIP_SIZE: usize = 8 << 10;
 
 /// What a node did when it was asked for cells.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -191,8 +187,8 @@ impl<T: Copy> Link<T> {
             (None, None) => return,
         };
         let mut room = writer.remaining().saturating_sub(2 * SMALL_FRAME_SIZE).min(max_size);
-        // A client's failover may be waiting for its answer, so that is paid for afterwards.
-        if is_update || (gossip.sent_size() >= UNPACED_GOSSIP_SIZE && self.peer.role != Role::Client) {
+        // A revocation or a failover may be waiting for gossip, so that is paid for afterwards.
+        if is_update {
             room = self.gossip_grant.request_bytes(now, self.id, accounts, room);
         }
         let (fragment, is_last) = gossip.get_fragment(room);

@@ -173,10 +173,11 @@ fn cells_behind_a_missing_record_are_freed_with_their_circuits() {
 mod known_issues {
     #[test]
     fn kernel_socket_buffers_stay_within_the_limit() {
-        super::stall_directory_fetches(|relay, _| {
+        let check_limit = |relay: &super::Node, _| {
             let byte_count = relay.read_metric("weir_relay_socket_memory_bytes");
-            let result = if byte_count <= f64::from(4 << 20) { "passed" } else { "failed as expected" };
-            println!("{result}: socket_memory_bytes = {byte_count}");
-        });
+            assert!(byte_count <= f64::from(4 << 20), "socket_memory_bytes = {byte_count}");
+        };
+        let result = std::panic::catch_unwind(|| super::stall_directory_fetches(check_limit));
+        println!("{}", if result.is_ok() { "passed" } else { "failed as expected" });
     }
 }

@@ -4,10 +4,10 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use weir_directory::Role;
 use weir_proto::{
-    relay::RelayConfig,
+    relay::{Relay, RelayConfig},
     wire::{Frame, Gossip},
 };
-use weir_sim::{AccessLink, Expectation, Failure, HostId, Simulation, StreamPlan};
+use weir_sim::{AccessLink, Expectation, Failure, Fault, HostId, Simulation, StreamPlan};
 
 use crate::support::{raw_client::RawClient, *};
 
@@ -75,6 +75,18 @@ fn directory_updates_count() -> TestResult {
     simulation.run_for(seconds(1))?;
     start_downloads(&mut simulation, &clients);
     assert_limit_is_used(&mut simulation, 200_000)
+}
+
+#[test]
+fn a_revocation_behind_a_large_update_does_not_wait() -> TestResult {
+    let (mut simulation, clients) = start_network(50_000, 1, 10)?;
+    add_sites(&mut simulation, 4000)?;
+    start_downloads(&mut simulation, &clients);
+    simulation.run_for(seconds(1))?;
+    simulation.inject_fault(Fault::Revoke(clients[0]))?;
+    let version = simulation.enrollment().directory.version();
+    let is_behind = |relay: &Relay| relay.shared().get_directory().unwrap().version() < version;
+    run_until(&mut simulation, seconds(1), |it| sum_over_relays(it, |relay| is_behind(relay).into()) == 0)
 }
 
 /// Such a client's failover waits for the statuses behind the update.

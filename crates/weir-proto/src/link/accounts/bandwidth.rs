@@ -133,7 +133,7 @@ pub(super) struct BandwidthLimiter {
     backlogged: VecDeque<AccountKey>,
     /// The two queues alternate.
     was_sparse_turn: bool,
-    /// The links that wait to send a large gossip. Together they get every second turn.
+    /// The links that wait to send a client's separate update. Together they get every second turn.
     gossip_links: VecDeque<LinkId>,
     was_gossip_turn: bool,
     /// The cells that an account would have had as its equal share, had it always been waiting.
