@@ -13,8 +13,8 @@ pub(super) const MIN_BURST_BYTES: f64 = 16384.0;
 pub(super) const PRIORITY_FRACTION: f64 = 0.5;
 /// Headers and control frames never wait. They are paid for afterwards, with at most this part of the limit.
 const OVERHEAD_FRACTION: f64 = 0.45;
-/// Overhead that would take longer than this to pay for is not owed.
-const MAX_OVERHEAD_SECONDS: f64 = 10.0;
+/// Overhead that would take longer than this to pay for is not owed, so that a burst does not slow transfers for long.
+const MAX_OVERHEAD_SECONDS: f64 = 1.0;
 
 pub(super) fn get_burst_bytes(bytes_per_second: f64) -> f64 {
     (bytes_per_second * BURST_SECONDS).max(MIN_BURST_BYTES)
