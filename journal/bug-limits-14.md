@@ -7,9 +7,8 @@ Found by a model tester of relay. 16 commands got 3 to 5 times another technicia
 **Cause.** Each process drew its own account, and only an entry relay merges them.
 
 **Fix.** The account is an HMAC of the credential's issue time under the private key, so all processes that start with one credential share
-it. The client still skips the random value that it used to draw, so that recorded simulator seeds replay their scenarios. Without that,
-`a_stream_opens_as_soon_as_the_network_returns_with_a_new_address` failed for 3 relays and 48 s, and
-`a_short_request_does_not_wait_for_its_clients_long_turn` failed. Neither was traced.
+it. The simulator skips the random value that the client used to draw, so that recorded seeds replay their scenarios. The failures without
+that are failover-56 and failover-57.
 
 **Tests.** The simulator's `shares::every_process_of_an_identity_uses_the_same_account`, which fails without the fix.
 

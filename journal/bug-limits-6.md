@@ -1,6 +1,6 @@
 # limits-6: downloads that start at a bandwidth limit delay others' keystrokes
 
-Status: fixed
+Status: partly fixed
 
 Found by a model tester of relay. 1,000 downloads delayed keystrokes by 6 s, with 1,769 interruptions.
 
@@ -8,14 +8,18 @@ Found by a model tester of relay. 1,000 downloads delayed keystrokes by 6 s, wit
 for a fault, and their hedges and moves used more of the limit. An account's debt could hold its interactive cells until the circuit timed
 out.
 
-**Fix.** Accounts with a transfer leave half of the priority burst to the others. The quantum shrinks, down to one cell, so that a round
-takes 0.2 s. Debt is at most 0.3 s of a share, and interactive cells get seven of eight turns of an account while the limit is crowded. The
-relay then marks its runs as saturated or overloaded, as for a full CPU. That fixed the keystrokes, but the simulator still showed 28 to 40
-reports of interruptions for 200 downloads. So a suspect circuit's 10 s now count from its last marked cell, for at most 30 s more.
+**Fix.** Accounts with a transfer leave half of the priority burst to the others, and a quarter is only for those that have been typing. The
+quantum shrinks, down to one cell, so that a round takes 0.2 s. Debt is at most 0.3 s of a share, and interactive cells get seven of eight
+turns of an account while the limit is crowded. The relay then marks its runs as saturated or overloaded, as for a full CPU. That fixed the
+keystrokes, but the simulator still showed 28 to 40 reports of interruptions for 200 downloads. So a suspect circuit's 10 s now count from
+its session's last marked cell, for at most 30 s more. At 20 kbit/s for each download, 12 seeds then had no interruption and no keystroke
+above 19 ms. At 8 kbit/s, keystrokes still took up to 25 s and a few streams were interrupted; that cause was not found. A later model
+tester also saw `mbit_s=5` fail, before the last changes.
 
 **Tests.** The simulator's `bandwidth_limit::keystrokes_do_not_wait_while_many_downloads_start`, which fails without the fix.
+`bandwidth_limit::known_issues` shows what remains.
 
-**Reruns.** `relay/bandwidth_limit_crowd.py`, before the last change: longest keystroke 14 ms, and no interruption.
+**Reruns.** `relay/bandwidth_limit_crowd.py`: longest keystroke 7 ms, and no interruption.
 
 **Cost.** Small quanta have more overhead. A client that types beside its own transfer waits for turns in such a crowd. A saturated circuit
 that delivers cells in one direction only is reported up to 30 s later.
