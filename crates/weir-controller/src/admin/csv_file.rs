@@ -126,9 +126,9 @@ fn find_stray_quotes(text: &str, layout: &Layout) -> Vec<LineError> {
 /// Returns an error message. `source` is the text from which the untrimmed `row` was read.
 fn check_quotes(row: &StringRecord, source: &str, layout: &Layout, has_only_emails: bool) -> Option<String> {
     let delimiter = char::from(layout.delimiter);
-    if row.len() < layout.header.len()
-        && row.iter().any(|field| field.starts_with(delimiter) && field.ends_with(delimiter))
-    {
+    // A lone quote opens a field that starts with the delimiter, and shifts the later columns.
+    let last_column = layout.group_columns.iter().fold(layout.name_column, |last, &index| last.max(index));
+    if row.iter().take(last_column).any(|field| field.trim_start_matches(' ').starts_with(delimiter)) {
         return Some("a quote (\") joins several fields; replace each ditto mark with its value".into());
     }
     let mut multiline_fields = row.iter().filter(|field| field.contains('\n')).peekable();
@@ -311,6 +311,9 @@ mod tests {
             ("user,groups\n1.23457E+11,field\n", "line 2: \"1.23457e+11\" is a number that a spreadsheet has rounded"),
             ("a,b,name,groups\n\",\",bo,field\n", "line 2: a quote (\") joins several fields"),
             ("a,b,name,groups\n\"Ops, North\",\",bo,field\nOps,\",cy,field\n", "line 2: a quote (\") joins"),
+            ("user,a,b,groups\n\"bo\",\",\"York\",\"field\"\n", "line 2: a quote (\") joins several fields"),
+            ("user;a;b;groups\nbo;\";\";field;\n", "line 2: a quote (\") joins several fields"),
+            ("user|a|b|groups\nbo  |\"   |\"  |field\n", "line 2: a quote (\") joins several fields"),
             ("ada,field\n", "line 1: expected a header"),
             ("First name;Name;Groups\nAda;Lovelace;field\n", "line 1: beside \"First name\", the column \"Name\" may"),
             ("Vorname;Name;E-Mail;Groups\nAda;Lovelace;ada@example.com;field\n", "line 1: beside \"Vorname\""),
