@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures_util::{StreamExt, stream::FuturesOrdered};
 use hickory_resolver::{
     Hosts, Resolver, TokioResolver,
     config::ResolverConfig,
@@ -19,7 +20,10 @@ use hickory_resolver::{
     system_conf::read_system_conf,
 };
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, time::timeout};
+use tokio::{
+    runtime::Handle,
+    time::{sleep, timeout},
+};
 use weir_transport::Answer;
 
 /// Also the TTL of an answer that has none.
@@ -28,8 +32,8 @@ const MAX_TTL: Duration = Duration::from_secs(300);
 /// How long the addresses of one family wait for those of the other. Some servers never answer AAAA queries.
 const IPV4_WAIT: Duration = Duration::from_secs(3);
 const IPV6_WAIT: Duration = Duration::from_millis(500);
-/// The same for a name without an IPv4 address.
-const IPV6_ONLY_WAIT: Duration = Duration::from_secs(3);
+/// The head start of each search name over the next. Their timeouts overlap, and their results count in order.
+const SEARCH_STAGGER: Duration = Duration::from_millis(25);
 
 /// The last answer to each query, by absolute name. It stands in for a family whose query fails.
 static LAST_ADDRESSES: Mutex<BTreeMap<(String, RecordType), Vec<IpAddr>>> = Mutex::new(BTreeMap::new());
@@ -100,9 +104,14 @@ fn list_search_names(name: &str, config: &resolv_conf::Config) -> Vec<String> {
 /// The next name is another host, and the library's own search goes on to it after any error. As with glibc, silence
 /// ends the search. So does a server's error, for a name that has had an address.
 async fn query_dns(names: Vec<String>, has_ipv6: bool) -> Option<SearchResult> {
-    let (mut servers, mut outcome) = (NameServers::load().ok()?, SearchResult::Denied);
-    for name in names {
-        let results = servers.query_name(&name, has_ipv6).await?;
+    let servers = &NameServers::load().ok()?;
+    let queries = names.into_iter().zip(0..).map(|(name, index)| async move {
+        sleep(SEARCH_STAGGER * index).await;
+        (servers.query_name(&name, has_ipv6).await, name)
+    });
+    let mut queries: FuturesOrdered<_> = queries.collect();
+    while let Some((results, name)) = queries.next().await {
+        let results = results?;
         let is_found = results.iter().any(has_addresses);
         let is_denied = results.iter().any(|result| result.as_ref().is_err_and(NetError::is_nx_domain));
         let is_ipv4_silent = is_unanswered(&results[0]);
@@ -122,11 +131,10 @@ async fn query_dns(names: Vec<String>, has_ipv6: bool) -> Option<SearchResult> {
             Some(error) if is_ipv4_silent || !answer.addresses.is_empty() => {
                 return Some(SearchResult::Failed(name, error));
             }
-            Some(error) => outcome = SearchResult::Failed(name, error),
-            None => {}
+            _ => {}
         }
     }
-    Some(outcome)
+    Some(SearchResult::Denied)
 }
 
 /// The library would race the servers, and a fallback may have another view of a zone.
@@ -146,29 +154,22 @@ impl NameServers {
         Ok(Self { resolvers: resolvers.collect::<Result<_, _>>()?, attempt_count })
     }
 
-    /// Returns the results of the first server that knows, for both families. Once a later server has replied, a silent
-    /// one is removed, so that it delays a search only once.
-    async fn query_name(&mut self, name: &str, has_ipv6: bool) -> Option<Vec<Result<Answer, NetError>>> {
+    /// Returns the results of the first server that knows, for both families.
+    async fn query_name(&self, name: &str, has_ipv6: bool) -> Option<Vec<Result<Answer, NetError>>> {
         for _ in 0..self.attempt_count {
-            let (mut remaining, mut responsive, mut last_reply) =
-                (self.resolvers.clone().into_iter(), Vec::new(), None);
-            for resolver in &mut remaining {
+            let mut last_reply = None;
+            for resolver in &self.resolvers {
                 let results = match has_ipv6 {
-                    true => query_both_families(&resolver, name).await?.into(),
+                    true => query_both_families(resolver, name).await?.into(),
                     false => vec![query_family(resolver.clone(), name.into(), RecordType::A).await],
                 };
-                let is_final =
-                    results.iter().any(has_addresses) || results[0].as_ref().is_err_and(NetError::is_no_records_found);
-                if !results.iter().all(is_unanswered) {
-                    responsive.push(resolver);
+                if results.iter().any(has_addresses) || results[0].as_ref().is_err_and(NetError::is_no_records_found) {
+                    return Some(results);
+                } else if !results.iter().all(is_unanswered) {
                     last_reply = Some(results);
-                }
-                if is_final {
-                    break;
                 }
             }
             if last_reply.is_some() {
-                self.resolvers = responsive.into_iter().chain(remaining).collect();
                 return last_reply;
             }
         }
@@ -186,8 +187,7 @@ async fn query_both_families(resolver: &TokioResolver, name: &str) -> Option<[Re
     };
     let (other, wait) = if is_ipv4_first { (ipv6, IPV6_WAIT) } else { (ipv4, IPV4_WAIT) };
     let is_decided = has_addresses(&first) || first.as_ref().is_err_and(NetError::is_nx_domain);
-    let max_wait = if is_ipv4_first { IPV6_ONLY_WAIT } else { Duration::MAX };
-    let second = timeout(if is_decided { wait } else { max_wait }, other).await;
+    let second = timeout(if is_decided { wait } else { Duration::MAX }, other).await;
     let second = second.unwrap_or(Ok(Err(NetError::Timeout))).ok()?;
     Some(if is_ipv4_first { [first, second] } else { [second, first] })
 }

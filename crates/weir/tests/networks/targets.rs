@@ -96,21 +96,26 @@ fn answers_are_cached_for_their_ttl_and_outlast_a_dns_outage() {
 fn serve_dns(
     connector: &HostedNode,
     ip: &str,
-    get_reply: impl Fn(&[u8], bool) -> Option<(u8, Vec<u8>)> + Send + 'static,
+    get_reply: impl Fn(&[u8], bool) -> Option<(u8, Vec<u8>)> + Send + Sync + 'static,
 ) {
     let (socket, mut query) = (connector.host.run(|| UdpSocket::bind((ip, 53)).unwrap()), [0; 512]);
+    let get_reply = Arc::new(get_reply);
     thread::spawn(move || {
         while let Ok((_, peer)) = socket.recv_from(&mut query) {
-            let end = 12 + query[12..].iter().position(|&byte| byte == 0).unwrap();
-            let Some((code, address)) = get_reply(&query[12..end], query[end + 2] == 1) else { continue };
-            let header = [0x81, 0x80 | code, 0, 1, 0, u8::from(!address.is_empty()), 0, 0, 0, 0];
-            let mut reply = [&query[..2], &header, &query[12..end + 5]].concat();
-            if !address.is_empty() {
-                reply.extend(
-                    [&[0xc0, 12], &query[end + 1..end + 5], &[0, 0, 0, 1, 0, address.len() as u8], &address].concat(),
-                );
-            }
-            socket.send_to(&reply, peer).unwrap();
+            let (socket, get_reply) = (socket.try_clone().unwrap(), get_reply.clone());
+            thread::spawn(move || {
+                let end = 12 + query[12..].iter().position(|&byte| byte == 0).unwrap();
+                let Some((code, address)) = get_reply(&query[12..end], query[end + 2] == 1) else { return };
+                let header = [0x81, 0x80 | code, 0, 1, 0, u8::from(!address.is_empty()), 0, 0, 0, 0];
+                let mut reply = [&query[..2], &header, &query[12..end + 5]].concat();
+                if !address.is_empty() {
+                    reply.extend(
+                        [&[0xc0, 12], &query[end + 1..end + 5], &[0, 0, 0, 1, 0, address.len() as u8], &address]
+                            .concat(),
+                    );
+                }
+                socket.send_to(&reply, peer).unwrap();
+            });
         }
     });
 }
@@ -204,6 +209,51 @@ fn search_passes_a_stopped_server_once_and_names_that_never_resolve() {
     set_echo_target(&mut deployment, "echo.york:8");
     thread::sleep(Duration::from_secs(3));
     wait_until("the service is down", || client.open_stream("echo", ECHO_PORT).unwrap_err() == SERVICE_DOWN_CODE);
+}
+
+#[test]
+fn each_search_name_gets_every_server_and_a_denial_ends_the_old_address() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    let is_deleted = Arc::new(Mutex::new(false));
+    let is_denied = is_deleted.clone();
+    // The site's server is silent outside its zone. Its fallback has another view of that zone, and fails elsewhere.
+    serve_dns(&deployment.connector, "127.0.0.1", move |name, is_ipv4| {
+        name.ends_with(b"\x04site\x04test").then(|| match *is_denied.lock().unwrap() {
+            true => (3, Vec::new()),
+            false => (0, if is_ipv4 { vec![127, 0, 0, 1] } else { Vec::new() }),
+        })
+    });
+    serve_dns(&deployment.connector, "127.0.0.9", |name, is_ipv4| {
+        Some(if is_ipv4 && name.ends_with(b"\x04site\x04test") { (0, vec![127, 0, 0, 2]) } else { (2, Vec::new()) })
+    });
+    let settings = "nameserver 127.0.0.1\nnameserver 127.0.0.9\nsearch a.test site.test\noptions timeout:2\n";
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
+    set_echo_target(&mut deployment, &format!("echo:{ECHO_PORT}"));
+    let client = deployment.start_client("laptop");
+    open_echo_stream(&client);
+    *is_deleted.lock().unwrap() = true;
+    wait_until("the address is dropped", || client.open_stream("echo", ECHO_PORT).is_err());
+}
+
+#[test]
+fn slow_ipv6_answer_leads_to_no_other_search_domain() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    serve_dns(&deployment.connector, "127.0.0.1", |name, is_ipv4| {
+        match (name.ends_with(b"\x04site\x04test"), is_ipv4) {
+            (true, false) => {
+                Some((0, Ipv6Addr::LOCALHOST.octets().into())).inspect(|_| thread::sleep(Duration::from_millis(3500)))
+            }
+            (false, true) => Some((0, vec![127, 0, 0, 2])),
+            _ => Some((0, Vec::new())),
+        }
+    });
+    let settings = "nameserver 127.0.0.1\nsearch site.test other.test\n";
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
+    let _listener = deployment.connector.host.run(|| std::net::TcpListener::bind("[::1]:8").unwrap());
+    set_echo_target(&mut deployment, "echo:8");
+    deployment.start_client("laptop").open_stream("echo", ECHO_PORT).unwrap();
 }
 
 #[test]
