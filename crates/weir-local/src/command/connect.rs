@@ -85,7 +85,8 @@ pub async fn copy_standard_streams(
     let (upload_sender, upload_result) = oneshot::channel();
     // The stream of a service that has closed completes even if the input is still open.
     let confirm_upload = async {
-        io::stdin().is_terminal() || (upload_result.await == Ok(true) && matches!(socket.socket.take_error(), Ok(None)))
+        let confirmed_offset = report.clone().await.and_then(|report| report.confirmed_offset);
+        io::stdin().is_terminal() || confirmed_offset.is_none() || upload_result.await == Ok(confirmed_offset)
     };
     let finish = async {
         // The far end counts what reached this socket as confirmed, so all of it is written before a break is reported.
@@ -98,11 +99,11 @@ pub async fn copy_standard_streams(
         Ok(is_complete)
     };
     let watch_upload = async {
-        let has_reached_eof = upload.await.expect("the upload thread does not panic")?;
-        let _ = upload_sender.send(has_reached_eof);
-        match (has_reached_eof, &output_socket) {
+        let input_size = upload.await.expect("the upload thread does not panic")?;
+        let _ = upload_sender.send(input_size);
+        match (input_size, &output_socket) {
             // Only the exit resets a TCP peer that is blocked in a write, and that therefore does not read.
-            (false, Some(output_socket)) => output_socket.wait_for_stall().await,
+            (None, Some(output_socket)) => output_socket.wait_for_stall().await,
             _ => std::future::pending().await,
         }
         Ok(false)
@@ -133,18 +134,22 @@ fn spawn_thread<T: Send + 'static>(run: impl FnOnce() -> T + Send + 'static) -> 
     receiver
 }
 
-/// Returns whether the input reached EOF. An error of the socket is left to the stream's report, and up to
+/// Returns the size of the input if it reached EOF. An error of the socket is left to the stream's report, and up to
 /// `discard_size` more bytes are then read.
-fn upload_input(mut input: StandardStream, tunnel: &TunnelSocket, discard_size: u64) -> Result<bool, CommandError> {
+fn upload_input(
+    mut input: StandardStream,
+    tunnel: &TunnelSocket,
+    discard_size: u64,
+) -> Result<Option<u64>, CommandError> {
     match copy_bytes(&mut input, tunnel) {
         Ok(()) => drop(tunnel.socket.shutdown(Shutdown::Write)),
         Err(CopyError::Read(error)) => return Err(CommandError::Input(error)),
         Err(CopyError::Write(_))
             if io::copy(&mut (&mut input).take(discard_size), &mut io::sink()).ok() != Some(discard_size) => {}
         // The input's writer may read no output until its write returns.
-        Err(CopyError::Write(_)) => return input.close_input().map(|()| false).map_err(CommandError::Input),
+        Err(CopyError::Write(_)) => return input.close_input().map(|()| None).map_err(CommandError::Input),
     }
-    Ok(true)
+    Ok(Some(input.byte_count))
 }
 
 /// Returns whether the socket reached EOF.

@@ -58,7 +58,7 @@ impl OutputSocket {
 
 pub struct StandardStream {
     file: File,
-    byte_count: u64,
+    pub byte_count: u64,
 }
 
 impl StandardStream {

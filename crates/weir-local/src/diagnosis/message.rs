@@ -15,6 +15,9 @@ pub struct Diagnosis {
     pub code: String,
     /// One line without control characters.
     pub message: String,
+    /// How many bytes of a complete stream the service has received.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confirmed_offset: Option<u64>,
 }
 
 impl Diagnosis {
@@ -24,7 +27,11 @@ impl Diagnosis {
 
     /// `message` may quote what a proxy or a portal has sent, and ends up on a terminal.
     fn new(code: &str, message: impl AsRef<str>) -> Self {
-        Self { code: code.into(), message: message.as_ref().replace(char::is_control, "\u{fffd}") }
+        Self {
+            code: code.into(),
+            message: message.as_ref().replace(char::is_control, "\u{fffd}"),
+            confirmed_offset: None,
+        }
     }
 
     /// Adds the message of `other`.
@@ -226,8 +233,12 @@ impl Diagnosis {
     }
 
     pub(crate) fn from_stream_end(service: &Name, end: Result<StreamReport, StreamError>) -> Self {
-        let Err(StreamError { reason, report }) = end else {
-            return Self::new(OK_CODE, format!("The stream to {service} is complete."));
+        let StreamError { reason, report } = match end {
+            Ok(report) => {
+                let diagnosis = Self::new(OK_CODE, format!("The stream to {service} is complete."));
+                return Self { confirmed_offset: Some(report.confirmed_offset), ..diagnosis };
+            }
+            Err(error) => error,
         };
         let cause =
             report.as_ref().and_then(|report| report.cause.as_ref()).map_or(reason.to_string(), ToString::to_string);
