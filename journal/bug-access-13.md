@@ -1,6 +1,6 @@
 # access-13: `audit --verify` passes an edited log
 
-Status: fixed
+Status: partly fixed
 
 Found by a model tester of the operator's tools.
 
@@ -10,7 +10,7 @@ Found by a model tester of the operator's tools.
 
 **Fix.** Every row is checked. An entry without a tag passes only with a seal: an HMAC that a replica computes once, at its first start after the upgrade. The file `audit-seals` on the replica's disk keeps it from sealing again, and a new replica of a sealed database seals nothing. A network that this release creates is marked in `network-key`, and never seals. So is a replica's own file, if the log began with a tag.
 
-A log without tags cannot be authenticated for the time before its seal. On a network of an earlier release, an edit therefore passes if it makes the log look like one of 0.1.0, and precedes the upgrade or a restoration onto a new disk. On one that ran 0.1.0, it may also precede only the last replica's upgrade, or the first start of a new replica if the stored seals are deleted too. `--verify` counts such entries apart from the verified ones.
+A log without tags cannot be authenticated for the time before its seal. On a network of an earlier release, an edit therefore passes if it makes the log look like one of 0.1.0, and precedes the upgrade or a restoration onto a new disk. On one that ran 0.1.0, it may also precede only the last replica's upgrade, or the first start of a new replica if the stored seals are deleted too. `--verify` counts such entries apart from the verified ones. `known_issues::edit_of_an_untagged_audit_log_before_its_sealing_is_detected` shows this remainder.
 
 **Failed attempts.** None.
 

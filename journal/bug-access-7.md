@@ -1,6 +1,6 @@
 # access-7: `sync` after a restoration leaves access or issues no token
 
-Status: fixed
+Status: partly fixed
 
 Found by a model tester of the operator's tools.
 
@@ -10,7 +10,7 @@ Found by a model tester of the operator's tools.
 
 **Fix.** Each enrollment with a token now publishes its generation and groups, so the directory is the one source of who has a credential. `sync` invites a name whose token is void and that has no credential.
 
-Enrollments of earlier releases stay unpublished. For one credential lifetime after a restoration, an invitation therefore publishes its groups, and `sync` warns that it cannot list such a leaver: nothing holds that name.
+Enrollments of earlier releases stay unpublished. For one credential lifetime after a restoration, an invitation therefore publishes its groups, and `sync` warns that it cannot list such a leaver: nothing holds that name. `known_issues::sync_after_a_restoration_revokes_a_leaver_whose_enrollment_is_unpublished` shows this remainder.
 
 **Failed attempts.** None. journal/controller.md had rejected publishing for its cost.
 

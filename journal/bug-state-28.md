@@ -8,7 +8,7 @@ Found by a model tester of the controller's fixes.
 
 **Cause.** The fix of access-6 repeated a superseded request, whose new plan held only the remainder.
 
-**Fix.** The controller returns the changes that it has made. `weir admin` adds them to its report, and counts them against `--max-revocations`. If a replica dies instead, its changes are still only in the audit log.
+**Fix.** The controller returns the changes that it has made. `weir admin` adds them to its report, and counts them against `--max-revocations`. The fix of state-39 covers a replica that dies instead.
 
 **Failed attempts.** None.
 

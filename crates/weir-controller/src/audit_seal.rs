@@ -7,15 +7,34 @@
 use std::collections::BTreeMap;
 
 use aws_lc_rs::{digest, hmac};
+use serde::{Deserialize, Serialize};
 use sqlx::AnyConnection;
-use weir_directory::encode;
+use weir_directory::{UnixSeconds, encode};
+use weir_enrollment::get_unix_seconds;
 
-use crate::{audit::AuditEntry, controller::Controller, database::get_encoded, error::Error};
+use crate::{
+    audit::AuditEntry,
+    controller::{CONTROLLER_ACTOR, Controller},
+    database::get_encoded,
+    error::Error,
+};
 
 const FILE_NAME: &str = "audit-seals";
 
 /// By sequence number.
 type Seals = BTreeMap<u64, i64>;
+
+#[derive(Serialize, Deserialize)]
+enum SealFile {
+    /// The log began with a tag, so no entry may lack one.
+    Tagged,
+    Sealed(Seals),
+    /// The replica's first start found an unused database, into which a dump from before `started_at` may be restored.
+    Deferred {
+        started_at: UnixSeconds,
+        has_served_before: bool,
+    },
+}
 
 pub(crate) struct AuditSeals {
     key: hmac::Key,
@@ -36,16 +55,15 @@ impl Controller {
             return Ok(());
         }
         let mut connection = self.database.pool.acquire().await?;
-        if !self.state_directory.path().join(FILE_NAME).exists() {
-            let query = sqlx::query("SELECT digest FROM audit_seals LIMIT 1");
-            let is_upgrade = has_served_before || query.fetch_optional(&mut *connection).await?.is_none();
-            let query = sqlx::query("SELECT sequence FROM audit_log WHERE sequence = 1 AND tag <> 0");
-            let seals = match query.fetch_optional(&mut *connection).await? {
-                Some(_) => None,
-                None if is_upgrade => Some(compute_seals(&mut connection, &key_file.derive_seal_key()).await?),
-                None => Some(Seals::new()),
-            };
-            self.state_directory.save_file(FILE_NAME, &seals)?;
+        let pending = match self.state_directory.load_file(FILE_NAME)? {
+            None => Some((None, has_served_before)),
+            Some(SealFile::Deferred { started_at, has_served_before }) => Some((Some(started_at), has_served_before)),
+            Some(SealFile::Tagged | SealFile::Sealed(_)) => None,
+        };
+        if let Some((deferred_at, has_served_before)) = pending {
+            let file =
+                create_seal_file(&mut connection, &key_file.derive_seal_key(), deferred_at, has_served_before).await?;
+            self.state_directory.save_file(FILE_NAME, &file)?;
         }
         if let Some(seals) = self.load_own_seals()?.filter(|seals| !seals.is_empty()).as_ref().map(encode) {
             let query = sqlx::query("INSERT INTO audit_seals VALUES ($1, $2) ON CONFLICT DO NOTHING");
@@ -67,12 +85,35 @@ impl Controller {
 
     /// Returns `None` if the log began with a tag, so that no entry may lack one.
     fn load_own_seals(&self) -> Result<Option<Seals>, Error> {
-        Ok(self.state_directory.load_file(FILE_NAME)?.flatten())
+        Ok(match self.state_directory.load_file(FILE_NAME)? {
+            None | Some(SealFile::Tagged) => None,
+            Some(SealFile::Sealed(seals)) => Some(seals),
+            Some(SealFile::Deferred { .. }) => Some(Seals::new()),
+        })
     }
 }
 
-async fn compute_seals(connection: &mut AnyConnection, key: &hmac::Key) -> Result<Seals, Error> {
+async fn create_seal_file(
+    connection: &mut AnyConnection,
+    key: &hmac::Key,
+    deferred_at: Option<UnixSeconds>,
+    has_served_before: bool,
+) -> Result<SealFile, Error> {
+    let query = sqlx::query("SELECT sequence FROM audit_log WHERE tag = 0 OR actor <> $1 LIMIT 1");
+    if query.bind(CONTROLLER_ACTOR).fetch_optional(&mut *connection).await?.is_none() {
+        return Ok(SealFile::Deferred { started_at: deferred_at.unwrap_or_else(get_unix_seconds), has_served_before });
+    }
+    let query = sqlx::query("SELECT sequence FROM audit_log WHERE sequence = 1 AND tag <> 0");
+    if query.fetch_optional(&mut *connection).await?.is_some() {
+        // After a deferral, a dump with the seals of another replica may still replace this log.
+        return Ok(if deferred_at.is_some() { SealFile::Sealed(Seals::new()) } else { SealFile::Tagged });
+    }
+    let query = sqlx::query("SELECT digest FROM audit_seals LIMIT 1");
+    if !has_served_before && query.fetch_optional(&mut *connection).await?.is_some() {
+        return Ok(SealFile::Sealed(Seals::new()));
+    }
     let rows = sqlx::query("SELECT * FROM audit_log WHERE tag = 0").fetch_all(connection).await?;
     let entries = rows.iter().filter_map(|row| AuditEntry::parse_row(row).ok());
-    Ok(entries.map(|entry| (entry.sequence, entry.compute_tag(key))).collect())
+    let entries = entries.filter(|entry| deferred_at.is_none_or(|time| entry.recorded_at <= time));
+    Ok(SealFile::Sealed(entries.map(|entry| (entry.sequence, entry.compute_tag(key))).collect()))
 }

@@ -62,18 +62,30 @@ impl Default for ControllerConfig {
 }
 
 impl ControllerConfig {
+    /// Ignores libpq's environment, which concerns only a process that opens the database.
     pub fn validate(&self) -> Result<(), Error> {
         check_lifetime("controller.credential_lifetime", self.credential_lifetime)
             .and(check_lifetime("controller.directory_lifetime", self.directory_lifetime))
             .and(check_lifetime("controller.token_lifetime", self.token_lifetime))
             .and(check_lifetime("controller.admin_credential_lifetime", self.admin_credential_lifetime))
             .map_err(Error::InvalidConfig)?;
+        match self.get_postgresql_url() {
+            Some(url) => PostgreSqlUrl::check_syntax(url).map_err(describe_invalid_database),
+            None => self.check_database_url(),
+        }
+    }
+
+    /// Checks `database` together with this process's `PG*` variables and libpq's default files.
+    pub fn check_database_url(&self) -> Result<(), Error> {
         self.locate_database().map(drop)
     }
 
     /// Makes a relative SQLite path start at `base_directory`. It fails if the database is only found from the working
     /// directory, as earlier releases looked for it, because the controller would otherwise start an empty one.
     pub fn resolve_database_path(&mut self, base_directory: &Path) -> Result<(), Error> {
+        if self.get_postgresql_url().is_some() {
+            return Ok(());
+        }
         let DatabaseLocation::Sqlite(Some(path)) = self.locate_database()? else { return Ok(()) };
         if path.is_absolute() {
             return Ok(());
@@ -99,15 +111,23 @@ impl ControllerConfig {
                 let options = url.parse::<SqliteConnectOptions>().map_err(|error| error.to_string());
                 options.map(|options| DatabaseLocation::Sqlite(Some(options.get_filename().into())))
             }
-            Some(url) if url.starts_with("postgres:") || url.starts_with("postgresql:") => {
+            Some(url) if self.get_postgresql_url().is_some() => {
                 PostgreSqlUrl::parse(url, |name| std::env::var(name).ok())
                     .map(Box::new)
                     .map(DatabaseLocation::PostgreSql)
             }
             Some(_) => Err("expected a postgres:// or sqlite:// URL".into()),
         };
-        location.map_err(|message| Error::InvalidConfig(format!("controller.database: {message}")))
+        location.map_err(describe_invalid_database)
     }
+
+    fn get_postgresql_url(&self) -> Option<&str> {
+        self.database.as_deref().filter(|url| url.starts_with("postgres:") || url.starts_with("postgresql:"))
+    }
+}
+
+fn describe_invalid_database(message: String) -> Error {
+    Error::InvalidConfig(format!("controller.database: {message}"))
 }
 
 pub(crate) fn check_lifetime(setting: &str, lifetime: Duration) -> Result<(), String> {

@@ -188,6 +188,19 @@ impl Controller {
     }
 }
 
+/// Returns the key file of `state_directory` with the database's signing keys. It neither migrates nor writes to the
+/// database, whose replicas may run an earlier release.
+pub(crate) async fn load_stored_key_file(
+    config: &ControllerConfig,
+    state_directory: &StateDirectory,
+) -> Result<KeyFile, Error> {
+    let database = Database::connect(config, state_directory).await?;
+    let mut key_file = KeyFile::load(state_directory)?;
+    key_file.authority = load_snapshot(&mut *database.pool.acquire().await?, &key_file).await?.authority;
+    database.pool.close().await;
+    Ok(key_file)
+}
+
 async fn load_snapshot(connection: &mut AnyConnection, key_file: &KeyFile) -> Result<Snapshot, Error> {
     let Some(row) = sqlx::query("SELECT * FROM signed_state").fetch_optional(connection).await? else {
         return Ok(Snapshot::create_empty(&key_file.authority));

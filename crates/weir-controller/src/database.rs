@@ -62,6 +62,18 @@ pub(crate) struct Database {
 impl Database {
     /// Connects and brings the schema up to date.
     pub async fn open(config: &ControllerConfig, state_directory: &StateDirectory) -> Result<Self, Error> {
+        let database = Self::connect(config, state_directory).await?;
+        sqlx::migrate!().run(&database.pool).await.map_err(sqlx::Error::from)?;
+        let query = sqlx::query("UPDATE network SET upgraded_at = $1 WHERE upgraded_at = 0");
+        query.bind(weir_enrollment::get_unix_seconds() as i64).execute(&database.pool).await?;
+        if !database.is_sqlite {
+            sqlx::raw_sql(STOP_LOGGING_SESSIONS).execute(&database.pool).await?;
+        }
+        Ok(database)
+    }
+
+    /// Connects and leaves the schema as it is.
+    pub async fn connect(config: &ControllerConfig, state_directory: &StateDirectory) -> Result<Self, Error> {
         sqlx::any::install_default_drivers();
         let location = config.locate_database()?;
         let (is_sqlite, mut tunnel) = (matches!(location, DatabaseLocation::Sqlite(_)), None);
@@ -102,12 +114,6 @@ impl Database {
         let pool = pool_options.max_connections(8).connect_with(options).await?;
         if let Some(tunnel) = &mut tunnel {
             tunnel.update_pools([pool.clone(), preemption_pool.clone(), heartbeat_pool.clone()]);
-        }
-        sqlx::migrate!().run(&pool).await.map_err(sqlx::Error::from)?;
-        let query = sqlx::query("UPDATE network SET upgraded_at = $1 WHERE upgraded_at = 0");
-        query.bind(weir_enrollment::get_unix_seconds() as i64).execute(&pool).await?;
-        if !is_sqlite {
-            sqlx::raw_sql(STOP_LOGGING_SESSIONS).execute(&pool).await?;
         }
         Ok(Self { pool, is_sqlite, preemption_pool, heartbeat_pool, is_unreachable, primary, _tunnel: tunnel })
     }

@@ -30,7 +30,7 @@ use crate::{
     },
     records::{
         Invitation, Kind, Record, Subject, UNKNOWN_GROUPS, finish_request, load_leased_ids, load_records,
-        load_unfinished_ids, renew_lease, save_invitations,
+        load_unfinished_ids, renew_lease, save_invitations, save_lost_enrollments,
     },
     request_order::RequestContext,
     transaction::Transaction,
@@ -104,7 +104,7 @@ impl Controller {
         sorted.sort_unstable_by_key(|(_, invitee)| &invitee.name);
         let (mut tokens, batch_count) = (vec![None; invitees.len()], sorted.len().div_ceil(BATCH_SIZE));
         for (batch_index, batch) in sorted.chunks(BATCH_SIZE).enumerate() {
-            let mut transaction = self.begin_transaction(context.actor.as_str()).await?;
+            let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
             transaction.invite_batch(batch, &terms, &mut tokens).await?;
             if context.options.command_id.is_none() && batch_index + 1 == batch_count {
                 finish_request(transaction.connection(), terms.request_id).await?;
@@ -184,8 +184,10 @@ impl Transaction<'_> {
         let (mut records, mut invitations) = (load_records(self.connection(), Some(&names)).await?, Vec::new());
         let base = self.base.clone();
         let group_names = GroupNames::new(base.directory.contents());
+        let mut lost_enrollments = Vec::new();
         for &(index, invitee) in batch {
-            let record = &records.remove(&invitee.name).unwrap_or_default();
+            let record = records.remove(&invitee.name).unwrap_or_default();
+            let record = &if self.is_from_removed_node(&record).await? { Record::default() } else { record };
             let mut subject = self.create_subject(invitee, Some(record))?;
             let (needs_reenrollment, allow_reenrollment) =
                 (self.has_enrolled_or_is_revoked(&subject, record, terms), terms.reenrolled.contains(&invitee.name));
@@ -200,6 +202,10 @@ impl Transaction<'_> {
             if kept.is_some_and(|row| row.request_id != request_id && leased_ids.contains(&row.request_id)) {
                 return Err(Refusal::Superseded.into());
             }
+            let published = self.contents().identities.get(invitee.name.as_str());
+            let lost_generation =
+                record.find_unrecorded_generation(published).filter(|_| record.has_credential(published));
+            lost_enrollments.extend(lost_generation.map(|generation| (invitee.name.clone(), generation)));
             match subject.kind {
                 Kind::Technician if keeps_groups && subject.groups.is_empty() => {
                     subject.groups = find_groups(self.contents(), &invitee.name, Some(record)).unwrap_or_default();
@@ -238,15 +244,29 @@ impl Transaction<'_> {
                 is_replacement,
             });
         }
+        save_lost_enrollments(self.connection(), &lost_enrollments).await?;
         save_invitations(self.connection(), &invitations).await
+    }
+
+    /// Returns whether `record` precedes the addition of its relay or connector. Earlier releases kept such rows.
+    async fn is_from_removed_node(&mut self, record: &Record) -> Result<bool, Error> {
+        let is_node = |subject: &&Subject| Kind::find_in_topology(self.contents(), subject.name.as_str()).is_some();
+        let Some(subject) = record.get_newest_subject().filter(is_node).filter(|it| it.is_revoked(self.contents()))
+        else {
+            return Ok(false);
+        };
+        let statement = "SELECT action FROM audit_log WHERE subject = $1 AND action IN ('add-relay', 'add-connector', \
+                         'invite', 'enroll', 're-enroll', 'recover', 'revoke') ORDER BY sequence DESC LIMIT 1";
+        let query = sqlx::query_scalar(statement).bind(subject.name.as_str());
+        Ok(query.fetch_optional(self.connection()).await?.is_some_and(|action: String| action.starts_with("add-")))
     }
 
     /// Records the groups that an admin gave with a technician's invitation. A name that has a credential keeps its
     /// groups until the token is used.
     fn record_invited_groups(&mut self, Subject { name, groups, generation, .. }: &Subject, record: &Record) {
         let published = self.contents().identities.get(name.as_str());
-        let previous = published.and_then(|it| it.groups.as_deref()).or(record.get_groups(published));
-        let is_changed = previous.is_some_and(|previous| previous != groups);
+        let previous = [published.and_then(|it| it.groups.as_deref()), record.get_groups(published)];
+        let is_changed = previous.into_iter().flatten().any(|previous| previous != groups);
         if record.has_credential(published) {
             if !is_changed {
                 self.record_edit(Field::Memberships(name));

@@ -31,6 +31,7 @@ mod recovery;
 mod request_order;
 mod server;
 mod staff;
+mod sync_progress;
 mod topology;
 mod transaction;
 

@@ -12,7 +12,7 @@ use crate::{
     edit_versions::{EditVersions, Field},
     error::Error,
     identities::{GroupNames, is_active_technician},
-    records::{Kind, Record, UNKNOWN_GROUPS, load_records, save_records},
+    records::{Kind, Record, UNKNOWN_GROUPS, load_records, save_lost_enrollments, save_records},
     transaction::Transaction,
 };
 
@@ -170,10 +170,17 @@ impl<'a> Merge<'a, '_> {
         let (own, other) = (&self.own.contents().identities, &self.other.contents().identities);
         let names: Vec<_> = other.iter_differences(own).map(|(name, ..)| name.clone()).collect();
         let (mut records, mut edited) = (load_records(self.transaction.connection(), Some(&names)).await?, Vec::new());
+        let mut lost_enrollments = Vec::new();
         for (name, version, identity) in other.iter_differences(own) {
             let (record, Some(identity)) = (records.remove(name).unwrap_or_default(), identity) else { continue };
             let is_later = self.adopt_if_later(Field::Memberships(name), own.get_version(name), version);
             let (entry, groups) = self.merge_identity(name, &record, identity, version, is_later);
+            if let Some(generation) = record.find_unrecorded_generation(Some(&entry))
+                && generation > self.own.contents().get_minimum_generation(name.as_str())
+                && record.has_token_after(generation)
+            {
+                lost_enrollments.push((name.clone(), generation));
+            }
             merged.identities.insert(name.clone(), entry);
             if let Some(groups) = groups
                 && record.get_newest_subject().is_some_and(|subject| subject.kind == Kind::Technician)
@@ -181,6 +188,7 @@ impl<'a> Merge<'a, '_> {
                 edited.push(record.with_groups(groups));
             }
         }
+        save_lost_enrollments(self.transaction.connection(), &lost_enrollments).await?;
         save_records(self.transaction.connection(), edited).await
     }
 

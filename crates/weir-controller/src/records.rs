@@ -122,6 +122,8 @@ pub(crate) const ADMIN_GROUPS: &[GroupId] = &[GroupId(1)];
 pub(crate) struct Record {
     pub enrollment: Option<Enrollment>,
     pub invitation: Option<Invitation>,
+    /// The generation of an enrollment that a restoration lost. It is stored only for a name with a newer, unused token.
+    lost_generation: Option<u64>,
 }
 
 impl Record {
@@ -141,14 +143,27 @@ impl Record {
             return Some(&subject.groups);
         }
         let stored = enrolled.or(self.get_newest_subject()).map(|subject| &subject.groups[..]);
+        let published = published.filter(|it| it.minimum_generation == 0 || self.has_credential(published));
         published.and_then(|it| it.groups.as_deref()).filter(|groups| *groups != ADMIN_GROUPS).or(stored)
     }
 
     /// Returns whether the name has an unrevoked credential, which after a restoration only `published` may show.
     pub fn has_credential(&self, published: Option<&IdentityOverride>) -> bool {
         let minimum_generation = published.map_or(0, |it| it.minimum_generation);
+        // Earlier releases also published groups beside a revocation, if the name had a newer token.
+        let is_enrollment = |generation| !self.has_token_after(generation) || self.lost_generation == Some(generation);
         self.enrollment.as_ref().is_some_and(|row| row.subject.generation >= minimum_generation)
-            || published.is_some_and(|it| it.minimum_generation > 0 && it.groups.is_some())
+            || self.find_unrecorded_generation(published).is_some_and(is_enrollment)
+    }
+
+    /// Returns the generation that `published` shows with groups, if there is no row of such an enrollment.
+    pub fn find_unrecorded_generation(&self, published: Option<&IdentityOverride>) -> Option<u64> {
+        let generation = published.filter(|it| it.groups.is_some())?.minimum_generation;
+        (generation > self.enrollment.as_ref().map_or(0, |row| row.subject.generation)).then_some(generation)
+    }
+
+    pub fn has_token_after(&self, generation: u64) -> bool {
+        self.invitation.as_ref().is_some_and(|row| row.subject.generation > generation)
     }
 
     pub fn with_groups(mut self, groups: &[GroupId]) -> Self {
@@ -213,6 +228,16 @@ pub(crate) async fn load_records(
         let record = records.entry(invitation.subject.name.clone()).or_default();
         record.invitation = Some(invitation);
     }
+    let has_unused_token =
+        |it: &Record| it.has_token_after(it.enrollment.as_ref().map_or(0, |row| row.subject.generation));
+    let invited_names: Option<Vec<_>> =
+        names.map(|_| records.iter().filter(|(_, it)| has_unused_token(it)).map(|(name, _)| name.clone()).collect());
+    let parse_loss = |row: &AnyRow| Ok((row.try_get::<String, _>("name")?, get_unsigned(row, "generation")?));
+    for (name, generation) in select_rows(connection, "lost_enrollments", invited_names.as_deref(), parse_loss).await? {
+        if let Some(record) = records.get_mut(name.as_str()) {
+            record.lost_generation = Some(generation);
+        }
+    }
     Ok(records)
 }
 
@@ -263,6 +288,14 @@ pub(crate) async fn save_invitations(connection: &mut AnyConnection, rows: &[Inv
     upsert_rows(connection, "invitations", &columns, rows, |query, row| {
         let query = row.subject.bind_columns(query).bind(encode(&row.secret_hash)).bind(row.expires_at as i64);
         query.bind(row.request_id).bind(i64::from(row.is_replacement))
+    })
+    .await
+}
+
+/// Each of `rows` is a name that has a token, and the generation of its older enrollment that only the directory shows.
+pub(crate) async fn save_lost_enrollments(connection: &mut AnyConnection, rows: &[(Name, u64)]) -> Result<(), Error> {
+    upsert_rows(connection, "lost_enrollments", &["name", "generation"], rows, |query, (name, generation)| {
+        query.bind(name.as_str()).bind(*generation as i64)
     })
     .await
 }

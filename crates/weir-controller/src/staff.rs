@@ -17,7 +17,7 @@ use crate::{
     error::{Error, refuse_input},
     identities::{GroupNames, IdentityState, Invitee, IssuedToken, Roster, join_names},
     invitation::{BATCH_SIZE, Terms},
-    records::{Kind, Record, load_unfinished_ids, load_unused_tokens},
+    records::{Kind, load_records, load_unfinished_ids, load_unused_tokens},
     request_order::RequestContext,
     topology::{Change, create_change},
 };
@@ -78,7 +78,11 @@ impl Controller {
         let staff = staff.await?;
         context.staff_digest = Some(digest(&SHA256, &encode(&staff)).as_ref().to_vec());
         let mut plan = self.plan_sync(staff, allow_reinstatement).await?;
-        let (mut reply, leavers) = (std::mem::take(&mut plan.reply), &plan.leavers);
+        // An earlier attempt may still be writing. A write that follows this query also follows the plan, and supersedes it.
+        if let Some(changes) = self.load_unreported_changes(context.options).await? {
+            return Ok(AdminReply::PartlySynced(changes));
+        }
+        let (reply, leavers) = (std::mem::take(&mut plan.reply), &plan.leavers);
         if !is_approved(&reply.changes) {
             return Ok(AdminReply::Synced(reply));
         }
@@ -87,28 +91,28 @@ impl Controller {
                 format!("the file would revoke {} technicians, and --max-revocations is {limit}", leavers.len());
             return Err(refuse_input(None, message).into());
         }
-        let mut changed_names = HashSet::new();
-        match self.execute_plan(context, plan, terms, &mut changed_names).await {
+        let mut changed_count = 0;
+        match self.execute_plan(context, plan, &reply.changes, terms, &mut changed_count).await {
             // The plan of a repetition would lack the changes that are made.
-            Err(Error::Refused(Refusal::Superseded)) if !changed_names.is_empty() => {
-                reply.changes.retain(|change| changed_names.contains(change.name.as_str()));
-                if context.options.command_id.is_some() {
-                    return Ok(AdminReply::PartlySynced(reply.changes));
+            Err(Error::Refused(Refusal::Superseded)) if changed_count > 0 => {
+                if let Some(changes) = self.load_unreported_changes(context.options).await? {
+                    return Ok(AdminReply::PartlySynced(changes));
                 }
-                let message = format!("changes made: {}; {}", reply.changes.len(), Refusal::Superseded);
+                let message = format!("changes made: {changed_count}; {}", Refusal::Superseded);
                 Err(refuse_input(None, message).into())
             }
             result => Ok(AdminReply::Synced(SyncReply { is_applied: true, tokens: result?, ..reply })),
         }
     }
 
-    /// Adds each name to `changed_names` once its revocation or its groups have committed.
+    /// Counts each name in `changed_count` once its revocation or its groups have committed.
     async fn execute_plan(
         &self,
         context: &mut RequestContext,
         plan: Plan,
+        changes: &[Change],
         terms: Terms,
-        changed_names: &mut HashSet<Name>,
+        changed_count: &mut usize,
     ) -> Result<Vec<IssuedToken>, Error> {
         let Plan { joiners, reinstated, regrouped, leavers, still_revoked, .. } = plan;
         let batch_size = BATCH_SIZE.max((leavers.len() + regrouped.len()).div_ceil(MAX_BATCH_COUNT));
@@ -117,14 +121,17 @@ impl Controller {
         for batch in leavers.chunks(batch_size) {
             let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
             transaction.revoke(batch, false).await?;
+            transaction.record_sync_progress(context.options, changes, batch).await?;
             transaction.commit_request(context).await?;
-            changed_names.extend(batch.iter().cloned());
+            *changed_count += batch.len();
         }
         for batch in regrouped.chunks(batch_size) {
             let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
             transaction.set_groups(batch).await?;
+            let names: Vec<_> = batch.iter().map(|invitee| invitee.name.clone()).collect();
+            transaction.record_sync_progress(context.options, changes, &names).await?;
             transaction.commit_request(context).await?;
-            changed_names.extend(batch.iter().map(|invitee| invitee.name.clone()));
+            *changed_count += batch.len();
         }
         let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
         transaction.record_edit(Field::Staff);
@@ -148,6 +155,9 @@ impl Controller {
         let (mut identities, snapshot) = (self.list_identities().await?, self.get_snapshot());
         let (tokens, group_names) = (self.load_pending_tokens().await?, GroupNames::new(snapshot.directory.contents()));
         identities.retain(|identity| identity.kind == Kind::Technician);
+        let unknown_names: Vec<_> =
+            identities.iter().filter(|it| it.state == IdentityState::Unknown).map(|it| it.name.clone()).collect();
+        let mut unknown_records = load_records(&mut *self.database.pool.acquire().await?, Some(&unknown_names)).await?;
         let (mut plan, listed) = (Plan::default(), staff.iter().map(|it| it.name.clone()).collect::<HashSet<_>>());
         let describe_groups = |groups: &[Name]| Some(format!("groups [{}]", join_names(groups)));
         for invitee in staff {
@@ -155,8 +165,7 @@ impl Controller {
             let identity = index.ok().map(|index| &identities[index]);
             // `revoke --force` leaves a name in the directory alone.
             let published = snapshot.directory.contents().identities.get(invitee.name.as_str());
-            let has_credential =
-                identity.is_some_and(|it| it.key_index.is_some()) || Record::default().has_credential(published);
+            let unknown_record = unknown_records.remove(&invitee.name).unwrap_or_default();
             let token = tokens.get(&invitee.name);
             let (list, before) = match identity.map(|it| it.state).or(published.map(|_| IdentityState::Revoked)) {
                 Some(IdentityState::Revoked) if !allow_reinstatement => {
@@ -171,7 +180,7 @@ impl Controller {
                 None | Some(IdentityState::NotInvited | IdentityState::TokenExpired) => (&mut plan.joiners, None),
                 Some(IdentityState::Invited) if token.is_some_and(|it| !it.is_delivered) => (&mut plan.joiners, None),
                 // A restoration has voided the token.
-                Some(IdentityState::Unknown) if !has_credential => (&mut plan.joiners, None),
+                Some(IdentityState::Unknown) if !unknown_record.has_credential(published) => (&mut plan.joiners, None),
                 _ if identity.is_some_and(|it| it.groups == invitee.groups) => {
                     let groups = token.map(|token| group_names.get_names(&token.groups));
                     let Some(groups) = groups.filter(|groups| *groups != invitee.groups) else { continue };

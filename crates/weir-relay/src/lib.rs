@@ -85,7 +85,13 @@ impl Relay {
         };
         let (probe_result, unreachable_relay) = tokio::sync::watch::channel(None);
         let directories = state.directory.subscribe();
-        state.tasks.spawn(probe_changed_addresses(dialer.clone(), identity.clone(), directories, probe_result));
+        state.tasks.spawn(probe_changed_addresses(
+            dialer.clone(),
+            identity.clone(),
+            state_directory,
+            directories,
+            probe_result,
+        ));
         let control_plane = ControlPlane::new(&state, dialer);
         state.tasks.spawn(control_plane.clone().follow_controller(adopt));
         let (report_shared, report_workers) = (shared.clone(), workers.clone());

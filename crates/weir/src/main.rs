@@ -131,6 +131,8 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
         Command::CheckConfig => {
             let config = load_config()?;
             config.check_client_addresses()?;
+            #[cfg(feature = "server")]
+            config.controller.check_database_url()?;
             match config.path {
                 Some(path) => println!("{} is valid.", path.display()),
                 None => println!("There is no configuration file, so the defaults apply."),

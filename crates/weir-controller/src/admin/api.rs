@@ -31,16 +31,23 @@ pub(crate) struct RequestOptions {
     pub command_id: Option<i64>,
     /// [`AdminRequest::Apply`] makes no other changes than those with this digest.
     pub preview_digest: Option<i64>,
+    /// How many changes the command has received in [`AdminReply::PartlySynced`].
+    pub reported_change_count: Option<i64>,
 }
 
 impl RequestOptions {
     pub fn parse_query(query: &str) -> Self {
         let get_value = |name| form_urlencoded::parse(query.as_bytes()).find(|(key, _)| key == name)?.1.parse().ok();
-        Self { command_id: get_value("command"), preview_digest: get_value("preview") }
+        Self {
+            command_id: get_value("command"),
+            preview_digest: get_value("preview"),
+            reported_change_count: get_value("reported"),
+        }
     }
 
     pub fn to_query(self) -> String {
-        let pairs = [("command", self.command_id), ("preview", self.preview_digest)];
+        let pairs =
+            [("command", self.command_id), ("preview", self.preview_digest), ("reported", self.reported_change_count)];
         let pairs = pairs.into_iter().filter_map(|(name, value)| Some((name, value?.to_string())));
         form_urlencoded::Serializer::new(String::new()).extend_pairs(pairs).finish()
     }
@@ -120,7 +127,7 @@ pub enum AdminReply {
     Services(Vec<ServiceEntry>),
     Sessions(Vec<SessionEntry>),
     WithWarning { reply: Box<AdminReply>, warning: String },
-    // A `sync` made these changes and was then superseded. The caller sends it again.
+    // A `sync` made these changes and was then superseded or interrupted. The caller sends it again.
     PartlySynced(Vec<Change>),
 }
 

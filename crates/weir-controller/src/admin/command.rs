@@ -4,10 +4,12 @@ use std::{
     collections::HashSet,
     io::{self, IsTerminal, Write},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use tokio::time::{sleep, timeout};
 use weir_directory::{Authority, Name, SigningKey, StateDirectory, VerifyingKey};
 use weir_enrollment::api::Refusal;
 use weir_transport::Dialer;
@@ -28,13 +30,18 @@ use super::{
 };
 use crate::{
     config::{ControllerConfig, DatabaseLocation},
-    controller::Controller,
+    controller::{Controller, load_stored_key_file},
     error::{Error, refuse_input},
     identities::join_names,
     key_file::{self, KeyFile},
 };
 
 const DEFAULT_CREDENTIAL_FILE: &str = "admin-credential";
+/// How long a running replica gets to update its `network-key` before the command reads the database itself.
+const KEY_FILE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The further wait if the command cannot read the database, whose password only the replica may have.
+const KEY_FILE_FALLBACK_TIMEOUT: Duration = Duration::from_secs(5);
+const KEY_FILE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const UNGROUPED_WARNING: &str = "In no group, and so unable to reach any service";
 
 /// The `[admin]` table.
@@ -60,8 +67,14 @@ pub struct AdminContext {
 /// Writes the command's result to `output`, and remarks that a script should not parse to standard error.
 pub async fn run(args: AdminArgs, context: &AdminContext, output: &mut (dyn Write + Send)) -> Result<(), Error> {
     let command_id = rand::random_range(1..=i64::MAX);
-    let mut session =
-        Session { context, is_json: args.json, command_id, preview_digest: None, has_tokens_in_output: false };
+    let mut session = Session {
+        context,
+        is_json: args.json,
+        command_id,
+        preview_digest: None,
+        reported_change_count: 0,
+        has_tokens_in_output: false,
+    };
     let text = session.execute_command(args.command).await?;
     match output.write_all(text.as_bytes()).and_then(|()| output.flush()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe && !session.has_tokens_in_output => {}
@@ -78,6 +91,7 @@ struct Session<'a> {
     is_json: bool,
     command_id: i64,
     preview_digest: Option<i64>,
+    reported_change_count: i64,
     has_tokens_in_output: bool,
 }
 
@@ -278,6 +292,7 @@ impl Session<'_> {
                             let names: HashSet<_> = changes.iter().map(|change| &change.name).collect();
                             approved.retain(|change| !names.contains(&change.name));
                         }
+                        self.reported_change_count += changes.len() as i64;
                         earlier_changes.extend(changes);
                         continue;
                     }
@@ -385,7 +400,11 @@ impl Session<'_> {
     async fn exchange_messages(&self, request: AdminRequest) -> Result<(AdminResponse, Result<(), Error>), Error> {
         let path = self.get_credential_path();
         let stored = AdminCredential::load(&path)?;
-        let options = RequestOptions { command_id: Some(self.command_id), preview_digest: self.preview_digest };
+        let options = RequestOptions {
+            command_id: Some(self.command_id),
+            preview_digest: self.preview_digest,
+            reported_change_count: Some(self.reported_change_count),
+        };
         let target = format!("{ADMIN_PATH}?{}", options.to_query());
         let credential = self.select_controllers(stored.clone());
         let (mut response, address) = credential.post_request(&self.context.dialer, &target, &request).await?;
@@ -405,20 +424,25 @@ impl Session<'_> {
             authority.chain().get_key(status.newest_key_index) == Some(newest_key)
                 && authority.oldest_key_index >= status.oldest_key_index
         };
-        if KeyFile::load(state_directory).ok().is_none_or(|key_file| is_current(&key_file.authority)) {
+        let wait_for_replica = || async {
+            while KeyFile::load(state_directory).is_ok_and(|key_file| !is_current(&key_file.authority)) {
+                sleep(KEY_FILE_POLL_INTERVAL).await;
+            }
+        };
+        if timeout(KEY_FILE_TIMEOUT, wait_for_replica()).await.is_ok() {
             return Ok(());
         }
         let update_file = async {
             if let DatabaseLocation::PostgreSql(_) = config.locate_database()? {
-                let controller = Controller::open(config.clone(), state_directory.clone()).await?;
-                controller.close().await;
-                if is_current(&controller.get_snapshot().authority) {
-                    return controller.flush_key_file().await;
+                let key_file = load_stored_key_file(config, state_directory).await?;
+                if is_current(&key_file.authority) {
+                    return key_file.save(state_directory);
                 }
             }
             Err(Error::InvalidConfig("controller.database is not that of the controller that answered".into()))
         };
-        update_file.await.map_err(|error| {
+        let Err(error) = update_file.await else { return Ok(()) };
+        timeout(KEY_FILE_FALLBACK_TIMEOUT, wait_for_replica()).await.map_err(|_| {
             let message = format!(
                 "the signing keys have changed, but {} is not up to date: {error}; back up the file of a running replica",
                 state_directory.path().join(key_file::FILE_NAME).display()

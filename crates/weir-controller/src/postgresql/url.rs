@@ -80,35 +80,15 @@ pub(crate) struct Server {
 }
 
 impl PostgreSqlUrl {
+    /// Checks what depends on no environment variable or file.
+    pub fn check_syntax(text: &str) -> Result<(), String> {
+        parse_parameters(text, |_| None).map(drop)
+    }
+
     /// No error quotes the URL or a parameter's value, since either may hold a password.
     pub fn parse(text: &str, get_variable: impl Fn(&str) -> Option<String>) -> Result<Self, String> {
-        let url: Url = text.parse().map_err(|error| format!("the URL is malformed: {error}"))?;
-        let defaults = OWN_PARAMETERS.iter().filter_map(|(name, variable)| Some((*name, get_variable(variable)?)));
-        let (mut parameters, mut driver_url) = (defaults.collect::<BTreeMap<_, _>>(), url.clone());
-        driver_url.set_query(None);
-        for (name, value) in url.query_pairs() {
-            let name = resolve_alias(&name);
-            if name == "requiressl" {
-                parameters.insert("sslmode", if value.starts_with('1') { "require" } else { "prefer" }.into());
-            } else if let Some((name, _)) = OWN_PARAMETERS.iter().find(|(own_name, _)| *own_name == name) {
-                parameters.insert(name, value.into());
-            } else if DRIVER_PARAMETERS.contains(&name) {
-                driver_url.query_pairs_mut().append_pair(name, &value);
-            } else {
-                return Err(format!("the parameter {name:?} is not supported"));
-            }
-        }
-        parameters.retain(|_, value| !value.is_empty());
-        for (name, supported) in SUPPORTED_VALUES {
-            if parameters.get(name).is_some_and(|value| !supported.contains(&value.as_str())) {
-                return Err(format!("the value of {name} is not supported; expected one of {supported:?}, or none"));
-            }
-        }
-        let options = PgConnectOptions::from_url(&driver_url).map_err(|error| error.to_string())?;
+        let (mut parameters, driver_url, options) = parse_parameters(text, &get_variable)?;
         let host = options.get_host().trim_matches(['[', ']']).to_owned();
-        if host.contains(',') {
-            return Err("a list of hosts is not supported; use one name that follows the primary".into());
-        }
         if options.get_socket().is_some() || host.starts_with('/') {
             return Ok(Self { driver_url, server: None });
         }
@@ -123,6 +103,43 @@ impl PostgreSqlUrl {
         let (port, failed_addresses) = (options.get_port(), Mutex::default());
         Ok(Self { driver_url, server: Some(Server { host, address, port, connect_timeout, tls, failed_addresses }) })
     }
+}
+
+/// Returns the parameters that are handled here, and the driver's URL and options.
+fn parse_parameters(
+    text: &str,
+    get_variable: impl Fn(&str) -> Option<String>,
+) -> Result<(BTreeMap<&'static str, String>, Url, PgConnectOptions), String> {
+    let url: Url = text.parse().map_err(|error| format!("the URL is malformed: {error}"))?;
+    let defaults = OWN_PARAMETERS.iter().filter_map(|(name, variable)| Some((*name, get_variable(variable)?)));
+    let (mut parameters, mut driver_url) = (defaults.collect::<BTreeMap<_, _>>(), url.clone());
+    driver_url.set_query(None);
+    for (name, value) in url.query_pairs() {
+        let name = resolve_alias(&name);
+        if name == "requiressl" {
+            parameters.insert("sslmode", if value.starts_with('1') { "require" } else { "prefer" }.into());
+        } else if let Some((name, _)) = OWN_PARAMETERS.iter().find(|(own_name, _)| *own_name == name) {
+            parameters.insert(name, value.into());
+        } else if DRIVER_PARAMETERS.contains(&name) {
+            driver_url.query_pairs_mut().append_pair(name, &value);
+        } else {
+            return Err(format!("the parameter {name:?} is not supported"));
+        }
+    }
+    parameters.retain(|_, value| !value.is_empty());
+    for (name, supported) in SUPPORTED_VALUES {
+        if parameters.get(name).is_some_and(|value| !supported.contains(&value.as_str())) {
+            let variable = OWN_PARAMETERS.iter().find(|(own_name, _)| *own_name == name).map_or("", |it| it.1);
+            return Err(format!(
+                "the value of {name} is not supported; expected one of {supported:?}, or none, in the URL or {variable}"
+            ));
+        }
+    }
+    let options = PgConnectOptions::from_url(&driver_url).map_err(|error| error.to_string())?;
+    if options.get_host().contains(',') {
+        return Err("a list of hosts is not supported; use one name that follows the primary".into());
+    }
+    Ok((parameters, driver_url, options))
 }
 
 /// These spellings are the driver's own.

@@ -109,3 +109,25 @@ async fn key_changes_reach_the_key_file_of_a_stopped_local_replica() {
     context.controller.database = None;
     assert!(network.run_admin_as(&context, "rotate-key").await.unwrap_err().contains("network-key is not up to date"));
 }
+
+#[tokio::test]
+async fn key_change_waits_for_a_running_local_replica() {
+    let server = PostgreSql::start(reserve_address());
+    let network = Network::start_with(2, |config| config.database = Some(server.get_url())).await;
+    let mut context = network.create_admin_context();
+    context.admin.controllers = vec![network.addresses[1].to_string()];
+    context.controller.database = Some(server.get_url().replace("weir@", "unknown-user@"));
+    for _ in 0..5 {
+        network.run_admin_as(&context, "rotate-key").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn key_change_runs_no_migration() {
+    let server = PostgreSql::start(reserve_address());
+    let mut network = Network::start_with(2, |config| config.database = Some(server.get_url())).await;
+    network.stop_replica(0).await;
+    server.execute_sql("DELETE FROM _sqlx_migrations WHERE version > 5");
+    network.run_admin("rotate-key").await.unwrap();
+    assert_eq!(server.execute_sql("SELECT MAX(version) FROM _sqlx_migrations"), "5");
+}

@@ -9,12 +9,12 @@ use crate::support::*;
 const APPEND_UNTAGGED_ENTRY: &str =
     "INSERT INTO audit_log SELECT MAX(sequence) + 1, 1, 'bo', 'enroll', 'bo', '', 0 FROM audit_log";
 
-async fn edit_database(network: &Network, statements: &'static str) {
+pub async fn edit_database(network: &Network, statements: &'static str) {
     execute_sqlite(&network.get_path("replica-0/controller.db"), statements).await;
 }
 
 /// Restarts the replica without the files `removed_names`.
-async fn restart_replica(network: &mut Network, removed_names: &[&str]) {
+pub async fn restart_replica(network: &mut Network, removed_names: &[&str]) {
     wait_until("the replica has served", async || network.get_path("replica-0/published-directory").exists()).await;
     network.stop_replica(0).await;
     for name in removed_names {
@@ -23,8 +23,8 @@ async fn restart_replica(network: &mut Network, removed_names: &[&str]) {
     network.start_replica(0).await;
 }
 
-/// Returns a network with the key file and audit log of version 0.1.0, whose replica has been upgraded.
-async fn start_upgraded_network() -> Network {
+/// Returns a network with the key file and audit log of version 0.1.0, and its backup `backup`.
+pub async fn start_untagged_network() -> Network {
     let mut network = Network::start().await;
     let state_directory = network.get_state_directory("replica-0");
     let (_, authority): ([u8; 32], Authority) = state_directory.load_file("network-key").unwrap().unwrap();
@@ -34,6 +34,12 @@ async fn start_upgraded_network() -> Network {
     network.apply_topology(TOPOLOGY).await.unwrap();
     edit_database(&network, "UPDATE audit_log SET tag = 0").await;
     network.run_admin("backup @backup").await.unwrap();
+    network
+}
+
+/// Like [`start_untagged_network`], after the upgrade of the replica.
+async fn start_upgraded_network() -> Network {
+    let mut network = start_untagged_network().await;
     restart_replica(&mut network, &["audit-seals"]).await;
     network.run_admin("audit --verify").await.unwrap();
     network
@@ -86,4 +92,24 @@ async fn entries_of_a_rolling_upgrade_and_of_an_old_backup_verify() {
 
     network.restore_disk(Some("backup")).await;
     assert_eq!(network.query_admin("audit --verify").await["untagged_count"], untagged_count);
+}
+
+#[tokio::test]
+async fn first_start_on_an_empty_database_defers_sealing_to_the_restored_backup() {
+    for is_postdated in [false, true] {
+        let mut network = start_untagged_network().await;
+        network.restore_disk(None).await;
+        network.stop_replica(0).await;
+        network.config.database = Some(format!("sqlite:{}", network.get_path("backup").display()));
+        if is_postdated {
+            execute_sqlite(&network.get_path("backup"), "UPDATE audit_log SET recorded_at = recorded_at + 3600").await;
+        }
+        network.start_replica(0).await;
+        if !is_postdated {
+            network.run_admin("audit --verify").await.unwrap();
+            execute_sqlite(&network.get_path("backup"), "UPDATE audit_log SET actor = 'ada' WHERE sequence = 1").await;
+            restart_replica(&mut network, &[]).await;
+        }
+        assert_edited(&network).await;
+    }
 }

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
+use sqlx::{Connection, PgConnection};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -117,4 +118,15 @@ async fn renewal_does_not_wait_for_a_connect_timeout_of_each_earlier_request() {
         timeout(Duration::from_secs(20), ada.renew_identity()).await
     };
     tokio::join!(polls, renew).1.unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn invitation_preempts_a_frozen_write() {
+    let database = PostgreSql::start(reserve_address());
+    let network = Network::start_with(1, |config| config.database = Some(database.get_url())).await;
+    let mut writer = PgConnection::connect(&database.get_url()).await.unwrap();
+    let statements = "SET application_name = 'weir-controller'; BEGIN; UPDATE network SET write_count = write_count";
+    sqlx::raw_sql(statements).execute(&mut writer).await.unwrap();
+    // The maintenance would end the write after 10 s.
+    timeout(Duration::from_secs(9), network.invite("ada")).await.unwrap();
 }

@@ -156,3 +156,45 @@ async fn sync_that_starts_again_reports_all_of_its_changes() {
     let (reply, ()) = tokio::join!(network.query_admin("sync @list.csv --yes --reinstate"), revoke_last_name);
     assert_eq!(reply["changes"].as_array().unwrap().len(), 10_001);
 }
+
+#[tokio::test]
+async fn sync_that_fails_over_reports_the_changes_of_its_first_attempt() {
+    let network = Network::start().await;
+    network.run_admin("invite ada user-0 --group ops").await.unwrap();
+    write_staff_list(&network, 2);
+    let (listener, mut context) = (TcpListener::bind(reserve_address()).await.unwrap(), network.create_admin_context());
+    context.admin.controllers = vec![listener.local_addr().unwrap().to_string(); 2];
+    let drop_first_reply = async {
+        let (mut near_reader, mut near_writer) = listener.accept().await.unwrap().0.into_split();
+        let (mut far_reader, mut far_writer) = TcpStream::connect(network.addresses[0]).await.unwrap().into_split();
+        let mut first_byte = [0];
+        // The two flights of the TLS handshake, and then the request.
+        tokio::select! {
+            _ = tokio::io::copy(&mut near_reader, &mut far_writer) => {}
+            _ = far_reader.peek(&mut first_byte) => {}
+        }
+        tokio::select! {
+            _ = tokio::io::copy(&mut far_reader, &mut near_writer) => {}
+            _ = near_reader.peek(&mut first_byte) => {}
+        }
+        tokio::select! {
+            _ = tokio::io::copy(&mut near_reader, &mut far_writer) => panic!("the command closed its connection"),
+            () = wait_until("the list is applied", async || network.get_state("user-1").await == "invited") => {}
+        }
+    };
+    let run_proxy = async {
+        drop_first_reply.await;
+        loop {
+            let mut near = listener.accept().await.unwrap().0;
+            let mut far = TcpStream::connect(network.addresses[0]).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    };
+    let output = tokio::select! {
+        never = run_proxy => never,
+        result = network.run_admin_as(&context, "sync @list.csv --yes --json") => result.unwrap(),
+    };
+    let reply: Value = serde_json::from_str(&output).unwrap();
+    let names: Vec<_> = reply["changes"].as_array().unwrap().iter().map(|change| &change["name"]).collect();
+    assert_eq!(names, ["ada", "user-0", "user-1"]);
+}

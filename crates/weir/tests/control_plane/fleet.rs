@@ -96,3 +96,23 @@ fn status_is_degraded_while_a_topology_leaves_new_clients_no_path() {
     network.run_admin(&["apply", "--yes", network.topology.to_str().unwrap()]);
     wait_for_problems(json!({ "fewer relays than the 3 of a path": ["relay-0", "relay-1"] }));
 }
+
+#[test]
+fn closed_address_is_still_reported_after_the_relays_restart() {
+    let ((closed_address, _lock), mut network) = (reserve_address(), start_network(&["--relays=3"]));
+    let expected = json!({ "relays unreachable at their new addresses": ["relay-0"] });
+    network.apply_topology(|topology| topology["relay"][0]["addresses"] = vec![closed_address.to_string()].into());
+    wait_until("the address is reported", || network.query_admin(&["status"])["problems"] == expected);
+    let restarted_names = ["relay-1", "relay-2"];
+    for name in restarted_names {
+        network.get_node(name).kill();
+        network.restart_node(name);
+    }
+    // Only a report of a restarted relay can have this version.
+    let version = network.query_admin(&["revoke", "--force", "nobody"])["directory_version"].take();
+    wait_until("the restarted relays have reported", || {
+        let nodes = network.query_admin(&["nodes"]);
+        restarted_names.iter().all(|name| find_row(&nodes, name)["directory_version"] == version)
+    });
+    wait_until("the address is reported again", || network.query_admin(&["status"])["problems"] == expected);
+}

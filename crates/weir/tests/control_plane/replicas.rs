@@ -166,3 +166,11 @@ fn exactly_one_of_the_enrollments_that_race_for_a_token_wins() {
         assert_eq!((winner_count, loser_count), (1, 7), "{outputs:?}");
     }
 }
+
+#[test]
+fn libpq_variables_do_not_affect_a_command_that_opens_no_database() {
+    let replicated = ReplicatedNetwork::start();
+    let controller = replicated.network.get_node(CONTROLLER);
+    read_output(controller.create_command(&["admin", "revoke", "client-1"]).env("PGSERVICE", "reports"));
+    assert!(read_error(controller.create_command(&["check-config"]).env("PGSERVICE", "reports")).contains("PGSERVICE"));
+}
