@@ -88,6 +88,36 @@ fn stream_completes_after_a_close_although_the_other_end_stays_open() {
 }
 
 #[test]
+fn connect_fails_exactly_if_input_followed_the_close_of_the_service() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let (listener, client) = (bind_shell_port(&deployment), deployment.start_client("laptop"));
+    for node in [&client, &deployment.connector] {
+        node.host.set_sysctl("net.ipv4.tcp_fin_timeout", "1").unwrap();
+    }
+    let commands = [0, 3].map(|write_count| {
+        let local_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let peer = std::net::TcpStream::connect(local_listener.local_addr().unwrap()).unwrap();
+        let socket = std::os::fd::OwnedFd::from(local_listener.accept().unwrap().0);
+        let mut command = client.create_command(&["connect", "shell"]);
+        let process = Process::spawn(command.stdin(socket.try_clone().unwrap()).stdout(socket));
+        drop(listener.accept().unwrap());
+        (process, peer, write_count)
+    });
+    deployment.connector.wait_for_events("stream_closed", 2);
+    // The client's kernel forgets the closed sockets.
+    thread::sleep(Duration::from_secs(3));
+    for (mut process, mut peer, write_count) in commands {
+        for _ in 0..write_count {
+            _ = peer.write(b"late");
+            thread::sleep(Duration::from_millis(100));
+        }
+        _ = peer.shutdown(std::net::Shutdown::Write);
+        assert_eq!(process.wait_for_exit().success(), write_count == 0, "{write_count} writes");
+    }
+}
+
+#[test]
 fn greeting_arrives_if_the_service_resets_before_the_connector_sees_the_handshake() {
     require_lab!();
     let deployment = start_deployment(3);
