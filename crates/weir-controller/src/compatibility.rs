@@ -2,12 +2,32 @@
 //!
 //! A node that cannot decode a directory misses every later revocation, and 0.1.0 does not say so.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, time::Duration};
 
 use sqlx::{AnyConnection, Row};
 use weir_directory::{Contents, Name};
 
-use crate::error::{Error, refuse_input};
+use crate::{
+    controller::Controller,
+    error::{Error, refuse_input},
+};
+
+/// A running node polls the only controller within this time of its start.
+const FIRST_POLL_DELAY: Duration = Duration::from_secs(3);
+/// The same while another replica holds the node's poll.
+const FIRST_REPLICA_POLL_DELAY: Duration = Duration::from_secs(30);
+
+impl Controller {
+    /// Returns `None` if this replica has started too recently to know.
+    pub(crate) async fn list_running_nodes(&self) -> Option<HashSet<Name>> {
+        if self.database.is_sqlite {
+            tokio::time::sleep_until(self.started_at + FIRST_POLL_DELAY).await;
+        } else if self.started_at.elapsed() < FIRST_REPLICA_POLL_DELAY {
+            return None;
+        }
+        Some(self.poll_contacts.list_recent_nodes())
+    }
+}
 
 /// Describes `name` if 0.1.0 cannot decode it.
 pub(crate) fn find_unreadable_name(name: &Name) -> Option<String> {

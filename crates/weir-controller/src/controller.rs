@@ -41,6 +41,7 @@ pub struct Controller {
     /// The database's, as this replica last saw it. It is written only while `replica` is locked.
     pub(crate) write_count: AtomicU64,
     pub(crate) poll_contacts: PollContacts,
+    pub(crate) started_at: tokio::time::Instant,
     /// The latest step of the maintenance could not use the database.
     pub(crate) has_database_failed: AtomicBool,
 }
@@ -95,6 +96,7 @@ impl Controller {
             is_serving: false,
             write_count: AtomicU64::new(0),
             poll_contacts: PollContacts::default(),
+            started_at: tokio::time::Instant::now(),
             has_database_failed: AtomicBool::new(false),
             config,
             state_directory,

@@ -147,7 +147,7 @@ impl Transaction<'_> {
                     && find_unreadable_entry(self.contents()).is_none()
                 {
                     let base = self.base.clone();
-                    let running_nodes = Some(self.controller.poll_contacts.list_recent_nodes());
+                    let running_nodes = self.controller.list_running_nodes().await;
                     check_nodes_can_read(self.connection(), base.directory.contents(), &entry, running_nodes).await?;
                 }
                 let enrollment = self.start_generation(subject, *keys, Some(record));

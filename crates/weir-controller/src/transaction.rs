@@ -148,8 +148,10 @@ impl Transaction<'_> {
             && let Some(entry) = find_unreadable_entry(contents)
             && find_unreadable_entry(self.base.directory.contents()).is_none()
         {
-            let running_nodes =
-                find_unreadable_service(contents).is_none().then(|| self.controller.poll_contacts.list_recent_nodes());
+            let running_nodes = match find_unreadable_service(contents) {
+                Some(_) => None,
+                None => self.controller.list_running_nodes().await,
+            };
             check_nodes_can_read(&mut self.sql, contents, &entry, running_nodes).await?;
         }
         if !is_edited {

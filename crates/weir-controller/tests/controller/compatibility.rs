@@ -41,3 +41,18 @@ async fn node_that_is_off_blocks_no_revocation_or_enrollment() {
     network.run_admin("sync @staff.csv --yes").await.unwrap();
     network.run_admin("revoke o'brien").await.unwrap();
 }
+
+#[tokio::test]
+async fn node_that_has_not_polled_a_new_controller_yet_counts_as_running() {
+    let mut network = Network::start().await;
+    let mut connector = network.add_node("york-0").await;
+    execute_sqlite(&network.get_path("replica-0/controller.db"), "UPDATE audit_log SET tag = 0").await;
+    network.stop_replica(0).await;
+    network.start_replica(0).await;
+    let poll_late = async {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        connector.synchronize_directory().await;
+    };
+    let (result, ()) = tokio::join!(network.run_admin("revoke o'brien --force"), poll_late);
+    assert!(result.unwrap_err().contains("0.1.0 cannot read"));
+}
