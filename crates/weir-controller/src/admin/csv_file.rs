@@ -128,7 +128,9 @@ fn check_quotes(row: &StringRecord, source: &str, layout: &Layout, has_only_emai
     let delimiter = char::from(layout.delimiter);
     // A lone quote opens a field that starts with the delimiter, and shifts the later columns.
     let last_column = layout.group_columns.iter().fold(layout.name_column, |last, &index| last.max(index));
-    if row.iter().take(last_column).any(|field| field.trim_start_matches(' ').starts_with(delimiter)) {
+    let is_joined = |field: &str| field.starts_with(delimiter) && (field.ends_with(delimiter) || field.contains('"'));
+    let field_count = if row.len() < layout.header.len() { row.len() } else { last_column };
+    if row.iter().take(field_count).any(|field| is_joined(field.trim_matches(' '))) {
         return Some("a quote (\") joins several fields; replace each ditto mark with its value".into());
     }
     let mut multiline_fields = row.iter().filter(|field| field.contains('\n')).peekable();
@@ -260,6 +262,7 @@ mod tests {
             "name\tgroups\rada\tfield;ops\rbo\t",
             "Technicians 2027,,\n\n,Groups , E-mail\n,\"field,\nops\", ada \n,,bo\n",
             "sep=;\nuser;phone;group 1;group 2\nada;\"1;2\";field;ops\nbo;;;\n",
+            "person,user,groups\n\"Byron, Ada\",ada,field ops\n\", Bo\",bo,\n",
             "id,user,groups,address,country,phone\n1,ada,field ops,\"1 High St\nYork\",UK,123\n2,bo,,,,\n",
             "ID,\"Cost\ncentre\",Email,Groups\n1,a,ada,field ops\n2,b,bo,\n",
             "address,user,groups,phone\n\"1 High St\nYork\",ada,field ops,1\n,bo,,\n",
@@ -314,6 +317,7 @@ mod tests {
             ("user,a,b,groups\n\"bo\",\",\"York\",\"field\"\n", "line 2: a quote (\") joins several fields"),
             ("user;a;b;groups\nbo;\";\";field;\n", "line 2: a quote (\") joins several fields"),
             ("user|a|b|groups\nbo  |\"   |\"  |field\n", "line 2: a quote (\") joins several fields"),
+            ("user,groups,ship\nbo,\",\"\n", "line 2: a quote (\") joins several fields"),
             ("ada,field\n", "line 1: expected a header"),
             ("First name;Name;Groups\nAda;Lovelace;field\n", "line 1: beside \"First name\", the column \"Name\" may"),
             ("Vorname;Name;E-Mail;Groups\nAda;Lovelace;ada@example.com;field\n", "line 1: beside \"Vorname\""),
