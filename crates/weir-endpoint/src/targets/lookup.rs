@@ -156,24 +156,26 @@ impl NameServers {
 
     /// Returns the results of the first server that knows, for both families.
     async fn query_name(&self, name: &str, has_ipv6: bool) -> Option<Vec<Result<Answer, NetError>>> {
+        let mut last_reply = vec![Err(NetError::Timeout)];
         for _ in 0..self.attempt_count {
-            let mut last_reply = None;
             for resolver in &self.resolvers {
                 let results = match has_ipv6 {
                     true => query_both_families(resolver, name).await?.into(),
                     false => vec![query_family(resolver.clone(), name.into(), RecordType::A).await],
                 };
-                if results.iter().any(has_addresses) || results[0].as_ref().is_err_and(NetError::is_no_records_found) {
+                let is_denied = results[0].as_ref().is_err_and(NetError::is_nx_domain)
+                    || results.iter().all(|result| result.as_ref().is_err_and(NetError::is_no_records_found));
+                if is_denied || results.iter().any(has_addresses) {
                     return Some(results);
                 } else if !results.iter().all(is_unanswered) {
-                    last_reply = Some(results);
+                    last_reply = results;
                 }
             }
-            if last_reply.is_some() {
-                return last_reply;
+            if !last_reply.iter().any(is_unanswered) {
+                break;
             }
         }
-        Some(vec![Err(NetError::Timeout)])
+        Some(last_reply)
     }
 }
 

@@ -257,6 +257,30 @@ fn slow_ipv6_answer_leads_to_no_other_search_domain() {
 }
 
 #[test]
+fn unanswered_query_of_an_ipv6_only_target_is_repeated() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    let first_query_at = std::sync::OnceLock::new();
+    serve_dns(&deployment.connector, "127.0.0.1", move |name, is_ipv4| {
+        match (name.ends_with(b"\x04site\x04test"), is_ipv4) {
+            (true, false)
+                if first_query_at.get_or_init(std::time::Instant::now).elapsed() < Duration::from_millis(1800) =>
+            {
+                None
+            }
+            (true, false) => Some((0, Ipv6Addr::LOCALHOST.octets().into())),
+            (false, true) => Some((0, vec![127, 0, 0, 2])),
+            _ => Some((0, Vec::new())),
+        }
+    });
+    let settings = "nameserver 127.0.0.1\nsearch site.test other.test\noptions timeout:2\n";
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
+    let _listener = deployment.connector.host.run(|| std::net::TcpListener::bind("[::1]:8").unwrap());
+    set_echo_target(&mut deployment, "echo:8");
+    deployment.start_client("laptop").open_stream("echo", ECHO_PORT).unwrap();
+}
+
+#[test]
 fn unanswered_ipv6_queries_refuse_no_stream() {
     require_lab!();
     let mut deployment = start_deployment(3);
