@@ -15,3 +15,5 @@ cut off with that relay, for which it must reset within 5 s. Holding both was tr
 **Test.** `failure::roaming::a_stream_survives_a_relay_crash_at_the_start_of_a_sleep` in the simulator. It failed before the fix.
 
 **Rerun.** `streams/crash_during_sleep.py`: 0 of 8 reset. `history/relay_failure_during_sleep.py`: 0 of 3.
+
+A model tester also saw, once, an active stream reset when an outage of the client began 1 s after its entry relays were cut. cdf109b did the same.

@@ -16,4 +16,4 @@ Found by a model tester of the fixes.
 
 **Rerun.** `mode=servfail` and `mode=nodata` of the tester's `dns_cases.py` hold.
 
-**Cost.** Each earlier search name without an A record waits up to 3 s for an unanswered AAAA query.
+**Cost.** Each earlier search name without an A record waited up to 3 s for an unanswered AAAA query. [data-39](bug-data-39.md) replaced that limit.

@@ -8,7 +8,7 @@ Found by a model tester of the fixes.
 
 **Cause.** The fix of [data-21](bug-data-21.md) started at the first server for each name.
 
-**Fix.** A search drops a silent server once a later one has replied.
+**Fix.** A search drops a silent server once a later one has replied. [data-39](bug-data-39.md) replaced that with overlapping lookups.
 
 **Failed attempts.** Listing each server once for each attempt made a SERVFAIL lead to the silent one again.
 
