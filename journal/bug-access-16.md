@@ -14,6 +14,6 @@ Found by a model tester of the operator's tools.
 
 **Test.** `staff::sync_withdraws_a_group_from_a_pending_token` of weir-controller, which fails without the fix.
 
-**Rerun.** `tester-operator/sync_ignores_pending_token.py` holds.
+**Rerun.** `sync_ignores_pending_token.py` holds.
 
 **Cost.** One more query for each `sync`. Not measured.

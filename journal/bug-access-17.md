@@ -14,6 +14,6 @@ Found by a model tester of the operator's tools.
 
 **Test.** `interruptions::running_command_writes_nothing_after_its_admin_is_revoked` of weir-controller, which fails with cdf109b.
 
-**Rerun.** `tester-operator/revoked_admin_keeps_writing.py` holds.
+**Rerun.** `revoked_admin_keeps_writing.py` holds.
 
 **Cost.** That of access-6.

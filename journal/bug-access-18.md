@@ -14,6 +14,6 @@ Found by a model tester of the operator's tools.
 
 **Test.** `recovery::admin_who_was_revoked_after_the_backup_cannot_skip_the_catch_up` of weir-controller, which fails without the fix.
 
-**Rerun.** `tester-operator/revoked_admin_skips_catch_up.py` holds.
+**Rerun.** `revoked_admin_skips_catch_up.py` holds.
 
 **Cost.** `skip-catch-up` must run on a controller, with the new `weir admin`. CHANGELOG.md says so.

@@ -14,6 +14,6 @@ Found by a model tester of the operator's tools.
 
 **Test.** `enrollment::lowered_directory_lifetime_takes_effect_at_the_start` of weir-controller, which fails without the fix.
 
-**Rerun.** `tester-operator/lowered_directory_lifetime.py` holds.
+**Rerun.** `lowered_directory_lifetime.py` holds.
 
 **Cost.** None.

@@ -14,6 +14,6 @@ Found by a model tester of the operator's tools.
 
 **Test.** `control_plane::administration::confirmation_covers_only_the_changes_of_its_preview`, which fails without the fix.
 
-**Rerun.** `tester-operator/stale_apply_confirmation.py` holds.
+**Rerun.** `stale_apply_confirmation.py` holds.
 
 **Cost.** None.

@@ -16,6 +16,6 @@ The same leads named two more faults. A node could poll after its renewal grace 
 
 **Test.** `enrollment::new_token_gets_new_keys_despite_damaged_or_lost_files`, `enrollment::node_cannot_poll_after_the_grace_period` and `database::percent_sign_in_the_state_directory_is_not_decoded` of weir-controller, which all fail without the fix.
 
-**Rerun.** `tester-operator/known_leads.py case=reused_keys` holds.
+**Rerun.** `known_leads.py case=reused_keys` holds.
 
 **Cost.** None.

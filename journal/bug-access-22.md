@@ -14,6 +14,6 @@ Found by a model tester of the controller's fixes.
 
 **Test.** `merge::invitation_before_a_merge_undoes_no_revocation_or_group_removal` of weir-controller, which fails without the fix.
 
-**Rerun.** `verify-control/merge_restores_access.py` holds with `used_token` and `re_enroll`. The model test passed on 120 further seeds.
+**Rerun.** `merge_restores_access.py` holds with `used_token` and `re_enroll`. The model test passed on 120 further seeds.
 
 **Cost.** A row for each revoked name. A technician who was re-enrolled that way needs `set-groups` or `sync`.

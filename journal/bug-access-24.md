@@ -16,6 +16,6 @@ Found by a model tester of the controller's fixes.
 
 **Test.** `upgrade::groups_beside_a_revocation_are_no_credential` of weir-controller, which fails without the fix. `upgrade::lost_enrollment_with_a_newer_token_stays_a_credential` guards the fix of access-7.
 
-**Rerun.** `verify-database/upgrade_misreads_invitation.py` holds with `case=groups` and `case=expired`, from both releases. `verify-database/stored_state_differences.py` finds no difference from cdf109b, with and without `restore=1`.
+**Rerun.** `upgrade_misreads_invitation.py` holds with `case=groups` and `case=expired`, from both releases. `stored_state_differences.py` finds no difference from cdf109b, with and without `restore=1`.
 
 **Cost.** Migration 0009, and one more query for names with an unused token; not measured.

@@ -11,6 +11,6 @@ sent only 64% of its limit.
 
 **Tests.** The simulator's `bandwidth_limit::a_revocation_behind_a_large_update_does_not_wait`, which fails without the fix.
 
-**Reruns.** `verify-relay/revocation_behind_client_updates.py`: every node had the revocation after 0.6 s.
+**Reruns.** `revocation_behind_client_updates.py`: every node had the revocation after 0.6 s.
 
 **Cost.** A relay can exceed its limit by one copy of an update for each link to a server.

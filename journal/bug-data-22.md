@@ -14,6 +14,6 @@ Found by a model tester of the clients.
 
 **Test.** `interfaces::http_proxy::upload_that_is_answered_early_arrives_whole_or_is_reset`, which fails with cdf109b.
 
-**Rerun.** `tester-clients/early_response_cuts_upload.py` holds in its three modes.
+**Rerun.** `early_response_cuts_upload.py` holds in its three modes.
 
 **Cost.** After a request with a body and `Connection: close`, the FIN waits for the body's confirmation, which usually comes with the response.

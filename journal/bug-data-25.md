@@ -14,6 +14,6 @@ Found by a model tester of the clients; it includes lead 3.
 
 **Test.** `interfaces::http_proxy::chunk_extensions_trailers_and_repeated_lengths_pass` and `service_that_closes_before_the_request_ends_closes_the_connection`, which both fail without the fix, and `http::head::tests::path_and_query_are_forwarded_as_written`.
 
-**Rerun.** `tester-clients/http_messages_altered.py` holds in its five cases.
+**Rerun.** `http_messages_altered.py` holds in its five cases.
 
 **Cost.** That of [data-2](bug-data-2.md).

@@ -14,6 +14,6 @@ Found by a model tester of the fixes to the local interfaces.
 
 **Test.** `interfaces::http_proxy::last_chunk_precedes_the_fin_of_a_connection_that_is_not_persistent`, which fails without the fix. The `http` fuzz target now runs the translator too.
 
-**Rerun.** `verify-local/last_chunk_lost.py` holds, also with `size=3000000`.
+**Rerun.** `last_chunk_lost.py` holds, also with `size=3000000`.
 
 **Cost.** None.

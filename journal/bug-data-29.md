@@ -14,6 +14,6 @@ Found by a model tester of the fixes to the local interfaces.
 
 **Test.** `interfaces::http_proxy::close_of_a_service_that_lacks_a_part_of_the_upload_is_announced` and `data_that_the_service_read_before_its_reset_is_confirmed`, which both fail without the fix. `connection_stays_open_if_a_closing_service_has_read_each_upload` covers the wait, and was not run without it.
 
-**Rerun.** `verify-local/retry_after_rejected_upload.py` holds from 1 byte to 500 kB. So do `verify-local/random_exchanges.py` and `client/interface_load.py`, with seeds 1 to 4.
+**Rerun.** `retry_after_rejected_upload.py` holds from 1 byte to 500 kB. So do `random_exchanges.py` and `client/interface_load.py`, with seeds 1 to 4.
 
 **Cost.** A response that starts on a paced lane is delayed by about 8 s if its service announces a close, and neither reads the rest of a complete upload nor resets. 8 bytes for each stream, and one more system call for a transfer that both writes and reads. Not measured.

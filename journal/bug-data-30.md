@@ -14,6 +14,6 @@ Found by a model tester of the fixes to the local interfaces.
 
 **Test.** `interfaces::http_proxy::close_behind_surplus_input_reaches_a_silent_service`, which fails without the fix. `fin_does_not_overtake_the_early_data_of_an_upgrade` covers the exception.
 
-**Rerun.** `verify-local/proxy_edge_cases.py mode=hidden_fin` holds.
+**Rerun.** `proxy_edge_cases.py mode=hidden_fin` holds.
 
 **Cost.** A timer for each exchange, and two system calls every 2 s while it lasts. Not measured.

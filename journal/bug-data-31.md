@@ -14,6 +14,6 @@ Found by a model tester of the fixes to the local interfaces.
 
 **Test.** Two new cases of `http::head::tests::request_with_ambiguous_framing_is_refused_or_made_unambiguous`, which fails without the fix.
 
-**Rerun.** `verify-local/proxy_edge_cases.py mode=identity_coding` holds.
+**Rerun.** `proxy_edge_cases.py mode=identity_coding` holds.
 
 **Cost.** None.

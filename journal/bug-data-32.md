@@ -14,6 +14,6 @@ Found by a model tester of the fixes to the local interfaces.
 
 **Test.** `interfaces::http_proxy::lost_upload_is_a_reset_whatever_request_follows_it`, which fails without the fix.
 
-**Rerun.** `verify-local/proxy_edge_cases.py mode=hidden_loss` holds.
+**Rerun.** `proxy_edge_cases.py mode=hidden_loss` holds.
 
 **Cost.** The next request on that connection waits for as long as the first service neither reads its upload nor closes.

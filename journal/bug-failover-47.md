@@ -14,6 +14,6 @@ Found by a model tester of the fixes to the local interfaces.
 
 **Test.** `local_socket::tests::idle_time_before_a_write_does_not_count_toward_the_timeout`, which fails without the fix.
 
-**Rerun.** `verify-local/short_service_outage.py` holds. `connector/vanished_host_with_data.py` holds, with the reset after 61.0 s.
+**Rerun.** `short_service_outage.py` holds. `connector/vanished_host_with_data.py` holds, with the reset after 61.0 s.
 
 **Cost.** 16 bytes for each stream. A host that vanishes just before an idle time and a write is found after up to 90 s. Keepalive still ends an idle stream 30 to 60 s into an outage.

@@ -10,6 +10,6 @@ Found by a model tester that checked [the rule for resets](bug-failover-1.md), w
 
 **Test.** `a_connector_that_dies_just_after_its_relay_resets_streams_within_5_seconds` in the simulator. It fails without the fix.
 
-**Rerun.** `verify-session/reset_deadline.py` with a killed and with a cut connector, and with a cut of the site and two relays: 4.3 to 4.4 s.
+**Rerun.** `reset_deadline.py` with a killed and with a cut connector, and with a cut of the site and two relays: 4.3 to 4.4 s.
 
 **Cost.** None known.

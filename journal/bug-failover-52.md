@@ -14,6 +14,6 @@ Otherwise it resets after 4.5 s, plus ten round trips above an RTT of 150 ms, un
 **Test.** `a_service_is_reset_within_5_seconds_if_its_client_is_lost_with_the_entry_relays` in the simulator. It failed before the fix. The deadline also exposed that one
 stalled build blamed its relays again at every attempt, which is fixed with it (seed 7228606).
 
-**Rerun.** `verify-session/reset_deadline.py`: 3.4 s after a cut of the entry, and 4.4 s after a kill of both.
+**Rerun.** `reset_deadline.py`: 3.4 s after a cut of the entry, and 4.4 s after a kill of both.
 
 **Cost.** Part of [failover-22](bug-failover-22.md) is open again.

@@ -10,7 +10,7 @@ Found by a model tester of the relay's fixes. 169 of 456 interrupted streams had
 
 **Tests.** The simulator's `bandwidth_limit::an_answer_to_a_query_without_an_update_window_does_not_wait`, which fails without the fix.
 
-**Reruns.** `verify-relay/relay_matrix.py set=relay.bandwidth_limit=10Mbit relays=4 fault=SIGKILL old=client,fleet`: 447 streams resumed
+**Reruns.** `relay_matrix.py set=relay.bandwidth_limit=10Mbit relays=4 fault=SIGKILL old=client,fleet`: 447 streams resumed
 within 1.3 s.
 
 **Cost.** Updates to cdf109b clients can exceed the limit, as they did in that release.

@@ -14,6 +14,6 @@ Found by a model tester of the clients.
 
 **Test.** `interfaces::commands::embedded_client_reports_a_break_in_its_log_or_on_standard_error`, which fails with cdf109b.
 
-**Rerun.** `tester-clients/embedded_connect_reports_no_break.py` holds.
+**Rerun.** `embedded_connect_reports_no_break.py` holds.
 
 **Cost.** Without a running client or a `log.file`, those lines appear in ssh's terminal.

@@ -14,7 +14,7 @@ Found by a model tester's reading, and shown by a model tester of the operator's
 
 **Test.** `enrollment::revoked_node_needs_re_enroll_unless_it_is_added_again` of weir-controller, which fails without the fix.
 
-**Rerun.** `tester-operator/known_leads.py case=revoked_relay` holds.
+**Rerun.** `known_leads.py case=revoked_relay` holds.
 
 **Cost.** None.
 

@@ -14,6 +14,6 @@ Found by a model tester of the operator's tools.
 
 **Test.** `recovery::admins_who_were_added_after_the_backup_are_listed_and_are_no_leavers` of weir-controller, which fails without the fix.
 
-**Rerun.** `tester-operator/restore_lists_admin_as_revoked.py` holds.
+**Rerun.** `restore_lists_admin_as_revoked.py` holds.
 
 **Cost.** `add-admin` signs a directory.

@@ -14,6 +14,6 @@ Found by a model tester of the clients.
 
 **Test.** `interfaces::commands::stream_whose_host_selects_no_service_is_logged_as_refused`, which fails with cdf109b.
 
-**Rerun.** `tester-clients/refusal_without_event.py` holds.
+**Rerun.** `refusal_without_event.py` holds.
 
 **Cost.** None.

@@ -14,6 +14,6 @@ Found by a model tester of the controller's fixes.
 
 **Test.** `enrollment::revoked_node_needs_re_enroll_unless_it_is_added_again` of weir-controller, which fails without the fix.
 
-**Rerun.** `verify-control/revoked_relay_moved.py` holds.
+**Rerun.** `revoked_relay_moved.py` holds.
 
 **Cost.** None.

@@ -14,6 +14,6 @@ Found by a model tester of the fixes to the local interfaces.
 
 **Test.** `browser::tests::long_first_line_is_held_only_if_it_can_be_a_request_line`, which fails without the fix.
 
-**Rerun.** `verify-local/proxy_edge_cases.py mode=held_message` holds, in 0.00 s.
+**Rerun.** `proxy_edge_cases.py mode=held_message` holds, in 0.00 s.
 
 **Cost.** None.

@@ -14,6 +14,6 @@ Found by a model tester of the controller's fixes.
 
 **Test.** `upgrade::rows_from_before_the_addition_of_a_node_do_not_block_its_invitation` of weir-controller, which fails without the fix.
 
-**Rerun.** `verify-database/upgrade_misreads_invitation.py case=relay` holds from both releases.
+**Rerun.** `upgrade_misreads_invitation.py case=relay` holds from both releases.
 
 **Cost.** Inviting a revoked node scans the audit log; not measured.

@@ -14,6 +14,6 @@ Found by a model tester of the controller's fixes.
 
 **Test.** `fleet::closed_address_is_still_reported_after_the_relays_restart` of weir's `control_plane`, which fails without the fix.
 
-**Rerun.** `verify-database/remaining_cases.py case=address` holds.
+**Rerun.** `remaining_cases.py case=address` holds.
 
 **Cost.** One state file.

@@ -14,6 +14,6 @@ Found by a model tester of the fixes to the local interfaces.
 
 **Test.** `networks::service_sockets::stream_completes_after_a_close_although_the_other_end_stays_open`, which fails without the fix.
 
-**Rerun.** `verify-local/closed_service_keeps_slots.py` holds. `verify-local/closed_peer_keeps_stream.py` holds with `timeout=100`. With its default of 70 s it fails although all three streams have ended, because its own sockets send their second probe only after 80 s.
+**Rerun.** `closed_service_keeps_slots.py` holds. `closed_peer_keeps_stream.py` holds with `timeout=100`. With its default of 70 s it fails although all three streams have ended, because its own sockets send their second probe only after 80 s.
 
 **Cost.** A protocol change: a cdf109b endpoint resets a stream that gets the early `Complete`, after all data and the FIN. Each idle loopback connection is probed every 15 s or less often. Not measured.

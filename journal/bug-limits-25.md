@@ -10,6 +10,6 @@ Found by a model tester of the relay's fixes. Streams fell from 373 to 6, and st
 
 **Tests.** The simulator's `full_relay::links_without_circuits_leave_memory_for_their_circuits`, which fails without the fix.
 
-**Reruns.** `verify-relay/links_exclude_circuits.py`: 353 streams before the outage, and 530 after it.
+**Reruns.** `links_exclude_circuits.py`: 353 streams before the outage, and 530 after it.
 
 **Cost.** A 4 MiB relay admits about 320 links without circuits, where it had 488.

@@ -14,6 +14,6 @@ Found by a model tester's reading, and shown by a model tester of the operator's
 
 **Test.** `database::controller_reconnects_after_its_temporary_directory_is_removed` of weir-controller, which fails without the fix.
 
-**Rerun.** `tester-operator/known_leads.py case=tunnel_socket` holds.
+**Rerun.** `known_leads.py case=tunnel_socket` holds.
 
 **Cost.** None.

@@ -14,6 +14,6 @@ Found by a model tester of the controller's fixes.
 
 **Test.** `interruptions::sync_that_starts_again_reports_all_of_its_changes` of weir-controller, which fails without the fix.
 
-**Rerun.** `verify-control/sync_retry_hides_revocations.py` holds.
+**Rerun.** `sync_retry_hides_revocations.py` holds.
 
 **Cost.** A new reply. A cdf109b `weir admin` gets an error with the number of changes instead.

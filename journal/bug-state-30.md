@@ -14,6 +14,6 @@ Found by a model tester of the controller's fixes.
 
 **Test.** `merge::name_that_was_reinstated_after_the_backup_gets_the_groups_of_a_later_staff_list` of weir-controller, which fails without the fix.
 
-**Rerun.** `verify-control/merge_restores_access.py case=reinstated` holds.
+**Rerun.** `merge_restores_access.py case=reinstated` holds.
 
 **Cost.** A row for each such group.

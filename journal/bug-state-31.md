@@ -14,6 +14,6 @@ Found by a model tester of the controller's fixes.
 
 **Test.** `recovery::add_admin_takes_no_name_that_only_the_directory_knows` of weir-controller, which fails without the fix.
 
-**Rerun.** `verify-control/add_admin_replaces_lost_name.py` holds.
+**Rerun.** `add_admin_replaces_lost_name.py` holds.
 
 **Cost.** None.

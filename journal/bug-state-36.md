@@ -14,6 +14,6 @@ Found by a model tester of the controller's fixes.
 
 **Test.** `database_link::invitation_preempts_a_frozen_write` of weir-controller, which fails without the fix.
 
-**Rerun.** `verify-database/frozen_replica_delays_invite.py` holds, at 1.2 s.
+**Rerun.** `frozen_replica_delays_invite.py` holds, at 1.2 s.
 
 **Cost.** None.

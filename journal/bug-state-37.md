@@ -14,6 +14,6 @@ Found by a model tester of the controller's fixes.
 
 **Test.** `key_change_waits_for_a_running_local_replica` and `key_change_runs_no_migration` of weir-controller's `admin_files`, which fail without the fix.
 
-**Rerun.** `verify-database/rotate_key_on_second_replica.py` holds in both cases.
+**Rerun.** `rotate_key_on_second_replica.py` holds in both cases.
 
 **Cost.** 1 s more if the local replica is stopped.

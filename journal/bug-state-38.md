@@ -14,6 +14,6 @@ Found by a model tester of the controller's fixes.
 
 **Test.** `audit::first_start_on_an_empty_database_defers_sealing_to_the_restored_backup` of weir-controller, which fails without the fix.
 
-**Rerun.** `verify-database/old_dump_restoration.py` holds.
+**Rerun.** `old_dump_restoration.py` holds.
 
 **Cost.** After a deferral, the remainder of access-13 lasts until the replica's next start, for an edit that is also backdated.

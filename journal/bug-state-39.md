@@ -14,6 +14,6 @@ Found by a model tester of the controller's fixes.
 
 **Test.** `interruptions::sync_that_fails_over_reports_the_changes_of_its_first_attempt` of weir-controller, which fails without the fix.
 
-**Rerun.** `verify-database/sync_failover_hides_revocations.py` holds with all 40,001 changes, and so does `verify-database/remaining_cases.py case=sync`.
+**Rerun.** `sync_failover_hides_revocations.py` holds with all 40,001 changes, and so does `remaining_cases.py case=sync`.
 
 **Cost.** Migration 0009, a query parameter, and one row for each batch; not measured. A cdf109b replica records nothing.

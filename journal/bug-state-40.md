@@ -14,6 +14,6 @@ Found by a model tester of the controller's fixes.
 
 **Test.** `replicas::libpq_variables_do_not_affect_a_command_that_opens_no_database` of weir's `control_plane`, which fails without the fix.
 
-**Rerun.** `verify-database/remaining_cases.py case=environment` holds.
+**Rerun.** `remaining_cases.py case=environment` holds.
 
 **Cost.** None.

@@ -5,7 +5,7 @@ mode=group: `forward add` edits the user's own file, whose group is root after `
 mode=hidepid: the user writes to a forward and closes while the client is paused for 0.3 s, under a /proc with
 hidepid=2. control=1 has a plain /proc.
 mode=metrics: `check-config` must refuse `metrics.listen` on the SOCKS5 port. control=1 leaves the file unchanged.
-Harness: bugs/client/harness.py. Usage: owner_cases.py WEIR_BINARY [control=1] [mode=group]
+Usage: owner_cases.py WEIR_BINARY [control=1] [mode=group]
 """
 
 import signal

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """D2, D3, D4, C13, R4: prints what each end of the HTTP proxy reads for unusual exchanges, for comparison between builds.
 
-It fails if the application's bytes lack the expected text. The harness is an unchanged copy of tester-clients/harness.py.
+It fails if the application's bytes lack the expected text.
 """
 
 import socket

@@ -3,7 +3,7 @@
 
 Usage: enrollment_faults.py WEIR_BINARY [control=1] [count=200] [concurrency=80] [names=40000] [delay_ms=0] [rate_mbit=N] [sqlite=1]
 Two laptops race for each token, a fifth of the commands are killed and repeated, and replicas and PostgreSQL are killed or paused.
-control=1 has no faults. delay_ms and rate_mbit slow each connection to PostgreSQL. Harness: an unchanged copy of tester-operator/harness.py.
+control=1 has no faults. delay_ms and rate_mbit slow each connection to PostgreSQL.
 """
 
 import collections
