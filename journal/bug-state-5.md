@@ -8,7 +8,7 @@ Found by a model tester of the operator's tools.
 
 **Cause.** A request counted as finished at its last commit, before its caller had the tokens.
 
-**Fix.** `weir admin` confirms the delivery after it has written the tokens, and until then a repetition gets them again. A secret is now an HMAC of the name and generation, under a key derived from the signing key. So a repetition gives the same tokens, and a lost confirmation voids nothing. The database still holds only hashes.
+**Fix.** `weir admin` confirms the delivery after it has written the tokens, and until then a repetition gets them again. A secret is now an HMAC of the name, the generation and a [random seed](bug-security-derived-tokens.md), under a key derived from the signing key. So a repetition gives the same tokens, and a lost confirmation voids nothing. The database still holds only hashes.
 
 **Failed attempts.** The first version listed a name with an undelivered token as `not-invited`, which `operator/admin_load.py` reported. It is `invited`.
 
@@ -16,4 +16,4 @@ Found by a model tester of the operator's tools.
 
 **Rerun.** Both cases of `operator/staff_list_loses_tokens.py` hold, twice.
 
-**Cost.** One more request for each command that issues tokens. It needs the new `weir admin`. Whoever has the signing key can derive the tokens issued under it, so those must be reissued after its theft.
+**Cost.** One more request for each command that issues tokens. It needs the new `weir admin`.

@@ -5,18 +5,20 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
-use sqlx::{AnyConnection, Row, any::AnyRow};
+use sqlx::{AnyConnection, any::AnyRow};
 use tokio::sync::{Mutex, MutexGuard, watch};
-use weir_directory::{Authority, Contents, Directory, KeyChain, Scope, StateDirectory};
+use weir_directory::{Directory, StateDirectory};
 use weir_enrollment::api::Refusal;
 
 use crate::{
     catch_up::CatchUp,
     config::ControllerConfig,
-    database::{Database, get_encoded, get_unsigned},
+    database::{Database, get_unsigned},
     error::Error,
     key_file::KeyFile,
     poll_contacts::PollContacts,
+    signed_state::{load_deltas, load_snapshot},
+    snapshot::Snapshot,
 };
 
 /// The audit log's actor for changes made in-process. It is not a valid name, so no admin can have it.
@@ -63,18 +65,6 @@ impl Replica {
     }
 }
 
-/// The committed signing state. The directory of an empty database has version 0 and is never served.
-pub(crate) struct Snapshot {
-    pub authority: Authority,
-    pub directory: Directory,
-}
-
-impl Snapshot {
-    fn create_empty(authority: &Authority) -> Self {
-        Self { authority: authority.clone(), directory: authority.sign_directory(Contents::default(), 0, 0, 0) }
-    }
-}
-
 impl Controller {
     /// Opens the network whose key is in `state_directory`. Returns [`Error::NoNetwork`] if there is none.
     pub async fn open(config: ControllerConfig, state_directory: StateDirectory) -> Result<Self, Error> {
@@ -90,7 +80,7 @@ impl Controller {
         config.validate()?;
         let controller = Self {
             database: Database::open(&config, &state_directory).await?,
-            snapshot: watch::Sender::new(Arc::new(Snapshot::create_empty(&key_file.authority))),
+            snapshot: watch::Sender::new(Arc::new(Snapshot::create_empty(&key_file))),
             replica: Mutex::new(Replica { key_file, is_key_file_saved: true }),
             catch_up: watch::Sender::new(None),
             is_serving: false,
@@ -166,7 +156,10 @@ impl Controller {
         }
         self.write_count.store(write_count, Ordering::Relaxed);
         if version != snapshot.directory.version() {
-            let snapshot = load_snapshot(connection, &replica.key_file).await?;
+            let snapshot = match load_deltas(connection, &replica.key_file, &snapshot, version).await? {
+                Some(snapshot) => snapshot,
+                None => load_snapshot(connection, &replica.key_file).await?,
+            };
             self.install_snapshot(replica, Arc::new(snapshot));
         }
         Ok(())
@@ -201,19 +194,4 @@ pub(crate) async fn load_stored_key_file(
     key_file.authority = load_snapshot(&mut *database.pool.acquire().await?, &key_file).await?.authority;
     database.pool.close().await;
     Ok(key_file)
-}
-
-async fn load_snapshot(connection: &mut AnyConnection, key_file: &KeyFile) -> Result<Snapshot, Error> {
-    let Some(row) = sqlx::query("SELECT * FROM signed_state").fetch_optional(connection).await? else {
-        return Ok(Snapshot::create_empty(&key_file.authority));
-    };
-    let mut authority = key_file.open_authority(&row.try_get::<Vec<u8>, _>("sealed_authority")?)?;
-    // A restored database must not undo a rotation or a retirement that the key file has seen.
-    if key_file.authority.chain().newest_index() > authority.chain().newest_index() {
-        authority = key_file.authority.clone();
-    }
-    authority.oldest_key_index = authority.oldest_key_index.max(key_file.authority.oldest_key_index);
-    let root = KeyChain::new(authority.chain().root());
-    let directory = Directory::apply_update(None, &root, Scope::Full, get_encoded(&row, "directory")?)?;
-    Ok(Snapshot { authority, directory })
 }

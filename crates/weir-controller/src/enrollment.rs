@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, num::NonZero, sync::Arc, thread, time::Duration
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use weir_directory::{
-    AdmissionError, Authority, Credential, Identity, IdentityOverride, Name, NodeKeys, PublicKeys, Role,
-    SignedCredential, UnixSeconds,
+    AdmissionError, Authority, Credential, EnrollmentRecord, Identity, IdentityOverride, Name, NodeKeys, PublicKeys,
+    Role, SignedCredential, UnixSeconds,
 };
 use weir_enrollment::{
     Token,
@@ -14,13 +14,14 @@ use weir_enrollment::{
 
 use crate::{
     compatibility::{check_nodes_can_read, find_unreadable_entry, find_unreadable_name},
-    controller::{CONTROLLER_ACTOR, Controller, LOCAL_ACTOR, Snapshot},
+    controller::{CONTROLLER_ACTOR, Controller, LOCAL_ACTOR},
     edit_versions::Field,
     error::Error,
     identities::Invitee,
     records::{
         ADMIN_GROUPS, Enrollment, Invitation, Kind, Record, Subject, load_record, load_records, save_enrollments,
     },
+    snapshot::Snapshot,
     transaction::Transaction,
 };
 
@@ -97,11 +98,14 @@ impl Controller {
 
     /// `signed` has a valid signature, and the caller holds its key.
     pub(crate) async fn renew(&self, signed: SignedCredential, held_version: u64) -> Result<Grant, Error> {
-        let Credential { name, role, keys, groups, generation, expires_at, .. } = signed.credential;
+        let Credential { name, role, keys, groups, generation, expires_at, .. } = signed.credential.clone();
         let subject = Subject { name: name.clone(), kind: role.into(), groups, generation };
         let presented = Enrollment { subject, keys, key_index: signed.key_index, expires_at };
 
         let mut transaction = self.begin_transaction(name.as_str()).await?;
+        if let Err(error @ AdmissionError::Revoked) = transaction.base.directory.check_revocation(&signed) {
+            return Err(error.into());
+        }
         let record = load_record(transaction.connection(), &name).await?;
         let stored = check_enrollment(&transaction.base, &presented, &record)?;
         // Without relays nothing has vouched for the revocations, and this credential shows that history is missing.
@@ -144,7 +148,7 @@ impl Transaction<'_> {
             _ => {
                 // The commit would refuse the whole batch.
                 if let Some(entry) = find_unreadable_name(name)
-                    && find_unreadable_entry(self.contents()).is_none()
+                    && find_unreadable_entry(self.base.directory.contents()).is_none()
                 {
                     let base = self.base.clone();
                     let running_nodes = self.controller.list_running_nodes().await;
@@ -152,7 +156,10 @@ impl Transaction<'_> {
                 }
                 let enrollment = self.start_generation(subject, *keys, Some(record));
                 // Only the directory can tell a restored database that the token is used and the credential exists.
-                self.publish_generation(&enrollment.subject);
+                match enrollment.subject.kind {
+                    Kind::Technician => self.publish_record(&enrollment),
+                    _ => self.publish_generation(&enrollment.subject),
+                }
                 self.record_edit(Field::Enrollment(name));
                 enrollment
             }
@@ -177,6 +184,11 @@ impl Transaction<'_> {
         self.record_audit(if is_replacement { "re-enroll" } else { "enroll" }, name.as_str(), subject.kind.as_str());
         let expires_at = self.now + self.controller.config.credential_lifetime.as_secs();
         Enrollment { subject, keys, key_index: self.authority.chain().newest_index(), expires_at }
+    }
+
+    pub fn publish_record(&mut self, Enrollment { subject, keys, .. }: &Enrollment) {
+        let (Subject { name, groups, generation, .. }, key) = (subject, self.key_file().derive_record_key());
+        self.contents_mut().add_record(&key, &EnrollmentRecord { name, generation: *generation, keys, groups });
     }
 
     pub fn publish_generation(&mut self, subject: &Subject) {
@@ -232,7 +244,7 @@ pub(crate) fn check_enrollment<'a>(
     presented: &Enrollment,
     record: &'a Record,
 ) -> Result<Option<&'a Enrollment>, AdmissionError> {
-    let (subject, contents) = (&presented.subject, snapshot.directory.contents());
+    let (subject, contents) = (&presented.subject, &snapshot.contents);
     let stored = record.enrollment.as_ref().filter(|stored| stored.subject.generation >= subject.generation);
     let get_holder = |row: &Enrollment| (row.subject.kind, row.subject.generation, row.keys);
     if subject.is_revoked(contents) || stored.is_some_and(|stored| get_holder(stored) != get_holder(presented)) {

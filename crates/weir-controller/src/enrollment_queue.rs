@@ -15,10 +15,7 @@ use tokio::{
 };
 use weir_enrollment::api::{EnrollRequest, Grant};
 
-use crate::{
-    controller::{Controller, Snapshot},
-    error::Error,
-};
+use crate::{controller::Controller, error::Error, snapshot::Snapshot};
 
 /// About 0.1 s of the write lock, without the directory.
 const MAX_BATCH_SIZE: usize = 1024;
@@ -60,7 +57,7 @@ impl EnrollmentQueue {
 
     async fn commit_batch(&self, controller: &Controller, last_commit_at: &mut Option<Instant>) -> Result<(), Error> {
         if let Some(time) = *last_commit_at {
-            let name_count = controller.get_snapshot().directory.contents().identities.iter().count();
+            let name_count = controller.get_snapshot().contents.identities.iter().count();
             sleep_until(time + INTERVAL_PER_NAME.saturating_mul(name_count as u32).min(MAX_INTERVAL)).await;
         }
         let (requests, replies): (Vec<_>, Vec<_>) = {

@@ -9,9 +9,8 @@ use std::{
     time::Duration,
 };
 
-use aws_lc_rs::{hkdf, hmac};
 use sqlx::Row;
-use weir_directory::{Contents, GroupId, Name, UnixSeconds, encode};
+use weir_directory::{Contents, GroupId, Name, UnixSeconds};
 use weir_enrollment::{
     Token,
     api::{LineError, Refusal},
@@ -33,6 +32,7 @@ use crate::{
         load_unfinished_ids, renew_lease, save_invitations, save_lost_enrollments,
     },
     request_order::RequestContext,
+    token_seeds::TokenSeeds,
     transaction::Transaction,
 };
 
@@ -71,8 +71,7 @@ impl Controller {
         let (reenrolled, snapshot) = (reenrolled().map(|invitee| invitee.name.clone()).collect(), self.get_snapshot());
         let check_groups = |Invitee { name, groups, .. }: &Invitee, kind| {
             let keeps_groups = allow_reenrollment && kind == Kind::Technician && groups.is_empty();
-            let is_unknown =
-                keeps_groups && find_groups(snapshot.directory.contents(), name, records.get(name)).is_none();
+            let is_unknown = keeps_groups && find_groups(&snapshot.contents, name, records.get(name)).is_none();
             is_unknown.then(|| format!("the groups of {name:?} are not known, so --re-enroll needs --group"))
         };
         let invitees = self.validate_roster(roster, check_groups).await?;
@@ -132,7 +131,7 @@ impl Controller {
             invitee.groups.sort_unstable();
             invitee.groups.dedup();
             let index = *indexes.entry(invitee.name.clone()).or_insert(distinct.len());
-            let error = match resolve_invitee(snapshot.directory.contents(), &invitee, admins.get(&invitee.name)) {
+            let error = match resolve_invitee(&snapshot.contents, &invitee, admins.get(&invitee.name)) {
                 Err(message) => Some(message),
                 Ok((kind, _)) => match distinct.get(index).filter(|first| first.groups != invitee.groups) {
                     Some(Invitee { name, line, .. }) => {
@@ -177,12 +176,14 @@ impl Transaction<'_> {
         tokens: &mut [Option<IssuedToken>],
     ) -> Result<(), Error> {
         let Terms { request_id, expires_at, allow_reissue, keeps_groups, .. } = *terms;
-        let (unfinished_ids, token_key) = (load_unfinished_ids(self.connection()).await?, self.derive_token_key());
+        let base = self.base.clone();
+        // A delivery is confirmed without the lock, and deletes these two in the opposite order.
+        let mut seeds = TokenSeeds::load(self.connection(), &base.authority, request_id).await?;
+        let unfinished_ids = load_unfinished_ids(self.connection()).await?;
         let now = self.now;
         let leased_ids = load_leased_ids(self.connection(), now).await?;
         let names: Vec<_> = batch.iter().map(|(_, invitee)| invitee.name.clone()).collect();
         let (mut records, mut invitations) = (load_records(self.connection(), Some(&names)).await?, Vec::new());
-        let base = self.base.clone();
         let group_names = GroupNames::new(base.directory.contents());
         let mut lost_enrollments = Vec::new();
         for &(index, invitee) in batch {
@@ -213,9 +214,8 @@ impl Transaction<'_> {
                 Kind::Technician => self.record_invited_groups(&subject, record),
                 _ => {}
             }
-            // A token of an earlier release or signing key cannot be derived again.
-            let undelivered =
-                kept.filter(|row| Token::hash_secret(&derive_secret(&token_key, &row.subject)) == row.secret_hash);
+            let seed = kept.and_then(|row| seeds.find_seed(row));
+            let undelivered = kept.filter(|_| seed.is_some());
             subject.generation = undelivered.map_or(subject.generation, |row| row.subject.generation);
             if valid.is_some() && undelivered.is_none() {
                 // A new directory exposes an old disk, on which the voided token would be valid.
@@ -231,7 +231,7 @@ impl Transaction<'_> {
                 name: name.clone(),
                 controllers: self.authority.controllers.clone(),
                 pinned_key: self.authority.chain().newest_key(),
-                secret: derive_secret(&token_key, &subject),
+                secret: seeds.issue_secret(seed, &subject),
             };
             let detail = format!("{} {}", kind.as_str(), join_names(&groups));
             self.record_audit(if is_repeated { REPEAT_ACTION } else { "invite" }, name.as_str(), detail.trim_end());
@@ -245,7 +245,8 @@ impl Transaction<'_> {
             });
         }
         save_lost_enrollments(self.connection(), &lost_enrollments).await?;
-        save_invitations(self.connection(), &invitations).await
+        save_invitations(self.connection(), &invitations).await?;
+        seeds.save(self.connection()).await
     }
 
     /// Returns whether `record` precedes the addition of its relay or connector. Earlier releases kept such rows.
@@ -302,18 +303,6 @@ impl Transaction<'_> {
             false => published.is_some(),
         }
     }
-
-    /// It depends on the signing key, so that a rotation also keeps later tokens from whoever has the previous key.
-    fn derive_token_key(&self) -> hmac::Key {
-        let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(&encode(self.authority.signing_key()));
-        secret.expand(&[b"weir/2 token"], hmac::HMAC_SHA256).expect("one hash is within HKDF's limit").into()
-    }
-}
-
-/// Each token of a name has its own generation.
-fn derive_secret(key: &hmac::Key, subject: &Subject) -> [u8; 24] {
-    let tag = hmac::sign(key, &encode(&(&subject.name, subject.generation)));
-    *tag.as_ref().first_chunk().expect("an HMAC has 32 bytes")
 }
 
 fn find_groups(contents: &Contents, name: &Name, record: Option<&Record>) -> Option<Vec<GroupId>> {

@@ -6,7 +6,7 @@ use aws_lc_rs::{
 };
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use weir_directory::{Authority, SigningKey, StateDirectory};
+use weir_directory::{Authority, RecordKey, SigningKey, StateDirectory};
 
 use crate::error::Error;
 
@@ -57,6 +57,11 @@ impl KeyFile {
         self.storage_key.starts_with(AUDIT_TAG_MARKER)
     }
 
+    /// Returns whether a release that did not publish enrollments created the network.
+    pub fn is_from_earlier_release(&self) -> bool {
+        !self.requires_audit_tags()
+    }
+
     pub fn derive_audit_key(&self) -> hmac::Key {
         self.derive_key(b"weir/2 audit")
     }
@@ -65,9 +70,19 @@ impl KeyFile {
         self.derive_key(b"weir/2 audit seal")
     }
 
+    pub fn derive_record_key(&self) -> RecordKey {
+        RecordKey::new(&self.derive_secret(b"weir/2 enrollment record"))
+    }
+
     fn derive_key(&self, context: &[u8]) -> hmac::Key {
-        let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(&self.storage_key);
-        secret.expand(&[context], hmac::HMAC_SHA256).expect("one hash is within HKDF's limit").into()
+        hmac::Key::new(hmac::HMAC_SHA256, &self.derive_secret(context))
+    }
+
+    fn derive_secret(&self, context: &[u8]) -> [u8; 32] {
+        let (input, mut secret) = (hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(&self.storage_key), [0; 32]);
+        let result = input.expand(&[context], hkdf::HKDF_SHA256).and_then(|output| output.fill(&mut secret));
+        result.expect("one hash is within HKDF's limit");
+        secret
     }
 
     fn create_cipher(&self) -> RandomizedNonceKey {

@@ -30,8 +30,11 @@ mod records;
 mod recovery;
 mod request_order;
 mod server;
+mod signed_state;
+mod snapshot;
 mod staff;
 mod sync_progress;
+mod token_seeds;
 mod topology;
 mod transaction;
 

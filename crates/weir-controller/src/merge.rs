@@ -6,13 +6,14 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use weir_directory::{Connector, Contents, Directory, GroupId, IdentityOverride, Name, PublicKeys, Relay, Table};
+use weir_directory::{Connector, Contents, GroupId, IdentityOverride, Name, PublicKeys, Relay, Table};
 
 use crate::{
     edit_versions::{EditVersions, Field},
     error::Error,
     identities::{GroupNames, is_active_technician},
     records::{Kind, Record, UNKNOWN_GROUPS, load_records, save_lost_enrollments, save_records},
+    snapshot::{Snapshot, remove_private_entries},
     transaction::Transaction,
 };
 
@@ -20,8 +21,8 @@ pub(crate) struct Merge<'a, 'b> {
     pub transaction: &'a mut Transaction<'b>,
     /// Those of `own`. The other branch has only the versions of its entries.
     pub versions: &'a EditVersions,
-    pub own: &'a Directory,
-    pub other: &'a Directory,
+    pub own: &'a Snapshot,
+    pub other: &'a Snapshot,
 }
 
 /// The id that replaces another id of the same group.
@@ -34,14 +35,31 @@ struct GroupAlias {
 impl<'a> Merge<'a, '_> {
     /// Sets every entry of `merged`, the transaction's controller addresses, and the groups in the identity tables.
     pub async fn merge_fields(mut self, merged: &mut Contents) -> Result<(), Error> {
-        if self.adopt_if_later(Field::Controllers, self.own.version(), self.other.version()) {
-            self.transaction.authority.controllers = self.other.head().controllers.clone();
+        if self.adopt_if_later(Field::Controllers, self.own.directory.version(), self.other.directory.version()) {
+            self.transaction.authority.controllers = self.other.directory.head().controllers.clone();
         }
         let aliases = self.merge_groups(merged).await?;
         self.merge_nodes(merged);
         self.merge_services(merged);
+        let published = merged.identities.clone();
+        self.add_private_entries(merged);
         self.merge_identities(merged).await?;
-        self.replace_group_ids(merged, &aliases).await
+        self.replace_group_ids(merged, &aliases).await?;
+        remove_private_entries(merged, published);
+        Ok(())
+    }
+
+    /// Adds the names that have only a record. Where the branches differ, nodes must enforce the result, so it is an edit.
+    fn add_private_entries(&self, merged: &mut Contents) {
+        for (branch, other) in [(self.own, self.other), (self.other, self.own)] {
+            for (name, entry) in branch.enrollments.iter() {
+                if merged.identities.get(name.as_str()).is_none()
+                    && other.enrollments.get(name.as_str()).is_none_or(|other| other == entry)
+                {
+                    merged.identities.insert_with_version(name.clone(), branch.directory.version(), entry.clone());
+                }
+            }
+        }
     }
 
     /// Returns whether the other branch set `field` last, and if so records its version.
@@ -61,7 +79,7 @@ impl<'a> Merge<'a, '_> {
         create_field: fn(&'a Name) -> Field<'a>,
         minimum_version: u64,
     ) -> BTreeMap<Name, (V, &'a Contents)> {
-        let (own, other) = (self.own.contents(), self.other.contents());
+        let (own, other) = (&self.own.contents, &self.other.contents);
         let mut values: BTreeMap<_, _> =
             get_table(own).iter().map(|(name, value)| (name.clone(), (value.clone(), own))).collect();
         for (name, version, value) in get_table(other).iter_differences(get_table(own)) {
@@ -79,7 +97,7 @@ impl<'a> Merge<'a, '_> {
 
     /// Returns an alias for each id that loses against another id of its group.
     async fn merge_groups(&mut self, merged: &mut Contents) -> Result<HashMap<GroupId, GroupAlias>, Error> {
-        let (own, other) = (&self.own.contents().groups, &self.other.contents().groups);
+        let (own, other) = (&self.own.contents.groups, &self.other.contents.groups);
         let mut groups = drop_sources(self.select_later_values(|it| &it.groups, Field::Group, 0));
         let mut aliases = HashMap::new();
         for (name, version, other_id) in other.iter_differences(own) {
@@ -94,7 +112,7 @@ impl<'a> Merge<'a, '_> {
             *id = match other_id {
                 Some(&other_id) if other_id == own_id => own_id,
                 Some(&other_id)
-                    if is_later && is_first_topology(self.other.contents(), version) && !is_created_later =>
+                    if is_later && is_first_topology(&self.other.contents, version) && !is_created_later =>
                 {
                     aliases.insert(other_id, GroupAlias { id: own_id, removal_version: None });
                     own_id
@@ -139,7 +157,7 @@ impl<'a> Merge<'a, '_> {
         name: &Name,
         get_entry: impl Fn(&Contents) -> Option<(u64, Option<PublicKeys>)>,
     ) -> Option<PublicKeys> {
-        let candidates = [self.other.contents(), self.own.contents()].map(|contents| {
+        let candidates = [&self.other.contents, &self.own.contents].map(|contents| {
             let (version, keys) = get_entry(contents).unwrap_or_default();
             ((contents.get_minimum_generation(name.as_str()), keys.is_some(), version), keys)
         });
@@ -167,7 +185,7 @@ impl<'a> Merge<'a, '_> {
     }
 
     async fn merge_identities(&mut self, merged: &mut Contents) -> Result<(), Error> {
-        let (own, other) = (&self.own.contents().identities, &self.other.contents().identities);
+        let (own, other) = (&self.own.contents.identities, &self.other.contents.identities);
         let names: Vec<_> = other.iter_differences(own).map(|(name, ..)| name.clone()).collect();
         let (mut records, mut edited) = (load_records(self.transaction.connection(), Some(&names)).await?, Vec::new());
         let mut lost_enrollments = Vec::new();
@@ -176,7 +194,7 @@ impl<'a> Merge<'a, '_> {
             let is_later = self.adopt_if_later(Field::Memberships(name), own.get_version(name), version);
             let (entry, groups) = self.merge_identity(name, &record, identity, version, is_later);
             if let Some(generation) = record.find_unrecorded_generation(Some(&entry))
-                && generation > self.own.contents().get_minimum_generation(name.as_str())
+                && generation > self.own.contents.get_minimum_generation(name.as_str())
                 && record.has_token_after(generation)
             {
                 lost_enrollments.push((name.clone(), generation));
@@ -202,7 +220,7 @@ impl<'a> Merge<'a, '_> {
         other_version: u64,
         is_later: bool,
     ) -> (IdentityOverride, Option<&'a [GroupId]>) {
-        let own = self.own.contents().identities.get(name.as_str());
+        let own = self.own.contents.identities.get(name.as_str());
         let own_generation = own.map_or(0, |own| own.minimum_generation);
         let minimum_generation = own_generation.max(other.minimum_generation);
         let Some(other_groups) = other.groups.as_deref() else {
@@ -210,7 +228,7 @@ impl<'a> Merge<'a, '_> {
         };
         if [self.own, self.other]
             .iter()
-            .any(|it| Kind::find_in_identities(it.contents(), name.as_str()) == Some(Kind::Admin))
+            .any(|it| Kind::find_in_identities(&it.contents, name.as_str()) == Some(Kind::Admin))
         {
             return (own.filter(|_| own_generation > other.minimum_generation).unwrap_or(other).clone(), None);
         }
@@ -233,11 +251,9 @@ impl<'a> Merge<'a, '_> {
         // A name that a later staff list lacks loses its groups. Only `sync` revokes, since it limits the revocations.
         let staff_version = self.versions.get_version(Field::Staff, 0).max(1);
         let is_listed = |group| self.versions.get_version(Field::ListedGroup { name, group }, 0) == staff_version;
-        let groups = match record.get_groups(own).filter(|_| is_active_technician(self.own.contents(), name, record)) {
+        let groups = match record.get_groups(own).filter(|_| is_active_technician(&self.own.contents, name, record)) {
             Some(groups) => groups.to_vec(),
-            None => {
-                self.own.contents().groups.iter().filter(|(group, _)| is_listed(group)).map(|(_, id)| *id).collect()
-            }
+            None => self.own.contents.groups.iter().filter(|(group, _)| is_listed(group)).map(|(_, id)| *id).collect(),
         };
         (IdentityOverride { minimum_generation, groups: Some(groups) }, None)
     }
@@ -251,7 +267,7 @@ impl<'a> Merge<'a, '_> {
         other_version: u64,
         is_later: bool,
     ) -> (IdentityOverride, Option<&'a [GroupId]>) {
-        let own = self.own.contents().identities.get(name.as_str());
+        let own = self.own.contents.identities.get(name.as_str());
         let own_generation = own.map_or(0, |own| own.minimum_generation);
         let minimum_generation = own_generation.max(other.minimum_generation);
         let is_enrolled = record.enrollment.as_ref().is_some_and(|row| row.subject.generation >= minimum_generation);

@@ -326,7 +326,8 @@ pub(crate) async fn load_leased_ids(connection: &mut AnyConnection, now: UnixSec
 
 /// Records that the caller of the invitation request `id` holds its tokens.
 pub(crate) async fn finish_request(connection: &mut AnyConnection, id: i64) -> Result<(), Error> {
-    sqlx::query("DELETE FROM unfinished_requests WHERE id = $1").bind(id).execute(connection).await?;
+    sqlx::query("DELETE FROM unfinished_requests WHERE id = $1").bind(id).execute(&mut *connection).await?;
+    sqlx::query("DELETE FROM token_seeds WHERE request_id = $1").bind(id).execute(connection).await?;
     Ok(())
 }
 
@@ -353,6 +354,11 @@ impl Restoration {
 
     pub fn has_occurred(self) -> bool {
         self.restored_at > 0
+    }
+
+    /// Returns a generation above that of every credential that the database has forgotten.
+    pub fn get_generation_bound(self) -> u64 {
+        if self.has_occurred() { (self.restored_at + 1).saturating_mul(1000) } else { 0 }
     }
 
     /// Returns whether a credential that the database has forgotten may still be valid.

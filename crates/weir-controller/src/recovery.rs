@@ -12,6 +12,7 @@ use crate::{
     error::Error,
     merge::Merge,
     records::{has_unrecorded_restoration, record_restoration},
+    snapshot::Snapshot,
     transaction::Transaction,
 };
 
@@ -118,7 +119,8 @@ impl Controller {
         let mut contents = newer.contents().clone();
         // This makes the result reachable by a delta from either branch, and `Merge` then decides its values.
         contents.merge_branch(older, &|version| versions.resolve_merge(version));
-        let merge = Merge { transaction: &mut transaction, versions: &versions, own: &base.directory, other };
+        let branch = Snapshot::new(base.authority.clone(), other.clone(), transaction.key_file(), None);
+        let merge = Merge { transaction: &mut transaction, versions: &versions, own: &base, other: &branch };
         merge.merge_fields(&mut contents).await?;
 
         let authority = &mut transaction.authority;

@@ -256,7 +256,7 @@ impl Caller<'_> {
         if credential.keys.signing != self.tls_key {
             return Err(AdmissionError::KeyMismatch.into());
         }
-        if credential.generation < snapshot.directory.contents().get_minimum_generation(credential.name.as_str()) {
+        if credential.generation < snapshot.contents.get_minimum_generation(credential.name.as_str()) {
             return Err(AdmissionError::Revoked.into());
         }
         // Until then an expired node may poll, because its renewal can depend on the catch-up.

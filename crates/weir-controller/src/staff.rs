@@ -15,11 +15,14 @@ use crate::{
     controller::Controller,
     edit_versions::Field,
     error::{Error, refuse_input},
-    identities::{GroupNames, IdentityState, Invitee, IssuedToken, Roster, join_names},
+    identities::{
+        GroupNames, IdentityState, IdentitySummary, Invitee, IssuedToken, Roster, join_names, resolve_invitee,
+    },
     invitation::{BATCH_SIZE, Terms},
     records::{Kind, load_records, load_unfinished_ids, load_unused_tokens},
     request_order::RequestContext,
     topology::{Change, create_change},
+    transaction::Transaction,
 };
 
 /// Each batch signs the whole directory, which grows with the batches before it.
@@ -53,7 +56,7 @@ struct PendingToken {
 #[derive(Default)]
 struct Plan {
     joiners: Vec<Invitee>,
-    /// The joiners that are revoked.
+    /// The joiners that are revoked, or may have a credential.
     reinstated: HashSet<Name>,
     regrouped: Vec<Invitee>,
     leavers: Vec<Name>,
@@ -135,6 +138,7 @@ impl Controller {
         }
         let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
         transaction.record_edit(Field::Staff);
+        transaction.exclude_lost_enrollments(&joiners).await?;
         for Invitee { name, groups, .. } in &still_revoked {
             groups.iter().for_each(|group| transaction.record_edit(Field::ListedGroup { name, group }));
         }
@@ -153,10 +157,20 @@ impl Controller {
 
     async fn plan_sync(&self, staff: Vec<Invitee>, allow_reinstatement: bool) -> Result<Plan, Error> {
         let (mut identities, snapshot) = (self.list_identities().await?, self.get_snapshot());
-        let (tokens, group_names) = (self.load_pending_tokens().await?, GroupNames::new(snapshot.directory.contents()));
+        let (tokens, group_names) = (self.load_pending_tokens().await?, GroupNames::new(&snapshot.contents));
         identities.retain(|identity| identity.kind == Kind::Technician);
-        let unknown_names: Vec<_> =
-            identities.iter().filter(|it| it.state == IdentityState::Unknown).map(|it| it.name.clone()).collect();
+        let is_from_earlier_release = self.replica.lock().await.key_file.is_from_earlier_release();
+        // Earlier releases published the same entry for an enrollment and for a reinstated name's token.
+        let is_ambiguous = |identity: &IdentitySummary| {
+            let generation = snapshot.contents.get_minimum_generation(identity.name.as_str());
+            let recorded = snapshot.enrollments.get(identity.name.as_str());
+            is_from_earlier_release
+                && matches!(identity.state, IdentityState::Unknown | IdentityState::Expired)
+                && identity.key_index.is_none()
+                && generation > recorded.map_or(0, |it| it.minimum_generation)
+        };
+        let unknown = identities.iter().filter(|it| it.state == IdentityState::Unknown);
+        let unknown_names: Vec<_> = unknown.map(|it| it.name.clone()).collect();
         let mut unknown_records = load_records(&mut *self.database.pool.acquire().await?, Some(&unknown_names)).await?;
         let (mut plan, listed) = (Plan::default(), staff.iter().map(|it| it.name.clone()).collect::<HashSet<_>>());
         let describe_groups = |groups: &[Name]| Some(format!("groups [{}]", join_names(groups)));
@@ -164,7 +178,7 @@ impl Controller {
             let index = identities.binary_search_by_key(&&invitee.name, |identity| &identity.name);
             let identity = index.ok().map(|index| &identities[index]);
             // `revoke --force` leaves a name in the directory alone.
-            let published = snapshot.directory.contents().identities.get(invitee.name.as_str());
+            let published = snapshot.contents.identities.get(invitee.name.as_str());
             let unknown_record = unknown_records.remove(&invitee.name).unwrap_or_default();
             let token = tokens.get(&invitee.name);
             let (list, before) = match identity.map(|it| it.state).or(published.map(|_| IdentityState::Revoked)) {
@@ -181,6 +195,15 @@ impl Controller {
                 Some(IdentityState::Invited) if token.is_some_and(|it| !it.is_delivered) => (&mut plan.joiners, None),
                 // A restoration has voided the token.
                 Some(IdentityState::Unknown) if !unknown_record.has_credential(published) => (&mut plan.joiners, None),
+                _ if identity.is_some_and(is_ambiguous) && token.is_none_or(|it| !it.is_delivered) => {
+                    if let Some(identity) = identity.filter(|it| it.groups != invitee.groups) {
+                        let (before, after) = (describe_groups(&identity.groups), describe_groups(&invitee.groups));
+                        plan.reply.changes.extend(create_change("technician", invitee.name.as_str(), before, after));
+                        plan.regrouped.push(invitee.clone());
+                    }
+                    plan.reinstated.insert(invitee.name.clone());
+                    (&mut plan.joiners, None)
+                }
                 _ if identity.is_some_and(|it| it.groups == invitee.groups) => {
                     let groups = token.map(|token| group_names.get_names(&token.groups));
                     let Some(groups) = groups.filter(|groups| *groups != invitee.groups) else { continue };
@@ -200,5 +223,35 @@ impl Controller {
             plan.leavers.push(identity.name);
         }
         Ok(plan)
+    }
+}
+
+impl Transaction<'_> {
+    /// After a restoration, nothing names a leaver whose enrollment no relay has, such as one of an earlier release. This
+    /// gives `joiners` and every known technician an entry or a record, and makes nodes refuse all other clients.
+    async fn exclude_lost_enrollments(&mut self, joiners: &[Invitee]) -> Result<(), Error> {
+        let cutoff_generation = self.restoration.get_generation_bound();
+        if cutoff_generation <= self.contents().get_cutoff_generation() {
+            return Ok(());
+        }
+        let records = load_records(self.connection(), None).await?;
+        for invitee in joiners {
+            if self.contents().identities.get(invitee.name.as_str()).is_none() {
+                let resolved = resolve_invitee(self.contents(), invitee, records.get(&invitee.name));
+                let (_, groups) = resolved.map_err(|message| refuse_input(invitee.line, message))?;
+                self.publish_groups(&invitee.name, None, &groups);
+            }
+        }
+        for (name, record) in &records {
+            let subject = record.get_newest_subject().filter(|subject| subject.kind == Kind::Technician);
+            match (subject, self.contents().identities.get(name.as_str()), &record.enrollment) {
+                (Some(_), None, Some(enrollment)) => self.publish_record(enrollment),
+                (Some(subject), None, None) => self.publish_groups(name, None, &subject.groups),
+                _ => {}
+            }
+        }
+        self.contents_mut().set_cutoff_generation(cutoff_generation);
+        self.record_audit("exclude-unlisted", "", "enrollments that the restoration lost");
+        Ok(())
     }
 }

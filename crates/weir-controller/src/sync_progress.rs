@@ -21,7 +21,9 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let Some(command_id) = options.command_id else { return Ok(()) };
         let names: HashSet<_> = names.iter().map(Name::as_str).collect();
-        let changes: Vec<_> = planned_changes.iter().filter(|change| names.contains(change.name.as_str())).collect();
+        // The invitation of a name that is also regrouped comes later.
+        let is_made = |change: &&Change| change.before.is_some() && names.contains(change.name.as_str());
+        let changes: Vec<_> = planned_changes.iter().filter(is_made).collect();
         let query = sqlx::query("DELETE FROM sync_progress WHERE recorded_at < $1");
         query.bind(self.now.saturating_sub(RETENTION_SECONDS) as i64).execute(self.connection()).await?;
         let query = sqlx::query("INSERT INTO sync_progress SELECT write_count, $1, $2, $3 FROM network");

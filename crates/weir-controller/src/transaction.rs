@@ -8,18 +8,21 @@ use std::{
 
 use sqlx::{Any, AnyConnection, AssertSqlSafe, Row};
 use tokio::{sync::MutexGuard, task::JoinSet};
-use weir_directory::{Authority, Contents, Directory, Scope, UnixSeconds};
+use weir_directory::{Authority, Contents, Directory, UnixSeconds};
 use weir_enrollment::get_unix_seconds;
 
 use crate::{
     audit::{AuditEntry, append_audit_entries},
     compatibility::{check_nodes_can_read, find_unreadable_entry, find_unreadable_service},
-    controller::{Controller, Replica, Snapshot},
+    controller::{Controller, Replica},
     edit_versions::{EditClock, Field},
     error::Error,
     invitation::REPEAT_ACTION,
+    key_file::KeyFile,
     records::Restoration,
     request_order::RequestContext,
+    signed_state::store_signed_state,
+    snapshot::{Snapshot, remove_private_entries},
 };
 
 /// Dropping it rolls everything back.
@@ -91,12 +94,17 @@ impl Transaction<'_> {
         &mut self.sql
     }
 
+    pub fn key_file(&self) -> &KeyFile {
+        &self.replica.key_file
+    }
+
+    /// Returns the controller's view, as [`Snapshot::contents`] does.
     pub fn contents(&self) -> &Contents {
-        self.edited_contents.as_ref().unwrap_or(self.base.directory.contents())
+        self.edited_contents.as_ref().unwrap_or(&self.base.contents)
     }
 
     pub fn contents_mut(&mut self) -> &mut Contents {
-        self.edited_contents.get_or_insert_with(|| self.base.directory.contents().clone())
+        self.edited_contents.get_or_insert_with(|| self.base.contents.clone())
     }
 
     /// Signs a new directory at commit even if its contents are unchanged, as a change to the authority needs.
@@ -143,21 +151,22 @@ impl Transaction<'_> {
     /// Returns once the write is durable.
     pub async fn commit(mut self) -> Result<Arc<Snapshot>, Error> {
         let is_edited = self.is_signature_required || self.edited_contents.as_ref().is_some_and(Contents::has_edits);
-        // A directory that is already unreadable must still take revocations, for the nodes that can read it.
-        if let Some(contents) = &self.edited_contents
-            && let Some(entry) = find_unreadable_entry(contents)
-            && find_unreadable_entry(self.base.directory.contents()).is_none()
-        {
-            let running_nodes = match find_unreadable_service(contents) {
-                Some(_) => None,
-                None => self.controller.list_running_nodes().await,
-            };
-            check_nodes_can_read(&mut self.sql, contents, &entry, running_nodes).await?;
-        }
         if !is_edited {
             return self.commit_directory(None).await;
         }
-        let (contents, clock) = (std::mem::take(self.contents_mut()), self.load_edit_clock().await?);
+        let mut contents = std::mem::take(self.contents_mut());
+        remove_private_entries(&mut contents, self.base.directory.contents().identities.clone());
+        // A directory that is already unreadable must still take revocations, for the nodes that can read it.
+        if let Some(entry) = find_unreadable_entry(&contents)
+            && find_unreadable_entry(self.base.directory.contents()).is_none()
+        {
+            let running_nodes = match find_unreadable_service(&contents) {
+                Some(_) => None,
+                None => self.controller.list_running_nodes().await,
+            };
+            check_nodes_can_read(&mut self.sql, &contents, &entry, running_nodes).await?;
+        }
+        let clock = self.load_edit_clock().await?;
         let directory = self.sign_directory(contents, clock.latest_version);
         self.commit_directory(Some(directory)).await
     }
@@ -179,8 +188,8 @@ impl Transaction<'_> {
         self.controller.write_count.fetch_add(1, Ordering::Relaxed);
         if let Some(directory) = directory {
             tracing::info!(event = "directory_published", version = directory.version(), actor = self.actor);
-            self.controller
-                .install_snapshot(&mut self.replica, Arc::new(Snapshot { authority: self.authority, directory }));
+            let snapshot = Snapshot::new(self.authority, directory, &self.replica.key_file, Some(&self.base));
+            self.controller.install_snapshot(&mut self.replica, Arc::new(snapshot));
         }
         Ok(self.controller.get_snapshot())
     }
@@ -201,14 +210,9 @@ impl Transaction<'_> {
     }
 
     async fn store_directory(&mut self, directory: &Directory) -> Result<(), Error> {
-        sqlx::query("DELETE FROM signed_state").execute(self.connection()).await?;
-        sqlx::query("INSERT INTO signed_state VALUES ($1, $2)")
-            .bind(self.replica.key_file.seal_authority(&self.authority))
-            .bind(weir_directory::encode(&directory.create_update(0, Scope::Full)))
-            .execute(self.connection())
-            .await?;
-        let query = sqlx::query("UPDATE network SET directory_version = $1").bind(directory.version() as i64);
-        query.execute(self.connection()).await?;
+        let (is_sqlite, authority) =
+            (self.controller.database.is_sqlite, self.key_file().seal_authority(&self.authority));
+        store_signed_state(&mut self.sql, is_sqlite, &authority, &self.base.directory, directory).await?;
         self.record_known_directory(directory).await
     }
 }

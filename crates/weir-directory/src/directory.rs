@@ -45,7 +45,7 @@ pub struct Contents {
     pub relays: Table<Relay>,
     pub connectors: Table<Connector>,
     pub services: Table<Service>,
-    /// Withheld from clients.
+    /// Withheld from clients. It also holds the encrypted [`crate::EnrollmentRecord`]s.
     pub identities: Table<IdentityOverride>,
 }
 
@@ -96,7 +96,7 @@ impl Contents {
         for_each_table!(stamp);
     }
 
-    fn select_changes(&self, base_version: u64, scope: Scope) -> Self {
+    pub(crate) fn select_changes(&self, base_version: u64, scope: Scope) -> Self {
         Self {
             regions: self.regions.select_changes(base_version),
             sites: self.sites.select_changes(base_version),
@@ -328,7 +328,11 @@ impl Directory {
     pub fn check_revocation(&self, signed: &SignedCredential) -> Result<(), AdmissionError> {
         let credential = &signed.credential;
         let identity = self.contents.identities.get(credential.name.as_str());
-        if identity.is_some_and(|identity| credential.generation < identity.minimum_generation) {
+        let is_revoked = match identity {
+            Some(identity) => credential.generation < identity.minimum_generation,
+            None => credential.role == Role::Client && self.contents.lacks_required_record(credential),
+        };
+        if is_revoked {
             return Err(AdmissionError::Revoked);
         }
         // After the revocation check, because a connector holds the streams of a client that only needs to renew.

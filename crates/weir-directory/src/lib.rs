@@ -7,6 +7,7 @@ mod authority;
 mod credential;
 mod destination;
 mod directory;
+mod enrollment_record;
 pub mod health;
 mod keys;
 mod mesh;
@@ -26,6 +27,7 @@ pub use directory::{
     AccessError, Connector, Contents, Directory, DirectoryError, Head, IdentityOverride, Relay, Scope, SignedHead,
     Update,
 };
+pub use enrollment_record::{EnrollmentRecord, RecordKey, is_reserved_name};
 pub use keys::{KeyChain, NodeKeys, PublicKeys, Signature, SigningKey, VerifyingKey};
 pub use mesh::{Mesh, Placement};
 pub use name::{Name, NameError};

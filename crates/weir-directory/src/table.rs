@@ -1,6 +1,6 @@
 //! A map that records the directory version at which each entry last changed.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Bound};
 
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,13 @@ impl<V: Clone + PartialEq> Table<V> {
         self.entries.iter().filter_map(|(name, entry)| Some((name, entry.value.as_ref()?)))
     }
 
+    /// Iterates over the name, version and value of each entry whose name starts with `prefix`.
+    pub(crate) fn iter_prefix(&self, prefix: &str) -> impl Iterator<Item = (&Name, u64, &V)> {
+        let entries = self.entries.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+        let entries = entries.take_while(move |(name, _)| name.as_str().starts_with(prefix));
+        entries.filter_map(|(name, entry)| Some((name, entry.version, entry.value.as_ref()?)))
+    }
+
     /// Returns the version at which `name` was last set or removed, or 0 if it never was.
     pub fn get_version(&self, name: &Name) -> u64 {
         self.entries.get(name).map_or(0, |entry| entry.version)
@@ -50,6 +57,17 @@ impl<V: Clone + PartialEq> Table<V> {
 
     pub fn insert(&mut self, name: Name, value: V) {
         self.set_value(name, Some(value));
+    }
+
+    /// Inserts an entry that was set at `version`, and so does not count as an edit.
+    pub fn insert_with_version(&mut self, name: Name, version: u64, value: V) {
+        self.entries.insert(name, Entry { version, value: Some(value) });
+    }
+
+    /// Copies the entries of `source` that have been edited and not yet signed.
+    pub fn copy_edits(&mut self, source: &Self) {
+        let edits = source.entries.iter().filter(|(_, entry)| entry.version == UNSIGNED_VERSION);
+        self.entries.extend(edits.map(|(name, entry)| (name.clone(), entry.clone())));
     }
 
     pub fn remove(&mut self, name: &Name) {
@@ -103,7 +121,13 @@ impl<V: Clone + PartialEq> Table<V> {
         Self { entries: changes.map(|(name, entry)| (name.clone(), entry.clone())).collect() }
     }
 
-    pub(crate) fn merge_changes(&mut self, changes: Self) {
+    pub(crate) fn select_entries(&self, is_selected: impl Fn(&Name) -> bool) -> Self {
+        let entries = self.entries.iter().filter(|(name, _)| is_selected(name));
+        Self { entries: entries.map(|(name, entry)| (name.clone(), entry.clone())).collect() }
+    }
+
+    /// Inserts every entry of `changes`, with its version.
+    pub fn merge_changes(&mut self, changes: Self) {
         self.entries.extend(changes.entries);
     }
 }

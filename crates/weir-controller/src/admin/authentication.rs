@@ -10,7 +10,7 @@ use crate::{
     database::get_unsigned,
     enrollment::check_enrollment,
     error::{Error, refuse_input},
-    identities::find_active_kind,
+    identities::{check_unreserved, find_active_kind},
     records::{Enrollment, Kind, Record, load_record, save_enrollments},
     transaction::Transaction,
 };
@@ -123,6 +123,7 @@ impl Transaction<'_> {
 
     async fn enroll_admin(&mut self, admin: Enrollment, record: &Record) -> Result<(), Error> {
         let name = &admin.subject.name;
+        check_unreserved(name).map_err(|message| refuse_input(None, message))?;
         let kind = Kind::find_in_topology(self.contents(), name.as_str()).or(find_active_kind(
             self.contents(),
             name,

@@ -290,7 +290,7 @@ impl Session<'_> {
                             request.max_revocations.map(|limit| limit.saturating_sub(revocation_count));
                         if let Approval::Exactly(approved) = &mut approval {
                             let names: HashSet<_> = changes.iter().map(|change| &change.name).collect();
-                            approved.retain(|change| !names.contains(&change.name));
+                            approved.retain(|change| change.before.is_none() || !names.contains(&change.name));
                         }
                         self.reported_change_count += changes.len() as i64;
                         earlier_changes.extend(changes);

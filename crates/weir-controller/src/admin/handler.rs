@@ -22,8 +22,8 @@ use crate::{
 
 const KEY_REQUIRED_MESSAGE: &str = "a controller that has not caught up cannot tell whether an admin is revoked; run \
     `skip-catch-up` with its configuration, so that the state directory holds its `network-key`";
-const RESTORATION_WARNING: &str = "The database was restored recently. It cannot list a leaver whom an earlier release \
-    enrolled after the backup; `revoke --force NAME` ends such a credential.";
+const RESTORATION_WARNING: &str = "The database was restored recently. Unlisted technicians whose enrollment it has \
+    lost also lose access, although they cannot be shown. A later list that has their names gives it back.";
 
 impl Controller {
     /// See [`RequestContext`] for `write_count`.

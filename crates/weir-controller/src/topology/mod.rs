@@ -52,7 +52,7 @@ impl Controller {
 impl Transaction<'_> {
     pub async fn apply_topology(&mut self, topology: &Topology<'_>) -> Result<Vec<Change>, Error> {
         let base = self.base.clone();
-        let previous = base.directory.contents();
+        let previous = &base.contents;
         self.check_node_names(topology).await?;
         self.revoke(&find_removed_nodes(previous, topology), false).await?;
         // Any rows of an added node are revoked, and would make its invitation need `--re-enroll`.
@@ -113,7 +113,7 @@ impl Transaction<'_> {
     /// Describes what applying `topology` would destroy.
     pub async fn find_losses(&mut self, topology: &Topology<'_>) -> Result<Vec<Loss>, Error> {
         let base = self.base.clone();
-        let (contents, mut losses) = (base.directory.contents(), Vec::new());
+        let (contents, mut losses) = (&base.contents, Vec::new());
         let groups: Vec<_> = contents.groups.iter().filter(|(name, _)| !topology.groups.contains_key(*name)).collect();
         let nodes = find_removed_nodes(contents, topology);
         let records = load_records(self.connection(), groups.is_empty().then_some(&nodes[..])).await?;

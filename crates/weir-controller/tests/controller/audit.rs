@@ -23,8 +23,8 @@ pub async fn restart_replica(network: &mut Network, removed_names: &[&str]) {
     network.start_replica(0).await;
 }
 
-/// Returns a network with the key file and audit log of version 0.1.0, and its backup `backup`.
-pub async fn start_untagged_network() -> Network {
+/// Returns a network with the key file of an earlier release.
+pub async fn start_earlier_network() -> Network {
     let mut network = Network::start().await;
     let state_directory = network.get_state_directory("replica-0");
     let (_, authority): ([u8; 32], Authority) = state_directory.load_file("network-key").unwrap().unwrap();
@@ -32,6 +32,13 @@ pub async fn start_untagged_network() -> Network {
     network.restore_disk(None).await;
     network.run_admin("skip-catch-up").await.unwrap();
     network.apply_topology(TOPOLOGY).await.unwrap();
+    edit_database(&network, "UPDATE network SET restored_at = 0").await;
+    network
+}
+
+/// Returns a network with the key file and audit log of version 0.1.0, and its backup `backup`.
+pub async fn start_untagged_network() -> Network {
+    let network = start_earlier_network().await;
     edit_database(&network, "UPDATE audit_log SET tag = 0").await;
     network.run_admin("backup @backup").await.unwrap();
     network

@@ -1,6 +1,12 @@
 //! Two replicas, the first of which has a slow or silent link to the database.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use sqlx::{Connection, PgConnection};
@@ -129,4 +135,51 @@ async fn invitation_preempts_a_frozen_write() {
     sqlx::raw_sql(statements).execute(&mut writer).await.unwrap();
     // The maintenance would end the write after 10 s.
     timeout(Duration::from_secs(9), network.invite("ada")).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn enrollments_and_revocations_do_not_send_the_whole_directory_over_the_link() {
+    const UNCHANGED_NAME: &str = "name-100-with-a-suffix";
+    let (address, listener) = (reserve_address(), TcpListener::bind(reserve_address()).await.unwrap());
+    let (_database, url) =
+        (PostgreSql::start(address), format!("postgres://weir@{}/postgres", listener.local_addr().unwrap()));
+    let transfer_count = Arc::new(AtomicUsize::new(0));
+    let (count, mut proxy) = (transfer_count.clone(), JoinSet::new());
+    proxy.spawn(async move {
+        let mut tasks = JoinSet::new();
+        while let Ok((near, _)) = listener.accept().await {
+            let (near, far) = (near.into_split(), TcpStream::connect(address).await.unwrap().into_split());
+            for (mut reader, mut writer, count) in [(near.0, far.1, count.clone()), (far.0, near.1, count.clone())] {
+                tasks.spawn(async move {
+                    let mut buffer = vec![0; 1 << 16];
+                    while let Ok(length @ 1..) = reader.read(&mut buffer).await {
+                        count.fetch_add(
+                            String::from_utf8_lossy(&buffer[..length]).matches(UNCHANGED_NAME).count(),
+                            Relaxed,
+                        );
+                        let _ = writer.write_all(&buffer[..length]).await;
+                    }
+                });
+            }
+        }
+    });
+    let mut network = Network::start_with(2, |config| config.database = Some(url)).await;
+    let names: Vec<_> = (0..200).map(|index| format!("name-{index:03}-with-a-suffix")).collect();
+    network.run_admin(&format!("revoke --force {}", names.join(" "))).await.unwrap();
+    let mut contexts = [network.create_admin_context(), network.create_admin_context()];
+    for (context, address) in contexts.iter_mut().zip(&network.addresses) {
+        context.admin.controllers = vec![address.to_string()];
+        network.run_admin_as(context, "nodes").await.unwrap();
+    }
+    assert!(transfer_count.swap(0, Relaxed) > 0);
+    for (name, context) in ["ada", "bo", "zed"].into_iter().zip(contexts.iter().cycle()) {
+        network.add_node(name).await;
+        network.run_admin_as(context, &format!("revoke {name}")).await.unwrap();
+    }
+    assert_eq!(transfer_count.load(Relaxed), 0);
+
+    // A starting replica reads the whole value, and verifies its signature.
+    network.stop_replica(0).await;
+    network.start_replica(0).await;
+    assert_eq!(network.get_state("zed").await, "revoked");
 }

@@ -4,6 +4,7 @@ mod admin;
 mod admin_files;
 mod audit;
 mod compatibility;
+mod confidentiality;
 mod database;
 mod database_link;
 mod enrollment;

@@ -134,6 +134,17 @@ async fn sync_after_a_restoration_regroups_revokes_and_invites() {
     }
 }
 
+#[tokio::test]
+async fn sync_after_a_restoration_revokes_a_leaver_whose_enrollment_no_relay_has() {
+    let (mut network, mut relay, _) = start_with_backup().await;
+    let leaver = network.add_node("leaver --group ops").await;
+    network.restore_disk(Some("backup.db")).await;
+    relay.synchronize_directory().await;
+    sync_rows(&network, "ada,field", "--yes").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked));
+}
+
 /// No node holds a directory with this enrollment, as with those of earlier releases.
 #[tokio::test]
 async fn unpublished_enrollment_gets_the_groups_of_the_staff_list_and_prevents_a_retirement() {

@@ -1,13 +1,85 @@
 //! Rows and directory entries as earlier releases left them.
 
 use serde_json::json;
+use weir_controller::{Controller, MintRequest};
+use weir_directory::{AdmissionError, Authority, IdentityOverride};
 
 use crate::{
-    audit::edit_database,
+    audit::{edit_database, start_earlier_network},
     merge::{restore_and_fork, restore_and_recover},
     staff::sync_rows,
     support::*,
 };
+
+/// Enrolls `name` in the group `ops` without a trace in the directory, as earlier releases did.
+async fn enroll_unpublished(network: &Network, name: &str) -> Node {
+    let controller = Controller::open(network.config.clone(), network.get_state_directory("replica-0")).await.unwrap();
+    let request = MintRequest { name: name.parse().unwrap(), groups: vec!["ops".parse().unwrap()] };
+    let identity = controller.mint_identities(vec![request]).await.unwrap().remove(0);
+    let (state_directory, directory) = (network.get_state_directory(name), controller.load_directory().await.unwrap());
+    controller.close().await;
+    state_directory.save_identity(&identity).unwrap();
+    Node { state_directory, identity, directory }
+}
+
+#[tokio::test]
+async fn sync_after_a_restoration_revokes_a_leaver_whose_enrollment_is_unpublished() {
+    for backup in [Some("backup"), None] {
+        let mut network = start_earlier_network().await;
+        let (mut relay, early) = (network.add_node("relay-0").await, enroll_unpublished(&network, "early").await);
+        network.run_admin("backup @backup").await.unwrap();
+        let (late, mut leaver) =
+            (enroll_unpublished(&network, "late").await, enroll_unpublished(&network, "leaver").await);
+        let (invited, recorded) = (enroll_unpublished(&network, "invited").await, network.add_node("recorded").await);
+        restore_and_recover(&mut network, &mut relay, backup).await;
+        network.invite("invited").await;
+        let rows = "early,ops\nlate,ops\ninvited,\nrecorded,\n";
+        sync_rows(&network, rows, "--dry-run").await.unwrap();
+        relay.synchronize_directory().await;
+        assert_eq!(relay.admit_node(&leaver), Ok(()));
+
+        sync_rows(&network, rows, "--yes").await.unwrap();
+        relay.synchronize_directory().await;
+        assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked), "the leaver is still admitted");
+        assert_eq!(get_refusal(leaver.renew_identity().await), AdmissionError::Revoked.into());
+        for mut laptop in [early, late, invited, recorded] {
+            laptop.renew_identity().await.unwrap();
+            assert_eq!(relay.admit_node(&laptop), Ok(()), "{}", laptop.identity.name());
+        }
+
+        // A truncated list is not counted against `--max-revocations`, so the whole list must undo it.
+        sync_rows(&network, &format!("{rows}leaver,field"), "--yes").await.unwrap();
+        relay.synchronize_directory().await;
+        assert_eq!((relay.admit_node(&leaver), relay.is_authorized(&leaver, "ssh")), (Ok(()), false));
+    }
+}
+
+#[tokio::test]
+async fn sync_invites_a_name_that_an_earlier_release_reinstated_and_regrouped_after_the_backup() {
+    for group in ["field", "ops"] {
+        let mut network = start_earlier_network().await;
+        let mut relay = network.add_node("relay-0").await;
+        network.run_admin("backup @backup").await.unwrap();
+        network.add_node("bo --re-enroll --group ops").await;
+        relay.synchronize_directory().await;
+        // The entry of an earlier release's `revoke`, `invite --re-enroll` and `set-groups`.
+        let key_file = network.get_state_directory("replica-0").load_file::<([u8; 32], Authority)>("network-key");
+        let (mut contents, head) = (relay.directory.contents().clone(), relay.directory.head());
+        let groups = Some(vec![*contents.groups.get(group).unwrap()]);
+        contents
+            .identities
+            .insert("ada".parse().unwrap(), IdentityOverride { minimum_generation: head.version, groups });
+        relay.directory =
+            key_file.unwrap().unwrap().1.sign_directory(contents, head.version + 1, head.issued_at, head.expires_at);
+        network.restore_disk(Some("backup")).await;
+        relay.synchronize_directory().await;
+
+        let tokens = &sync_rows(&network, "ada,field\nbo,ops", "--yes").await.unwrap()["tokens"];
+        assert_eq!((tokens.as_array().unwrap().len(), &tokens[0]["name"]), (1, &json!("ada")));
+        assert_eq!(sync_rows(&network, "ada,field\nbo,ops", "--yes").await.unwrap()["changes"], json!([]));
+        network.enroll(tokens[0]["token"].as_str().unwrap(), "ada").await.unwrap();
+    }
+}
 
 #[tokio::test]
 async fn groups_beside_a_revocation_are_no_credential() {

@@ -1,0 +1,74 @@
+//! What relays, and the thief of a key or a dump, can learn.
+
+use std::fs;
+
+use weir_directory::{AdmissionError, Scope, encode};
+
+use crate::{
+    audit::edit_database,
+    merge::{restore_and_fork, restore_and_recover},
+    support::*,
+};
+
+fn contains_name(relay: &Node, name: &str) -> bool {
+    String::from_utf8_lossy(&encode(&relay.directory.create_update(0, Scope::Full))).contains(name)
+}
+
+#[tokio::test]
+async fn relays_restore_enrollments_whose_names_they_cannot_read() {
+    let mut network = Network::start().await;
+    let groups: Vec<_> = (10..74).map(|index| format!("group-{index}")).collect();
+    let declaration = format!("[\"field\", \"ops\", \"{}\"]", groups.join("\", \""));
+    network.apply_topology(&TOPOLOGY.replace("[\"field\", \"ops\"]", &declaration)).await.unwrap();
+    let mut relay = network.add_node("relay-0").await;
+    network.run_admin("backup @backup").await.unwrap();
+    let technicians =
+        [(8, 1), (22, 1), (23, 1), (40, 3), (64, 64)].map(|(length, count)| ("z".repeat(length), &groups[..count]));
+    for (name, groups) in &technicians {
+        network.add_node(&format!("{name} --group {}", groups.join(","))).await;
+    }
+    for (backup, is_fork) in [(Some("backup"), true), (Some("backup"), false), (None, false)] {
+        match is_fork {
+            true => restore_and_fork(&mut network, &mut relay, backup).await,
+            false => restore_and_recover(&mut network, &mut relay, backup).await,
+        }
+        network.run_admin("revoke --force leaver").await.unwrap();
+        relay.synchronize_directory().await;
+        assert!(contains_name(&relay, "leaver") && !contains_name(&relay, "zzzzzzzz"));
+        let identities = network.query_admin("list technicians").await;
+        assert_eq!(identities.as_array().unwrap().len(), technicians.len());
+        for (identity, (name, groups)) in identities.as_array().unwrap().iter().zip(&technicians) {
+            assert_eq!((&identity["name"], &identity["groups"]), (&name[..].into(), &(*groups).into()));
+        }
+    }
+    assert!(network.run_admin("revoke --force 0+@.cutoff").await.unwrap_err().contains("reserved"));
+}
+
+#[tokio::test]
+async fn merge_revokes_the_earlier_of_two_first_enrollments() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    network.stop_replica(0).await;
+    fs::copy(network.get_path("replica-0/controller.db"), network.get_path("disk.db")).unwrap();
+    network.start_replica(0).await;
+    relay.synchronize_directory().await;
+    let first = network.add_node("ada --group ops").await;
+    restore_and_fork(&mut network, &mut relay, Some("disk.db")).await;
+    let second = network.enroll(&network.invite("ada --group ops").await, "second").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!([relay.admit_node(&first), relay.admit_node(&second)], [Err(AdmissionError::Revoked), Ok(())]);
+}
+
+#[tokio::test]
+async fn key_and_database_do_not_give_a_delivered_token() {
+    let network = Network::start().await;
+    fs::write(network.get_path("staff.csv"), "name,groups\nada,field\n").unwrap();
+    let token = network.invite("--csv @staff.csv").await;
+    // A thief runs a controller of their own, and has it repeat the delivery.
+    edit_database(
+        &network,
+        "INSERT INTO unfinished_requests SELECT request_id FROM invitations; DELETE FROM delivery_leases",
+    )
+    .await;
+    assert_ne!(network.invite("--csv @staff.csv").await, token);
+}
