@@ -123,9 +123,11 @@ impl Attachments {
     pub fn get_history(&self) -> RelayHistory {
         let is_working =
             |relay: &RelayState| relay.needs_renewal || relay.links.iter().flatten().any(|it| it.is_welcomed);
-        let attached = self.relays.iter().filter(|(_, relay)| is_working(relay) && !relay.is_draining);
-        let attached = attached.map(|(name, relay)| (name.clone(), relay.failed_at)).collect();
-        RelayHistory { attached, disconnected_at: self.disconnected_at }
+        let select_relays = |is_attached: bool| {
+            let relays = self.relays.iter().filter(|(_, it)| (is_working(it) && !it.is_draining) == is_attached);
+            relays.map(|(name, relay)| (name.clone(), relay.failed_at)).collect()
+        };
+        RelayHistory { attached: select_relays(true), detached: select_relays(false), disconnected_at: self.disconnected_at }
     }
 
     /// Returns whether a link must be dialed or closed.

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     Instant,
     endpoint::{
-        CircuitKey, Subflow, SubflowState,
+        CircuitKey, MAX_SUBFLOW_COUNT, Subflow, SubflowState,
         expiry::{
             EVIDENCE_LIFETIME, MAX_IDLE_HOLD, MIN_DETECTION_DELAY, Outage, PATH_RELAY_COUNT, RECONNECT_TIMEOUT,
             RESUME_TIMEOUT, get_roaming_hold, has_enough_relays,
@@ -114,6 +114,8 @@ impl Connector {
 pub(super) struct RelayHistory {
     /// Each with the time at which it last failed.
     pub attached: Vec<(Name, Instant)>,
+    /// The same for the other relays.
+    pub detached: Vec<(Name, Instant)>,
     /// When the connector last lost all its links.
     pub disconnected_at: Instant,
 }
@@ -140,6 +142,26 @@ impl RelayHistory {
             neighbor.iter().filter(|_| now - failed_at < EVIDENCE_LIFETIME).map(|relay| (reporter.as_ref(), relay));
         let working: Vec<_> = self.attached.iter().map(|(name, _)| name).collect();
         has_enough_relays(&working, returned.chain(reported).filter(|_| !is_own_fault))
+    }
+}
+
+/// The links whose failures have recently ended circuits of one session.
+#[derive(Default)]
+pub(super) struct FailedLinks(Vec<(Instant, Teardown)>);
+
+impl FailedLinks {
+    fn record_teardown(&mut self, now: Instant, teardown: &Teardown) {
+        self.0.insert(0, (now, teardown.clone()));
+        self.0.truncate(MAX_SUBFLOW_COUNT);
+    }
+
+    /// Whether one relay of `cause` is part of every link that has failed from `since` on, the connector's included.
+    fn has_single_cause(&self, cause: &Teardown, since: Instant, relays: &RelayHistory) -> bool {
+        cause.reporter.iter().chain(&cause.neighbor).any(|name| {
+            let mut teardowns = self.0.iter().filter(|(time, _)| *time >= since);
+            teardowns.all(|(_, it)| it.reporter.iter().chain(&it.neighbor).any(|relay| relay == name))
+                && relays.detached.iter().all(|(relay, failed_at)| *failed_at < since || relay == name)
+        })
     }
 }
 
@@ -176,6 +198,9 @@ impl Session {
         };
         let carrier = session.find_subflow(circuit).filter(|_| session.outage.is_none());
         let carrier = carrier.map(|subflow| (subflow.state, subflow.answered_at, subflow.rtt()));
+        if matches!(cause.reason, Reason::RelayLinkLost | Reason::ConnectorLinkLost) {
+            self.failed_links.record_teardown(now, cause);
+        }
         self.engine.report_failure(now, circuit, cause, hold);
         let session = &mut self.engine.sessions[self.key];
         // A client also closes the builds that it no longer needs.
@@ -207,12 +232,16 @@ impl Session {
             |it: &Subflow| it.is_reported() && matches!(it.state, SubflowState::Suspect(since) if since < started_at);
         let new_circuits = self.circuits.iter().filter(|it| it.is_fresh && it.reservation.size() == 0);
         let handshake_at = new_circuits.map(|it| it.created_at).max().filter(|&time| now - time < RECONNECT_TIMEOUT);
-        // A client that has a path and does not use it is asleep or slow. Its last circuit may have ended before its
-        // entry relay could report that.
+        // A client has two entry relays, so one relay's failure cannot cut it off. If it does not return, it is asleep or
+        // slow, and its last circuit has ended before an entry relay could report that.
+        let has_single_cause = || self.failed_links.has_single_cause(&outage.cause, outage.failed_at, relays);
         // A relay that is only degraded can take the client several builds to avoid.
         let is_relay_up = relays.attached.iter().any(|(name, _)| outage.cause.neighbor.as_ref() == Some(name));
-        if relays.is_own_fault(now, outage.failed_at - RESUME_TIMEOUT)
-            || (is_relay_up && now + 2 * super::TICK_INTERVAL >= outage.return_deadline)
+        // The links of one failure, even those to one relay's workers, close at different times.
+        let decides_at = now + 2 * super::TICK_INTERVAL;
+        let has_all_reports = decides_at >= outage.failed_at + RESUME_TIMEOUT;
+        if (has_all_reports && (relays.is_own_fault(now, outage.failed_at - RESUME_TIMEOUT) || has_single_cause()))
+            || (is_relay_up && decides_at >= outage.return_deadline)
         {
             outage.return_deadline = Instant::NEVER;
         }

@@ -55,6 +55,7 @@ pub struct Session {
     pub(super) has_joined: bool,
     pub(super) highest_subflow: Option<u32>,
     pub(super) last_used_at: Instant,
+    pub(super) failed_links: super::outages::FailedLinks,
     /// The ticket of each stream that connects to its service or waits to.
     pub(super) connect_tickets: BTreeMap<StreamKey, u64>,
     /// With the index of the worker that has the link.
@@ -107,7 +108,7 @@ impl SessionHandle {
                 token,
                 circuits: Vec::new(),
                 has_joined: false,
-                highest_subflow: None,
+                highest_subflow: None, failed_links: Default::default(),
                 last_used_at: now,
                 connect_tickets: BTreeMap::new(),
                 teardowns: Vec::new(),

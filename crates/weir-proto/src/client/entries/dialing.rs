@@ -15,7 +15,7 @@ use super::{ACTIVE_HEARTBEAT, Entry, IDLE_HEARTBEAT};
 use crate::{
     Instant,
     client::{Client, TIMEOUT_CHECK_INTERVAL},
-    endpoint::{expiry::RESUME_TIMEOUT, timeouts::DIAL_TIMEOUT},
+    endpoint::{expiry::RESUME_TIMEOUT, timeouts::{DIAL_TIMEOUT, UNKNOWN_RTT}},
     link::{Dial, LinkHealth, LinkId, LinkOptions, credit::CreditPolicy},
     relay::MAX_GOSSIP_SIZE,
     wire::CloseReason,
@@ -26,9 +26,10 @@ const RESTART_DIAL_STAGGER: Duration = Duration::from_secs(3);
 /// For one relay. Whatever made a new link unnecessary would otherwise do so again, once per handshake.
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_DIALS: usize = 4;
-/// The newest dial is replaced after this long and four round trips, once the client knows its RTT. It is less than
-/// `KNOWN_OFFLINE_TIMEOUT`, so that a new dial starts before a stream is refused.
+/// The newest dial is replaced after this long and four round trips.
 const STALE_DIAL_AGE: Duration = Duration::from_secs(3);
+/// The same for a dial that began before a user's request, since the network may have changed in between.
+const OUTDATED_DIAL_AGE: Duration = Duration::from_secs(1);
 /// Sessions share links, so beyond this many they make do with those that exist.
 const MAX_RESPONSIVE_COUNT: usize = 4;
 const MAX_ENTRY_COUNT: usize = 8;
@@ -88,8 +89,10 @@ impl Client {
         }
         // A dial that began during an outage waits out doubled timeouts, and a new one does not. A small network
         // has no relay left to dial before `MAX_CONCURRENT_DIALS` is reached.
-        if dials.len() >= self.directory.enrolled_relays().take(MAX_CONCURRENT_DIALS).count() {
-            self.replace_stale_dial(now, STALE_DIAL_AGE);
+        let max_dial_count = self.directory.enrolled_relays().take(MAX_CONCURRENT_DIALS).count();
+        let has_candidate = || self.directory.enrolled_relays().any(|(name, _)| self.may_dial(now, name));
+        if dials.len() >= max_dial_count || !(self.is_online() || has_candidate()) {
+            self.replace_stale_dial(now);
             return self.poll_timer.get_next_time(now);
         }
         let is_deferred = !good_rtts.is_empty()
@@ -113,16 +116,27 @@ impl Client {
         self.poll_timer.get_next_time(now)
     }
 
-    /// Cancels the newest dial if it is older than `min_age` and four round trips, which makes room for another. The
-    /// others run until their own timeouts, as a slower network needs.
-    pub(super) fn replace_stale_dial(&mut self, now: Instant, min_age: Duration) {
+    /// Cancels the newest dial if it is stale, which makes room for another. The others run until their own timeouts,
+    /// as a slower network needs.
+    fn replace_stale_dial(&mut self, now: Instant) {
         let links = self.entries.list.iter().filter_map(|entry| Some((entry.link, self.links.get(entry.link)?)));
-        if let Some((id, link)) = links.filter(|(_, link)| !link.is_connected()).skip(1).last()
-            && !self.entries.last_rtt.is_zero()
-            && now - link.created_at() > min_age + 4 * self.entries.last_rtt
+        let Some((id, link)) = links.filter(|(_, link)| !link.is_connected()).skip(1).last() else { return };
+        let min_age = if link.created_at() < self.entries.requested_at { OUTDATED_DIAL_AGE } else { STALE_DIAL_AGE };
+        if (!self.entries.last_rtt.is_zero() || self.have_dials_failed())
+            && now - link.created_at() > min_age + 4 * self.estimate_dial_rtt()
         {
             self.links.close(id, CloseReason::Idle);
         }
+    }
+
+    fn estimate_dial_rtt(&self) -> Duration {
+        if self.entries.last_rtt.is_zero() { UNKNOWN_RTT } else { self.entries.last_rtt }
+    }
+
+    /// How long after a request it takes to replace a pending dial and to finish the new one.
+    pub(in crate::client) fn get_redial_time(&self) -> Duration {
+        let is_dialing = self.links.iter().any(|(_, link)| !link.is_connected());
+        if is_dialing { 2 * (OUTDATED_DIAL_AGE + 4 * self.estimate_dial_rtt()) } else { Duration::ZERO }
     }
 
     /// How long a dial may take before it is late. TCP and TLS take two round trips.

@@ -44,6 +44,8 @@ pub(super) struct Entries {
     backoffs: BTreeMap<Name, Backoff>,
     region_rtts: BTreeMap<Name, Duration>,
     next_dial_at: Instant,
+    /// When a user last made a request while no relay could be heard.
+    requested_at: Instant,
     recent_dials: Vec<(Name, Instant)>,
     /// See [`Client::defer_replacement`].
     pub replace_at: Instant,
@@ -415,7 +417,7 @@ impl Client {
     pub(super) fn shorten_backoffs(&mut self, now: Instant) {
         if !self.is_online() && self.refusal().is_none() {
             self.entries.backoffs.retain(|_, backoff| backoff.is_due(now + Duration::from_secs(2)));
-            self.replace_stale_dial(now, ACTIVE_HEARTBEAT);
+            self.entries.requested_at = now;
         }
     }
 

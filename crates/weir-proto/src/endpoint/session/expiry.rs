@@ -47,7 +47,7 @@ pub(crate) struct Outage {
     pub path_expected_at: Instant,
     /// Connector only: the client's side has closed a circuit or its link, or the client had no path at its deadline.
     pub is_abandoned: bool,
-    /// Connector only: a client that was awake at a relay's failure is back by this time, or is gone too.
+    /// Connector only: a client that was awake when several relays failed is back by this time, or is gone too.
     pub return_deadline: Instant,
 }
 

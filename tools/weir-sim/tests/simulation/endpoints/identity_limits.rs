@@ -253,6 +253,10 @@ fn open_after_outage(topology: weir_sim::Topology, outage_seconds: u64) -> Resul
     simulation.schedule_fault(millis(48), Fault::Cut(client, weir_sim::Direction::Both));
     simulation.add_stream(StreamPlan::download(client, 0, 100));
     simulation.run_for(seconds(outage_seconds))?;
+    open_with_new_address(&mut simulation, client)
+}
+
+fn open_with_new_address(simulation: &mut Simulation, client: weir_sim::HostId) -> Result<bool, weir_sim::Failure> {
     simulation.inject_fault(Fault::ChangeAddress(client))?;
     simulation.inject_fault(Fault::Recover(client))?;
     let handle = simulation.add_stream(StreamPlan::download(client, 0, 100));
@@ -260,13 +264,29 @@ fn open_after_outage(topology: weir_sim::Topology, outage_seconds: u64) -> Resul
     Ok(simulation.get_stream(handle).is_complete())
 }
 
-/// Open bugs. Each test is expected to fail.
-mod known_issues {
-    #[test]
-    #[should_panic(expected = "the stream failed")]
-    fn a_stream_opens_after_an_outage_of_48_seconds() {
-        let mut topology = super::create_topology(3);
-        topology.client_rng_offset = 0;
-        assert!(super::open_after_outage(topology, 48).unwrap(), "the stream failed");
+/// A `cut_delay` of zero leaves the client without an RTT.
+#[test]
+fn a_stream_opens_after_an_outage_whatever_the_age_of_the_pending_dials() -> TestResult {
+    use weir_sim::{AccessLink, Direction};
+    let mut failures = Vec::new();
+    for (access, cut_delay) in
+        [(AccessLink::BROADBAND, seconds(5)), (AccessLink::SATELLITE, seconds(5)), (AccessLink::BROADBAND, seconds(0))]
+    {
+        for seed in 0..60 {
+            let mut topology = create_topology(3 + seed as usize % 3);
+            let client = topology.select_hosts(Role::Client)[0];
+            topology.set_access_link(client, access);
+            let mut simulation = Simulation::new(topology, seed);
+            simulation.expectation = Expectation::Safety;
+            simulation.run_for(cut_delay)?;
+            simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+            simulation.add_stream(StreamPlan::download(client, 0, 100));
+            simulation.run_for(seconds(14) + millis(570 * seed))?;
+            if !open_with_new_address(&mut simulation, client)? {
+                failures.push((access.rtt, cut_delay, seed));
+            }
+        }
     }
+    assert_eq!(failures, []);
+    Ok(())
 }

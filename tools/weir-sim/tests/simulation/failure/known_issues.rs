@@ -1,26 +1,9 @@
 //! Promises that do not hold yet. A test that depends on one seed's timing prints its result instead of asserting it.
 
 use weir_directory::Role;
-use weir_sim::{Expectation, Fault, LinkConfig, LinkLocation, StreamPlan, run_seed};
+use weir_sim::{LinkConfig, LinkLocation, StreamPlan, run_seed};
 
 use crate::support::*;
-
-/// The connector cannot tell this from a client that was cut off together with the relay.
-#[test]
-#[should_panic(expected = "the stream was reset")]
-fn an_idle_stream_survives_a_relay_that_hangs_at_the_start_of_a_sleep() {
-    let mut topology = create_topology(6);
-    topology.client_config.standby_circuits = false;
-    let (mut simulation, client) = start_simulation(topology, 1).unwrap();
-    simulation.expectation = Expectation::Safety;
-    let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(30), 2));
-    simulation.schedule_fault(seconds(5), Fault::Pause(client));
-    simulation.schedule_fault(seconds(20), Fault::Recover(client));
-    simulation.run_for(seconds(6)).unwrap();
-    simulation.inject_fault(Fault::Pause(simulation.get_path(handle).unwrap()[0])).unwrap();
-    simulation.run_until_closed(seconds(60)).unwrap();
-    assert!(simulation.get_stream(handle).is_complete(), "the stream was reset");
-}
 
 #[test]
 #[should_panic(expected = "no fault touched")]

@@ -256,3 +256,57 @@ fn a_service_is_reset_within_5_seconds_if_its_client_is_lost_with_the_entry_rela
     }
     Ok(())
 }
+
+/// Among four relays, or without a standby, one relay is part of all the session's circuits.
+#[test]
+fn a_stream_survives_a_relay_that_hangs_around_the_start_of_a_sleep() -> TestResult {
+    let mut failures = Vec::new();
+    for (relay_count, has_standby, interval) in [(6, false, seconds(30)), (4, true, seconds(30)), (4, true, seconds(3)), (4, true, millis(200))] {
+        for seed in 0..36 {
+            let mut topology = create_topology(relay_count);
+            topology.client_config.standby_circuits = has_standby;
+            let (mut simulation, client) = start_simulation(topology, seed)?;
+            simulation.expectation = Expectation::Safety;
+            let write_count = 1 + 30_000 / interval.as_millis() as u64;
+            let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, interval, write_count));
+            simulation.run_for(seconds(8))?;
+            let relay = simulation.get_path(handle).unwrap()[seed as usize % 3];
+            simulation.schedule_fault(millis(140 * seed), Fault::Pause(relay));
+            simulation.run_for(seconds(2))?;
+            suspend_client(&mut simulation, client, seconds(15))?;
+            simulation.run_until_closed(seconds(60))?;
+            failures.extend((!simulation.get_stream(handle).is_complete()).then_some((relay_count, interval, seed)));
+        }
+    }
+    assert_eq!(failures, []);
+    Ok(())
+}
+
+#[test]
+fn the_far_end_is_reset_within_5_seconds_of_a_partition_that_leaves_an_endpoint_two_relays() -> TestResult {
+    let mut failures = Vec::new();
+    for (position, interval) in [(0, millis(200)), (0, seconds(30)), (2, millis(200))] {
+        for seed in 0..60 {
+            let mut topology = create_topology(6);
+            topology.relay_config.worker_count = 1 + seed as u8 % 2;
+            topology.set_access_link(topology.select_hosts(Role::Client)[0], create_access_link(40));
+            let (mut simulation, client) = start_simulation(topology, seed)?;
+            simulation.expectation = Expectation::Safety;
+            let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, interval, 400));
+            simulation.run_for(seconds(7) + millis(37 * seed))?;
+            let paths = [0, 1].map(|index| simulation.get_subflow_path(handle, index).unwrap());
+            let endpoints = if position == 0 { [client, paths[0][3]] } else { [paths[0][3], client] };
+            let group = [endpoints[0], paths[0][position], paths[1][position]];
+            let others = simulation.topology().select_hosts(Role::Relay).into_iter().chain([endpoints[1]]);
+            for (inner, outer) in others.filter(|it| !group.contains(it)).flat_map(|it| group.map(|host| (host, it))) {
+                simulation.inject_fault(Fault::CutPair(inner, outer))?;
+                simulation.inject_fault(Fault::CutPair(outer, inner))?;
+            }
+            simulation.run_for(seconds(5))?;
+            let is_reset = simulation.get_stream(handle).ends().any(|end| end.host == endpoints[1] && end.is_closed());
+            failures.extend((!is_reset).then_some((position, interval, seed)));
+        }
+    }
+    assert_eq!(failures, []);
+    Ok(())
+}
