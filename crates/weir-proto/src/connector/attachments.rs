@@ -127,7 +127,11 @@ impl Attachments {
             let relays = self.relays.iter().filter(|(_, it)| (is_working(it) && !it.is_draining) == is_attached);
             relays.map(|(name, relay)| (name.clone(), relay.failed_at)).collect()
         };
-        RelayHistory { attached: select_relays(true), detached: select_relays(false), disconnected_at: self.disconnected_at }
+        RelayHistory {
+            attached: select_relays(true),
+            detached: select_relays(false),
+            disconnected_at: self.disconnected_at,
+        }
     }
 
     /// Returns whether a link must be dialed or closed.

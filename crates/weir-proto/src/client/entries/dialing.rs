@@ -15,7 +15,10 @@ use super::{ACTIVE_HEARTBEAT, Entry, IDLE_HEARTBEAT};
 use crate::{
     Instant,
     client::{Client, TIMEOUT_CHECK_INTERVAL},
-    endpoint::{expiry::RESUME_TIMEOUT, timeouts::{DIAL_TIMEOUT, UNKNOWN_RTT}},
+    endpoint::{
+        expiry::RESUME_TIMEOUT,
+        timeouts::{DIAL_TIMEOUT, UNKNOWN_RTT},
+    },
     link::{Dial, LinkHealth, LinkId, LinkOptions, credit::CreditPolicy},
     relay::MAX_GOSSIP_SIZE,
     wire::CloseReason,

@@ -261,7 +261,9 @@ fn a_service_is_reset_within_5_seconds_if_its_client_is_lost_with_the_entry_rela
 #[test]
 fn a_stream_survives_a_relay_that_hangs_around_the_start_of_a_sleep() -> TestResult {
     let mut failures = Vec::new();
-    for (relay_count, has_standby, interval) in [(6, false, seconds(30)), (4, true, seconds(30)), (4, true, seconds(3)), (4, true, millis(200))] {
+    for (relay_count, has_standby, interval) in
+        [(6, false, seconds(30)), (4, true, seconds(30)), (4, true, seconds(3)), (4, true, millis(200))]
+    {
         for seed in 0..36 {
             let mut topology = create_topology(relay_count);
             topology.client_config.standby_circuits = has_standby;
