@@ -5,15 +5,21 @@ Status: partly fixed
 Found by model testers of streams and of history.
 
 **Cause.** The last circuit ended before the entry relay had reported the client's silence, so the connector held the session for only 4.5 s.
+A first fix guessed from the timing of replies whether the client had been awake. It still lost an idle stream whose relay hung up to 2 s before or after the start of a sleep,
+and an active one in a shorter period.
 
-**Fix.** A connector with three working relays holds the session, if the client may have been silent before the failure. See [the rule](bug-failover-1.md), which also has the cost.
+**Fix.** A client with sessions has two entry relays, so one relay's failure cannot cut it off. If one relay explains every failed link that the connector knows of,
+and three others work, it holds the session for the roaming timeout, whatever the timing. The guess remains only for several failed relays.
 
-**Still open.** An idle stream is reset if its last circuit's relay hangs or is cut off in the first 3 s of a sleep. The connector then sees exactly what it sees when the client is
-cut off with that relay, for which it must reset within 5 s. Holding both was tried, and caused [failover-52](bug-failover-52.md).
-`known_issues::an_idle_stream_survives_a_relay_that_hangs_at_the_start_of_a_sleep` shows it.
+**Still open, and why no design removes it.** A stream is reset if the relays of all its circuits, two or more, go silent within about 2 s of the start of a sleep or outage.
+When those are the client's entries, no packet from the client or from them reaches any other node. The same is true of a partition around the client and its entries
+([failover-53](bug-failover-53.md)), which must reset within 5 s. The partition is one fault and the other case three, so the connector resets.
+When they are later hops, the entries could tell the two apart, but they do not know the connector. Flooding each silent client to all connectors was not tried.
 
-**Test.** `failure::roaming::a_stream_survives_a_relay_crash_at_the_start_of_a_sleep` in the simulator. It failed before the fix.
+**Tests.** In the simulator, `failure::roaming::a_stream_survives_a_relay_crash_at_the_start_of_a_sleep`, and `a_stream_survives_a_relay_that_hangs_around_the_start_of_a_sleep`,
+of whose 144 cases 52 failed before this fix.
 
 **Rerun.** `streams/crash_during_sleep.py`: 0 of 8 reset. `history/relay_failure_during_sleep.py`: 0 of 3.
 
-A model tester also saw, once, an active stream reset when an outage of the client began 1 s after its entry relays were cut. cdf109b did the same.
+**Cost.** A client that dies after one relay has taken all its circuits, and before it has built another, now looks asleep. Its service's connection stays for 68 s,
+so part of [failover-52](bug-failover-52.md) is open again. A late reset of a dead client's stream does less harm than the loss of a live one.

@@ -220,7 +220,9 @@ impl Client {
                 (if self.is_renewing { OPEN_TIMEOUT } else { REFUSAL_TIMEOUT }, Reason::Refused(error))
             }
             None if let Some(error) = self.entries.refusals.get_any() => (REFUSAL_TIMEOUT, Reason::Refused(error)),
-            None if self.have_dials_failed() => (KNOWN_OFFLINE_TIMEOUT, Reason::NetworkUnavailable),
+            None if self.have_dials_failed() => {
+                (self.get_redial_time().clamp(KNOWN_OFFLINE_TIMEOUT, OFFLINE_TIMEOUT), Reason::NetworkUnavailable)
+            }
             None => (OFFLINE_TIMEOUT, Reason::NetworkUnavailable),
             Some(error) => (Duration::ZERO, Reason::Refused(error)),
         })

@@ -37,7 +37,7 @@ pub(super) struct Attachments {
     last_refusal: Option<CloseReason>,
     /// When the last link that had been admitted closed.
     disconnected_at: Instant,
-    /// When a link with circuits closed, until a relay has been heard after that.
+    /// When a link failed or closed with circuits, until a relay has been heard after that.
     circuits_lost_at: Option<Instant>,
     /// When that last happened.
     survived_at: Option<Instant>,
@@ -311,7 +311,8 @@ impl Connector {
         }
         relay.needs_renewal =
             matches!(reason, CloseReason::Refused(error) if Reason::Refused(error).is_outdated_credential());
-        if link.is_welcomed() && !matches!(reason, CloseReason::Idle | CloseReason::Refused(_)) {
+        let has_failed = link.is_welcomed() && !matches!(reason, CloseReason::Idle | CloseReason::Refused(_));
+        if has_failed {
             relay.failed_at = now;
         }
         match reason {
@@ -331,7 +332,8 @@ impl Connector {
         if link.is_welcomed() && links.all(|other| !other.is_welcomed) {
             attachments.disconnected_at = now;
         }
-        if link.circuit_count() > 0 {
+        // The relay also reports the loss to builds whose `Create` has not arrived.
+        if link.circuit_count() > 0 || has_failed {
             attachments.circuits_lost_at = Some(now);
         }
     }

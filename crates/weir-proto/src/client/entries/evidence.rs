@@ -15,7 +15,7 @@ use crate::{
         SessionKey,
         expiry::{EVIDENCE_LIFETIME, MAX_DETECTION_DELAY, RESUME_TIMEOUT, SURVIVAL_EXTENSION, has_enough_relays},
     },
-    link::{Link, LinkHealth},
+    link::{Link, LinkHealth, LinkId},
     relay::get_uptime,
     wire::{Reason, Teardown},
 };
@@ -34,8 +34,9 @@ pub(super) struct RelayReports {
 }
 
 impl Client {
-    pub(super) fn record_unreachable_relays(&mut self, now: Instant, relays: &[Name]) {
-        relays.iter().for_each(|relay| self.record_failed_link(now, None, relay));
+    pub(super) fn record_unreachable_relays(&mut self, now: Instant, id: LinkId, relays: &[Name]) {
+        let reporter = self.links.get(id).map(|link| link.peer().name.clone());
+        relays.iter().for_each(|relay| self.record_failed_link(now, reporter.clone(), relay));
         self.entries.reports.unreachable = (relays.to_vec(), now);
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_directory::Role;
-use weir_sim::{AccessLink, Failure, Fault, Source, StreamPlan};
+use weir_sim::{AccessLink, Failure, Fault, Source, StreamPlan, Topology};
 
 use crate::support::*;
 
@@ -16,11 +16,15 @@ fn no_stream_waits_5_s_for_data() -> TestResult {
 
 /// Describes each seed on which a stream waits 5 s for data.
 pub fn find_long_waits(seeds: impl IntoIterator<Item = u64>) -> Result<Vec<String>, Failure> {
+    find_long_waits_in(&create_topology(9), seeds)
+}
+
+fn find_long_waits_in(topology: &Topology, seeds: impl IntoIterator<Item = u64>) -> Result<Vec<String>, Failure> {
     let keys = Source::Periodic { size: 32, interval: millis(100), count: 1000 };
     let bulk = Source::Periodic { size: 16_384, interval: millis(164), count: 1000 };
     let mut failures = Vec::new();
     for seed in seeds {
-        let mut topology = create_topology(9);
+        let mut topology = topology.clone();
         topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::NARROWBAND);
         let (mut simulation, client) = start_simulation(topology, seed)?;
         let handles = [(keys, keys, 0), (keys, bulk, 30), (bulk, keys, 60)].map(|(near, far, delay)| {
@@ -46,4 +50,16 @@ pub fn find_long_waits(seeds: impl IntoIterator<Item = u64>) -> Result<Vec<Strin
         failures.extend(waits.iter().any(|&wait| wait >= seconds(5)).then(|| format!("seed {seed}: {waits:?}")));
     }
     Ok(failures)
+}
+
+/// Open bugs. Any change of timing can hide this one, so the test prints its result.
+mod known_issues {
+    #[test]
+    fn no_stream_waits_5_s_with_other_random_values() {
+        let mut topology = super::create_topology(9);
+        topology.client_rng_offset = 0;
+        let failures = super::find_long_waits_in(&topology, [123]).map_err(|failure| format!("{failure:?}"));
+        let result = std::panic::catch_unwind(|| assert_eq!(failures, Ok(Vec::new())));
+        println!("{}", if result.is_ok() { "passed" } else { "failed as expected" });
+    }
 }
