@@ -40,8 +40,14 @@ pub struct BoundForward {
 }
 
 impl BoundForward {
-    pub fn bind(config: &LocalConfig, destination: &Destination, address: SocketAddr) -> Result<Self, BindError> {
+    pub fn bind(
+        config: &LocalConfig,
+        users: &UserPolicy,
+        destination: &Destination,
+        address: SocketAddr,
+    ) -> Result<Self, BindError> {
         let (listener, bound_address) = bind_setting(config, &format!("forwards.{destination}"), address)?;
+        users.watch_listener(&listener);
         Ok(Self { configured_address: address, bound_address, listener })
     }
 }
@@ -80,7 +86,8 @@ impl Forwards {
         if let Some(forward) = entries.get(&destination).filter(|forward| forward.has_address(address)) {
             return Ok(forward.bound_address);
         }
-        let forward = self.serve(destination.clone(), BoundForward::bind(&self.config, &destination, address)?);
+        let forward =
+            self.serve(destination.clone(), BoundForward::bind(&self.config, &self.users, &destination, address)?);
         let bound_address = forward.bound_address;
         if let Some(mut previous) = entries.insert(destination, forward) {
             previous.task.shutdown().await;
@@ -130,7 +137,7 @@ impl Forwards {
         errors: &mut Vec<BindError>,
     ) -> Vec<(Destination, BoundForward)> {
         let bind_forward = |&(destination, &address): &(&Destination, &SocketAddr)| {
-            let result = BoundForward::bind(&self.config, destination, address);
+            let result = BoundForward::bind(&self.config, &self.users, destination, address);
             Some((destination.clone(), result.map_err(|error| errors.push(error)).ok()?))
         };
         settings.iter().filter_map(bind_forward).collect()

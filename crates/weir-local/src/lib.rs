@@ -21,6 +21,8 @@ pub use command::{Command, CommandContext, run_command};
 pub use config::LocalConfig;
 pub use control::ControlClient;
 pub use listeners::{BindError, Interfaces, ListenAddresses, Listeners};
+#[cfg(target_os = "linux")]
+pub use users::backlog::{WATCHER_COMMAND, watch_backlogs};
 
 /// The code that reads the bytes of applications and services, for the fuzz targets.
 #[doc(hidden)]

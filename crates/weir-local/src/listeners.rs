@@ -60,6 +60,7 @@ pub struct Listeners {
     forwards: BTreeMap<Destination, BoundForward>,
     addresses: ListenAddresses,
     config: LocalConfig,
+    users: Arc<UserPolicy>,
 }
 
 impl Listeners {
@@ -76,8 +77,10 @@ impl Listeners {
             addresses.control = Some(address);
         }
         config.check_addresses()?;
+        let users = Arc::new(UserPolicy::new(config.allow_other_users || config.allow_remote));
         let mut add_listener = |key: &str, interface, address| {
             let (listener, address) = bind_key(key, address)?;
+            users.watch_listener(&listener);
             listeners.push((interface, listener));
             Ok(address)
         };
@@ -85,11 +88,11 @@ impl Listeners {
         addresses.http = config.http.map(|address| add_listener("http", Interface::Http, address)).transpose()?;
         let mut forwards = BTreeMap::new();
         for (destination, &address) in &config.forwards {
-            let forward = BoundForward::bind(config, destination, address)?;
+            let forward = BoundForward::bind(config, &users, destination, address)?;
             addresses.forwards.insert(destination.clone(), forward.bound_address);
             forwards.insert(destination.clone(), forward);
         }
-        Ok(Self { listeners, forwards, addresses, config: config.clone() })
+        Ok(Self { listeners, forwards, addresses, config: config.clone(), users })
     }
 
     pub fn addresses(&self) -> &ListenAddresses {
@@ -98,9 +101,8 @@ impl Listeners {
 
     /// Serves until the result is dropped, which closes the ports and withdraws the control file.
     pub fn serve(self, client: Client) -> Interfaces {
-        let Self { listeners, forwards, addresses, config } = self;
+        let Self { listeners, forwards, addresses, config, users } = self;
         let gateway = Gateway { client, policy: HostPolicy::new(&config.allowed_hosts) };
-        let users = Arc::new(UserPolicy::new(config.allow_other_users || config.allow_remote));
         let forwards = Arc::new(Forwards::new(gateway.clone(), users.clone(), config, forwards));
         let (mut tasks, mut publications) = (JoinSet::new(), Vec::new());
         for (interface, listener) in listeners {

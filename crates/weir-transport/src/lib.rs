@@ -12,6 +12,8 @@ mod outer_tls;
 pub mod platform;
 mod record;
 mod socket;
+#[cfg(target_os = "linux")]
+pub mod socket_table;
 mod tls;
 mod websocket;
 

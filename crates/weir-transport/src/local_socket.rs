@@ -147,6 +147,32 @@ pub fn check_connection(socket: &TcpStream, _: &mut Option<Instant>) -> io::Resu
     socket.take_error()?.map_or(Ok(false), Err)
 }
 
+/// What a program has done with its socket.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SocketActivity {
+    pub read_offset: u64,
+    pub written_offset: u64,
+    /// The send buffer is full.
+    pub is_write_blocked: bool,
+}
+
+/// Returns the activity of the program at the other end of `socket`. Only Linux tells, and only on the same host.
+pub fn find_peer_activity(socket: SockRef<'_>) -> Option<SocketActivity> {
+    #[cfg(target_os = "linux")]
+    {
+        let (own, peer) = (socket.local_addr().ok()?.as_socket()?, socket.peer_addr().ok()?.as_socket()?);
+        if peer.ip() != own.ip() && !peer.ip().to_canonical().is_loopback() {
+            return None;
+        }
+        crate::socket_table::SocketTable::open().ok()?.find_socket(peer, own).ok()??.activity
+    }
+    #[cfg(not(target_os = "linux"))]
+    {
+        let _ = socket;
+        None
+    }
+}
+
 /// What a kernel says about the bytes that were written to a socket.
 #[derive(Debug, Clone, Copy)]
 enum SendQueue {

@@ -70,6 +70,9 @@ enum Command {
     CheckConfig,
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
+    #[cfg(target_os = "linux")]
+    #[command(name = weir_local::WATCHER_COMMAND, hide = true)]
+    WatchBacklogs,
 }
 
 fn main() -> ExitCode {
@@ -128,6 +131,8 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
             };
             run_single_threaded(async { Ok(weir_controller::admin::run(args, &context, &mut io::stdout()).await?) })?;
         }
+        #[cfg(target_os = "linux")]
+        Command::WatchBacklogs => weir_local::watch_backlogs()?,
         Command::CheckConfig => {
             let config = load_config()?;
             config.check_client_addresses()?;

@@ -131,6 +131,12 @@ impl Application {
     ) -> PerDirection<Progress> {
         if plan.is_check_due {
             engine.set_progress_coarse(key, transfer.is_write_blocked || !self.connection.socket.is_awaiting_output());
+            if engine.is_peer_flushing(key)
+                && let Some(activity) = self.connection.socket.find_activity()
+            {
+                let offsets = (activity.read_offset, activity.written_offset);
+                engine.record_activity(key, offsets, activity.is_write_blocked);
+            }
         }
         // A blocked socket is where acknowledgements would otherwise stop.
         if transfer.written_size > 0 || transfer.is_write_blocked {

@@ -10,6 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 use weir_proto::budget::{Budget, Reservation};
+use weir_transport::local_socket::SocketActivity;
 
 /// Each direction may hold this much whatever the budget. An empty one holds no memory.
 const MIN_CAPACITY: usize = 4 << 10;
@@ -29,6 +30,8 @@ pub(crate) struct Pipe {
 #[derive(Debug, Default)]
 struct Direction {
     data: VecDeque<u8>,
+    /// The bytes that have been read.
+    read_offset: u64,
     /// The capacity beyond `MIN_CAPACITY`.
     reservation: Option<Reservation>,
     has_fin: bool,
@@ -76,6 +79,7 @@ impl Pipe {
         let input = &mut self.directions.lock()[self.input_index];
         let size = input.data.read(buffer)?;
         if size > 0 {
+            input.read_offset += size as u64;
             wake_task(&mut input.writer_waker);
             if input.data.is_empty() {
                 input.data = VecDeque::new();
@@ -120,6 +124,16 @@ impl Pipe {
 
     pub fn count_input_bytes(&self) -> usize {
         self.directions.lock()[self.input_index].data.len()
+    }
+
+    pub fn get_peer_activity(&self) -> SocketActivity {
+        let directions = self.directions.lock();
+        let (input, output) = (&directions[self.input_index], &directions[1 - self.input_index]);
+        SocketActivity {
+            read_offset: output.read_offset,
+            written_offset: input.read_offset + input.data.len() as u64,
+            is_write_blocked: input.writer_waker.is_some(),
+        }
     }
 
     pub fn has_input_fin(&self) -> bool {

@@ -14,7 +14,7 @@ use tokio::{
     net::TcpStream,
 };
 use weir_transport::{
-    local_socket::{self, BLIND_BUFFER_SIZE},
+    local_socket::{self, BLIND_BUFFER_SIZE, SocketActivity},
     platform,
 };
 
@@ -144,6 +144,13 @@ impl ApplicationSocket {
 
     pub fn is_awaiting_output(&self) -> bool {
         matches!(self, Self::Adapter(adapter, _) if adapter.is_awaiting_output())
+    }
+
+    /// Returns what the application has done with its own end, if that is visible.
+    pub fn find_activity(&self) -> Option<SocketActivity> {
+        let mut activity = if let Self::Pipe(pipe) = self { Some(pipe.get_peer_activity()) } else { None };
+        self.visit_socket(|socket| activity = local_socket::find_peer_activity(socket.into()));
+        activity
     }
 
     /// See [`local_socket::check_connection`].

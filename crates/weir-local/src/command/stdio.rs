@@ -8,13 +8,12 @@ use std::{
 
 use socket2::Socket;
 use tokio::time::sleep;
-use weir_transport::platform;
+use weir_proto::endpoint::get_writer_timeout;
+use weir_transport::{local_socket, platform};
 
 /// A pipe is enlarged only for bulk data, because its size counts against a limit for all pipes of the user.
 const BULK_THRESHOLD: u64 = 16 << 20;
 const DELIVERY_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// How long a peer that writes to a reset stream may leave the output unread.
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Standard output as a TCP socket, as under inetd or socket activation.
 pub struct OutputSocket(Socket);
@@ -46,13 +45,16 @@ impl OutputSocket {
 
     /// Waits until the peer has stopped taking data.
     pub async fn wait_for_stall(&self) {
+        let find_read_offset = || local_socket::find_peer_activity((&self.0).into()).map(|it| it.read_offset);
         let wait_for_progress = async || {
-            let size = self.count_undelivered();
-            while self.count_undelivered() == size {
+            let progress = (self.count_undelivered(), find_read_offset());
+            while (self.count_undelivered(), find_read_offset()) == progress {
                 sleep(DELIVERY_POLL_INTERVAL).await;
             }
         };
-        while tokio::time::timeout(STALL_TIMEOUT, wait_for_progress()).await.is_ok() {}
+        // A peer whose reads are not visible gets the longest timeout.
+        let get_timeout = || get_writer_timeout(find_read_offset().unwrap_or(u64::MAX));
+        while tokio::time::timeout(get_timeout(), wait_for_progress()).await.is_ok() {}
     }
 }
 

@@ -1,108 +1,62 @@
-//! Asks the kernel for one socket's owner, by hash. `/proc/net/tcp` would list every socket of the machine.
+//! Asks the kernel for a socket's owner.
 
 use std::{
-    io::{self, Read},
-    net::{IpAddr, SocketAddr},
-    os::unix::fs::MetadataExt,
-    sync::Mutex,
+    io::{self, Write},
+    net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream},
+    os::unix::fs::{MetadataExt, fchown},
 };
 
-use socket2::{Socket, Type};
+use parking_lot::Mutex;
+use weir_transport::socket_table::SocketTable;
 
-use super::{Owner, canonicalize_address, get_own_user_id, is_other_person};
+use super::{Owner, get_own_user_id, is_other_person};
 
-const SOCK_DIAG_BY_FAMILY: u16 = 20;
-const TCP_LISTEN: u8 = 10;
-/// Offsets in `struct nlmsghdr` followed by `struct inet_diag_msg`.
-const TYPE_OFFSET: usize = 4;
-const STATE_OFFSET: usize = 17;
-const USER_OFFSET: usize = 80;
-const INODE_OFFSET: usize = 84;
-/// Of the negated `errno` in a reply of another type.
-const ERROR_OFFSET: usize = 16;
-
-pub struct OwnerFinder(Mutex<Socket>);
+pub struct OwnerFinder {
+    table: Mutex<SocketTable>,
+    /// Otherwise a closed socket shows root, whoever owned it.
+    has_closed_owners: bool,
+}
 
 impl OwnerFinder {
     pub fn new() -> io::Result<Self> {
-        let socket = Socket::new(libc::AF_NETLINK.into(), Type::DGRAM, Some(libc::NETLINK_SOCK_DIAG.into()))?;
-        // The kernel answers within the call that sends the request.
-        socket.set_nonblocking(true)?;
-        Ok(Self(Mutex::new(socket)))
+        let mut table = SocketTable::open()?;
+        let has_closed_owners = probe_closed_owner(&mut table).unwrap_or(false);
+        Ok(Self { table: Mutex::new(table), has_closed_owners })
     }
 
     pub(super) fn find_owner(&self, local: SocketAddr, remote: SocketAddr) -> Owner {
-        let (local, remote) = (canonicalize_address(local), canonicalize_address(remote));
-        // A socket that is bound to a device is found only under that device's index.
-        let find_bound_owner = || {
-            let mut owners = list_interface_indexes()?.into_iter().map(|index| self.query_owner(local, remote, index));
-            owners.find(|owner| !matches!(owner, Ok(Owner::Unknown))).unwrap_or(Ok(Owner::Unknown))
+        let entry = match self.table.lock().find_socket(local, remote) {
+            Ok(Some(entry)) => entry,
+            Ok(None) => return Owner::Unknown,
+            Err(error) => {
+                tracing::warn!(event = "user_check_unavailable", %error);
+                return Owner::Other;
+            }
         };
-        match self.query_owner(local, remote, 0) {
-            Ok(Owner::Unknown) => find_bound_owner(),
-            result => result,
-        }
-        .unwrap_or_else(|error| {
-            tracing::warn!(event = "user_check_unavailable", %error);
-            Owner::Other
-        })
-    }
-
-    fn query_owner(&self, local: SocketAddr, remote: SocketAddr, interface_index: u32) -> io::Result<Owner> {
-        let (socket, mut reply) = (self.0.lock().expect("no code panics while it holds the socket"), [0; 1024]);
-        socket.send(&encode_request(local, remote, interface_index)).and_then(|_| (&*socket).read(&mut reply))?;
-        let read_field = |offset: usize| u32::from_ne_bytes(std::array::from_fn(|index| reply[offset + index]));
-        if !reply[TYPE_OFFSET..].starts_with(&SOCK_DIAG_BY_FAMILY.to_ne_bytes()) {
-            return match read_field(ERROR_OFFSET).cast_signed().wrapping_neg() {
-                libc::ENOENT => Ok(Owner::Unknown),
-                code => Err(io::Error::from_raw_os_error(code)),
-            };
-        }
-        Ok(match (read_field(USER_OFFSET), read_field(INODE_OFFSET)) {
-            _ if reply[STATE_OFFSET] == TCP_LISTEN => Owner::Unknown,
-            // A closed socket has no inode, and may show root whoever owned it.
-            (0, 0) => Owner::Unknown,
-            (user_id, _) if user_id == 0 || user_id == get_own_user_id() => Owner::Trusted,
+        match entry.user_id {
+            0 if entry.has_descriptor || (entry.is_fin_unacknowledged && self.has_closed_owners) => Owner::Trusted,
+            0 => Owner::Unknown,
+            user_id if user_id == get_own_user_id() => Owner::Trusted,
             _ => Owner::Other,
-        })
-    }
-}
-
-fn list_interface_indexes() -> io::Result<Vec<u32>> {
-    // SAFETY: a list that is not null ends with an entry whose index is 0, and is freed after its last use.
-    unsafe {
-        let list = libc::if_nameindex();
-        if list.is_null() {
-            return Err(io::Error::last_os_error());
         }
-        let indexes = (0..).map(|offset| (*list.add(offset)).if_index).take_while(|&index| index != 0).collect();
-        libc::if_freenameindex(list);
-        Ok(indexes)
     }
 }
 
-/// `struct nlmsghdr`, then `struct inet_diag_req_v2` for any state and cookie.
-fn encode_request(local: SocketAddr, remote: SocketAddr, interface_index: u32) -> Vec<u8> {
-    let encode_ip = |address: SocketAddr| match address.ip() {
-        IpAddr::V4(ip) => (u128::from(ip.to_bits()) << 96).to_be_bytes(),
-        IpAddr::V6(ip) => ip.octets(),
-    };
-    let family = if local.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
-    let fields: [&[u8]; 12] = [
-        &72u32.to_ne_bytes(),
-        &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
-        &(libc::NLM_F_REQUEST as u16).to_ne_bytes(),
-        &[0; 8],
-        &[family as u8, libc::IPPROTO_TCP as u8, 0, 0],
-        &[0xff; 4],
-        &local.port().to_be_bytes(),
-        &remote.port().to_be_bytes(),
-        &encode_ip(local),
-        &encode_ip(remote),
-        &interface_index.to_ne_bytes(),
-        &[0xff; 8],
-    ];
-    fields.concat()
+/// Returns whether the kernel names the owner of a closed socket whose FIN is unacknowledged.
+fn probe_closed_owner(table: &mut SocketTable) -> io::Result<bool> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+    let mut socket = TcpStream::connect(listener.local_addr()?)?;
+    let local = socket.local_addr()?;
+    if get_own_user_id() == 0 {
+        fchown(&socket, Some(1), None)?;
+    }
+    // The FIN then waits behind data that the receive window excludes.
+    socket2::SockRef::from(&socket).set_send_buffer_size(0)?;
+    socket.set_nonblocking(true)?;
+    while socket.write(&[0; 16 << 10]).is_ok() {}
+    drop(socket);
+    let entry = table.find_socket(local, listener.local_addr()?)?;
+    Ok(entry.is_some_and(|entry| !entry.has_descriptor && entry.user_id != 0))
 }
 
 /// Whether another person may have a process running. A `/proc` that hides other users' processes hides the first one.

@@ -1,17 +1,16 @@
 //! Keeps the other users of a computer from using the client's identity.
 
 #[cfg(target_os = "linux")]
+pub mod backlog;
+#[cfg(target_os = "linux")]
 mod linux;
 #[cfg(any(not(target_os = "linux"), test))]
 #[cfg_attr(target_os = "linux", allow(dead_code))]
 mod portable;
 
-use std::{
-    io,
-    net::{Ipv4Addr, SocketAddr},
-};
+use std::{io, net::Ipv4Addr};
 
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 
 #[cfg(target_os = "linux")]
 use self::linux::{OwnerFinder, has_other_users};
@@ -46,14 +45,26 @@ fn is_other_person(user_id: u32) -> bool {
 pub struct UserPolicy {
     allows_everyone: bool,
     finder: Option<std::sync::Arc<OwnerFinder>>,
+    #[cfg(target_os = "linux")]
+    watcher: Option<backlog::BacklogWatcher>,
 }
 
 impl UserPolicy {
     pub fn new(allows_everyone: bool) -> Self {
-        let finder = (!allows_everyone).then(create_working_finder).and_then(|result| {
-            result.inspect_err(|error| tracing::warn!(event = "user_check_unavailable", %error)).ok()
-        });
-        Self { allows_everyone, finder: finder.map(Into::into) }
+        let finder = (!allows_everyone).then(create_working_finder).and_then(log_failure);
+        Self {
+            allows_everyone,
+            #[cfg(target_os = "linux")]
+            watcher: finder.is_some().then(backlog::BacklogWatcher::start).and_then(log_failure),
+            finder: finder.map(Into::into),
+        }
+    }
+
+    /// Keeps the owners of the connections to `listener` known while they wait to be accepted. Only Linux can.
+    #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+    pub fn watch_listener(&self, listener: &TcpListener) {
+        #[cfg(target_os = "linux")]
+        self.watcher.as_ref().and_then(|watcher| log_failure(watcher.add_listener(listener)));
     }
 
     /// A refusal is logged.
@@ -71,8 +82,10 @@ impl UserPolicy {
             true => find_owner(),
             false => tokio::task::spawn_blocking(find_owner).await.unwrap_or(Owner::Other),
         };
-        // A program may write and close before its connection is accepted. Its data must arrive if it can only be the
-        // user's, and otherwise closing quickly would be a way around the check.
+        #[cfg(target_os = "linux")]
+        let owner = self.watcher.as_ref().map_or(owner, |watcher| watcher.complete_owner(socket, owner));
+        // A program may write and reset before its connection is accepted. Its data must arrive if it can only be the
+        // user's, and otherwise resetting quickly would be a way around the check.
         let is_allowed = owner == Owner::Trusted
             || (owner == Owner::Unknown && !tokio::task::spawn_blocking(has_other_users).await.unwrap_or(true));
         if !is_allowed {
@@ -83,6 +96,10 @@ impl UserPolicy {
     }
 }
 
+fn log_failure<T>(result: io::Result<T>) -> Option<T> {
+    result.inspect_err(|error| tracing::warn!(event = "user_check_unavailable", %error)).ok()
+}
+
 /// Some sandboxes and containers cannot name a socket's owner.
 fn create_working_finder() -> io::Result<OwnerFinder> {
     let (finder, listener) = (OwnerFinder::new()?, std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?);
@@ -91,10 +108,6 @@ fn create_working_finder() -> io::Result<OwnerFinder> {
         Owner::Trusted => Ok(finder),
         _ => Err(io::Error::other(NO_OWNER_MESSAGE)),
     }
-}
-
-fn canonicalize_address(address: SocketAddr) -> SocketAddr {
-    SocketAddr::new(address.ip().to_canonical(), address.port())
 }
 
 #[cfg(test)]

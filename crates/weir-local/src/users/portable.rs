@@ -5,7 +5,7 @@ use std::{io, net::SocketAddr};
 use listeners::Protocol;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System, UpdateKind};
 
-use super::{Owner, canonicalize_address};
+use super::Owner;
 
 /// The process of Windows' own file-sharing client.
 const WINDOWS_SYSTEM_PID: u32 = 4;
@@ -35,6 +35,10 @@ impl OwnerFinder {
             false => Owner::Other,
         }
     }
+}
+
+fn canonicalize_address(address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(address.ip().to_canonical(), address.port())
 }
 
 /// Whether another person has a process running. Windows does not tell.

@@ -21,12 +21,15 @@ use std::collections::VecDeque;
 use slotmap::SlotMap;
 use weir_directory::Name;
 
-pub use self::report::{ReportKind, StreamId, StreamReport};
 pub(crate) use self::{
     circuit::Circuit,
     memory::MemoryAccount,
     session::{MAX_SUBFLOW_COUNT, Session, SessionEvent, SignalHandler, Subflow, SubflowState, expiry},
     stream::{Phase, Stream},
+};
+pub use self::{
+    report::{ReportKind, StreamId, StreamReport},
+    stream::get_writer_timeout,
 };
 use crate::{
     Instant,

@@ -136,6 +136,28 @@ fn other_users_are_refused_unless_they_are_allowed() {
 }
 
 #[test]
+fn owner_of_a_socket_that_closes_in_the_backlog_is_known() {
+    const OTHER_USER_ID: u32 = 4321;
+    const DAEMON_USER_ID: u32 = 33;
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("Not root: no other user is available.");
+    }
+    let fixture = Fixture::start(&[]);
+    let _other_process = Process::spawn(Command::new("sleep").arg("600").uid(OTHER_USER_ID));
+    fixture.get_client_node().pause();
+    for user_id in [OTHER_USER_ID, DAEMON_USER_ID, 0] {
+        // The second sleep outlasts the delayed ACK, at which the kernel forgets the owner.
+        let script = format!("printf {user_id} >&3; sleep 1; exec 3>&-; sleep 0.3");
+        read_output(&mut create_shell(user_id, fixture.client.forwards["app"], &script));
+    }
+    fixture.get_client_node().resume();
+    let refusals = fixture.get_client_node().wait_for_events("other_user_refused", 2);
+    assert!(refusals.iter().all(|refusal| refusal["is_owner_known"] == true), "{refusals:?}");
+    assert_eq!(read_until_eof(&mut fixture.app.accept_connection()), b"0");
+    assert!(fixture.app.try_accept_connection().is_none());
+}
+
+#[test]
 fn owner_of_a_socket_that_is_bound_to_a_device_is_checked() {
     const DAEMON_USER_ID: u32 = 33;
     if !rustix::process::geteuid().is_root() {

@@ -1,8 +1,9 @@
 //! Open bugs. Each test is expected to fail.
 
-use std::io::Write;
+use std::{io::Write, os::unix::process::CommandExt, process::Command, thread::sleep, time::Duration};
 
 use super::fixture::*;
+use crate::support::*;
 
 /// Plays a browser, whose form names its origin unless the page's referrer policy is `no-referrer`.
 #[test]
@@ -21,16 +22,33 @@ fn own_form_of_a_page_without_referrers_passes_through_socks() {
     service.peek(&mut [0]).expect("the page's own form was refused");
 }
 
-/// Over plain TCP the first write fails.
+/// An application that neither reads nor writes is indistinguishable from a reader that pauses.
 #[test]
-#[should_panic(expected = "writes succeeded for 4 s after the reset")]
-fn reset_behind_unread_data_fails_a_write_promptly() {
+#[should_panic(expected = "the socket has no error 4 s after the reset")]
+fn reset_behind_unread_data_is_visible_to_a_poll() {
     let fixture = Fixture::start(&[]);
-    let (mut application, service) = fixture.open_tunnel(Interface::Forward);
-    super::tunnels::fill_and_reset_connection(service);
-    let has_failed = (0..40).any(|_| {
-        std::thread::sleep(std::time::Duration::from_millis(100));
-        application.write_all(b"heartbeat").is_err()
+    let (application, mut service) = fixture.open_tunnel(Interface::Forward);
+    fill_buffers(&mut service);
+    reset_connection(service);
+    sleep(Duration::from_secs(4));
+    application.take_error().unwrap().expect("the socket has no error 4 s after the reset");
+}
+
+/// The reset races with the lookup of the socket's owner, so the result is only printed.
+#[test]
+fn owners_data_arrives_if_a_reset_follows_at_once() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("Not root: no other user is available.");
+    }
+    let fixture = Fixture::start(&[]);
+    let (client, _other_process) =
+        (fixture.get_client_node(), Process::spawn(Command::new("sleep").arg("600").uid(4321)));
+    client.pause();
+    reset_connection(send_request(fixture.client.forwards["app"], "job"));
+    client.resume();
+    let is_delivered = wait_for_value("the client has decided", || {
+        let is_refused = !client.read_events("other_user_refused").is_empty();
+        fixture.app.try_accept_connection().map(|_| true).or(is_refused.then_some(false))
     });
-    assert!(has_failed, "writes succeeded for 4 s after the reset");
+    eprintln!("is_delivered={is_delivered}");
 }

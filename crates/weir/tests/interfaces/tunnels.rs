@@ -136,32 +136,53 @@ fn data_that_precedes_a_reset_arrives() {
 
 #[test]
 fn data_that_precedes_a_reset_waits_for_a_slow_reader() {
-    assert_data_precedes_reset(Duration::ZERO, Duration::from_millis(200), false);
+    assert_data_precedes_reset(Duration::ZERO, Duration::from_millis(200));
 }
 
 /// A reader of 10 kB/s looks the same, because its kernel opens the window only this often.
 #[test]
 fn data_that_precedes_a_reset_waits_for_a_reader_that_pauses() {
-    assert_data_precedes_reset(Duration::from_secs(8), Duration::ZERO, false);
+    assert_data_precedes_reset(Duration::from_secs(8), Duration::ZERO);
 }
 
+/// For 8 s, the application reads too little for its kernel to open the window, or processes one large read.
 #[test]
 fn data_that_precedes_a_reset_waits_for_a_reader_that_also_uploads() {
-    assert_data_precedes_reset(Duration::from_secs(8), Duration::ZERO, true);
+    let fixture = Fixture::start(&[]);
+    thread::scope(|scope| {
+        for (read_count, read_size) in [(80, 100), (1, 200_000)] {
+            let (mut application, service) = fixture.open_tunnel(Interface::Forward);
+            scope.spawn(move || {
+                let (written_size, uploader) = (fill_and_reset_connection(service), application.try_clone().unwrap());
+                thread::spawn(move || write_until_error(&uploader));
+                for _ in 0..read_count {
+                    application.read_exact(&mut vec![0; read_size]).unwrap();
+                    thread::sleep(Duration::from_secs(8) / read_count as u32);
+                }
+                assert_remaining_data(application, written_size - read_count * read_size, Duration::ZERO);
+            });
+        }
+    });
 }
 
+/// The application or the service is blocked in a write, or sends heartbeats. A reader that pauses would get 30 s.
 #[test]
-fn reset_reaches_a_writer_that_never_reads_after_the_flush_timeout() {
+fn reset_behind_unread_data_fails_a_write_promptly() {
     let fixture = Fixture::start(&[]);
-    let (application, service) = fixture.open_tunnel(Interface::Forward);
-    let (other_application, other_service) = fixture.open_tunnel(Interface::Forward);
     thread::scope(|scope| {
-        for (sender, receiver) in [(service, application), (other_application, other_service)] {
+        for (is_service_writing, is_blocked) in [(false, false), (false, true), (true, false), (true, true)] {
+            let (application, service) = fixture.open_tunnel(Interface::Forward);
+            let (sender, mut writer) = if is_service_writing { (application, service) } else { (service, application) };
             scope.spawn(move || {
                 fill_and_reset_connection(sender);
                 let reset_at = Instant::now();
-                assert_eq!(write_until_error(&receiver), ErrorKind::ConnectionReset);
-                assert!(reset_at.elapsed() < Duration::from_secs(45), "the reset took {:?}", reset_at.elapsed());
+                if is_blocked {
+                    assert_eq!(write_until_error(&writer), ErrorKind::ConnectionReset);
+                }
+                while writer.write_all(b"heartbeat").is_ok() && reset_at.elapsed() < TIMEOUT {
+                    thread::sleep(Duration::from_millis(100));
+                }
+                assert!(reset_at.elapsed() < Duration::from_secs(15), "the reset took {:?}", reset_at.elapsed());
             });
         }
     });
@@ -173,7 +194,7 @@ fn write_until_error(mut stream: &TcpStream) -> ErrorKind {
 }
 
 /// Returns the number of bytes written.
-pub(super) fn fill_and_reset_connection(mut stream: TcpStream) -> usize {
+fn fill_and_reset_connection(mut stream: TcpStream) -> usize {
     stream.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
     rustix::net::sockopt::set_socket_send_buffer_size(&stream, 16 << 10).unwrap();
     let written_size = std::iter::from_fn(|| stream.write(&[0; 16 << 10]).ok()).sum();
@@ -181,15 +202,15 @@ pub(super) fn fill_and_reset_connection(mut stream: TcpStream) -> usize {
     written_size
 }
 
-fn assert_data_precedes_reset(initial_delay: Duration, read_interval: Duration, is_uploading: bool) {
+fn assert_data_precedes_reset(initial_delay: Duration, read_interval: Duration) {
     let fixture = Fixture::start(&[]);
-    let (mut application, service) = fixture.open_tunnel(Interface::Forward);
+    let (application, service) = fixture.open_tunnel(Interface::Forward);
     let written_size = fill_and_reset_connection(service);
-    if is_uploading {
-        let uploader = application.try_clone().unwrap();
-        thread::spawn(move || write_until_error(&uploader));
-    }
     thread::sleep(initial_delay);
+    assert_remaining_data(application, written_size, read_interval);
+}
+
+fn assert_remaining_data(mut application: TcpStream, written_size: usize, read_interval: Duration) {
     let mut read_size = 0;
     while let Ok(size @ 1..) = application.read(&mut vec![0; written_size / 32]) {
         read_size += size;

@@ -3,16 +3,45 @@
 //! The receiving end decides, because only it can tell an application that has stopped reading from a slow path, an
 //! outage or a rate limit. Time counts only while the application's socket has data that it does not accept. The sending
 //! end has a timeout only until a `FlushAck` says that the receiving end has one.
+//!
+//! Only a reset can fail an application's write, and it discards the remaining data. So an application that writes gets
+//! it sooner only where the driver sees each of its reads.
 
 use std::time::Duration;
 
-use crate::{Instant, endpoint::send_half::SendHalf};
+use crate::{
+    Instant,
+    endpoint::{Engine, StreamKey, send_half::SendHalf},
+};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// For a socket that shows reads only in large steps. On loopback, a reader of 10 kB/s shows none for up to 12 s.
 const MIN_COARSE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// In bytes per second. An application may still be processing all that it has read into a buffer of its own.
+const MIN_PROCESSING_RATE: u32 = 10_000;
+
+/// Returns how long an application that has read `read_offset` bytes may write to a reset stream without another read.
+pub fn get_writer_timeout(read_offset: u64) -> Duration {
+    (MIN_TIMEOUT + Duration::from_secs(read_offset) / MIN_PROCESSING_RATE).min(MIN_COARSE_TIMEOUT)
+}
+
+impl Engine {
+    /// Whether the far application has reset, and data that preceded its reset may be undelivered.
+    pub fn is_peer_flushing(&self, key: StreamKey) -> bool {
+        self.streams.get(key).is_some_and(|stream| stream.reader.is_peer_flushing())
+    }
+
+    /// Reports how many bytes the application itself has read and written, and whether its send buffer is full. A driver
+    /// that knows calls this on each `Check` event while [`Self::is_peer_flushing`].
+    pub fn record_activity(&mut self, key: StreamKey, offsets: (u64, u64), is_write_blocked: bool) {
+        if let Some(stream) = self.streams.get_mut(key) {
+            stream.reader.record_activity(offsets, is_write_blocked);
+        }
+    }
+}
 
 #[derive(Debug, Default)]
 pub(super) struct ReaderMonitor {
@@ -26,6 +55,12 @@ pub(super) struct ReaderMonitor {
     check_at: Option<Instant>,
     /// The checks in a row that found the socket blocked. Unlike a clock, it stands still while this process is paused.
     blocked_check_count: u32,
+    /// Those of them at which `is_writing` was set.
+    writing_check_count: u32,
+    /// Since the last check, the application has written or has been blocked in a write.
+    is_writing: bool,
+    /// What the application has read and written, if the driver knows.
+    offsets: Option<(u64, u64)>,
 }
 
 impl ReaderMonitor {
@@ -33,8 +68,16 @@ impl ReaderMonitor {
         self.blocked_since.get_or_insert(now);
     }
 
+    fn record_activity(&mut self, offsets: (u64, u64), is_write_blocked: bool) {
+        let (read_offset, written_offset) = self.offsets.replace(offsets).unwrap_or(offsets);
+        if offsets.0 != read_offset {
+            (self.blocked_check_count, self.writing_check_count) = (0, 0);
+        }
+        self.is_writing |= is_write_blocked || offsets.1 != written_offset;
+    }
+
     pub fn record_progress(&mut self, now: Instant) {
-        self.blocked_check_count = 0;
+        (self.blocked_check_count, self.writing_check_count) = (0, 0);
         let pause = self.blocked_since.take().map_or(Duration::ZERO, |since| now - since);
         if pause >= self.longest_pause || now - self.longest_pause_end > 2 * self.longest_pause {
             (self.longest_pause, self.longest_pause_end) = (pause, now);
@@ -56,12 +99,16 @@ impl ReaderMonitor {
     }
 
     /// Returns whether the application has stopped reading, so that the reset must pass the remaining data.
-    /// Its writes do not shorten the timeout, because another of its threads may be reading.
     pub fn handle_timeout(&mut self, now: Instant) -> bool {
         let min_timeout = if self.is_progress_coarse { MIN_COARSE_TIMEOUT } else { MIN_TIMEOUT };
         self.check_at = Some(now + CHECK_INTERVAL);
         self.blocked_check_count += u32::from(self.blocked_since.is_some());
-        CHECK_INTERVAL * self.blocked_check_count >= (min_timeout + 3 * self.longest_pause).min(MAX_TIMEOUT)
+        self.writing_check_count += u32::from(std::mem::take(&mut self.is_writing) && self.blocked_since.is_some());
+        let has_expired = |check_count, min_timeout: Duration| {
+            CHECK_INTERVAL * check_count >= (min_timeout + 3 * self.longest_pause).min(MAX_TIMEOUT)
+        };
+        has_expired(self.blocked_check_count, min_timeout)
+            || self.offsets.is_some_and(|offsets| has_expired(self.writing_check_count, get_writer_timeout(offsets.0)))
     }
 }
 
@@ -132,6 +179,38 @@ mod tests {
             }
             !engine.streams[key].is_live()
         })
+    }
+
+    /// `get_activity` returns the offsets and `is_write_blocked` at a given check of a full socket. Returns the seconds
+    /// until the reset, if they are at most 600.
+    fn measure_timeout(get_activity: impl Fn(u64) -> ((u64, u64), bool)) -> Option<u64> {
+        let mut monitor = ReaderMonitor { is_progress_coarse: true, ..ReaderMonitor::default() };
+        monitor.record_blocked(Instant::ZERO);
+        let check_count = (1..=1200).find(|&index| {
+            let (now, (offsets, is_write_blocked)) =
+                (Instant::ZERO + CHECK_INTERVAL * index as u32, get_activity(index));
+            monitor.record_activity(offsets, is_write_blocked);
+            monitor.handle_timeout(now)
+        });
+        check_count.map(|count| count / 2)
+    }
+
+    #[test]
+    fn writer_that_does_not_read_times_out_after_two_seconds() {
+        assert_eq!(measure_timeout(|_| ((0, 0), true)), Some(2));
+        assert_eq!(measure_timeout(|index| ((0, index), false)), Some(2));
+    }
+
+    #[test]
+    fn reads_that_open_no_window_prevent_the_timeout() {
+        assert_eq!(measure_timeout(|index| ((index / 2, index), true)), None);
+        assert_eq!(measure_timeout(|index| ((index / 50, 0), false)), None);
+    }
+
+    #[test]
+    fn paused_reader_keeps_its_data_after_one_write_or_a_large_read() {
+        assert_eq!(measure_timeout(|index| ((0, index.min(2)), false)), Some(30));
+        assert_eq!(measure_timeout(|_| ((100_000, 0), true)), Some(12));
     }
 
     #[test]

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use weir_directory::{Destination, Name};
 
+pub use self::flush::get_writer_timeout;
 use self::flush::{ReaderMonitor, RemoteReaderMonitor};
 use super::{
     Engine, MemoryAccount, SessionKey, StreamEvent, StreamId, StreamKey,
