@@ -27,6 +27,7 @@ const LAST_RELAY_ATTEMPT_COUNT: u32 = 4;
 /// A subflow that is suspect for this long while its entry relay answers is lost. Heartbeats find a failed link sooner.
 /// This is for a relay that withholds cells, and must not expire in a queue.
 const SUBFLOW_TIMEOUT: Duration = Duration::from_secs(10);
+/// While a saturated path delivers cells, the circuit of a lost subflow is kept up to this much longer after its report.
 const MAX_SATURATED_DELAY: Duration = Duration::from_secs(30);
 /// How long a relay that has asked a circuit to leave is avoided.
 const SHED_TIME: Duration = Duration::from_secs(30);
@@ -187,24 +188,27 @@ impl Client {
             }
         }
         let subflows = &self.engine.sessions[key].subflows;
-        // A saturated path that still delivers cells is slow, and has not failed. The session's subflows take turns there.
+        // A saturated path that still delivers cells may only be slow. The session's subflows take turns there.
         let delivered_at = subflows.iter().map(Subflow::get_saturated_delivery_time).max().unwrap_or(Instant::ZERO);
-        let get_deadline = |subflow: &Subflow| {
-            let SubflowState::Suspect(since) = subflow.state else { return Instant::NEVER };
-            if self.get_health(now, self.circuits[subflow.circuit].link) == LinkHealth::Responsive {
-                let delivered_at = delivered_at.min(since + MAX_SATURATED_DELAY);
-                since.max(delivered_at).max(self.get_offline_time(now)) + SUBFLOW_TIMEOUT + 2 * subflow.rtt()
-            } else {
-                now + SUBFLOW_TIMEOUT
-            }
-        };
-        match subflows.iter().map(|subflow| (get_deadline(subflow), subflow.circuit)).min() {
-            Some((deadline, circuit)) if now >= deadline => {
+        let mut next_deadline = Instant::NEVER;
+        for subflow in subflows {
+            let (SubflowState::Suspect(since), circuit) = (subflow.state, subflow.circuit) else { continue };
+            let is_responsive = self.get_health(now, self.circuits[circuit].link) == LinkHealth::Responsive;
+            let started_at = if is_responsive { since.max(self.get_offline_time(now)) } else { now };
+            let timeout = SUBFLOW_TIMEOUT + 2 * subflow.rtt();
+            let report_at = if subflow.is_reported() { Instant::NEVER } else { started_at + timeout };
+            let destroy_at = started_at.max(delivered_at.min(since + MAX_SATURATED_DELAY)) + timeout;
+            if now >= destroy_at {
                 self.handle_circuit_lost(now, circuit, &Teardown::new(Reason::Timeout));
-                now
+                return now;
             }
-            next => next.map_or(Instant::NEVER, |(deadline, _)| deadline),
+            if now >= report_at {
+                self.handle_circuit_silent(now, circuit, &Teardown::new(Reason::Timeout));
+                return now;
+            }
+            next_deadline = next_deadline.min(report_at).min(destroy_at);
         }
+        next_deadline
     }
 
     pub(super) fn record_build_failure(&mut self, now: Instant, key: SessionKey, teardown: &Teardown) {

@@ -244,6 +244,7 @@ impl<T: Copy> Link<T> {
                 }
                 scheduler.remove_current();
                 (share.is_scheduled[class as usize], share.is_demoted) = (false, true);
+                accounts.record_demotion(share, (self.id, key));
                 self.shares.schedule_share(key, Class::Paced, true);
                 self.shares.has_changed_lane |= self.bulk_limit == BulkLimit::None;
             } else if circuit.is_none() && !share.is_demoted {

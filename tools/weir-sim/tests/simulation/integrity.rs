@@ -266,3 +266,30 @@ fn only_the_connectors_layer_may_speak_about_streams() {
         assert_eq!(has_effect, hop_index == 3 && !matches!(message, Signal::Ack { .. }), "{message:?}, {hop_index}");
     }
 }
+
+/// The entry relay passes no cell from the client, and marks those to it as saturated.
+#[test]
+fn withheld_cells_are_reported_after_10_s_on_a_saturated_path() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+    (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, u64::MAX);
+    let source = Source::Periodic { size: 1, interval: millis(200), count: 1000 };
+    let handle = simulation.add_stream(StreamPlan::new(client, 0, source, source));
+    simulation.run_for(seconds(5))?;
+    let entry = simulation.get_path(handle).unwrap()[0];
+    simulation.interceptor = Some(create_cell_interceptor(move |route, header, cell| {
+        if (route.source, route.destination) == (client, entry) {
+            return Vec::new();
+        }
+        let header = weir_proto::wire::RunHeader { load: weir_proto::wire::CpuLoad::Saturated, ..header };
+        header.encode_runs(&[cell[RUN_HEADER_SIZE..].try_into().unwrap()])
+    }));
+    run_until(&mut simulation, seconds(11), |it| {
+        it.get_stream(handle).ends().all(|end| count_reports(end, ReportKind::Interrupted) == 1)
+    })?;
+    simulation.run_for(seconds(40))?;
+    for end in simulation.get_stream(handle).ends() {
+        let kinds: Vec<_> = end.reports.iter().map(|(_, report)| report.kind).collect();
+        assert_eq!(kinds, [ReportKind::Interrupted, ReportKind::Resumed]);
+    }
+    Ok(())
+}

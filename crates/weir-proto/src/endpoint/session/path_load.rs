@@ -22,7 +22,7 @@ const MAX_ACK_HOLD: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub(super) struct PathLoad {
-    saturated_until: Instant,
+    pub saturated_until: Instant,
     overloaded_until: Instant,
 }
 

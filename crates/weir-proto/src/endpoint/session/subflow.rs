@@ -144,7 +144,8 @@ impl Subflow {
     pub(super) fn mark_suspect(&mut self, now: Instant) -> u64 {
         (self.state, self.suspect_sent_count) = (SubflowState::Suspect(now), 0);
         if self.get_max_unanswered_size() >= CELL_SIZE {
-            self.padding_at = now + SUSPECT_INTERVAL;
+            // On a saturated path the cells are probably queued, and padding would delay those behind them.
+            self.padding_at = (now + SUSPECT_INTERVAL).max(self.load.saturated_until);
         }
         self.unanswered.iter().find(|sent| sent.needs_reply).map_or(0, |sent| sent.segment_end)
     }

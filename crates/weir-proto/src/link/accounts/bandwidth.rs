@@ -110,6 +110,10 @@ impl BandwidthState {
         }
     }
 
+    pub fn record_demotion(&mut self, link: LinkId, key: ShareKey) {
+        self.recipients.iter_mut().for_each(|share| share.is_demoted |= (share.link, share.key) == (link, key));
+    }
+
     fn is_typing(&self, now: Instant) -> bool {
         now - self.typing_since >= MIN_TYPING_TIME
     }
@@ -239,7 +243,7 @@ impl BandwidthLimiter {
                 account.sparse_count = account.sparse_count.saturating_add(earned_count).min(SPARSE_CELLS);
                 account.debt_count = 0;
             }
-            self.enqueue_account(key, account);
+            self.enqueue_account(now, key, account);
             self.request_turns(now);
         }
     }
@@ -259,8 +263,10 @@ impl BandwidthLimiter {
         self.retry_at = self.retry_at.min(now + MIN_TURN_INTERVAL);
     }
 
-    fn enqueue_account(&mut self, key: AccountKey, account: &BandwidthState) {
-        let is_sparse = account.sparse_count > 0 && self.sparse.len() < MAX_SPARSE_COUNT;
+    fn enqueue_account(&mut self, now: Instant, key: AccountKey, account: &BandwidthState) {
+        // A few new transfers must not take every second turn while the interactive cells of all others wait for turns.
+        let must_yield = now < account.transfer_until && self.get_load(now) == CpuLoad::Overloaded;
+        let is_sparse = account.sparse_count > 0 && self.sparse.len() < MAX_SPARSE_COUNT && !must_yield;
         if is_sparse { self.sparse.push_back(key) } else { self.backlogged.push_back(key) }
     }
 
@@ -316,7 +322,7 @@ impl BandwidthLimiter {
                 granted_count += cell_count;
             }
             if !account.recipients.is_empty() {
-                self.enqueue_account(key, account);
+                self.enqueue_account(now, key, account);
             }
         }
         // Most accounts queue again once their link has sent the grant, so they count until the next call.

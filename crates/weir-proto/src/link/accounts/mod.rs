@@ -188,6 +188,13 @@ impl Accounts {
         }
     }
 
+    /// A `share` that is already queued for its bulk cells now also waits with interactive ones.
+    pub fn record_demotion(&mut self, share: &Share, (link, key): (LinkId, ShareKey)) {
+        if share.is_awaiting_grant {
+            self.accounts[share.account].bandwidth.record_demotion(link, key);
+        }
+    }
+
     /// Calls `grant_cells` for each share whose turn has come. It returns whether the share still exists.
     pub fn grant_turns(&mut self, now: Instant, grant_cells: impl FnMut(LinkId, Recipient, usize) -> bool) {
         if let Some(limiter) = &mut self.limiter {
