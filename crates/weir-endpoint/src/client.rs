@@ -97,9 +97,14 @@ impl LookupError {
 
 /// A socket that the client is carrying. Dropping this changes nothing.
 #[derive(Debug)]
-pub struct Attached(Reports);
+pub struct Attached(Reports, Option<watch::Receiver<u64>>);
 
 impl Attached {
+    /// Follows the bytes that the service is known to have received, within 0.1 s. A stream with an adapter has `None`.
+    pub fn watch_confirmed_offset(&self) -> Option<watch::Receiver<u64>> {
+        self.1.clone()
+    }
+
     /// Returns the latest report: opened, interrupted, resumed, or how the stream ended.
     pub fn get_report(&self) -> Option<Box<StreamReport>> {
         self.0.0.borrow().clone()
@@ -286,7 +291,13 @@ impl Client {
     ) -> Result<Attached, AttachError> {
         let AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter } = request;
         let ((reports, receiver), (open_result, opened)) = (watch::channel(None), oneshot::channel());
-        let owner = Owner { open_result: Some(open_result), reports: Some(reports), is_open: false };
+        let (offset_sender, confirmed_offset) = watch::channel(0);
+        let owner = Owner {
+            open_result: Some(open_result),
+            reports: Some(reports),
+            confirmed_offset: Some(offset_sender),
+            ..Owner::default()
+        };
         let socket = self.adopt_socket(socket).map_err(|_| AttachError {
             reason: Reason::BufferLimit,
             report: None,
@@ -296,7 +307,7 @@ impl Client {
         let attachment = Attachment { initial_data, success_reply, input_filter, ..Attachment::new(socket, owner) };
         self.handle.send(move |worker| worker.open_stream(service, destination, isolation_key, attachment));
         let Err((reason, socket)) = opened.await.unwrap_or(Err((Reason::Draining, None))) else {
-            return Ok(Attached(Reports(receiver)));
+            return Ok(Attached(Reports(receiver), Some(confirmed_offset)));
         };
         let report = receiver.borrow().clone().filter(|report| report.kind == ReportKind::Reset);
         let socket = if let Some(ApplicationSocket::Tcp(socket, _)) = socket { Some(socket) } else { None };
@@ -317,7 +328,7 @@ impl Client {
             Owner { reports: Some(sender), ..Owner::default() },
         );
         self.handle.send(move |worker| worker.open_stream(service, destination, isolation_key, attachment));
-        Attached(Reports(receiver))
+        Attached(Reports(receiver), None)
     }
 
     /// A socket of another runtime would wake that runtime's thread, and then the client's, for each keystroke.

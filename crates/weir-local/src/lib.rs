@@ -17,7 +17,7 @@ mod socks;
 mod target;
 mod users;
 
-pub use command::{Command, CommandContext, run_command};
+pub use command::{Command, CommandContext, protect_output_socket, run_command};
 pub use config::LocalConfig;
 pub use control::ControlClient;
 pub use listeners::{BindError, Interfaces, ListenAddresses, Listeners};

@@ -100,8 +100,11 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
         }
         Command::Forward(command) => run_single_threaded(forward::run_command(command, load_config()?))?,
         Command::Local(command) => {
-            let config = load_config()?;
             let is_connect = matches!(command, weir_local::Command::Connect { .. });
+            if is_connect {
+                weir_local::protect_output_socket()?;
+            }
+            let config = load_config()?;
             if is_connect && config.log.file.is_some() && ControlClient::locate(&config.get_state_directory()?).is_err()
             {
                 // For the embedded client, which without a log reports its breaks on standard error.

@@ -37,6 +37,8 @@ pub(super) struct Application {
     pub addresses: Option<Addresses>,
     pub rate_limited_service: Option<Name>,
     pub waker: TokenWaker<StreamKey>,
+    /// The bytes that the engine has taken from the application.
+    sent_offset: u64,
     pub is_aborted: bool,
     pub is_check_due: bool,
     pub is_interactive_queued: bool,
@@ -64,6 +66,7 @@ impl Application {
             addresses,
             rate_limited_service,
             waker,
+            sent_offset: 0,
             is_aborted: false,
             is_check_due: false,
             is_interactive_queued: false,
@@ -150,6 +153,8 @@ impl Application {
             Some(input) => engine.write_stream(now, key, input),
             None => engine.commit_stream(now, key, transfer.read_size),
         }
+        self.sent_offset += transfer.read_size as u64;
+        self.owner.send_confirmed_offset(&mut self.waker.context(), engine.get_confirmed_offset(key), self.sent_offset);
         if transfer.has_read_fin {
             engine.finish_stream(now, key);
         }

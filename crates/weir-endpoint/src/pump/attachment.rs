@@ -1,6 +1,11 @@
 //! What the owner of a stream hands to the pump, and what it is told in return.
 
-use tokio::sync::{oneshot, watch};
+use std::{pin::Pin, task::Context, time::Duration};
+
+use tokio::{
+    sync::{oneshot, watch},
+    time::{Sleep, sleep},
+};
 use weir_directory::Name;
 use weir_proto::{
     endpoint::{ReportKind, StreamReport},
@@ -8,6 +13,9 @@ use weir_proto::{
 };
 
 use super::ApplicationSocket;
+
+/// The engine has no event for a confirmation, so it is asked this often while one is outstanding.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The result of opening a stream for a socket. A refusal gives the socket back, for an error reply.
 pub(crate) type OpenResult = Result<(), (Reason, Option<ApplicationSocket>)>;
@@ -49,10 +57,25 @@ impl Attachment {
 pub(crate) struct Owner {
     pub open_result: Option<oneshot::Sender<OpenResult>>,
     pub reports: Option<watch::Sender<Option<Box<StreamReport>>>>,
+    pub confirmed_offset: Option<watch::Sender<u64>>,
+    pub confirmation_timer: Option<Pin<Box<Sleep>>>,
     pub is_open: bool,
 }
 
 impl Owner {
+    /// If `offset` is below `sent_offset`, the waker of `context` asks for another call.
+    pub(super) fn send_confirmed_offset(&mut self, context: &mut Context<'_>, offset: u64, sent_offset: u64) {
+        self.confirmed_offset.take_if(|sender| sender.is_closed());
+        let Some(sender) = self.confirmed_offset.as_ref().filter(|_| self.is_open) else { return };
+        sender.send_if_modified(|previous| std::mem::replace(previous, offset.max(*previous)) < offset);
+        let create_timer = || Box::pin(sleep(CONFIRMATION_INTERVAL));
+        while offset < sent_offset
+            && self.confirmation_timer.get_or_insert_with(create_timer).as_mut().poll(context).is_ready()
+        {
+            self.confirmation_timer = None;
+        }
+    }
+
     pub(super) fn notify_opened(&mut self, report: Option<Box<StreamReport>>) {
         self.is_open = true;
         self.open_result.take().into_iter().for_each(|sender| drop(sender.send(Ok(()))));

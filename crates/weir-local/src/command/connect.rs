@@ -1,10 +1,11 @@
 //! `weir connect`: joins standard input and output to a stream.
 
 use std::{
+    cell::Cell,
     io::{self, IsTerminal, Read, Write},
-    net::{Shutdown, TcpStream},
+    net::Shutdown,
     pin::pin,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::Arc,
 };
 
 use futures_util::FutureExt;
@@ -14,7 +15,7 @@ use weir_transport::platform;
 
 use super::{
     CommandError,
-    stdio::{OutputSocket, StandardStream},
+    stdio::{OutputSocket, ResetFlag, StandardStream},
 };
 use crate::{
     control::{ControlClient, ControlError, OpenTunnel},
@@ -27,25 +28,14 @@ const MAX_DISCARD_SIZE: u64 = 1 << 20;
 
 /// The connection to the client, which both threads use.
 struct TunnelSocket {
-    socket: TcpStream,
-    /// A write has taken the error of a reset that no FIN preceded. Each write holds the lock.
-    is_reset: Mutex<bool>,
-}
-
-impl TunnelSocket {
-    fn lock_reset_flag(&self) -> MutexGuard<'_, bool> {
-        self.is_reset.lock().expect("no code panics while it holds the flag")
-    }
+    socket: OutputSocket,
+    reset_flag: ResetFlag,
 }
 
 impl Read for &TunnelSocket {
-    /// Once a write has taken the socket's error, a read returns EOF, which must not pass for the service's.
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match (&self.socket).read(buffer)? {
-            // No write blocks on a connection that has ended.
-            0 if self.socket.peer_addr().is_err() && *self.lock_reset_flag() => {
-                Err(io::ErrorKind::ConnectionReset.into())
-            }
+        match (&self.socket.0).read(buffer)? {
+            0 => self.reset_flag.check_eof(&self.socket.0).map(|()| 0),
             size => Ok(size),
         }
     }
@@ -53,8 +43,7 @@ impl Read for &TunnelSocket {
 
 impl Write for &TunnelSocket {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
-        let mut is_reset = self.lock_reset_flag();
-        (&self.socket).write(data).inspect_err(|error| *is_reset |= error.kind() == io::ErrorKind::ConnectionReset)
+        self.reset_flag.guard_write(|| (&self.socket.0).write(data))
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -68,20 +57,25 @@ pub async fn copy_standard_streams(
     service: &Destination,
     hangup: impl Future<Output = ()>,
 ) -> Result<(), CommandError> {
-    let input = StandardStream::open_input().map_err(CommandError::Input)?;
     let output = StandardStream::open_output().map_err(CommandError::Output)?;
+    let input = StandardStream::open_input(&output).map_err(CommandError::Input)?;
     let (output_socket, mut hangup) = (OutputSocket::reset_on_close(&output), pin!(hangup));
     let OpenTunnel { socket, initial_data, report } = tokio::select! {
         tunnel = control.open_tunnel(service) => tunnel?,
-        () = &mut hangup => return Err(CommandError::Hangup(None)),
+        () = &mut hangup => return Err(CommandError::Hangup(format_offset("hangup", Some(0)))),
     };
     // The socket must outlive both threads: closing it is a reset, which discards the unsent end of the upload.
-    let socket = Arc::new(TunnelSocket { socket, is_reset: Mutex::new(false) });
+    let socket = Arc::new(TunnelSocket { socket: OutputSocket(socket.into()), reset_flag: ResetFlag::default() });
     let (upload_socket, download_socket) = (socket.clone(), socket.clone());
     let discard_size = if output_socket.is_some() { MAX_DISCARD_SIZE } else { 0 };
-    let upload = spawn_thread(move || upload_input(input, &upload_socket, discard_size));
+    let (upload_guard, upload_end) = oneshot::channel::<()>();
+    let upload = spawn_thread(move || {
+        let _guard = upload_guard;
+        upload_input(input, &upload_socket, discard_size)
+    });
     let download = spawn_thread(move || download_output(&initial_data, &download_socket, output));
-    let report = report.receive_report().map(Result::ok).shared();
+    let last_offset = Cell::new(None);
+    let report = report.receive_report(|offset| last_offset.set(Some(offset))).map(Result::ok).shared();
     let (upload_sender, upload_result) = oneshot::channel();
     // The stream of a service that has closed completes even if the input is still open.
     let confirm_upload = async {
@@ -104,27 +98,51 @@ pub async fn copy_standard_streams(
         match (input_size, &output_socket) {
             // Only the exit resets a TCP peer that is blocked in a write, and that therefore does not read.
             (None, Some(output_socket)) => output_socket.wait_for_stall().await,
+            (Some(_), Some(output_socket)) => return Err(CommandError::Output(output_socket.wait_for_error().await)),
             _ => std::future::pending().await,
         }
         Ok(false)
     };
-    let result: Result<bool, CommandError> = tokio::select! {
-        result = finish => result,
-        result = watch_upload => result,
+    let transfer = async {
+        let result: Result<bool, CommandError> = tokio::select! {
+            result = finish => result,
+            result = watch_upload => result,
+        };
+        // What a TCP peer wrote before its reset is still delivered.
+        if result.is_err() && output_socket.is_some() {
+            let deliver_input = async {
+                let _ = upload_end.await;
+                socket.socket.wait_for_delivery().await;
+            };
+            tokio::select! { () = deliver_input => {}, () = socket.socket.wait_for_stall() => {} }
+        }
+        result
+    };
+    let is_complete = tokio::select! {
+        result = transfer => result?,
         () = hangup => {
-            platform::disconnect_socket((&socket.socket).into()).or(Err(CommandError::Hangup(None)))?;
-            return Err(CommandError::Hangup(report.clone().await.filter(|report| !report.is_ok()).map(|report| report.message)));
+            let report = if platform::disconnect_socket((&socket.socket.0).into()).is_ok() { report.clone().await } else { None };
+            let message = report.filter(|report| !report.is_ok()).map(|report| report.message);
+            return Err(CommandError::Hangup(message.unwrap_or_else(|| format_offset("hangup", last_offset.get()))));
         }
     };
-    if result? {
+    if is_complete {
         output_socket.into_iter().for_each(OutputSocket::allow_clean_close);
         return Ok(());
     }
+    // The shutdown of an embedded client delays the exit.
+    output_socket.iter().for_each(|socket| _ = platform::disconnect_socket((&socket.0).into()));
     Err(match report.await {
         Some(report) if report.is_ok() => CommandError::InputUndelivered(service.clone()),
         Some(report) => ControlError::Failed(report).into(),
-        None => CommandError::ClientStopped(service.clone()),
+        None => CommandError::ClientStopped(service.clone(), format_offset("client_stopped", last_offset.get())),
     })
+}
+
+/// A client of an earlier release gives no `confirmed_offset` before the stream has ended.
+fn format_offset(reason: &str, confirmed_offset: Option<u64>) -> String {
+    let confirmed_offset = confirmed_offset.map_or("unknown".into(), |offset| offset.to_string());
+    format!("[reason={reason} confirmed_offset={confirmed_offset}]")
 }
 
 /// The runtime would wait for its own blocking threads at exit, and a read of standard input may never return.
@@ -142,7 +160,7 @@ fn upload_input(
     discard_size: u64,
 ) -> Result<Option<u64>, CommandError> {
     match copy_bytes(&mut input, tunnel) {
-        Ok(()) => drop(tunnel.socket.shutdown(Shutdown::Write)),
+        Ok(()) => drop(tunnel.socket.0.shutdown(Shutdown::Write)),
         Err(CopyError::Read(error)) => return Err(CommandError::Input(error)),
         Err(CopyError::Write(_))
             if io::copy(&mut (&mut input).take(discard_size), &mut io::sink()).ok() != Some(discard_size) => {}
@@ -163,7 +181,7 @@ fn download_output(
             output.close_output().map_err(CommandError::Output)?;
             // A person at a terminal should not have to type EOF to a service that has finished.
             if io::stdin().is_terminal() {
-                let _ = tunnel.socket.shutdown(Shutdown::Write);
+                let _ = tunnel.socket.0.shutdown(Shutdown::Write);
             }
             Ok(true)
         }

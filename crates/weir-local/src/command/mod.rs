@@ -18,6 +18,7 @@ use weir_directory::{Destination, StateDirectory};
 use weir_endpoint::{Client, ClientConfig, ClientOptions, Event, ReportKind};
 use weir_transport::Dialer;
 
+pub use self::stdio::protect_output_socket;
 use crate::{
     ListenAddresses,
     browser::HostPolicy,
@@ -83,13 +84,13 @@ enum CommandError {
     Input(io::Error),
     #[error("cannot write standard output: {0}")]
     Output(io::Error),
-    #[error("The stream to {0} was reset: the client stopped [reason=client_stopped confirmed_offset=unknown]")]
-    ClientStopped(Destination),
+    #[error("The stream to {0} was reset: the client stopped {1}")]
+    ClientStopped(Destination, String),
     #[error("the stream to {0} was reset: input followed the service's close")]
     InputUndelivered(Destination),
     /// With the message of the stream's report.
-    #[error("SIGHUP cut the stream. {}", .0.as_deref().unwrap_or("[reason=hangup confirmed_offset=unknown]"))]
-    Hangup(Option<String>),
+    #[error("SIGHUP cut the stream. {0}")]
+    Hangup(String),
     #[error("the client has stopped, or has dropped this subscriber for falling behind")]
     EventsEnded,
 }

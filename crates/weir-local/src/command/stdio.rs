@@ -3,9 +3,11 @@
 use std::{
     fs::File,
     io::{self, Read, Write},
+    sync::Arc,
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use socket2::Socket;
 use tokio::time::sleep;
 use weir_proto::endpoint::get_writer_timeout;
@@ -14,9 +16,38 @@ use weir_transport::{local_socket, platform};
 /// A pipe is enlarged only for bulk data, because its size counts against a limit for all pipes of the user.
 const BULK_THRESHOLD: u64 = 16 << 20;
 const DELIVERY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const ERROR_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Standard output as a TCP socket, as under inetd or socket activation.
-pub struct OutputSocket(Socket);
+/// Call it before `weir connect` can fail. If standard output is a socket, as under inetd, a failure then resets it, and
+/// writes no message into its data.
+pub fn protect_output_socket() -> io::Result<()> {
+    let output = StandardStream::open_output()?;
+    OutputSocket::reset_on_close(&output);
+    system::separate_error_stream(&output.file)
+}
+
+/// The kernel reports a reset once. If one thread's write takes it, another's read returns EOF.
+#[derive(Default)]
+pub struct ResetFlag(Mutex<bool>);
+
+impl ResetFlag {
+    /// Records if `write` takes the error of a reset that no FIN preceded.
+    pub fn guard_write(&self, write: impl FnOnce() -> io::Result<usize>) -> io::Result<usize> {
+        let mut is_reset = self.0.lock();
+        write().inspect_err(|error| {
+            *is_reset |= !matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::Interrupted);
+        })
+    }
+
+    /// Fails if the EOF that `socket` has returned is not its peer's.
+    pub fn check_eof(&self, socket: &Socket) -> io::Result<()> {
+        // No write blocks on a connection that has ended.
+        if socket.peer_addr().is_err() && *self.0.lock() { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(()) }
+    }
+}
+
+/// A TCP socket that the command writes to: standard output under inetd or socket activation, or the one to the client.
+pub struct OutputSocket(pub Socket);
 
 impl OutputSocket {
     /// Makes the exit a reset, even if this process is killed. Returns `None` if `output` is no TCP socket.
@@ -34,6 +65,18 @@ impl OutputSocket {
     /// A connection that the peer has reset has no peer address.
     fn count_undelivered(&self) -> usize {
         self.0.peer_addr().and_then(|_| platform::get_unacknowledged_bytes(&self.0)).unwrap_or(0)
+    }
+
+    /// Takes the socket's error, so no thread may still read it.
+    pub async fn wait_for_error(&self) -> io::Error {
+        loop {
+            sleep(ERROR_POLL_INTERVAL).await;
+            if self.0.peer_addr().is_err()
+                && let Ok(Some(error)) = self.0.take_error()
+            {
+                return error;
+            }
+        }
     }
 
     /// Waits until a reset would discard nothing.
@@ -61,19 +104,21 @@ impl OutputSocket {
 pub struct StandardStream {
     file: File,
     pub byte_count: u64,
+    /// Input and output share it, because they may be one socket.
+    reset_flag: Arc<ResetFlag>,
 }
 
 impl StandardStream {
-    pub fn open_input() -> io::Result<Self> {
+    pub fn open_input(output: &Self) -> io::Result<Self> {
         let file = system::duplicate_stream(io::stdin())?;
         // Standard input may be a TCP socket. For anything else the call fails.
         #[cfg(unix)]
         let _ = socket2::SockRef::from(&file).set_out_of_band_inline(true);
-        Ok(Self { file, byte_count: 0 })
+        Ok(Self { file, byte_count: 0, reset_flag: output.reset_flag.clone() })
     }
 
     pub fn open_output() -> io::Result<Self> {
-        Ok(Self { file: system::duplicate_stream(io::stdout())?, byte_count: 0 })
+        Ok(Self { file: system::duplicate_stream(io::stdout())?, byte_count: 0, reset_flag: Arc::default() })
     }
 
     /// Gives EOF to the reader of the process's standard output.
@@ -121,13 +166,19 @@ fn enlarge_pipe(_: &File) {}
 
 impl Read for StandardStream {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.transfer_bytes(false, |mut file| file.read(buffer))
+        let size = self.transfer_bytes(false, |mut file| file.read(buffer))?;
+        if size == 0
+            && let Some(socket) = system::duplicate_socket(&self.file)
+        {
+            self.reset_flag.check_eof(&socket)?;
+        }
+        Ok(size)
     }
 }
 
 impl Write for StandardStream {
     fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        self.transfer_bytes(true, |mut file| file.write(buffer))
+        self.reset_flag.clone().guard_write(|| self.transfer_bytes(true, |mut file| file.write(buffer)))
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -139,7 +190,10 @@ impl Write for StandardStream {
 mod system {
     use std::{
         net::Shutdown,
-        os::fd::{AsFd, AsRawFd},
+        os::{
+            fd::{AsFd, AsRawFd},
+            unix::fs::MetadataExt,
+        },
     };
 
     use super::*;
@@ -166,6 +220,23 @@ mod system {
     fn close_stream(duplicate: File, direction: Shutdown, descriptor: libc::c_int) -> io::Result<()> {
         // Input and output may be one socket, which stays open. For anything else this call fails harmlessly.
         let _ = socket2::SockRef::from(&duplicate).shutdown(direction);
+        redirect_to_null(descriptor)
+    }
+
+    /// Discards standard error if it is the socket that carries the stream. A journal's socket is no such one.
+    pub fn separate_error_stream(output: &File) -> io::Result<()> {
+        let get_identity = |file: &File| file.metadata().map(|metadata| (metadata.dev(), metadata.ino()));
+        let is_output = |file: File| io::Result::Ok(get_identity(&file)? == get_identity(output)?);
+        if let Ok(address) = socket2::SockRef::from(output).local_addr()
+            && is_output(duplicate_stream(io::stderr())?)?
+            && (address.as_socket().is_some() || is_output(duplicate_stream(io::stdin())?)?)
+        {
+            redirect_to_null(libc::STDERR_FILENO)?;
+        }
+        Ok(())
+    }
+
+    fn redirect_to_null(descriptor: libc::c_int) -> io::Result<()> {
         let null_device = File::options().read(true).write(true).open("/dev/null")?;
         // SAFETY: both descriptors are open, and `dup2` leaves `descriptor` open.
         if unsafe { libc::dup2(null_device.as_raw_fd(), descriptor) } < 0 {
@@ -206,6 +277,10 @@ mod system {
 
     pub fn duplicate_socket(_: &File) -> Option<Socket> {
         None
+    }
+
+    pub fn separate_error_stream(_: &File) -> io::Result<()> {
+        Ok(())
     }
 
     /// Standard handles always block on Windows.

@@ -26,6 +26,15 @@ pub const EVENTS_PATH: &str = "/v1/events";
 /// same header has ended.
 pub const REPORT_PATH: &str = "/v1/reports";
 pub const REPORT_HEADER: &str = "weir-report";
+/// With this query, a report's body has a [`ReportLine`] for each rise of the confirmed offset.
+pub const PROGRESS_QUERY: &str = "progress";
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum ReportLine {
+    End(Diagnosis),
+    Progress { confirmed_offset: u64 },
+}
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Status {

@@ -16,7 +16,10 @@ use weir_directory::{Destination, StateDirectory};
 
 use super::{
     ControlFile, Diagnosis, Ping, Status,
-    api::{DIAGNOSIS_PATH, EVENTS_PATH, FORWARD_PATH, PING_PATH, REPORT_HEADER, REPORT_PATH, STATUS_PATH},
+    api::{
+        DIAGNOSIS_PATH, EVENTS_PATH, FORWARD_PATH, PING_PATH, PROGRESS_QUERY, REPORT_HEADER, REPORT_PATH, ReportLine,
+        STATUS_PATH,
+    },
 };
 
 /// Above the longest time that a client takes to answer, so it expires only if the client is suspended.
@@ -57,9 +60,19 @@ pub(crate) struct OpenTunnel {
 pub(crate) struct PendingReport(Response<Incoming>);
 
 impl PendingReport {
-    /// Waits until the stream has ended.
-    pub async fn receive_report(self) -> Result<Diagnosis, ControlError> {
-        decode_body(self.0).await
+    /// Waits until the stream has ended, and meanwhile passes each confirmed offset to `record_offset`.
+    pub async fn receive_report(self, record_offset: impl Fn(u64)) -> Result<Diagnosis, ControlError> {
+        let (mut body, mut data) = (self.0.into_body(), Vec::new());
+        while let Some(frame) = body.frame().await {
+            data.extend(frame?.into_data().unwrap_or_default());
+            while let Some(end) = data.iter().position(|&byte| byte == b'\n') {
+                match serde_json::from_slice(data.drain(..=end).as_slice())? {
+                    ReportLine::End(report) => return Ok(report),
+                    ReportLine::Progress { confirmed_offset } => record_offset(confirmed_offset),
+                }
+            }
+        }
+        Err(io::Error::from(io::ErrorKind::UnexpectedEof).into())
     }
 }
 
@@ -100,7 +113,7 @@ impl ControlClient {
     }
 
     pub(crate) async fn open_tunnel(&self, service: &Destination) -> Result<OpenTunnel, ControlError> {
-        let report = self.send_request(Method::POST, REPORT_PATH, None).await?;
+        let report = self.send_request(Method::POST, &format!("{REPORT_PATH}?{PROGRESS_QUERY}"), None).await?;
         let response =
             self.send_request(Method::CONNECT, &service.to_string(), report.headers().get(REPORT_HEADER)).await?;
         let upgraded = hyper::upgrade::on(response).await?;

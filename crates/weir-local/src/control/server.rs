@@ -2,7 +2,10 @@
 
 use std::{
     collections::HashMap,
+    convert::Infallible,
+    future::{pending, ready},
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
@@ -17,14 +20,17 @@ use serde::Serialize;
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
-    sync::oneshot,
+    sync::watch,
 };
 use weir_directory::Destination;
 use weir_endpoint::StreamError;
 
 use super::{
     ControlFile, Diagnosis, Ping, Status,
-    api::{DIAGNOSIS_PATH, EVENTS_PATH, FORWARD_PATH, PING_PATH, REPORT_HEADER, REPORT_PATH, STATUS_PATH},
+    api::{
+        DIAGNOSIS_PATH, EVENTS_PATH, FORWARD_PATH, PING_PATH, PROGRESS_QUERY, REPORT_HEADER, REPORT_PATH, ReportLine,
+        STATUS_PATH,
+    },
 };
 use crate::{
     ListenAddresses,
@@ -41,8 +47,9 @@ use crate::{
 };
 
 const JSON_TYPE: &str = "application/json";
+const MIN_PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 
-type ReportSender = oneshot::Sender<Diagnosis>;
+type ReportSender = watch::Sender<ReportLine>;
 
 pub struct ControlServer {
     gateway: Gateway,
@@ -84,14 +91,20 @@ impl ControlServer {
         let service = target.service.clone();
         let tunnel = Tunnel { target, socket, initial_data: unread_data, success_reply: Vec::new() };
         let report = match self.gateway.attach_socket(tunnel).await.map_err(|error| (error.reason, error.report)) {
-            Ok(attached) => Diagnosis::from_stream_end(&service, attached.wait_closed().await),
+            Ok(attached) => {
+                let progress = attached.watch_confirmed_offset().zip(report_sender.as_ref()).map(send_progress);
+                tokio::select! {
+                    Some(never) = OptionFuture::from(progress) => match never {},
+                    end = attached.wait_closed() => Diagnosis::from_stream_end(&service, end),
+                }
+            }
             Err((reason, report @ Some(_))) => {
                 Diagnosis::from_stream_end(&service, Err(StreamError { reason, report }))
             }
             Err((reason, None)) => explain_refusal(&self.gateway.client, &service, reason).await,
         };
         // The caller may have exited.
-        report_sender.into_iter().for_each(|sender| drop(sender.send(report.clone())));
+        report_sender.into_iter().for_each(|sender| drop(sender.send(ReportLine::End(report.clone()))));
     }
 
     async fn handle_request(&self, request: Request<Incoming>) -> Reply<(Target, Option<ReportSender>)> {
@@ -156,7 +169,7 @@ impl ControlServer {
                 let mut events = client.subscribe().await;
                 create_json_stream(stream::poll_fn(move |context| events.poll_recv(context)))
             }
-            (&Method::POST, REPORT_PATH, _) => self.register_report(),
+            (&Method::POST, REPORT_PATH, _) => self.register_report(uri.query() == Some(PROGRESS_QUERY)),
             _ => create_status_response(StatusCode::NOT_FOUND),
         })
     }
@@ -184,12 +197,20 @@ impl ControlServer {
             .map_err(|_| StatusCode::UNAUTHORIZED)
     }
 
-    fn register_report(&self) -> Response<Body> {
-        let (id, (sender, receiver)) = (HeaderValue::from(rand::random::<u64>()), oneshot::channel());
+    fn register_report(&self, has_progress: bool) -> Response<Body> {
+        let id = HeaderValue::from(rand::random::<u64>());
+        let (sender, mut receiver) = watch::channel(ReportLine::Progress { confirmed_offset: 0 });
+        receiver.mark_changed();
         let mut reports = self.lock_reports();
         reports.retain(|_, sender| !sender.is_closed());
         reports.insert(id.clone(), sender);
-        let mut response = create_json_stream(stream::once(receiver).flat_map(stream::iter));
+        let lines = stream::unfold(receiver, async |mut receiver| {
+            receiver.changed().await.ok()?;
+            let line = receiver.borrow_and_update().clone();
+            Some((line, receiver))
+        });
+        let mut response =
+            create_json_stream(lines.filter(move |line| ready(has_progress || matches!(line, ReportLine::End(_)))));
         response.headers_mut().insert(REPORT_HEADER, id);
         response
     }
@@ -197,6 +218,14 @@ impl ControlServer {
     fn lock_reports(&self) -> MutexGuard<'_, HashMap<HeaderValue, ReportSender>> {
         self.reports.lock().expect("no code panics while it holds the reports")
     }
+}
+
+async fn send_progress((mut offsets, sender): (watch::Receiver<u64>, &ReportSender)) -> Infallible {
+    while offsets.changed().await.is_ok() {
+        sender.send_replace(ReportLine::Progress { confirmed_offset: *offsets.borrow_and_update() });
+        tokio::time::sleep(MIN_PROGRESS_INTERVAL).await;
+    }
+    pending().await
 }
 
 fn encode_line(value: &impl Serialize) -> Bytes {

@@ -6,6 +6,7 @@ use std::{
     os::{fd::OwnedFd, unix::net::UnixStream},
     process::{ChildStdin, ChildStdout, Command, Stdio},
     thread,
+    time::Duration,
 };
 
 use serde_json::{Value, json};
@@ -103,15 +104,57 @@ fn connect_accepts_one_non_blocking_socket_as_input_and_output() {
     assert!(process.wait_for_exit().success());
 }
 
+/// All three standard streams are one TCP socket, as under inetd. Returns its other end.
+fn connect_on_socket(fixture: &Fixture, service: &str) -> (TcpStream, Process) {
+    let parent = connect_tcp(fixture.other.address()).unwrap();
+    let child = OwnedFd::from(fixture.other.accept_connection());
+    let mut command = fixture.client.create_command(&["connect", service]);
+    command.stdin(child.try_clone().unwrap()).stdout(child.try_clone().unwrap()).stderr(child);
+    (parent, Process::spawn(&mut command))
+}
+
+#[test]
+fn connect_writes_no_message_into_its_socket() {
+    let fixture = Fixture::start(&[]);
+    assert_eq!(read_until_reset(&mut connect_on_socket(&fixture, "down").0), b"");
+    std::fs::write(&fixture.client.config, "invalid").unwrap();
+    assert_eq!(read_until_reset(&mut connect_on_socket(&fixture, "app").0), b"");
+}
+
+#[test]
+fn connect_passes_on_the_reset_of_its_socket_beside_a_blocked_download() {
+    let fixture = Fixture::start(&[]);
+    // Either of the command's two threads may take the error.
+    thread::scope(|scope| {
+        for index in 0..24 {
+            let ((mut parent, process), mut service) =
+                (connect_on_socket(&fixture, "app"), fixture.app.accept_connection());
+            scope.spawn(move || {
+                let (_process, payload) = (process, create_payload(index % 2 * 5000));
+                fill_buffers(&mut service);
+                parent.write_all(&payload).unwrap();
+                reset_connection(parent);
+                assert_eq!(read_until_reset(&mut service).len(), payload.len());
+            });
+        }
+    });
+}
+
+#[test]
+fn connect_notices_a_reset_after_the_end_of_its_input() {
+    let fixture = Fixture::start(&[]);
+    let ((parent, mut process), mut service) = (connect_on_socket(&fixture, "app"), fixture.app.accept_connection());
+    parent.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(read_until_eof(&mut service), b"");
+    reset_connection(parent);
+    assert!(!process.wait_for_exit().success());
+}
+
 #[test]
 fn connect_passes_a_fin_or_a_reset_to_a_tcp_socket() {
     let (fixture, payload) = (Fixture::start(&[]), create_payload(5000));
     for is_reset in [false, true] {
-        let mut parent = connect_tcp(fixture.other.address()).unwrap();
-        let child = OwnedFd::from(fixture.other.accept_connection());
-        let mut command = fixture.client.create_command(&["connect", "app"]);
-        let mut process = Process::spawn(command.stdin(child.try_clone().unwrap()).stdout(child));
-        drop(command);
+        let (mut parent, mut process) = connect_on_socket(&fixture, "app");
         let mut service = fixture.app.accept_connection();
         service.write_all(&payload).unwrap();
         let received = if is_reset {
@@ -196,9 +239,15 @@ fn connect_fails_when_the_running_client_is_killed() {
     let fixture = Fixture::start(&[]);
     let mut connect = ConnectProcess::start(&fixture);
     connect.exchange_data();
+    wait_until("the request is confirmed", || fixture.client.get_status()["streams"][0]["confirmed_offset"] == 7);
+    // The offset follows within 0.15 s. The client has run its timers once it has answered again.
+    for _ in 0..3 {
+        thread::sleep(Duration::from_millis(200));
+        fixture.client.get_status();
+    }
     fixture.get_client_node().kill();
     let (code, error) = connect.wait_for_exit();
-    assert!(code == Some(1) && error.contains("reason=client_stopped"), "{error}");
+    assert!(code == Some(1) && error.contains("[reason=client_stopped confirmed_offset=7]"), "{error}");
     assert!(read_error(&mut fixture.client.create_command(&["status"])).contains("no client is running"));
 }
 
