@@ -99,6 +99,8 @@ struct Exchange {
     has_response_started: bool,
     head_delay: HeadDelay,
     chunk_encoder: Option<ChunkEncoder>,
+    /// Only the data of the response's chunks is written, and a FIN ends it.
+    decodes_chunks: bool,
 }
 
 impl Exchange {
@@ -112,6 +114,7 @@ impl Exchange {
             has_response_started: false,
             head_delay: HeadDelay::Allowed,
             chunk_encoder: None,
+            decodes_chunks: false,
         }
     }
 
@@ -143,6 +146,8 @@ struct DeliveryOffsets {
     written_head_size: u64,
     /// Written since the last head.
     body_size: u64,
+    /// The chunk framing that was left out behind data that may be unacknowledged.
+    omitted_size: u64,
 }
 
 /// Offsets in the stream to the service. A response proves that a request's head has arrived, but not its body.
@@ -252,7 +257,10 @@ impl Translator {
         if queued_size <= offsets.body_size {
             offsets.written_head_size = 0;
         }
-        Ok(queued_size + offsets.written_head_size + offsets.pending_head_size)
+        if queued_size == 0 {
+            offsets.omitted_size = 0;
+        }
+        Ok(queued_size + offsets.written_head_size + offsets.pending_head_size + offsets.omitted_size)
     }
 
     pub fn poll_request(&mut self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
@@ -340,7 +348,12 @@ impl Translator {
                 Ok(1)
             }
             ResponseState::Body(BodyFraming::COMPLETE) | ResponseState::Failed(_) => Err(create_surplus_error()),
+            ResponseState::Body(framing) if exchange.decodes_chunks && framing.get_opaque_size() == 0 => {
+                framing.scan_bytes(&data[..1]).inspect(|_| offsets.omitted_size += 1).map_err(io::Error::other)
+            }
             ResponseState::Body(framing) => {
+                let data =
+                    if exchange.decodes_chunks { &data[..data.len().min(framing.get_opaque_size())] } else { data };
                 let mut lookahead = *framing;
                 let body_size = lookahead.scan_bytes(data).map_err(io::Error::other)?;
                 let size = ready!(match &mut exchange.chunk_encoder {
@@ -365,7 +378,9 @@ impl Translator {
             {
                 exchange.chunk_encoder = Some(ChunkEncoder::default());
             }
-            let has_end_marker = framing != BodyFraming::UntilClose || exchange.chunk_encoder.is_some();
+            exchange.decodes_chunks = framing == BodyFraming::CHUNKED && head.try_remove_chunking(exchange.options);
+            let has_end_marker =
+                (framing != BodyFraming::UntilClose && !exchange.decodes_chunks) || exchange.chunk_encoder.is_some();
             // A service that closes without the whole request causes a reset, which must not hit the next request. An
             // application that is told to close may also omit the rest of this one.
             let is_request_confirmed =

@@ -290,6 +290,20 @@ impl ResponseHead {
         is_allowed
     }
 
+    /// Withdraws the final, chunked coding if the application speaks HTTP/1.0, and returns whether it did.
+    pub fn try_remove_chunking(&mut self, options: ResponseOptions) -> bool {
+        if options.minor_version > 0 {
+            return false;
+        }
+        let codings = self.headers.list_elements(TRANSFER_ENCODING).filter(|it| !it.eq_ignore_ascii_case(b"chunked"));
+        let other_codings = codings.collect::<Vec<_>>().join(&b',');
+        self.headers.remove_header(TRANSFER_ENCODING);
+        if !other_codings.is_empty() {
+            self.headers.add_header("Transfer-Encoding", other_codings);
+        }
+        true
+    }
+
     /// Whether this is a final response after which the service closes its connection.
     pub fn ends_connection(&self, options: ResponseOptions) -> bool {
         let is_persistent = self.is_persistent && (options.minor_version > 0 || self.has_keep_alive);

@@ -105,6 +105,10 @@ impl Peer {
             }
         }
         self.check_failure()?;
+        // Keepalive has found that the application closed its socket, with data that no upgrade has let through.
+        if !ignores_unread_data && self.socket.peer_addr().is_err() {
+            return Poll::Ready(self.record_result(Err(io::ErrorKind::ConnectionReset.into())));
+        }
         Poll::Pending
     }
 

@@ -139,8 +139,12 @@ impl Upstream {
     async fn watch_connection(&self, peer: &Peer) -> Infallible {
         loop {
             let has_error = timeout(CONNECTION_CHECK_INTERVAL, peer.socket.ready(Interest::ERROR)).await.is_ok();
-            if !matches!(peer.check_connection(), Ok(false)) || has_error {
+            let state = peer.check_connection();
+            if !matches!(state, Ok(false)) || has_error {
                 self.shared.stream_waker.wake();
+            }
+            // A FIN waits behind the early data of an upgrade, and a reset may follow it.
+            if state.is_err() || has_error {
                 return std::future::pending().await;
             }
         }

@@ -562,3 +562,37 @@ fn http_1_0_keep_alive_reuses_the_stream_if_the_service_agrees() {
     }
     assert_eq!(read_until_eof(&mut service), b"");
 }
+
+#[test]
+fn chunks_are_decoded_for_an_http_1_0_application() {
+    let (fixture, payload) = (Fixture::start(&[]), create_payload(3 << 20));
+    for (chunk_size, size, is_complete) in [(1, 3000, true), (70_000, payload.len(), true), (10, 100, false)] {
+        let mut application =
+            send_request(fixture.client.http, "GET http://app/ HTTP/1.0\r\nConnection: keep-alive\r\n\r\n");
+        let mut service = fixture.app.accept_connection();
+        read_head(&mut service);
+        let mut response = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n".to_vec();
+        for chunk in payload[..size].chunks(chunk_size) {
+            response.extend([format!("{:x};a=b\r\n", chunk.len()).as_bytes(), chunk, b"\r\n"].concat());
+        }
+        response.extend(if is_complete { &b"0\r\nDigest: 1\r\n\r\n"[..] } else { b"" });
+        thread::spawn(move || service.write_all(&response));
+        assert_eq!(read_head(&mut application), "HTTP/1.0 200 OK\r\nConnection: close\r\n\r\n");
+        let body = if is_complete { read_until_eof(&mut application) } else { read_until_reset(&mut application) };
+        assert!(body == payload[..size], "chunk_size={chunk_size}: {} bytes", body.len());
+    }
+}
+
+#[test]
+fn unanswered_upgrade_with_early_data_ends_when_its_application_has_gone() {
+    let fixture = Fixture::start(&[]);
+    let application =
+        send_request(fixture.client.http, format!("GET http://app/ HTTP/1.1\r\n{UPGRADE_HEADERS}\r\nearly"));
+    let mut service = fixture.app.accept_connection();
+    read_head(&mut service);
+    application.shutdown(Shutdown::Write).unwrap();
+    // The proxy checks the socket every 2 s.
+    thread::sleep(std::time::Duration::from_secs(3));
+    reset_connection(application);
+    assert_eq!(read_until_reset(&mut service), b"");
+}
