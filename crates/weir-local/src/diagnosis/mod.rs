@@ -5,9 +5,12 @@ mod message;
 use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    io::AsyncWriteExt,
+    time::{Instant, sleep, timeout},
+};
 use weir_directory::{AdmissionError, DOMAIN_SUFFIX, Destination, Directory, Name};
-use weir_endpoint::{Client, ClientStatus, LookupError, Reason, ReportKind};
+use weir_endpoint::{Client, ClientStatus, LookupError, Reason, ReportKind, StreamError};
 
 pub use self::message::Diagnosis;
 
@@ -21,6 +24,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_CLOCK_SKEW: u64 = 120;
 /// A probe is a real connection, which the service may log.
 const MAX_PROBE_COUNT: usize = 16;
+/// How long a service has to answer a probe's FIN with its own.
+const PROBE_CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The client's state after it has pinged its relays.
 pub struct Observation {
@@ -115,7 +120,7 @@ pub async fn diagnose_client(client: &Client, service: Option<Name>, forwards: &
         (None, None) => select_probes(client, allowed).await,
     };
     let hosts: Vec<_> = services.iter().map(|service| format!("{service}{DOMAIN_SUFFIX}")).collect();
-    let results = join_all(hosts.iter().map(|host| client.connect(host))).await;
+    let results = join_all(hosts.iter().map(|host| probe_service(client, host))).await;
     if let Some((service, error)) = services.iter().zip(results).find_map(|(name, result)| Some((name, result.err()?)))
     {
         return explain_refusal(client, service, error.reason).await;
@@ -124,6 +129,18 @@ pub async fn diagnose_client(client: &Client, service: Option<Name>, forwards: &
         return Diagnosis::from_clock_skew(skew);
     }
     Diagnosis::for_success(&credential.name, &services)
+}
+
+/// Opens a stream and ends it. A service that ignores EOF would otherwise keep it, and one of its `max_streams`.
+async fn probe_service(client: &Client, host: &str) -> Result<(), StreamError> {
+    let mut stream = client.connect(host).await?;
+    let _ = stream.shutdown().await;
+    let _ = timeout(PROBE_CLOSE_TIMEOUT, stream.wait_closed()).await;
+    let closed = stream.wait_closed();
+    stream.reset_on_drop();
+    drop(stream);
+    let _ = timeout(REPLY_TIMEOUT, closed).await;
+    Ok(())
 }
 
 /// Returns all of a few services, or else those of many that have recently refused a stream.

@@ -128,3 +128,11 @@ fn proxies_and_portals() {
         assert_diagnosis(create_doctor("closed", closed_port.address.to_string()), "proxy_unreachable", "HTTPS_PROXY");
     });
 }
+
+#[test]
+fn probe_of_a_service_that_ignores_eof_leaves_no_stream() {
+    let fixture = Fixture::start(&[]);
+    assert_diagnosis(fixture.client.create_command(&["doctor", "app"]), "ok", "app");
+    let connector = fixture.network.get_node("connector-0");
+    wait_until("the connector has no stream", || connector.read_metric("weir_connector_streams") == 0.0);
+}
