@@ -124,7 +124,9 @@ impl Provenance {
         }
         let authority = parse_authority(&self.host, HTTP_PORT);
         let is_proxied_name = directory.zip(authority.as_ref()).is_some_and(|(directory, authority)| {
-            authority.0 == service.as_str() || find_proxied_service(directory, authority).as_ref() == Some(service)
+            // `directory` may not list a new service yet.
+            authority.0.strip_suffix(DOMAIN_SUFFIX).unwrap_or(&authority.0) == service.as_str()
+                || find_proxied_service(directory, authority).as_ref() == Some(service)
         });
         if !is_proxied_name && !policy.allows_authority(&self.host) {
             return Err(BrowserError::ForeignHost(self.host.clone()));

@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde_json::json;
-use weir_directory::{DOMAIN_SUFFIX, Directory};
+use weir_directory::DOMAIN_SUFFIX;
 use weir_endpoint::Client;
 use weir_transport::{Dialer, ProxyException};
 
@@ -20,7 +20,7 @@ const FUNCTION: &str = r#"function FindProxyForURL(url, host) {
   host = host.toLowerCase().replace(/\.$|^\[|\]$/g, "");
   var explicitPort = /^[^:]+:\/\/[^\/]*:(\d+)(\/|$)/.exec(url);
   var port = explicitPort ? Number(explicitPort[1]) : /^(https|wss):/.test(url) ? 443 : 80;
-  if (dnsDomainIs(host, rules.suffix) || rules.hosts[host + ":" + port]) return rules.weir;
+  if (dnsDomainIs(host, rules.suffix) || rules.hosts[host] == 1 || rules.hosts[host + ":" + port]) return rules.weir;
   for (var index = 0; index < rules.exceptions.length; index++) {
     var entry = rules.exceptions[index];
     var isMatch = entry.mask
@@ -35,11 +35,15 @@ const FUNCTION: &str = r#"function FindProxyForURL(url, host) {
 /// Fetches the newest directory first, because a browser keeps the file until it restarts.
 pub async fn create_pac_file(own_address: SocketAddr, client: &Client) -> String {
     let _ = tokio::time::timeout(FETCH_TIMEOUT, client.fetch_directory()).await;
-    format_pac_file(own_address, &client.get_directory(), client.dialer())
+    // A service's name must not capture a public domain, or a local host of a user who may not use that service.
+    let names = client.get_status().await.snapshot.services.into_iter().map(|(name, _)| name.to_string());
+    let (names, directory) = (names.filter(|name| !name.contains('.') && name != "localhost"), client.get_directory());
+    format_pac_file(own_address, names.chain(directory.list_hosts().map(|(_, host)| host.to_string())), client.dialer())
 }
 
 /// Sends services to `own_address`, and other hosts the way that `dialer` goes: through the user's proxy if it answers.
-fn format_pac_file(own_address: SocketAddr, directory: &Directory, dialer: &Dialer) -> String {
+/// An entry of `hosts` without a port covers every port.
+fn format_pac_file(own_address: SocketAddr, hosts: impl Iterator<Item = String>, dialer: &Dialer) -> String {
     let proxy = dialer.get_proxy().filter(|(_, exceptions)| !exceptions.contains(&ProxyException::All));
     let describe_exception = |exception: &ProxyException| match exception {
         ProxyException::All => None,
@@ -53,7 +57,7 @@ fn format_pac_file(own_address: SocketAddr, directory: &Directory, dialer: &Dial
     let rules = json!({
         "weir": format!("PROXY {}", SocketAddr::new(own_address.ip().to_canonical(), own_address.port())),
         "suffix": DOMAIN_SUFFIX,
-        "hosts": directory.list_hosts().map(|(_, host)| (host.to_string(), json!(1))).collect::<serde_json::Map<_, _>>(),
+        "hosts": hosts.map(|host| (host, json!(1))).collect::<serde_json::Map<_, _>>(),
         "others": proxy.map_or("DIRECT".into(), |(address, _)| format!("PROXY {address}; DIRECT")),
         "exceptions": exceptions.collect::<Vec<_>>(),
     });

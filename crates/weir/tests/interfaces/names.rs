@@ -61,18 +61,22 @@ fn every_interface_resolves_hosts_by_port() {
 }
 
 /// Returns when every relay and connector has the change. The client is not told.
-fn assign_host(fixture: &Fixture, host: &str, name: &str) {
+fn publish_topology(fixture: &Fixture, edit: impl FnOnce(&mut Vec<toml::Value>)) {
     let nodes =
         fixture.network.nodes.iter().filter(|node| node.name.starts_with("relay") || node.name == "connector-0");
     let count_updates = |node: &Node| node.read_events("directory_updated").len();
     let update_counts: Vec<_> = nodes.map(|node| (node, count_updates(node))).collect();
-    edit_topology(fixture, |services| {
+    edit_topology(fixture, edit);
+    wait_until("all have the directory", || update_counts.iter().all(|&(node, count)| count_updates(node) > count));
+}
+
+fn assign_host(fixture: &Fixture, host: &str, name: &str) {
+    publish_topology(fixture, |services| {
         for service in services {
             let hosts = Vec::from_iter((service["name"].as_str() == Some(name)).then_some(host));
             service.as_table_mut().unwrap().insert("hosts".into(), hosts.into());
         }
     });
-    wait_until("all have the directory", || update_counts.iter().all(|&(node, count)| count_updates(node) > count));
 }
 
 #[test]
@@ -110,6 +114,57 @@ fn every_interface_follows_a_host_to_another_service() {
         let output = read_output(&mut client.create_command(&[command, HOST, "--json"]));
         assert!(output.contains(name), "{output}");
     }
+}
+
+#[test]
+fn stream_that_is_neither_http_nor_tls_outlives_its_host() {
+    let fixture = Fixture::start(&[]);
+    assign_host(&fixture, "shell.example:22", "app");
+    let mut streams = [false, true].map(|is_service_first| {
+        let application = connect_socks(fixture.client.socks, "shell.example", 22).unwrap();
+        let mut ends = [application, fixture.app.accept_connection()];
+        ends.rotate_left(is_service_first.into());
+        ends
+    });
+    for name in [None, Some("other"), Some("no-service")] {
+        name.into_iter().for_each(|name| assign_host(&fixture, "shell.example:22", name));
+        for [sender, receiver] in &mut streams {
+            sender.write_all(b"SSH-2.0-test\r\n").unwrap();
+            assert_received(receiver, "SSH-2.0-test\r\n");
+        }
+    }
+}
+
+#[test]
+fn browser_reaches_a_service_that_the_clients_directory_lacks() {
+    let fixture = Fixture::start(&[]);
+    let rename_service = |old_name: &str, name: &str| {
+        publish_topology(&fixture, |services| {
+            services.iter_mut().find(|service| service["name"].as_str() == Some(old_name)).unwrap()["name"] =
+                name.into();
+        })
+    };
+    rename_service("app", "previous");
+    wait_until("the client has the change", || fixture.client.get_status()["services"][0]["name"] != "app");
+    rename_service("previous", "app");
+    let request = "GET http://app.weir:8080/ HTTP/1.1\r\nUser-Agent: Mozilla/5.0\r\n\r\n";
+    let _browser = send_request(fixture.client.http, request);
+    wait_until("the service has the request", || {
+        assert_eq!(fixture.get_client_node().read_events("browser_request_refused").len(), 0);
+        fixture.app.try_accept_connection().is_some()
+    });
+}
+
+#[test]
+fn pac_file_has_the_bare_names_of_the_allowed_services() {
+    let fixture = Fixture::start(&[]);
+    let has_name = || {
+        let mut request = send_request(fixture.client.http, "GET /proxy.pac HTTP/1.1\r\nHost: localhost\r\n\r\n");
+        read_response(&mut request).1.contains(r#""app":1"#)
+    };
+    assert!(has_name());
+    fixture.remove_client_groups();
+    assert!(!has_name());
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use super::{INTERACTIVE_BURST, MIN_SEND_BUFFER, Phase, RemoteReaderMonitor, Stream};
+use super::{
+    INTERACTIVE_BURST, MIN_SEND_BUFFER, Phase, RemoteReaderMonitor, Stream, web_protocol::may_be_web_protocol,
+};
 use crate::{
     Instant,
     endpoint::{Engine, StreamKey, timeouts::get_ack_delay},
@@ -54,6 +56,10 @@ impl Engine {
             return stream.release_surplus();
         }
         assert!(size <= stream.send.credit(), "wrote {size} bytes, which exceeds the reserved capacity");
+        // In HTTP and TLS the application speaks first.
+        if !self.is_client && stream.receive.delivered() == 0 && stream.receive.buffered() == 0 {
+            stream.destination = None;
+        }
         let cost = size.max(MIN_WRITE_COST);
         let session = stream.session.and_then(|session| self.sessions.get_mut(session));
         let has_room = cost <= KEYSTROKE_SIZE || session.as_ref().is_none_or(|it| it.has_interactive_room(size));
@@ -132,6 +138,9 @@ impl Engine {
         let Some(stream) = self.streams.get_mut(key).filter(|stream| stream.is_live() && !stream.is_aborting) else {
             return;
         };
+        if !self.is_client && stream.receive.delivered() == 0 && !may_be_web_protocol(stream.receive.peek()[0]) {
+            stream.destination = None;
+        }
         stream.receive.consume(byte_count);
         match byte_count {
             0 => stream.reader.record_blocked(now),

@@ -4,6 +4,7 @@ mod application;
 mod flush;
 mod signals;
 mod timers;
+mod web_protocol;
 
 use std::time::Duration;
 
@@ -65,7 +66,8 @@ pub(crate) struct Stream {
     pub session: Option<SessionKey>,
     pub id: StreamId,
     pub service: Name,
-    /// What `service` was resolved from, if a directory can give that to another service.
+    /// What `service` was resolved from, if a directory can give that to another service. A connector then resets the
+    /// stream, so it forgets this once the first bytes show a protocol that carries no further requests to that name.
     pub destination: Option<Box<Destination>>,
     /// The client can try a replica, so a connector refuses the stream if its probes find the service down.
     pub has_replica: bool,

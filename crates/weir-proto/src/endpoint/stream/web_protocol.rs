@@ -1,0 +1,31 @@
+//! Recognizes the streams that a browser or an HTTP library keeps in a pool for later requests to the same host.
+
+const TLS_HANDSHAKE: u8 = 0x16;
+const TLS_MAJOR_VERSION: u8 = 3;
+
+/// Returns whether a stream on which the application has first sent `data` may carry HTTP or TLS.
+pub(super) fn may_be_web_protocol(data: &[u8]) -> bool {
+    let method_size = data.iter().take_while(|byte| byte.is_ascii_uppercase()).count();
+    match (method_size, &data[method_size..]) {
+        (_, []) | (0, [TLS_HANDSHAKE] | [TLS_HANDSHAKE, TLS_MAJOR_VERSION, ..]) | (1.., [b' ', b'/' | b'*', ..]) => {
+            true
+        }
+        (1.., rest) => rest.iter().zip(b" http").all(|(byte, expected)| byte == expected),
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_prefix_of_http_and_tls_matches_and_other_protocols_do_not() {
+        for data in ["POST /a HTTP/1.1", "PRI * HTTP/2.0", "GET http://a/ HTTP/1.1", "\x16\x03\x01\x02"] {
+            assert!((0..=data.len()).all(|size| may_be_web_protocol(&data.as_bytes()[..size])), "{data:?}");
+        }
+        for data in ["SSH-2.0-OpenSSH", "EHLO host", "\0\0\0\x08", "*1\r\n", "hello"] {
+            assert!(!may_be_web_protocol(data.as_bytes()), "{data:?}");
+        }
+    }
+}
