@@ -10,12 +10,14 @@ Found by a model tester of the operator's tools.
 
 **Fix.** Every row is checked. An entry without a tag passes only with a seal: an HMAC that a replica computes once, at its first start after the upgrade. The file `audit-seals` on the replica's disk keeps it from sealing again, and a new replica of a sealed database seals nothing. A network that this release creates is marked in `network-key`, and never seals. So is a replica's own file, if the log began with a tag.
 
-A log without tags cannot be authenticated for the time before its seal. On a network of an earlier release, an edit therefore passes if it makes the log look like one of 0.1.0, and precedes the upgrade or a restoration onto a new disk. On one that ran 0.1.0, it may also precede only the last replica's upgrade, or the first start of a new replica if the stored seals are deleted too. `--verify` counts such entries apart from the verified ones. `known_issues::edit_of_an_untagged_audit_log_before_its_sealing_is_detected` shows this remainder.
+The directory records where the untagged entries end, and only a replica's upgrade raises that bound. So a restoration onto a new disk accepts no entry that had a tag.
+
+Entries that have no tag at the upgrade cannot be authenticated for the time before it. 0.1.0 and cdf109b write the same `network-key`, and keep nothing about the log outside the database, so an edited log equals one that 0.1.0 wrote. Refusing both would fail every upgraded network, which was [state-17](bug-state-17.md). cdf109b accepted such edits at any time, and did not say so. `--verify` counts these entries apart from the verified ones. They are also sealed again by a replica on a new disk if the database has no seals, as a dump of 0.1.0 has none. `known_issues::edit_of_an_untagged_audit_log_before_its_sealing_is_detected` shows the remainder.
 
 **Failed attempts.** None.
 
-**Test.** `removing_tags_or_leaving_the_sequence_hides_no_edit` and `replica_on_a_new_disk_seals_no_edit` of weir-controller's `audit`, which fail without the fix.
+**Test.** `removing_tags_or_leaving_the_sequence_hides_no_edit`, `restoration_onto_a_new_disk_seals_no_entry_that_had_a_tag` and `replica_on_a_new_disk_seals_no_edit` of weir-controller's `audit`, which fail without the fix.
 
 **Rerun.** `operator/audit_verify_misses_edits.py` holds in its three cases.
 
-**Cost.** Migration 0008 and one state file. The mark takes 64 of the 256 bits of a new network's storage key, because the file's format has no room for a field.
+**Cost.** Migration 0008, one state file and one entry in the directory. The mark takes 64 of the 256 bits of a new network's storage key, because the file's format has no room for a field.

@@ -12,7 +12,7 @@ Found by a model tester of the fixes.
 
 **Failed attempts.** None.
 
-**Test.** `compatibility::node_that_has_not_polled_a_new_controller_yet_counts_as_running` of weir-controller. It was not run without the fix; the script failed before it.
+**Test.** `compatibility::node_that_has_not_polled_a_new_controller_yet_counts_as_running` and, for PostgreSQL, `node_that_may_poll_another_replica_counts_as_running` of weir-controller. Both fail without the fix's two delays.
 
 **Rerun.** The tester's `revocation_at_second_replica.py` holds.
 

@@ -89,6 +89,7 @@ pub(crate) async fn load_audit_entries(
 
 impl Controller {
     pub(crate) async fn verify_audit_log(&self) -> Result<AuditVerification, Error> {
+        self.publish_seal_bound().await?;
         let seals = self.load_audit_seals().await?;
         let key = self.replica.lock().await.key_file.derive_audit_key();
         let (mut result, mut last_sequence) = (AuditVerification::default(), 0);

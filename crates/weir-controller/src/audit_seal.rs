@@ -2,9 +2,10 @@
 //!
 //! The database cannot say which entries those are, because whoever edits an entry can also remove its tag. So each
 //! replica computes their seals once, at its upgrade, and a file on its own disk keeps it from doing so again. The
-//! last replica to be upgraded covers what 0.1.0 wrote beside the others.
+//! last replica to be upgraded covers what 0.1.0 wrote beside the others. The directory records where those entries
+//! end, for a replica on a new disk.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::atomic::Ordering};
 
 use aws_lc_rs::{digest, hmac};
 use serde::{Deserialize, Serialize};
@@ -64,10 +65,32 @@ impl Controller {
             let file =
                 create_seal_file(&mut connection, &key_file.derive_seal_key(), deferred_at, has_served_before).await?;
             self.state_directory.save_file(FILE_NAME, &file)?;
+            if let (SealFile::Sealed(seals), true) = (&file, has_served_before) {
+                self.upgrade_seal_bound.store(compute_bound(seals), Ordering::Relaxed);
+            }
         }
         if let Some(seals) = self.load_own_seals()?.filter(|seals| !seals.is_empty()).as_ref().map(encode) {
             let query = sqlx::query("INSERT INTO audit_seals VALUES ($1, $2) ON CONFLICT DO NOTHING");
             query.bind(digest::digest(&digest::SHA256, &seals).as_ref()).bind(seals).execute(&mut *connection).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs after the catch-up. Once the directory has a bound, only a replica's upgrade raises it.
+    pub(crate) async fn publish_seal_bound(&self) -> Result<(), Error> {
+        if !matches!(self.state_directory.load_file(FILE_NAME), Ok(Some(SealFile::Tagged | SealFile::Sealed(_)))) {
+            return Ok(());
+        }
+        let published_bound = self.get_snapshot().contents.get_seal_bound();
+        let bound = match published_bound {
+            0 => compute_bound(&self.load_audit_seals().await?.seals),
+            _ => self.upgrade_seal_bound.load(Ordering::Relaxed),
+        };
+        if bound > published_bound {
+            let mut transaction = self.begin_transaction(CONTROLLER_ACTOR).await?;
+            let bound = bound.max(transaction.contents().get_seal_bound());
+            transaction.contents_mut().set_seal_bound(bound);
+            transaction.commit().await?;
         }
         Ok(())
     }
@@ -80,6 +103,8 @@ impl Controller {
             }
             seals.extend(own_seals);
         }
+        let bound = self.get_snapshot().contents.get_seal_bound();
+        seals.retain(|sequence, _| bound == 0 || *sequence < bound);
         Ok(AuditSeals { key, seals })
     }
 
@@ -91,6 +116,10 @@ impl Controller {
             Some(SealFile::Deferred { .. }) => Some(Seals::new()),
         })
     }
+}
+
+fn compute_bound(seals: &Seals) -> u64 {
+    seals.keys().next_back().map_or(1, |sequence| sequence.saturating_add(1))
 }
 
 async fn create_seal_file(

@@ -51,12 +51,15 @@ pub(crate) fn find_unreadable_service(contents: &Contents) -> Option<String> {
 /// With `running_nodes`, only those count: a node that is off must not block the revocation of an existing name.
 pub(crate) async fn check_nodes_can_read(
     connection: &mut AnyConnection,
+    is_from_earlier_release: bool,
     contents: &Contents,
     entry: &str,
     running_nodes: Option<HashSet<Name>>,
 ) -> Result<(), Error> {
-    let query = sqlx::query("SELECT sequence FROM audit_log WHERE sequence = 1 AND tag = 0");
-    if query.fetch_optional(&mut *connection).await?.is_none() {
+    let query = sqlx::query_as("SELECT action, tag FROM audit_log WHERE sequence = 1");
+    let first_entry: Option<(String, i64)> = query.fetch_optional(&mut *connection).await?;
+    // A log that begins with a restoration from the key alone says nothing about earlier versions.
+    if first_entry.is_none_or(|(action, tag)| tag != 0 && (action == "init" || !is_from_earlier_release)) {
         return Ok(());
     }
     let rows = sqlx::query("SELECT name FROM node_reports").fetch_all(&mut *connection).await?;

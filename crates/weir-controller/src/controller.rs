@@ -40,12 +40,16 @@ pub struct Controller {
     pub(crate) catch_up: watch::Sender<Option<CatchUp>>,
     /// Only a serving replica catches up, so only its writes show other replicas that the database is current.
     pub(crate) is_serving: bool,
+    /// The network was created before version 0.2.0.
+    pub(crate) is_from_earlier_release: bool,
     /// The database's, as this replica last saw it. It is written only while `replica` is locked.
     pub(crate) write_count: AtomicU64,
     pub(crate) poll_contacts: PollContacts,
     pub(crate) started_at: tokio::time::Instant,
     /// The latest step of the maintenance could not use the database.
     pub(crate) has_database_failed: AtomicBool,
+    /// The sequence numbers that this replica has sealed at its upgrade are below it. It is 0 after any other start.
+    pub(crate) upgrade_seal_bound: AtomicU64,
 }
 
 /// Locked for each transaction and refresh, so that the database's counters are observed in order.
@@ -81,6 +85,7 @@ impl Controller {
         let controller = Self {
             database: Database::open(&config, &state_directory).await?,
             snapshot: watch::Sender::new(Arc::new(Snapshot::create_empty(&key_file))),
+            is_from_earlier_release: !key_file.requires_audit_tags(),
             replica: Mutex::new(Replica { key_file, is_key_file_saved: true }),
             catch_up: watch::Sender::new(None),
             is_serving: false,
@@ -88,6 +93,7 @@ impl Controller {
             poll_contacts: PollContacts::default(),
             started_at: tokio::time::Instant::now(),
             has_database_failed: AtomicBool::new(false),
+            upgrade_seal_bound: AtomicU64::new(0),
             config,
             state_directory,
         };

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, num::NonZero, sync::Arc, thread, time::Duration
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use weir_directory::{
     AdmissionError, Authority, Credential, EnrollmentRecord, Identity, IdentityOverride, Name, NodeKeys, PublicKeys,
-    Role, SignedCredential, UnixSeconds,
+    SignedCredential, UnixSeconds,
 };
 use weir_enrollment::{
     Token,
@@ -30,6 +30,22 @@ use crate::{
 pub struct MintRequest {
     pub name: Name,
     pub groups: Vec<Name>,
+}
+
+#[derive(Clone)]
+pub(crate) enum CredentialRequest {
+    Enrollment(EnrollRequest),
+    /// The credential has a valid signature, and the caller holds its key.
+    Renewal(SignedCredential),
+}
+
+impl CredentialRequest {
+    fn get_name(&self) -> &Name {
+        match self {
+            Self::Enrollment(request) => &request.name,
+            Self::Renewal(signed) => &signed.credential.name,
+        }
+    }
 }
 
 impl Controller {
@@ -74,20 +90,24 @@ impl Controller {
     /// Returns a grant without a directory, or a refusal, for each of `requests`.
     pub(crate) async fn enroll_batch(
         &self,
-        requests: &[EnrollRequest],
+        requests: &[CredentialRequest],
     ) -> Result<(Vec<Result<Grant, Error>>, Arc<Snapshot>), Error> {
         let mut transaction = self.begin_transaction(CONTROLLER_ACTOR).await?;
-        let names: Vec<_> = requests.iter().map(|request| request.name.clone()).collect();
+        let names: Vec<_> = requests.iter().map(|request| request.get_name().clone()).collect();
         let mut records = load_records(transaction.connection(), Some(&names)).await?;
         let (mut enrollments, mut results) = (BTreeMap::new(), Vec::new());
-        for request in requests {
-            let record = records.entry(request.name.clone()).or_default();
-            transaction.actor = request.name.to_string();
-            results.push(match transaction.redeem_token(request, record).await {
+        for (request, name) in requests.iter().zip(&names) {
+            let record = records.entry(name.clone()).or_default();
+            transaction.actor = name.to_string();
+            let result = match request {
+                CredentialRequest::Enrollment(request) => transaction.redeem_token(request, record).await,
+                CredentialRequest::Renewal(signed) => transaction.renew_credential(signed, record),
+            };
+            results.push(match result {
                 Err(Error::Refused(refusal)) => Err(refusal.into()),
                 result => {
                     let enrollment = record.enrollment.insert(result?);
-                    enrollments.insert(&request.name, enrollment.clone());
+                    enrollments.insert(name, enrollment.clone());
                     transaction.create_grant(enrollment)
                 }
             });
@@ -95,38 +115,28 @@ impl Controller {
         save_enrollments(transaction.connection(), &enrollments.into_values().collect::<Vec<_>>()).await?;
         Ok((results, transaction.commit().await?))
     }
-
-    /// `signed` has a valid signature, and the caller holds its key.
-    pub(crate) async fn renew(&self, signed: SignedCredential, held_version: u64) -> Result<Grant, Error> {
-        let Credential { name, role, keys, groups, generation, expires_at, .. } = signed.credential.clone();
-        let subject = Subject { name: name.clone(), kind: role.into(), groups, generation };
-        let presented = Enrollment { subject, keys, key_index: signed.key_index, expires_at };
-
-        let mut transaction = self.begin_transaction(name.as_str()).await?;
-        if let Err(error @ AdmissionError::Revoked) = transaction.base.directory.check_revocation(&signed) {
-            return Err(error.into());
-        }
-        let record = load_record(transaction.connection(), &name).await?;
-        let stored = check_enrollment(&transaction.base, &presented, &record)?;
-        // Without relays nothing has vouched for the revocations, and this credential shows that history is missing.
-        if stored.is_none() && transaction.base.directory.enrolled_relays().next().is_none() {
-            return Err(Refusal::CatchingUp { reported_count: 0, relay_count: 0 }.into());
-        }
-        if stored.is_none() {
-            transaction.record_audit("recover", name.as_str(), "enrollment restored from its credential");
-        }
-        let enrollment =
-            transaction.extend_enrollment(Enrollment { expires_at, ..stored.unwrap_or(&presented).clone() })?;
-        tracing::debug!(event = "renewed", %name);
-        let (mut grant, snapshot) = transaction.commit_grant(enrollment).await?;
-        // Other roles poll. A client can ask only the relays in its cache, which may be lost or outdated.
-        let is_behind = role == Role::Client && held_version < snapshot.directory.version();
-        grant.directory = is_behind.then(|| snapshot.directory.create_update(held_version, role.into()));
-        Ok(grant)
-    }
 }
 
 impl Transaction<'_> {
+    fn renew_credential(&mut self, signed: &SignedCredential, record: &Record) -> Result<Enrollment, Error> {
+        if let Err(error @ AdmissionError::Revoked) = self.base.directory.check_revocation(signed) {
+            return Err(error.into());
+        }
+        let Credential { name, role, keys, groups, generation, expires_at, .. } = signed.credential.clone();
+        let subject = Subject { name: name.clone(), kind: role.into(), groups, generation };
+        let presented = Enrollment { subject, keys, key_index: signed.key_index, expires_at };
+        let stored = check_enrollment(&self.base, &presented, record)?;
+        // Without relays nothing has vouched for the revocations, and this credential shows that history is missing.
+        if stored.is_none() && self.base.directory.enrolled_relays().next().is_none() {
+            return Err(Refusal::CatchingUp { reported_count: 0, relay_count: 0 }.into());
+        }
+        let enrollment = self.extend_enrollment(Enrollment { expires_at, ..stored.unwrap_or(&presented).clone() })?;
+        if stored.is_none() {
+            self.record_audit("recover", name.as_str(), "enrollment restored from its credential");
+        }
+        Ok(enrollment)
+    }
+
     async fn redeem_token(&mut self, request: &EnrollRequest, record: &Record) -> Result<Enrollment, Error> {
         let EnrollRequest { name, secret, keys } = request;
         let invitation = check_secret(record, secret)?;
@@ -150,9 +160,9 @@ impl Transaction<'_> {
                 if let Some(entry) = find_unreadable_name(name)
                     && find_unreadable_entry(self.base.directory.contents()).is_none()
                 {
-                    let base = self.base.clone();
+                    let (base, is_earlier) = (self.base.clone(), self.controller.is_from_earlier_release);
                     let running_nodes = self.controller.list_running_nodes().await;
-                    check_nodes_can_read(self.connection(), base.directory.contents(), &entry, running_nodes).await?;
+                    check_nodes_can_read(self.connection(), is_earlier, &base.contents, &entry, running_nodes).await?;
                 }
                 let enrollment = self.start_generation(subject, *keys, Some(record));
                 // Only the directory can tell a restored database that the token is used and the credential exists.
@@ -228,12 +238,6 @@ impl Transaction<'_> {
             controllers: self.authority.controllers.clone(),
             directory: None,
         })
-    }
-
-    async fn commit_grant(mut self, enrollment: Enrollment) -> Result<(Grant, Arc<Snapshot>), Error> {
-        let grant = self.create_grant(&enrollment)?;
-        save_enrollments(self.connection(), &[enrollment]).await?;
-        Ok((grant, self.commit().await?))
     }
 }
 

@@ -140,6 +140,10 @@ impl Transaction<'_> {
             let has_credential = record.has_credential(self.contents().identities.get(name.as_str()));
             let token = record.invitation.as_ref().filter(|_| !has_credential);
             self.publish_groups(name, token.map(|row| row.subject.generation), &groups);
+            if record.invitation.as_ref().is_some_and(|row| row.subject.groups != groups) {
+                // A new directory exposes an old disk, on which the token would have its previous groups.
+                self.require_signature();
+            }
             self.record_edit(Field::Memberships(name));
             edited.push(record.with_groups(&groups));
             self.record_audit("set-groups", name.as_str(), join_names(group_names));

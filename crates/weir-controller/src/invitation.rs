@@ -152,8 +152,8 @@ impl Controller {
         let names: Vec<_> = names.cloned().collect();
         let records = load_records(&mut *self.database.pool.acquire().await?, Some(&names)).await?;
         if let Some(name) = names.iter().filter(|name| !records.contains_key(*name)).find_map(find_unreadable_name) {
-            check_nodes_can_read(&mut *self.database.pool.acquire().await?, snapshot.directory.contents(), &name, None)
-                .await?;
+            let (mut connection, contents) = (self.database.pool.acquire().await?, snapshot.directory.contents());
+            check_nodes_can_read(&mut connection, self.is_from_earlier_release, contents, &name, None).await?;
         }
         errors.sort_by_key(|error| error.line);
         if errors.is_empty() { Ok(distinct) } else { Err(Refusal::InvalidLines(errors).into()) }
@@ -217,11 +217,11 @@ impl Transaction<'_> {
             let seed = kept.and_then(|row| seeds.find_seed(row));
             let undelivered = kept.filter(|_| seed.is_some());
             subject.generation = undelivered.map_or(subject.generation, |row| row.subject.generation);
-            if valid.is_some() && undelivered.is_none() {
-                // A new directory exposes an old disk, on which the voided token would be valid.
+            let is_repeated = undelivered.is_some_and(|row| row.subject.groups == subject.groups);
+            if valid.is_some() && !is_repeated {
+                // A new directory exposes an old disk, on which the previous token or its groups would be valid.
                 self.require_signature();
             }
-            let is_repeated = undelivered.is_some_and(|row| row.subject.groups == subject.groups);
 
             let (name, groups, kind) = (invitee.name.clone(), group_names.get_names(&subject.groups), subject.kind);
             let is_replacement = allow_reenrollment

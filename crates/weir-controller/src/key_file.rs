@@ -57,11 +57,6 @@ impl KeyFile {
         self.storage_key.starts_with(AUDIT_TAG_MARKER)
     }
 
-    /// Returns whether a release that did not publish enrollments created the network.
-    pub fn is_from_earlier_release(&self) -> bool {
-        !self.requires_audit_tags()
-    }
-
     pub fn derive_audit_key(&self) -> hmac::Key {
         self.derive_key(b"weir/2 audit")
     }

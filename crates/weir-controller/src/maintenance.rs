@@ -31,6 +31,7 @@ pub(crate) struct Maintenance {
     copied_version: u64,
     /// A replica shortens the directory only once, because another may still have a longer `directory_lifetime`.
     has_checked_lifetime: bool,
+    has_published_seal_bound: bool,
     last_heartbeat: Instant,
     save_files_at: Instant,
 }
@@ -49,6 +50,7 @@ impl Maintenance {
             metrics,
             copied_version,
             has_checked_lifetime: false,
+            has_published_seal_bound: false,
             last_heartbeat: Instant::now(),
             save_files_at: Instant::now(),
         })
@@ -95,6 +97,10 @@ impl Maintenance {
             }
         }
         self.has_checked_lifetime = true;
+        if !self.has_published_seal_bound {
+            controller.publish_seal_bound().await?;
+            self.has_published_seal_bound = true;
+        }
         if Instant::now() >= self.save_files_at
             && let Err(error) = self.save_files().await
         {

@@ -21,7 +21,7 @@ impl Controller {
             && !self.is_known_directory(digest).await?
         {
             let Some(upload) = request.upload else { return Ok(PollReply::UploadRequired) };
-            match self.verify_upload(*upload) {
+            match self.verify_upload(*upload, self.may_hold_lost_changes(credential).await?) {
                 Some(directory) => self.merge_directory(&directory, credential.name.as_str()).await?,
                 None => base_version = 0,
             }

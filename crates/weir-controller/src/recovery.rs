@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use weir_directory::{Directory, KeyChain, Name, Scope, Update};
-use weir_enrollment::api::Refusal;
+use weir_directory::{Credential, Directory, KeyChain, Name, Scope, Update};
+use weir_enrollment::{api::Refusal, get_unix_seconds};
 
 use crate::{
     catch_up::CatchUp,
@@ -11,7 +11,7 @@ use crate::{
     edit_versions::EditVersions,
     error::Error,
     merge::Merge,
-    records::{has_unrecorded_restoration, record_restoration},
+    records::{has_unrecorded_restoration, load_record, record_restoration},
     snapshot::Snapshot,
     transaction::Transaction,
 };
@@ -78,7 +78,7 @@ impl Controller {
     pub(crate) fn load_directory_copy(&self) -> Option<Directory> {
         let update = self.state_directory.load_file(DIRECTORY_COPY_FILE);
         let update = update.inspect_err(|error| tracing::warn!(event = "directory_copy_ignored", %error));
-        self.verify_upload(update.ok()??)
+        self.verify_upload(update.ok()??, false)
     }
 
     pub(crate) fn save_directory_copy(&self, directory: &Directory) -> Result<(), Error> {
@@ -90,11 +90,28 @@ impl Controller {
         Ok(query.fetch_optional(&self.database.pool).await?.is_some())
     }
 
-    /// Accepts a whole directory that is signed by one of this controller's keys that has not been retired.
-    pub(crate) fn verify_upload(&self, update: Update) -> Option<Directory> {
+    /// Returns whether a node may hold changes that the database lost before it retired the key that signed them. A
+    /// retired key may be stolen, so the directory must list the node's own keys.
+    pub(crate) async fn may_hold_lost_changes(
+        &self,
+        Credential { name, role, keys, .. }: &Credential,
+    ) -> Result<bool, Error> {
+        let (snapshot, mut connection) = (self.get_snapshot(), self.database.pool.acquire().await?);
+        let enrollment = load_record(&mut connection, name).await?.enrollment;
+        let has_renewed = enrollment.is_some_and(|row| row.key_index >= snapshot.authority.oldest_key_index);
+        let since = get_unix_seconds().saturating_sub(self.config.credential_lifetime.as_secs());
+        let statement = "SELECT 1 FROM network WHERE restored_at > $1 \
+                         OR EXISTS (SELECT 1 FROM audit_log WHERE action = 'skip-catch-up' AND recorded_at > $1)";
+        Ok(snapshot.directory.get_node(name.as_str()) == Some((*role, *keys))
+            && (!has_renewed
+                || sqlx::query(statement).bind(since as i64).fetch_optional(&mut *connection).await?.is_some()))
+    }
+
+    /// Accepts a whole directory that is signed by one of this controller's keys.
+    pub(crate) fn verify_upload(&self, update: Update, allow_retired_key: bool) -> Option<Directory> {
         let (authority, head) = (&self.get_snapshot().authority, &update.head);
-        let is_trusted =
-            authority.chain().extends(&head.chain) && head.chain.newest_index() >= authority.oldest_key_index;
+        let is_trusted = authority.chain().extends(&head.chain)
+            && (allow_retired_key || head.chain.newest_index() >= authority.oldest_key_index);
         if !is_trusted || head.version > MAX_VERSION {
             return None;
         }

@@ -3,16 +3,19 @@
 //! A paused replica cannot know that its caller has given up. But the caller was waiting during the TLS handshake, so
 //! every later command commits after the write count that the replica held before it. A request that overlaps such a
 //! write is refused with [`Refusal::Superseded`], and only a caller that still waits sends it again.
+//!
+//! A caller also sends a request again if its reply is lost. A request of one write then gets the stored reply. Any other
+//! continues, unless that would undo what a later command did to a subject of its earlier writes.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use sqlx::AnyConnection;
+use sqlx::{AnyConnection, Row};
 use weir_directory::{Name, encode};
 use weir_enrollment::api::Refusal;
 
 use crate::{
-    admin::api::RequestOptions,
+    admin::api::{AdminReply, RequestOptions},
     database::get_encoded,
     error::{Error, refuse_input},
 };
@@ -34,17 +37,37 @@ pub(crate) struct RequestContext {
     pub options: RequestOptions,
     /// The digest of the staff list that the request applies.
     pub staff_digest: Option<Vec<u8>>,
+    /// Stored with the next write.
+    pub reply: Option<AdminReply>,
     /// Writes up to this one precede the request, or are in `concurrent_subjects`.
     write_count: u64,
     concurrent_subjects: BTreeSet<String>,
+    /// The subjects of earlier attempts that another command has changed since.
+    overwritten_subjects: BTreeSet<String>,
     has_written: bool,
 }
 
 impl RequestContext {
     /// `write_count` was observed before the caller's TLS handshake.
     pub fn new(actor: Name, options: RequestOptions, write_count: u64) -> Self {
-        let concurrent_subjects = BTreeSet::new();
-        Self { actor, options, staff_digest: None, write_count, concurrent_subjects, has_written: false }
+        let (concurrent_subjects, overwritten_subjects) = Default::default();
+        Self {
+            actor,
+            options,
+            staff_digest: None,
+            reply: None,
+            write_count,
+            concurrent_subjects,
+            overwritten_subjects,
+            has_written: false,
+        }
+    }
+
+    /// Returns the reply that an earlier attempt has stored.
+    pub async fn load_reply(&self, connection: &mut AnyConnection) -> Result<Option<AdminReply>, Error> {
+        let Some(command_id) = self.options.command_id else { return Ok(None) };
+        let query = sqlx::query("SELECT reply FROM command_writes WHERE command_id = $1").bind(command_id);
+        query.fetch_optional(connection).await?.map_or(Ok(None), |row| get_encoded(&row, "reply"))
     }
 
     /// Records a write to `subjects`, unless a concurrent request has changed one of them or the actor. `connection`
@@ -74,12 +97,47 @@ impl RequestContext {
         if self.concurrent_subjects.contains(self.actor.as_str()) || !self.concurrent_subjects.is_disjoint(&subjects) {
             return Err(Refusal::Superseded.into());
         }
-        let query = sqlx::query("DELETE FROM admin_writes WHERE write_count <= $1 OR write_count >= $2");
-        query.bind(oldest_count as i64).bind(write_count as i64).execute(&mut *connection).await?;
+        for statement in [
+            "DELETE FROM admin_writes WHERE write_count <= $1 OR write_count >= $2",
+            "DELETE FROM command_writes WHERE write_count <= $1 OR write_count >= $2",
+        ] {
+            sqlx::query(statement).bind(oldest_count as i64).bind(write_count as i64).execute(&mut *connection).await?;
+        }
+        if let Some(command_id) = self.options.command_id {
+            if !self.has_written {
+                self.overwritten_subjects = load_overwritten_subjects(connection, command_id).await?;
+            }
+            if let Some(subject) = self.overwritten_subjects.intersection(&subjects).next() {
+                let message = format!(
+                    "this command was interrupted after it had changed {subject:?}, which another command has changed since; \
+                     check `weir admin audit` before you run it again"
+                );
+                return Err(refuse_input(None, message).into());
+            }
+            let query = sqlx::query("INSERT INTO command_writes VALUES ($1, $2, $3)").bind(write_count as i64);
+            query.bind(command_id).bind(encode(&self.reply)).execute(&mut *connection).await?;
+        }
         let scope = WriteScope { subjects, staff_digest: self.staff_digest.clone().filter(|_| !self.has_written) };
         let query = sqlx::query("INSERT INTO admin_writes VALUES ($1, $2)").bind(write_count as i64);
         query.bind(encode(&scope)).execute(connection).await?;
         (self.write_count, self.has_written) = (write_count, true);
         Ok(())
     }
+}
+
+async fn load_overwritten_subjects(connection: &mut AnyConnection, command_id: i64) -> Result<BTreeSet<String>, Error> {
+    let statement = "SELECT scope, COALESCE(command_id, 0) AS command_id FROM admin_writes \
+                     LEFT JOIN command_writes USING (write_count) \
+                     WHERE write_count >= (SELECT MIN(write_count) FROM command_writes WHERE command_id = $1) \
+                     ORDER BY write_count";
+    let (mut own, mut overwritten) = (BTreeSet::new(), BTreeSet::new());
+    for row in sqlx::query(statement).bind(command_id).fetch_all(connection).await? {
+        let WriteScope { subjects, .. } = get_encoded(&row, "scope")?;
+        if row.try_get::<i64, _>("command_id")? == command_id {
+            own.extend(subjects);
+        } else {
+            overwritten.extend(subjects.intersection(&own).cloned());
+        }
+    }
+    Ok(overwritten)
 }

@@ -27,7 +27,7 @@ use weir_enrollment::{
 use weir_transport::{HandshakePermit, Incoming, Listener, ListenerConfig};
 
 use crate::{
-    admin::api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminResponse, RequestOptions},
+    admin::api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminRequest, AdminResponse, RequestOptions},
     config::ControllerConfig,
     controller::Controller,
     enrollment_queue::EnrollmentQueue,
@@ -41,8 +41,6 @@ const MAX_AUTHENTICATED_REQUEST_SIZE: usize = 256 << 20;
 /// About 400,000 sessions at one connector.
 const MAX_REPORT_SIZE: usize = 32 << 20;
 const NODE_REQUEST_TIMEOUT: Duration = Duration::from_secs(25);
-/// How many renewals queue for the write lock, and so how many a revocation can wait behind.
-const MAX_QUEUED_NODE_WRITES: usize = 4;
 /// How many of the database's connections reports may occupy.
 const MAX_REPORT_WRITES: usize = 2;
 
@@ -87,13 +85,12 @@ impl Server {
     pub async fn serve(self, shutdown: impl Future<Output = ()>) {
         tracing::info!(event = "controller_started", address = %self.local_address());
         let Self { listener, controller, maintenance, metrics } = self;
-        let [node_writes, report_writes] = [MAX_QUEUED_NODE_WRITES, MAX_REPORT_WRITES].map(Semaphore::new);
         let shared = Arc::new(Shared {
             controller: controller.clone(),
             metrics,
             enrollments: Default::default(),
-            node_writes,
-            report_writes,
+            renewals: Default::default(),
+            report_writes: Semaphore::new(MAX_REPORT_WRITES),
         });
         let (stop_sender, stop_receiver) = watch::channel(());
         let handle_link = move |incoming, permit| {
@@ -119,7 +116,7 @@ struct Shared {
     controller: Arc<Controller>,
     metrics: Metrics,
     enrollments: EnrollmentQueue,
-    node_writes: Semaphore,
+    renewals: EnrollmentQueue,
     report_writes: Semaphore,
 }
 
@@ -210,8 +207,7 @@ impl Caller<'_> {
         let signed = self.authenticate_node(&request)?;
         let held_version = read_body(request, MAX_ENROLL_REQUEST_SIZE).await?;
         self.controller.check_caught_up()?;
-        let _queue_slot = self.shared.node_writes.acquire().await;
-        self.controller.renew(signed, held_version).await
+        self.shared.renewals.renew_node(self.controller, signed, held_version).await
     }
 
     async fn handle_poll(&self, request: Request) -> Result<PollReply, Error> {
@@ -239,8 +235,10 @@ impl Caller<'_> {
         self.controller.authenticate_admin(&certificate, self.tls_key).await?;
         self.permit.release();
         let options = RequestOptions::parse_query(request.uri().query().unwrap_or_default());
-        let request = read_body(request, MAX_AUTHENTICATED_REQUEST_SIZE).await?;
-        let previous_version = self.controller.get_snapshot().directory.version();
+        let request: AdminRequest = read_body(request, MAX_AUTHENTICATED_REQUEST_SIZE).await?;
+        // An earlier attempt of such a request may have signed the directory.
+        let previous_version =
+            if request.is_single_write() { 0 } else { self.controller.get_snapshot().directory.version() };
         let response = self.controller.handle_admin_request(&certificate, request, options, self.write_count).await?;
         if response.status.directory_version > previous_version {
             self.controller.poll_contacts.wait_for_relay(response.status.directory_version).await;

@@ -159,12 +159,11 @@ impl Controller {
         let (mut identities, snapshot) = (self.list_identities().await?, self.get_snapshot());
         let (tokens, group_names) = (self.load_pending_tokens().await?, GroupNames::new(&snapshot.contents));
         identities.retain(|identity| identity.kind == Kind::Technician);
-        let is_from_earlier_release = self.replica.lock().await.key_file.is_from_earlier_release();
         // Earlier releases published the same entry for an enrollment and for a reinstated name's token.
         let is_ambiguous = |identity: &IdentitySummary| {
             let generation = snapshot.contents.get_minimum_generation(identity.name.as_str());
             let recorded = snapshot.enrollments.get(identity.name.as_str());
-            is_from_earlier_release
+            self.is_from_earlier_release
                 && matches!(identity.state, IdentityState::Unknown | IdentityState::Expired)
                 && identity.key_index.is_none()
                 && generation > recorded.map_or(0, |it| it.minimum_generation)

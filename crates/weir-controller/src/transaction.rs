@@ -164,7 +164,14 @@ impl Transaction<'_> {
                 Some(_) => None,
                 None => self.controller.list_running_nodes().await,
             };
-            check_nodes_can_read(&mut self.sql, &contents, &entry, running_nodes).await?;
+            check_nodes_can_read(
+                &mut self.sql,
+                self.controller.is_from_earlier_release,
+                &contents,
+                &entry,
+                running_nodes,
+            )
+            .await?;
         }
         let clock = self.load_edit_clock().await?;
         let directory = self.sign_directory(contents, clock.latest_version);

@@ -15,6 +15,8 @@ use crate::{
 const RESERVED_PREFIX: &str = "0+@";
 /// Its minimum generation applies to the clients that have neither an entry nor a record.
 const CUTOFF_NAME: &str = "0+@.cutoff";
+/// Its minimum generation is a sequence number of the controllers' audit log.
+const SEAL_BOUND_NAME: &str = "0+@.sealed";
 /// [`RESERVED_PREFIX`] and a fingerprint of 60 bits.
 const RECORD_ID_LENGTH: usize = 15;
 /// The ciphertext that fits in a name of 64 characters.
@@ -106,8 +108,21 @@ impl Contents {
         self.get_minimum_generation(CUTOFF_NAME)
     }
 
-    pub fn set_cutoff_generation(&mut self, minimum_generation: u64) {
-        let name = CUTOFF_NAME.parse().expect("the constant is a valid name");
+    pub fn set_cutoff_generation(&mut self, generation: u64) {
+        self.set_reserved_entry(CUTOFF_NAME, generation);
+    }
+
+    /// Audit entries from this sequence number on must have a tag. It is 0 until a controller has set it.
+    pub fn get_seal_bound(&self) -> u64 {
+        self.get_minimum_generation(SEAL_BOUND_NAME)
+    }
+
+    pub fn set_seal_bound(&mut self, sequence: u64) {
+        self.set_reserved_entry(SEAL_BOUND_NAME, sequence);
+    }
+
+    fn set_reserved_entry(&mut self, name: &'static str, minimum_generation: u64) {
+        let name = name.parse().expect("the constant is a valid name");
         self.identities.insert(name, IdentityOverride { minimum_generation, groups: None });
     }
 

@@ -63,6 +63,27 @@ impl StateDirectory {
         self.save_file(DIRECTORY_FILE, &directory.create_update(0, Scope::Full))
     }
 
+    /// Like [`Self::save_directory`], but a full disk does not keep the older directory, which may lack a revocation.
+    /// The file is then overwritten in place, and an incomplete one fails to load.
+    pub fn replace_directory(&self, directory: &Directory) -> Result<(), StoreError> {
+        match self.save_directory(directory) {
+            Err(StoreError::Io { path, error })
+                if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+                    && path.exists() =>
+            {
+                let bytes = encode_file(&directory.create_update(0, Scope::Full));
+                let overwrite_file = || {
+                    let mut file = fs::OpenOptions::new().write(true).open(&path)?;
+                    file.write_all(&bytes)?;
+                    file.set_len(bytes.len() as u64)?;
+                    file.sync_all()
+                };
+                overwrite_file().map_err(|error| StoreError::Io { path, error })
+            }
+            result => result,
+        }
+    }
+
     /// Reads a file that [`Self::save_file`] wrote. Returns `None` if it does not exist.
     pub fn load_file<T: DeserializeOwned>(&self, file_name: &str) -> Result<Option<T>, StoreError> {
         let path = self.0.join(file_name);
@@ -82,9 +103,12 @@ impl StateDirectory {
 
     pub fn save_file(&self, file_name: &str, value: &impl Serialize) -> Result<(), StoreError> {
         let path = self.0.join(file_name);
-        write_private_file(&path, &crate::encode(&(MAGIC, FORMAT_VERSION, value)))
-            .map_err(|error| StoreError::Io { path, error })
+        write_private_file(&path, &encode_file(value)).map_err(|error| StoreError::Io { path, error })
     }
+}
+
+fn encode_file(value: &impl Serialize) -> Vec<u8> {
+    crate::encode(&(MAGIC, FORMAT_VERSION, value))
 }
 
 /// Replaces `path` with an owner-only file, so that a power loss leaves either the old contents or the new. The

@@ -59,8 +59,9 @@ pub struct RenewalState {
 
 /// Renews the identity in `state_directory` and publishes each new one through `identities`. It never returns.
 ///
-/// Renewal is due after 40 to 60% of the credential's lifetime, when the cached directory shows a newer signing key,
-/// and when `renew_now` is notified. An identity that `weir enroll` has replaced on disk is published too.
+/// Renewal is due after 40 to 60% of the credential's lifetime, when the cached directory shows a newer signing key or
+/// is a client's and has expired, and when `renew_now` is notified. An identity that `weir enroll` has replaced on disk
+/// is published too.
 pub async fn run_renewal(
     dialer: Dialer,
     state_directory: StateDirectory,
@@ -91,11 +92,14 @@ pub async fn run_observed_renewal(
         let received_at = load_receipt_time(&state_directory, credential);
         let signed_at = directory.as_ref().map_or(0, |directory| directory.head().issued_at);
         let age = estimate_age(credential.issued_at, signed_at, received_at, get_unix_seconds());
+        // Relays can withhold directories from a client, and a renewal brings one.
+        let is_outdated = credential.role == Role::Client
+            && directory.as_ref().is_some_and(|held| credential.issued_at + age.as_secs() >= held.head().expires_at);
         let is_rotated = directory.is_some_and(|held| held.head().chain.newest_index() > identity.chain.newest_index());
 
         let mut delay = (lifetime / 10).clamp(MIN_RETRY_DELAY, MAX_CHECK_INTERVAL);
         let mut earliest_request = Instant::now();
-        if is_requested || is_rotated || age >= lifetime.mul_f64(due_fraction) {
+        if is_requested || is_rotated || is_outdated || age >= lifetime.mul_f64(due_fraction) {
             let controllers = state.controllers.borrow().clone();
             state.is_renewing.send_replace(true);
             match request_renewal(&dialer, &state_directory, &identity, controllers).await {

@@ -74,7 +74,8 @@ impl NodeState {
             tracing::warn!(event = "directory_cache_ignored", %error);
             None
         });
-        let cache = DirectoryCache::new(state_directory.clone(), directory.as_ref().map_or(0, Directory::version));
+        let cache =
+            DirectoryCache::new(state_directory.clone(), role, directory.as_ref().map_or(0, Directory::version));
         let mut state = Self::from_parts(Arc::new(identity), directory.map(Arc::new), Some(cache.clone()));
         state.tasks.spawn(weir_enrollment::run_observed_renewal(
             dialer.clone(),

@@ -81,6 +81,21 @@ pub enum AdminRequest {
     SkipCatchUpWithKey { signature: Signature },
 }
 
+impl AdminRequest {
+    /// Returns whether it changes the network in one transaction, so that a repetition needs only the first reply.
+    pub(crate) fn is_single_write(&self) -> bool {
+        matches!(
+            self,
+            Self::Apply { .. }
+                | Self::SetGroups { .. }
+                | Self::Revoke { .. }
+                | Self::AddAdmin { .. }
+                | Self::RotateKey
+                | Self::RetireKeys { .. }
+        )
+    }
+}
+
 /// What an admin has agreed to. A request that would do anything else changes nothing, and its reply is a preview.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Approval<T> {

@@ -268,6 +268,16 @@ impl Session<'_> {
         let RosterArgs { lifetime, output, .. } = &args.common;
         output.as_deref().map_or(Ok(()), check_creatable)?;
         let (roster, mut approval) = (read_roster(&args.file, &args.common)?, args.approval.to_approval());
+        if roster.invitees.len() > 1
+            && roster.errors.is_empty()
+            && roster.invitees.iter().all(|it| it.groups.is_empty())
+        {
+            let message = format!(
+                "the groups column is empty in all {} rows, which would end everyone's access; fill it or pass --group",
+                roster.invitees.len()
+            );
+            return Err(Error::InvalidFile { path: args.file, refusal: refuse_input(None, message) });
+        }
         warn_about_names(
             UNGROUPED_WARNING,
             roster.invitees.iter().filter(|it| it.groups.is_empty()).map(|it| &it.name),

@@ -16,6 +16,9 @@ const NAME_HEADERS: [&str; 6] = ["name", "username", "user", "technician", "emai
 /// The name headers that are also common values.
 const JOB_TITLES: [&str; 2] = ["user", "technician"];
 const GROUP_HEADERS: [&str; 2] = ["groups", "group"];
+const TOTAL_LABELS: [&str; 4] = ["total", "totals", "subtotal", "grandtotal"];
+/// The labels of totals that are also people's names.
+const AMBIGUOUS_TOTAL_LABELS: [&str; 2] = ["sum", "count"];
 /// How many rows, such as a title, may come before the header.
 const MAX_HEADER_INDEX: usize = 20;
 
@@ -86,10 +89,19 @@ pub(super) fn parse_roster(text: &str, name_header: Option<&str>, common_groups:
         return Err(refuse_input(find_line(text, layout.header.position()), message));
     }
     let mut roster = Roster { invitees: Vec::new(), errors: find_stray_quotes(text, &layout) };
+    let mut possible_footer_line = None;
     for row in read_rows(text, layout.delimiter).skip(layout.header_index + 1) {
         let row = row.map_err(|error| refuse_input(find_line(text, error.position()), error.to_string()))?;
         if row.iter().any(|field| !field.is_empty()) && row != layout.header {
             let line = find_line(text, row.position());
+            let (label_column, label) = find_only_label(&row).unwrap_or_default();
+            let has_other_name =
+                label_column != layout.name_column && !row.get(layout.name_column).is_none_or(str::is_empty);
+            let is_total = TOTAL_LABELS.contains(&label.as_str());
+            if is_total && !has_other_name {
+                continue;
+            }
+            possible_footer_line = line.filter(|_| is_total || AMBIGUOUS_TOTAL_LABELS.contains(&label.as_str()));
             match parse_row(&row, &layout) {
                 Ok((name, groups)) => {
                     roster.invitees.push(Invitee { name, groups: [common_groups, &groups].concat(), line })
@@ -98,10 +110,22 @@ pub(super) fn parse_roster(text: &str, name_header: Option<&str>, common_groups:
             }
         }
     }
+    if let Some(line) = possible_footer_line {
+        let message = "this row may hold totals; delete it, or move it up if it is a technician's".into();
+        roster.errors.push(LineError { line, message });
+    }
     if roster.invitees.is_empty() && roster.errors.is_empty() {
         return Err(refuse_input(None, "the file has no rows below its header"));
     }
     Ok(roster)
+}
+
+/// If only one field of `row` has letters, returns its index and its normalized words, without those that are numbers.
+fn find_only_label(row: &StringRecord) -> Option<(usize, String)> {
+    let has_letter = |text: &&str| text.contains(char::is_alphabetic);
+    let mut fields = row.iter().enumerate().filter(|(_, field)| has_letter(field));
+    let (index, field) = fields.next().filter(|_| fields.next().is_none())?;
+    Some((index, field.split([' ', ':']).filter(has_letter).map(str::to_lowercase).collect()))
 }
 
 /// A quoted field may span lines, so a stray quote hides the rows that follow it, and `sync` would revoke their names.

@@ -66,7 +66,15 @@ impl Controller {
                 self.record_admin(self.check_admin(certificate).await?).await?;
                 let is_key_change = matches!(request, AdminRequest::RotateKey | AdminRequest::RetireKeys { .. });
                 let mut context = RequestContext::new(certificate.body.name.clone(), options, write_count);
-                let reply = self.execute_request(&mut context, request).await?;
+                // An attempt that commits after this query supersedes this one, which its caller then sends again.
+                let stored_reply = match request.is_single_write() {
+                    true => context.load_reply(&mut *self.database.pool.acquire().await?).await?,
+                    false => None,
+                };
+                let reply = match stored_reply {
+                    Some(reply) => reply,
+                    None => self.execute_request(&mut context, request).await?,
+                };
                 if is_key_change {
                     self.flush_key_file().await.map_err(describe_unsaved_key)?;
                 }
@@ -88,7 +96,7 @@ impl Controller {
     }
 
     async fn execute_request(&self, context: &mut RequestContext, request: AdminRequest) -> Result<AdminReply, Error> {
-        let actor = context.actor.clone();
+        let (actor, is_single_write) = (context.actor.clone(), request.is_single_write());
         let begin = || self.begin_urgent_transaction(actor.as_str());
         let (transaction, reply) = match request {
             AdminRequest::GetStatus | AdminRequest::SkipCatchUp | AdminRequest::SkipCatchUpWithKey { .. } => {
@@ -187,6 +195,7 @@ impl Controller {
             }
             AdminRequest::Backup => return Err(refuse_input(None, "the database is PostgreSQL; use pg_dump").into()),
         };
+        context.reply = is_single_write.then(|| reply.clone());
         transaction.commit_request(context).await?;
         Ok(reply)
     }

@@ -4,7 +4,7 @@ use std::fs;
 
 use weir_directory::Authority;
 
-use crate::support::*;
+use crate::{merge::restore_and_recover, support::*};
 
 const APPEND_UNTAGGED_ENTRY: &str =
     "INSERT INTO audit_log SELECT MAX(sequence) + 1, 1, 'bo', 'enroll', 'bo', '', 0 FROM audit_log";
@@ -119,4 +119,15 @@ async fn first_start_on_an_empty_database_defers_sealing_to_the_restored_backup(
         }
         assert_edited(&network).await;
     }
+}
+
+#[tokio::test]
+async fn restoration_onto_a_new_disk_seals_no_entry_that_had_a_tag() {
+    let mut network = start_upgraded_network().await;
+    let mut relay = network.add_node("relay-0").await;
+    edit_database(&network, "UPDATE audit_log SET actor = 'ada', tag = 0 WHERE tag <> 0; DELETE FROM audit_seals")
+        .await;
+    network.run_admin("backup @edited").await.unwrap();
+    restore_and_recover(&mut network, &mut relay, Some("edited")).await;
+    assert_edited(&network).await;
 }

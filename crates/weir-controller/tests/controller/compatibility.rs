@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::support::*;
+use crate::{audit::start_untagged_network, merge::restore_and_recover, support::*};
 
 #[tokio::test]
 async fn entries_that_version_0_1_0_cannot_read_wait_for_the_last_node() {
@@ -55,4 +55,24 @@ async fn node_that_has_not_polled_a_new_controller_yet_counts_as_running() {
     };
     let (result, ()) = tokio::join!(network.run_admin("revoke o'brien --force"), poll_late);
     assert!(result.unwrap_err().contains("0.1.0 cannot read"));
+}
+
+#[tokio::test]
+async fn restoration_from_the_key_alone_keeps_the_directory_readable() {
+    let mut network = start_untagged_network().await;
+    let mut relay = network.add_node("relay-0").await;
+    restore_and_recover(&mut network, &mut relay, None).await;
+    assert!(network.run_admin("invite o'brien").await.unwrap_err().contains("0.1.0 cannot read"));
+}
+
+#[tokio::test]
+async fn node_that_may_poll_another_replica_counts_as_running() {
+    let database = postgresql::PostgreSql::start(reserve_address());
+    let mut network = Network::start_with(1, |config| config.database = Some(database.get_url())).await;
+    network.add_node("york-0").await;
+    let pool = sqlx::PgPool::connect(&database.get_url()).await.unwrap();
+    sqlx::query("UPDATE audit_log SET tag = 0").execute(&pool).await.unwrap();
+    network.stop_replica(0).await;
+    network.start_replica(0).await;
+    assert!(network.run_admin("revoke o'brien --force").await.unwrap_err().contains("0.1.0 cannot read"));
 }

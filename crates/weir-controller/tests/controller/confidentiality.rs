@@ -6,7 +6,7 @@ use weir_directory::{AdmissionError, Scope, encode};
 
 use crate::{
     audit::edit_database,
-    merge::{restore_and_fork, restore_and_recover},
+    merge::{copy_disk, restore_and_fork, restore_and_recover},
     support::*,
 };
 
@@ -48,10 +48,7 @@ async fn relays_restore_enrollments_whose_names_they_cannot_read() {
 async fn merge_revokes_the_earlier_of_two_first_enrollments() {
     let mut network = Network::start().await;
     let mut relay = network.add_node("relay-0").await;
-    network.stop_replica(0).await;
-    fs::copy(network.get_path("replica-0/controller.db"), network.get_path("disk.db")).unwrap();
-    network.start_replica(0).await;
-    relay.synchronize_directory().await;
+    copy_disk(&mut network, &mut relay).await;
     let first = network.add_node("ada --group ops").await;
     restore_and_fork(&mut network, &mut relay, Some("disk.db")).await;
     let second = network.enroll(&network.invite("ada --group ops").await, "second").await.unwrap();

@@ -5,7 +5,7 @@ use std::{collections::HashMap, fs, io, path::PathBuf};
 use clap::Parser;
 use serde_json::{Value, json};
 use tokio::{
-    io::AsyncWriteExt,
+    io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
 };
 use weir_controller::admin::{self, AdminArgs};
@@ -197,4 +197,82 @@ async fn sync_that_fails_over_reports_the_changes_of_its_first_attempt() {
     let reply: Value = serde_json::from_str(&output).unwrap();
     let names: Vec<_> = reply["changes"].as_array().unwrap().iter().map(|change| &change["name"]).collect();
     assert_eq!(names, ["ada", "user-0", "user-1"]);
+}
+
+/// Runs `command_line` with two addresses. The first loses the reply, once the command has committed and `run_meanwhile`
+/// has ended.
+async fn lose_first_reply(
+    network: &Network,
+    command_line: &str,
+    run_meanwhile: impl AsyncFnOnce(),
+) -> Result<String, String> {
+    let (listener, mut context) = (TcpListener::bind(reserve_address()).await.unwrap(), network.create_admin_context());
+    let second_listener = TcpListener::bind(reserve_address()).await.unwrap();
+    context.admin.controllers = [&listener, &second_listener].map(|it| it.local_addr().unwrap().to_string()).into();
+    let audit_log = network.query_admin("audit").await;
+    let run_proxies = async {
+        let (mut near_reader, mut near_writer) = listener.accept().await?.0.into_split();
+        let (mut far_reader, mut far_writer) = TcpStream::connect(network.addresses[0]).await?.into_split();
+        let forward_until_commit = async {
+            let mut buffer = vec![0; 1 << 16];
+            loop {
+                let length = far_reader.read(&mut buffer).await.unwrap();
+                if network.query_admin("audit").await != audit_log {
+                    break;
+                }
+                near_writer.write_all(&buffer[..length]).await.unwrap();
+            }
+        };
+        tokio::select! {
+            _ = tokio::io::copy(&mut near_reader, &mut far_writer) => panic!("the command closed its connection"),
+            () = forward_until_commit => {}
+        }
+        run_meanwhile().await;
+        drop((listener, near_reader, near_writer));
+        loop {
+            let (mut near, mut far) =
+                (second_listener.accept().await?.0, TcpStream::connect(network.addresses[0]).await?);
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    };
+    tokio::select! {
+        Err::<(), io::Error>(error) = run_proxies => panic!("{error}"),
+        result = network.run_admin_as(&context, command_line) => result,
+    }
+}
+
+#[tokio::test]
+async fn command_whose_reply_is_lost_does_not_undo_a_later_one() {
+    for (first, later, succeeds) in [
+        ("set-groups ada ops", "set-groups ada field", true),
+        ("revoke ada", "invite ada --re-enroll", true),
+        ("sync @wide.csv --yes", "set-groups ada field", false),
+        ("invite ada --re-enroll", "revoke ada", false),
+    ] {
+        let (network, mut expected) = (Network::start().await, Value::Null);
+        network.add_node("ada --group field").await;
+        fs::write(network.get_path("wide.csv"), "name,groups\nada,ops\n").unwrap();
+        let run_later = async || {
+            network.run_admin(later).await.unwrap();
+            expected = network.query_admin("list technicians").await;
+        };
+        let result = lose_first_reply(&network, first, run_later).await;
+        assert_eq!(network.query_admin("list technicians").await, expected, "{first}");
+        assert_eq!(result.is_ok(), succeeds, "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn apply_whose_reply_is_lost_reports_its_changes() {
+    let network = Network::start().await;
+    fs::write(network.get_path("renamed.toml"), TOPOLOGY.replace("york-0", "york-1")).unwrap();
+    let output = lose_first_reply(&network, "apply @renamed.toml --yes", async || ()).await.unwrap();
+    assert!(output.contains("- connector york-0"), "{output}");
+}
+
+#[tokio::test]
+async fn rotation_whose_reply_is_lost_adds_one_key() {
+    let network = Network::start().await;
+    lose_first_reply(&network, "rotate-key", async || ()).await.unwrap();
+    assert_eq!(network.query_admin("status").await["newest_key_index"], 1);
 }

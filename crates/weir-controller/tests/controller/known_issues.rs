@@ -1,6 +1,9 @@
 //! Open bugs. Each test asserts the right behavior, and is expected to fail.
 
-use crate::audit::{edit_database, restart_replica, start_untagged_network};
+use crate::{
+    audit::{edit_database, restart_replica, start_untagged_network},
+    support::*,
+};
 
 #[tokio::test]
 #[should_panic(expected = "the edited log verifies")]
@@ -9,4 +12,14 @@ async fn edit_of_an_untagged_audit_log_before_its_sealing_is_detected() {
     edit_database(&network, "UPDATE audit_log SET actor = 'ada' WHERE sequence = 1").await;
     restart_replica(&mut network, &["audit-seals"]).await;
     assert!(network.run_admin("audit --verify").await.is_err(), "the edited log verifies");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the controller answers without a report")]
+async fn backup_that_lists_no_relay_waits_for_a_report() {
+    let mut network = Network::start().await;
+    network.run_admin("backup @backup").await.unwrap();
+    network.add_node("relay-0").await;
+    network.restore_disk(Some("backup")).await;
+    assert!(network.run_admin("list").await.is_err(), "the controller answers without a report");
 }

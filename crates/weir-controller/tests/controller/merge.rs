@@ -1,6 +1,6 @@
 //! What a restored controller recovers from the directory, and how it merges commands that it confirmed meanwhile.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use serde_json::json;
 use weir_directory::AdmissionError;
@@ -189,11 +189,16 @@ async fn re_enrollment_after_a_restoration_regains_no_removed_group() {
 async fn start_with_disk_copy() -> (Network, Node, String) {
     let (mut network, mut relay, _) = start_with_backup().await;
     let token = network.invite("bo").await;
+    copy_disk(&mut network, &mut relay).await;
+    (network, relay, token)
+}
+
+/// Copies the stopped controller's database to `disk.db`, which unlike a backup does not show a restoration.
+pub async fn copy_disk(network: &mut Network, relay: &mut Node) {
     network.stop_replica(0).await;
     fs::copy(network.get_path("replica-0/controller.db"), network.get_path("disk.db")).unwrap();
     network.start_replica(0).await;
     relay.synchronize_directory().await;
-    (network, relay, token)
 }
 
 #[tokio::test]
@@ -253,4 +258,45 @@ async fn name_that_was_reinstated_after_the_backup_gets_the_groups_of_a_later_st
     sync_rows(&network, "ada,field", "--yes").await.unwrap();
     relay.synchronize_directory().await;
     assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&ada, service)), [true, false]);
+}
+
+#[tokio::test]
+async fn controller_with_an_old_disk_refuses_a_token_that_has_lost_a_group() {
+    let (mut network, mut relay, _) = start_with_backup().await;
+    let token = network.invite("ada --re-enroll --group field,ops").await;
+    copy_disk(&mut network, &mut relay).await;
+    network.run_admin("set-groups ada field").await.unwrap();
+    restore_and_recover(&mut network, &mut relay, Some("disk.db")).await;
+    assert!(network.enroll(&token, "laptop").await.is_err());
+}
+
+#[tokio::test]
+async fn retirement_before_a_merge_loses_no_revocation() {
+    let (mut network, mut relay, ada) = start_with_backup().await;
+    let bo = network.add_node("bo").await;
+    copy_disk(&mut network, &mut relay).await;
+    network.run_admin("revoke ada").await.unwrap();
+    restore_and_fork(&mut network, &mut relay, Some("disk.db")).await;
+    for command in ["rotate-key", "retire-keys --force", "revoke bo"] {
+        network.run_admin(command).await.unwrap();
+    }
+    relay.renew_identity().await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!([relay.admit_node(&ada), relay.admit_node(&bo)], [Err(AdmissionError::Revoked); 2]);
+}
+
+#[tokio::test]
+async fn retired_key_is_not_trusted_from_a_node_that_is_unlisted_or_has_renewed() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    copy_disk(&mut network, &mut relay).await;
+    let mut unlisted = network.add_node("relay-1").await;
+    network.restore_disk(Some("disk.db")).await;
+    relay.synchronize_directory().await;
+    network.run_admin("rotate-key").await.unwrap();
+    relay.renew_identity().await.unwrap();
+    network.run_admin("retire-keys").await.unwrap();
+    relay.directory = unlisted.directory.clone();
+    let _ = tokio::join!(relay.poll_directory(Duration::ZERO), unlisted.poll_directory(Duration::ZERO));
+    assert_eq!(network.get_state("relay-1").await, "not-invited");
 }

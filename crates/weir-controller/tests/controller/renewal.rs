@@ -93,3 +93,43 @@ async fn reply_that_keeps_arriving_outlasts_the_timeout() {
     client.send_request::<Grant>(RENEW_PATH, &0_u64, timeout).await.unwrap();
     assert!(started_at.elapsed() > timeout);
 }
+
+#[tokio::test]
+async fn client_whose_directory_has_expired_gets_one_from_a_controller() {
+    let network = Network::start_with(1, |config| config.directory_lifetime = Duration::from_secs(2)).await;
+    let (_, ada) = (network.add_node("york-0").await, network.add_node("ada").await);
+    network.run_admin("revoke york-0").await.unwrap();
+    wait_until("the directory expires", async || weir_enrollment::get_unix_seconds() > ada.directory.head().expires_at)
+        .await;
+    wait_until("the client has the revocation", async || {
+        // The task checks at its start, and then only after minutes.
+        let identities = watch::Sender::new(Arc::new(ada.identity.clone()));
+        let renewal = run_renewal(create_dialer(), ada.state_directory.clone(), identities, Arc::default());
+        let _ = tokio::time::timeout(Duration::from_secs(1), renewal).await;
+        ada.state_directory.load_directory(&ada.identity).unwrap().unwrap().get_node("york-0").is_none()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn simultaneous_renewals_share_their_writes() {
+    let network = Network::start().await;
+    let mut nodes = Vec::new();
+    for index in 0..16 {
+        nodes.push(network.add_node(&format!("user-{index}")).await);
+    }
+    let options = sqlx::sqlite::SqliteConnectOptions::new().filename(network.get_path("replica-0/controller.db"));
+    let pool = sqlx::SqlitePool::connect_with(options).await.unwrap();
+    let create_query = || sqlx::query_scalar::<_, i64>("SELECT write_count FROM network");
+    let previous_count = create_query().fetch_one(&pool).await.unwrap();
+    let write_lock = pool.begin_with("BEGIN IMMEDIATE").await.unwrap();
+    let release_lock = async {
+        sleep(Duration::from_secs(2)).await;
+        write_lock.rollback().await.unwrap();
+    };
+    tokio::join!(futures_util::future::try_join_all(nodes.iter_mut().map(Node::renew_identity)), release_lock)
+        .0
+        .unwrap();
+    let write_count = create_query().fetch_one(&pool).await.unwrap() - previous_count;
+    assert!(write_count < nodes.len() as i64, "{write_count} writes");
+}

@@ -111,3 +111,26 @@ async fn revoked_name_keeps_its_groups_and_not_those_of_an_unused_token() {
     network.run_admin("revoke ada").await.unwrap();
     assert_eq!(network.query_admin("invite ada --re-enroll").await["tokens"][0]["groups"], json!(["field"]));
 }
+
+#[tokio::test]
+async fn row_of_totals_is_not_invited() {
+    let network = Network::start().await;
+    for footer in ["Total,", "TOTAL,2", "Total: 2", "Grand total,2", ",Totals", "Subtotal,1\nTotal,2\n,\n"] {
+        let reply = sync_rows(&network, &format!("sum,\ntotal,field\n{footer}"), "--dry-run").await.unwrap();
+        let names: Vec<_> = reply["changes"].as_array().unwrap().iter().map(|change| &change["name"]).collect();
+        assert_eq!(names, ["sum", "total"], "{footer}");
+    }
+    for text in ["name;groups\nada;field\nSum;\n;\n", "ship,user,groups\nAurora,ada,field\nTotal,1,\n"] {
+        std::fs::write(network.get_path("staff.csv"), text).unwrap();
+        let error = network.run_admin("sync @staff.csv --yes").await.unwrap_err();
+        assert!(error.contains("line 3: this row may hold totals"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn empty_groups_column_removes_no_group() {
+    let network = Network::start().await;
+    sync_rows(&network, "ada,field\nbo,ops", "--yes").await.unwrap();
+    assert!(sync_rows(&network, "ada,\nbo,", "--yes").await.unwrap_err().contains("is empty in all 2 rows"));
+    sync_rows(&network, "ada,\nbo,", "--yes --group field").await.unwrap();
+}

@@ -66,3 +66,27 @@ fn damaged_files_give_typed_errors() {
     edited[original.windows(7).position(|window| window == b"revoked").unwrap()] = b'x';
     assert!(matches!(load_bytes(&edited), StoreError::Directory { error: DirectoryError::HashMismatch, .. }));
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn full_disk_keeps_no_older_directory() {
+    const PATH_VARIABLE: &str = "WEIR_SMALL_FILESYSTEM";
+    let Some(path) = std::env::var_os(PATH_VARIABLE) else {
+        let mount_point = tempfile::tempdir().unwrap();
+        let script = format!(r#"mount -t tmpfs -o size=64k tmpfs "${PATH_VARIABLE}" && exec "$0" full_disk_keeps_no"#);
+        let mut command = std::process::Command::new("unshare");
+        command.args(["--mount", "sh", "-c", &script]).arg(std::env::current_exe().unwrap());
+        let output = command.env(PATH_VARIABLE, mount_point.path()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        return;
+    };
+    let (state_directory, identity, _) = save_state(Path::new(&path), "relay-0", Role::Relay);
+    fs::write(Path::new(&path).join("filler"), [0; 64 << 10]).unwrap_err();
+    let (authority, mut contents) = (create_authority(), create_contents());
+    state_directory.replace_directory(&sign_contents(&authority, contents.clone(), 8)).unwrap();
+    assert_eq!(state_directory.load_directory(&identity).unwrap().unwrap().version(), 8);
+
+    (0..1000).for_each(|index| contents.identities.insert(parse_name(&format!("user-{index}")), Default::default()));
+    state_directory.replace_directory(&sign_contents(&authority, contents, 9)).unwrap_err();
+    assert!(state_directory.load_directory(&identity).is_err());
+}

@@ -14,8 +14,11 @@ CREATE TABLE token_seeds (
     PRIMARY KEY (request_id, seed)
 );
 
--- The commands that have added a signing key.
-DROP TABLE IF EXISTS key_rotations;
-CREATE TABLE key_rotations (
-    command_id BIGINT NOT NULL PRIMARY KEY
+-- The command that made each write in `admin_writes`, and its reply if that was its only write.
+DROP TABLE IF EXISTS command_writes;
+CREATE TABLE command_writes (
+    write_count BIGINT NOT NULL PRIMARY KEY,
+    command_id BIGINT NOT NULL,
+    reply BYTEA NOT NULL
 );
+CREATE INDEX command_writes_by_command ON command_writes (command_id);

@@ -1,0 +1,19 @@
+# access-27: `retire-keys` before a merge stops later revocations
+
+Status: fixed
+
+Found by a model tester of the operator's tools.
+
+**How it showed.** After a restoration, `skip-catch-up`, `rotate-key` and `retire-keys --force`, the returning nodes refused every directory. A revoked technician kept access.
+
+**Cause.** The controller ignored a directory that a retired key had signed, so its own lacked the nodes' revocations for good.
+
+**Fix.** It merges such a directory from a node whose keys it lists, if that node has not renewed since the retirement, or within one `credential_lifetime` of a restoration or a `skip-catch-up`.
+
+**Failed attempts.** None.
+
+**Test.** `merge::retirement_before_a_merge_loses_no_revocation` of weir-controller, which fails without the fix. `retired_key_is_not_trusted_from_a_node_that_is_unlisted_or_has_renewed` guards the limits.
+
+**Rerun.** `retirement_blocks_merge.py` holds.
+
+**Cost.** In those two cases, whoever has both a retired `network-key` and a listed node's private keys can have a forged directory merged.
