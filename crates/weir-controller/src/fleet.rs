@@ -104,6 +104,8 @@ type Reports<T> = BTreeMap<Name, (UnixSeconds, T)>;
 /// The topology and the nodes' reports at one time.
 pub(crate) struct Fleet<'a> {
     directory: &'a Directory,
+    /// See [`crate::snapshot::Snapshot::history`].
+    history: Vec<(u64, UnixSeconds)>,
     reports: Reports<ReportedState>,
     /// The nodes that are up even if they have no recent report.
     unreported: HashSet<Name>,
@@ -138,7 +140,13 @@ impl Controller {
         let (reports, mut unreported) =
             (self.load_reports("node_reports").await?, self.poll_contacts.list_polling_nodes());
         unreported.retain(|name| self.has_database_failed.load(Ordering::Relaxed) || !reports.contains_key(name));
-        Ok(Fleet { directory, reports, unreported, now: get_unix_seconds() })
+        Ok(Fleet {
+            directory,
+            history: self.get_snapshot().history.clone(),
+            reports,
+            unreported,
+            now: get_unix_seconds(),
+        })
     }
 
     /// Lists the sessions that have `name` as their identity, site, connector or a relay.
@@ -260,7 +268,9 @@ impl Fleet<'_> {
                 Some(_) => NodeHealth::Offline,
             };
         };
-        let head = self.directory.head();
+        let is_overdue = |&(version, issued_at)| {
+            *directory_version < version && received_at.saturating_sub(issued_at) > DISTRIBUTION_TIMEOUT
+        };
         if report.is_draining {
             NodeHealth::Draining
         } else if !report.is_accepting {
@@ -269,7 +279,7 @@ impl Fleet<'_> {
             NodeHealth::CatchingUp
         } else if report.linked_relay_count == 0 {
             NodeHealth::Isolated
-        } else if *directory_version < head.version && *received_at > head.issued_at + DISTRIBUTION_TIMEOUT {
+        } else if self.history.iter().any(is_overdue) {
             NodeHealth::Outdated
         } else {
             NodeHealth::Ok

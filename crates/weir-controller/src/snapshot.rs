@@ -3,9 +3,12 @@
 //! In that view, a technician whom nodes know only by an encrypted record has an ordinary entry. Such an entry is
 //! published once it is edited, because nodes must then enforce it.
 
-use weir_directory::{Authority, Contents, Directory, IdentityOverride, Table};
+use weir_directory::{Authority, Contents, Directory, IdentityOverride, Table, UnixSeconds};
 
 use crate::key_file::KeyFile;
+
+/// Longer than a node's report counts as recent.
+const HISTORY_SECONDS: u64 = 30;
 
 /// The directory of an empty database has version 0 and is never served.
 pub(crate) struct Snapshot {
@@ -15,6 +18,8 @@ pub(crate) struct Snapshot {
     pub contents: Contents,
     /// The generation and groups of each name's newest record.
     pub enrollments: Table<IdentityOverride>,
+    /// The version and issue time of `directory`, of the recent ones, and of the one before those.
+    pub history: Vec<(u64, UnixSeconds)>,
 }
 
 impl Snapshot {
@@ -26,7 +31,10 @@ impl Snapshot {
         let mut contents = directory.contents().clone_without_records();
         let published = std::mem::replace(&mut contents.identities, enrollments.clone());
         contents.identities.merge_changes(published);
-        Self { authority, directory, contents, enrollments }
+        let (previous, issued_at) = (ancestor.map_or(&[][..], |it| &it.history), directory.head().issued_at);
+        let first_index = previous.iter().rposition(|(_, time)| time + HISTORY_SECONDS < issued_at).unwrap_or(0);
+        let history = [&previous[first_index..], &[(directory.version(), issued_at)]].concat();
+        Self { authority, directory, contents, enrollments, history }
     }
 
     pub fn create_empty(key_file: &KeyFile) -> Self {

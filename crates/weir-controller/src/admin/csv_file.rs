@@ -1,5 +1,7 @@
 //! Reads invitees from CSV as spreadsheets save it, and writes their tokens.
 
+use std::collections::HashSet;
+
 use csv::{Position, ReaderBuilder, StringRecord, Trim};
 use weir_directory::{Name, NameError};
 use weir_enrollment::api::{LineError, Refusal};
@@ -135,12 +137,18 @@ fn find_stray_quotes(text: &str, layout: &Layout) -> Vec<LineError> {
     let mut rows = read_rows(text, layout.delimiter).skip(layout.header_index + 1).flatten();
     let has_only_emails =
         rows.all(|row| row.get(layout.name_column).is_none_or(|name| name.is_empty() || name.contains('@')));
+    let rows = read_rows(text, layout.delimiter).skip(layout.header_index + 1).flatten();
+    let listed_groups = rows.flat_map(|row| parse_row(&row, layout)).flat_map(|(_, groups)| groups).collect();
     // The caller reports a row that cannot be read.
     while reader.read_record(&mut row).unwrap_or(false) {
         let start = row.position().map_or(0, Position::byte);
-        if let Some(message) =
-            check_quotes(&row, &text[start as usize..reader.position().byte() as usize], layout, has_only_emails)
-        {
+        if let Some(message) = check_quotes(
+            &row,
+            &text[start as usize..reader.position().byte() as usize],
+            layout,
+            has_only_emails,
+            &listed_groups,
+        ) {
             errors.push(LineError { line: find_line(text, row.position()).unwrap_or_default(), message });
         }
     }
@@ -148,7 +156,13 @@ fn find_stray_quotes(text: &str, layout: &Layout) -> Vec<LineError> {
 }
 
 /// Returns an error message. `source` is the text from which the untrimmed `row` was read.
-fn check_quotes(row: &StringRecord, source: &str, layout: &Layout, has_only_emails: bool) -> Option<String> {
+fn check_quotes(
+    row: &StringRecord,
+    source: &str,
+    layout: &Layout,
+    has_only_emails: bool,
+    listed_groups: &HashSet<Name>,
+) -> Option<String> {
     let delimiter = char::from(layout.delimiter);
     // A lone quote opens a field that starts with the delimiter, and shifts the later columns.
     let last_column = layout.group_columns.iter().fold(layout.name_column, |last, &index| last.max(index));
@@ -167,16 +181,25 @@ fn check_quotes(row: &StringRecord, source: &str, layout: &Layout, has_only_emai
     let min_field_count = (layout.group_columns.len() + 2).min(layout.header.len());
     let parse_line = |line| {
         let fields = split_line(line, delimiter);
-        parse_row(&fields, layout).ok().filter(|_| fields.len() >= min_field_count).map(|(name, _)| name)
+        parse_row(&fields, layout).ok().filter(|_| fields.len() >= min_field_count)
     };
     let mut lines = source.trim_start_matches('\n').lines();
-    parse_line(lines.next()?)?;
+    let (name, groups) = parse_line(lines.next()?)?;
+    // The first line of a cell before the name may be any text, so it counts as a row only if it resembles the others.
+    if row.iter().take(layout.name_column).any(|field| field.contains('\n'))
+        && ((has_only_emails && name.as_str().contains('@'))
+            || groups.iter().any(|group| listed_groups.contains(group)))
+    {
+        return Some(format!(
+            "a quote (\") joins the row of {name:?} with the next; remove the quote or the line break"
+        ));
+    }
     // Text with a closing quote before the first delimiter is the end of a cell, and not the start of a row.
     let is_end_of_cell = |line: &str| line.split(delimiter).next().is_some_and(|it| it.ends_with('"') && it.len() > 1);
-    let name = lines
+    let (name, _) = lines
         .filter(|line| !is_end_of_cell(line))
         .filter_map(parse_line)
-        .find(|name| !has_only_emails || name.as_str().contains('@'))?;
+        .find(|(name, _)| !has_only_emails || name.as_str().contains('@'))?;
     Some(format!("a quote (\") joins this line with the row of {name:?}; remove the quote or the line break"))
 }
 
@@ -342,6 +365,10 @@ mod tests {
             ("user;a;b;groups\nbo;\";\";field;\n", "line 2: a quote (\") joins several fields"),
             ("user|a|b|groups\nbo  |\"   |\"  |field\n", "line 2: a quote (\") joins several fields"),
             ("user,groups,ship\nbo,\",\"\n", "line 2: a quote (\") joins several fields"),
+            (
+                "ship,name,groups\n\"Aurora,ada,field\nBorealis\",bo,field\n",
+                "line 2: a quote (\") joins the row of \"ada\"",
+            ),
             ("ada,field\n", "line 1: expected a header"),
             ("First name;Name;Groups\nAda;Lovelace;field\n", "line 1: beside \"First name\", the column \"Name\" may"),
             ("Vorname;Name;E-Mail;Groups\nAda;Lovelace;ada@example.com;field\n", "line 1: beside \"Vorname\""),

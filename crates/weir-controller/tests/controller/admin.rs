@@ -267,3 +267,14 @@ async fn retirement_by_version_0_1_0_does_not_end_its_admin_credentials() {
     network.run_admin_as(&context, "retire-keys --force").await.unwrap();
     assert!(use_old_file().await.unwrap_err().contains("retired key"));
 }
+
+#[tokio::test]
+async fn node_is_outdated_although_the_newest_directory_is_recent() {
+    let network = Network::start().await;
+    let connector = network.add_node("york-0").await;
+    network.run_admin("revoke --force ada").await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+    network.run_admin("revoke --force bo").await.unwrap();
+    connector.send_report().await;
+    assert!(network.run_admin("status").await.unwrap().contains("connectors outdated: york-0"));
+}

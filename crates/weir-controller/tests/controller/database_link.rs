@@ -17,11 +17,7 @@ use tokio::{
     task::{JoinHandle, JoinSet},
     time::{sleep, timeout},
 };
-use weir_directory::NodeReport;
-use weir_enrollment::{
-    api::{ReportRequest, ReportedState},
-    poll_directory, send_report,
-};
+use weir_enrollment::poll_directory;
 
 use crate::support::{postgresql::PostgreSql, *};
 
@@ -97,17 +93,7 @@ async fn replica_without_its_database_leaves_a_new_nodes_report_to_the_other() {
     replicas.proxy.abort();
     token.controllers.remove(0);
     let node = replicas.network.enroll(&token.to_string(), "york-0").await.unwrap();
-    let report = NodeReport {
-        is_synchronized: true,
-        is_draining: false,
-        is_accepting: true,
-        load_percent: 0,
-        circuit_count: 0,
-        linked_relay_count: 1,
-        services: Vec::new(),
-    };
-    let state = ReportedState { version: "1".parse().unwrap(), directory_version: node.directory.version(), report };
-    send_report(&create_dialer(), &node.identity, None, &ReportRequest { state, sessions: None }).await.unwrap();
+    node.send_report().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -18,8 +18,11 @@ use weir_controller::{
     ControllerConfig, Metrics, Server,
     admin::{self, AdminArgs, AdminContext},
 };
-use weir_directory::{Directory, Identity, Scope, StateDirectory};
-use weir_enrollment::{Error, api::Refusal};
+use weir_directory::{Directory, Identity, NodeReport, Scope, StateDirectory};
+use weir_enrollment::{
+    Error,
+    api::{Refusal, ReportRequest, ReportedState},
+};
 use weir_transport::{Dialer, DialerConfig};
 
 pub const TOPOLOGY: &str = r#"regions = ["eu"]
@@ -260,6 +263,23 @@ impl Node {
     pub async fn renew_identity(&mut self) -> Result<(), Error> {
         self.identity = weir_enrollment::renew_identity(&create_dialer(), &self.state_directory).await?;
         Ok(())
+    }
+
+    pub async fn send_report(&self) {
+        let report = NodeReport {
+            is_synchronized: true,
+            is_draining: false,
+            is_accepting: true,
+            load_percent: 0,
+            circuit_count: 0,
+            linked_relay_count: 1,
+            services: Vec::new(),
+        };
+        let state =
+            ReportedState { version: "1".parse().unwrap(), directory_version: self.directory.version(), report };
+        weir_enrollment::send_report(&create_dialer(), &self.identity, None, &ReportRequest { state, sessions: None })
+            .await
+            .unwrap();
     }
 
     pub fn admit_node(&self, other: &Node) -> Result<(), weir_directory::AdmissionError> {
