@@ -73,8 +73,10 @@ pub fn run_input(input: &[u8]) {
 
 pub fn create_seeds() -> Vec<Vec<u8>> {
     let mut rng = StdRng::seed_from_u64(0);
-    let exchange = create_stream_signals().map(Step::ReceiveSignals).into_iter().chain([Step::Read, Step::Finish]);
-    let mut seeds = vec![encode_steps(exchange)];
+    let create_exchange = |[data, fin]: [Cell; 2]| {
+        encode_steps([Step::ReceiveSignals(data), Step::ReceiveSignals(fin), Step::Read, Step::Finish])
+    };
+    let mut seeds: Vec<_> = create_stream_signals().map(create_exchange).collect();
     seeds.extend((0..30).map(|_| {
         let [signals, body] = [draw_signals(&mut rng), draw_body(&mut rng)].map(Cell::for_last_hop);
         let (first, second) = (Step::ReceiveSignals(signals), Step::Receive(body));

@@ -4,7 +4,7 @@
 use rand::{SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 use weir_directory::Role;
-use weir_proto::wire::{Signal, encode_item};
+use weir_proto::wire::{Lane, Signal, encode_item};
 use weir_sim::{Expectation, Simulation};
 
 use crate::{
@@ -64,15 +64,19 @@ pub fn run_input(input: &[u8]) {
     assert!(client.ping_hop(simulation, circuit, 3));
 }
 
-/// The signals of one side of stream 0 that sends three bytes and closes.
-pub(crate) fn create_stream_signals() -> [Cell; 2] {
-    let data = encode_with_bytes(&Signal::Data { stream: 0, offset: 0 }, b"abc");
-    [data, encode_item(&Signal::Fin { stream: 0, offset: 3 })].map(Cell::for_last_hop)
+/// The signals of one side of stream 0 that sends data and closes: on each lane, in one cell and in several.
+pub(crate) fn create_stream_signals() -> impl Iterator<Item = [Cell; 2]> {
+    let create_cells = |lane, size| {
+        let data = encode_with_bytes(&Signal::Data { stream: 0, offset: 0 }, &vec![1; size]);
+        let fin = encode_item(&Signal::Fin { stream: 0, offset: size as u64 });
+        [data, fin].map(|body| Cell { lane, ..Cell::for_last_hop(body) })
+    };
+    Lane::ALL.into_iter().flat_map(move |lane| [3, 300, 3000].map(|size| create_cells(lane, size)))
 }
 
 pub fn create_seeds() -> Vec<Vec<u8>> {
     let mut rng = StdRng::seed_from_u64(0);
-    let mut seeds = vec![encode_steps(create_stream_signals().map(Step::SendSignals))];
+    let mut seeds: Vec<_> = create_stream_signals().map(|cells| encode_steps(cells.map(Step::SendSignals))).collect();
     seeds.extend((0..30).map(|_| {
         let [signals, body] = [draw_signals(&mut rng), draw_body(&mut rng)].map(Cell::for_last_hop);
         encode_steps([

@@ -6,6 +6,8 @@ use weir_proto::wire::{HOP_COUNT, Lane, MAX_BODY_SIZE};
 
 /// Keeps the slowest input within a small multiple of the fastest.
 const MAX_STEP_COUNT: usize = 64;
+/// An upper bound.
+const SEGMENT_HEADER_SIZE: usize = 32;
 
 /// Decodes steps up to the first malformed one, so that a mutation leaves the steps before it intact.
 pub fn decode_steps<'a, T: Deserialize<'a>>(mut input: &'a [u8]) -> impl Iterator<Item = T> {
@@ -40,7 +42,7 @@ impl Cell {
 
     /// The start of the body, which leaves room for the header of a segment.
     pub fn get_signals(&self) -> &[u8] {
-        &self.get_body()[..self.get_body().len().min(200)]
+        &self.get_body()[..self.get_body().len().min(MAX_BODY_SIZE - SEGMENT_HEADER_SIZE)]
     }
 
     pub fn get_body(&self) -> &[u8] {

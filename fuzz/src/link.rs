@@ -9,7 +9,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use weir_directory::Role;
-use weir_proto::wire::{Item, MAX_RECORD_SIZE, read_item};
+use weir_proto::wire::{Frame, Item, MAX_RECORD_SIZE, read_item};
 use weir_sim::{Expectation, Interceptor, Simulation, Source, StreamPlan};
 
 use crate::{
@@ -82,8 +82,8 @@ pub(crate) fn capture_records() -> Vec<(u16, Vec<u8>)> {
         let (mut rest, mut item_types) = (record.as_mut_slice(), BTreeSet::new());
         while !rest.is_empty() {
             item_types.insert(match read_item(&mut rest).unwrap() {
-                Item::Frame(frame) => Some(weir_directory::encode(&frame)[0]),
-                Item::Run(..) => None,
+                Item::Frame(frame) => (weir_directory::encode(&frame)[0], None),
+                Item::Run(header, _) => (0, Some(header.lane as u8)),
             });
         }
         if shapes.insert((route.source, route.destination, item_types)) {
@@ -95,13 +95,23 @@ pub(crate) fn capture_records() -> Vec<(u16, Vec<u8>)> {
     records.take()
 }
 
+/// Returns a paced record without its runs, which is how a bulk connection's keepalive looks.
+pub(crate) fn create_keepalive(record: &[u8]) -> Option<Vec<u8>> {
+    match read_item(&mut record.to_vec().as_mut_slice()) {
+        Ok(Item::Frame(frame @ Frame::Paced(_))) => Some(frame.encode_record()),
+        _ => None,
+    }
+}
+
 pub fn create_seeds() -> Vec<Vec<u8>> {
     let create_seed = |(index, record): (u16, Vec<u8>)| {
         let bytes = record[..record.len().min(16)].to_vec();
         let edit = if record.len() > 400 { Edit::Overwrite { offset: 0, bytes } } else { Edit::Replace(record) };
         encode_steps([(index, edit)])
     };
-    let mut seeds: Vec<_> = capture_records().into_iter().map(create_seed).collect();
+    let records = capture_records();
+    let keepalives = records.iter().filter_map(|(index, record)| Some((*index, create_keepalive(record)?)));
+    let mut seeds: Vec<_> = records.iter().cloned().chain(keepalives).map(create_seed).collect();
     // Frames that an undisturbed run does not send.
     let rng = &mut rand::SeedableRng::seed_from_u64(0);
     seeds.extend((0..40).map(|index| encode_steps([(5 * index, Edit::Insert(draw_frame(rng)))] as [Step; 1])));

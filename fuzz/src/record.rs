@@ -5,7 +5,11 @@ use rand::{SeedableRng, rngs::StdRng};
 use weir_directory::{decode, encode};
 use weir_proto::wire::{Frame, Gossip, Hello, Item, Purpose, read_item, read_message};
 
-use crate::{directory::NETWORK, link::capture_records, support::arbitrary::draw_body};
+use crate::{
+    directory::NETWORK,
+    link::{capture_records, create_keepalive},
+    support::arbitrary::draw_body,
+};
 
 pub fn run_input(input: &[u8]) {
     if let Ok(hello) = Hello::decode(input) {
@@ -36,6 +40,7 @@ pub fn run_input(input: &[u8]) {
 
 pub fn create_seeds() -> Vec<Vec<u8>> {
     let mut seeds: Vec<_> = capture_records().into_iter().map(|(_, record)| record).collect();
+    seeds.push(seeds.iter().find_map(|record| create_keepalive(record)).expect("the network sent no paced record"));
     let signed_credential = NETWORK.get_first_identity().signed_credential.clone();
     seeds.push(Hello { signed_credential, purpose: Purpose::Link { worker_index: None } }.encode());
     let fragment = &encode(&Gossip { update: Some(NETWORK.create_update(0)), ..Gossip::default() });
