@@ -1,10 +1,13 @@
 """One end of a stream: it sends a known byte sequence and compares every byte that it receives."""
 
+import ctypes
+import fcntl
 import os
 import random
 import select
 import socket
 import struct
+import termios
 import threading
 import time
 from abc import ABC, abstractmethod
@@ -18,15 +21,25 @@ PERIOD = 4_194_301
 PAYLOAD = random.Random(0).randbytes(PERIOD) * 2
 MIN_GAP_SECONDS = 0.5
 POLL_SECONDS = 0.2
+SO_ATTACH_FILTER, BPF_RET = 26, 6
+# A segment that another CPU has already passed through the socket's filter is queued within this time.
+FILTER_SECONDS = 0.02
 
 
 def get_payload_position(key: int, offset: int) -> int:
     return (key * 1_000_003 + offset) % PERIOD
 
 
-def reset_socket(connection: socket.socket) -> None:
+def reset_socket(connection: socket.socket) -> int:
+    """Returns the unread bytes that the kernel had accepted. A filter drops segments that arrive after the count."""
+    program = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
+    connection.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program)))
+    time.sleep(FILTER_SECONDS)
+    unread_bytes = ctypes.c_int()
+    fcntl.ioctl(connection, termios.FIONREAD, unread_bytes)
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     connection.close()
+    return unread_bytes.value
 
 
 class Channel(ABC):
@@ -51,7 +64,7 @@ class SocketChannel(Channel):
 
     def close_channel(self, end: End) -> None:
         if end.has_aborted:
-            reset_socket(self.connection)
+            end.unread_bytes = reset_socket(self.connection)
         else:
             self.connection.close()
 
@@ -64,6 +77,7 @@ class Application:
         self.send_key, self.receive_key = send_key, send_key ^ 1
         self.size = None if behavior.size is None else end.sent_bytes + behavior.size
         self.last_read_at = self.next_write_at = time.time()
+        self.last_write_at = 0.0
 
     def run_stream(self, stop: threading.Event) -> None:
         end, channel = self.end, self.channel
@@ -84,10 +98,13 @@ class Application:
             if self.behavior.should_abort:
                 end.has_aborted = True
             else:
+                self.record_write()
                 channel.send_fin()
                 end.has_sent_fin = True
             return
         delay = self.next_write_at - time.time()
+        if self.behavior.is_stalled and not is_stopping:
+            self.last_read_at = time.time()
         masks: dict[int, int] = {}
         if not end.has_sent_fin:
             masks[channel.write_descriptor] = select.POLLOUT if delay <= 0 else 0
@@ -105,7 +122,14 @@ class Application:
             if events & select.POLLOUT and not events & select.POLLERR:
                 self.write_chunk()
 
+    def record_write(self) -> None:
+        now = time.time()
+        if now - self.last_write_at > MIN_GAP_SECONDS:
+            self.end.write_times[self.end.sent_bytes] = now
+        self.last_write_at = now
+
     def write_chunk(self) -> None:
+        self.record_write()
         size = self.behavior.chunk_size
         if self.size is not None:
             size = min(size, self.size - self.end.sent_bytes)
@@ -119,8 +143,8 @@ class Application:
         position = get_payload_position(self.receive_key, end.received_bytes)
         if end.wrong_offset is None and not PAYLOAD.startswith(data, position):
             end.wrong_offset = end.received_bytes
-        if now - self.last_read_at > MIN_GAP_SECONDS:
-            end.read_gaps.append((self.last_read_at, now))
+        if now - self.last_read_at > MIN_GAP_SECONDS and not end.has_received_eof:
+            end.read_gaps.append((self.last_read_at, now, end.received_bytes))
         end.received_bytes += len(data)
         self.last_read_at = now
         return bool(data)

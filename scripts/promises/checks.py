@@ -34,8 +34,25 @@ def select_faults(record: Record, stream: Stream, margin_seconds: float = 0.0) -
     return [fault for fault in record.faults if fault.overlaps(stream.client_end.opened_at, ended_at)]
 
 
-def has_node_fault(faults: list[Fault], node: str, *actions: str) -> bool:
-    return any(fault.node == node and fault.action in actions for fault in faults)
+def is_killed_after(faults: list[Fault], node: str, time: float) -> bool:
+    kill_times = [fault.started_at for fault in faults if (fault.action, fault.node) == ("kill", node)]
+    return any(time < killed_at + CONFIRMATION_SECONDS for killed_at in kill_times)
+
+
+def list_waits(sender: End, receiver: End) -> list[tuple[float, float]]:
+    """Returns the periods in which `receiver` read nothing, although `sender` had written more, or its FIN."""
+    return [
+        (max(start, sender.write_times.get(offset, start)), stop)
+        for start, stop, offset in receiver.read_gaps
+        if offset < sender.sent_bytes or sender.has_sent_fin
+    ]
+
+
+def list_stream_waits(stream: Stream) -> list[tuple[float, float]]:
+    """Returns the wait for the open's outcome, and those of both directions."""
+    opened_at = min([stream.client_end.closed_at, *(end.opened_at for end in stream.service_ends)])
+    waits = [wait for sender, receiver, _ in get_directions(stream) for wait in list_waits(sender, receiver)]
+    return [(stream.client_end.opened_at, opened_at), *waits]
 
 
 def check_delivery(stream: Stream) -> Violations:
@@ -53,8 +70,7 @@ def check_delivery(stream: Stream) -> Violations:
 
 def check_offsets(stream: Stream) -> Violations:
     for sender, receiver, events in get_directions(stream):
-        # An application that aborts leaves bytes in its kernel uncounted, as does a killed `weir connect`.
-        accepted_bytes = sender.sent_bytes if receiver.has_aborted else receiver.received_bytes
+        accepted_bytes = receiver.count_accepted_bytes()
         for event in events:
             if event.confirmed_offset > min(event.sent_offset, accepted_bytes):
                 yield "false_offset", f"the far application accepted {accepted_bytes} bytes: {event}"
@@ -72,14 +88,14 @@ def check_connect(stream: Stream, faults: list[Fault]) -> Violations:
         return
     sender, receiver, _ = get_directions(stream)[0]
     if stream.exit_status == 0:
-        if receiver.received_bytes != sender.sent_bytes and not receiver.has_aborted:
+        if receiver.count_accepted_bytes() != sender.sent_bytes:
             yield "connect_status", f"status 0, but {receiver.received_bytes} of {sender.sent_bytes} bytes arrived"
     elif stream.exit_status != 1 or not stream.stderr:
         yield "connect_status", f"status {stream.exit_status}, stderr {stream.stderr!r}"
     elif match := re.search(r"confirmed_offset\D(\d+)", stream.stderr):
-        if int(match[1]) > receiver.received_bytes and not receiver.has_aborted:
+        if int(match[1]) > receiver.count_accepted_bytes():
             yield "false_offset", f"the service accepted {receiver.received_bytes} bytes: {stream.stderr!r}"
-    elif receiver.received_bytes and not has_node_fault(faults, stream.client, "kill", "drain"):
+    elif receiver.received_bytes and not is_killed_after(faults, stream.client, sender.opened_at):
         yield "connect_status", f"the service received {receiver.received_bytes} bytes, no offset in {stream.stderr!r}"
 
 
@@ -91,16 +107,16 @@ def check_access_log(stream: Stream, faults: list[Fault]) -> Violations:
         yield "access_log", f"wrong peer or service: {events[0]}"
     final_events = [event for event in events if event.name in ("stream_closed", "stream_reset")]
     kills = [fault for fault in faults if fault.action == "kill" and fault.node.startswith("connector")]
-    if events and not final_events and any(fault.node == events[0].node for fault in kills):
+    if events and not final_events and is_killed_after(faults, events[0].node, events[-1].time):
         return
     # A killed connector loses only the lines that it had no time to write.
-    if not events and any(abs(end.opened_at - fault.started_at) < SETTLE_SECONDS for fault in kills):
+    if not events and any(abs(end.opened_at - fault.started_at) < CONFIRMATION_SECONDS for fault in kills):
         return
     if len(final_events) != 1:
         yield "access_log", f"expected stream_opened and one final event: {events}"
-    elif (last := final_events[0]).name == "stream_closed" and not end.has_aborted:
+    elif (last := final_events[0]).name == "stream_closed":
         offsets = (last.sent_offset, last.confirmed_offset, last.received_offset)
-        if offsets != (end.sent_bytes, end.sent_bytes, end.received_bytes):
+        if offsets != (end.sent_bytes, end.sent_bytes, end.count_accepted_bytes()):
             yield "access_log", f"the service sent {end.sent_bytes} and received {end.received_bytes}: {last}"
 
 
@@ -113,7 +129,7 @@ def check_event_order(stream: Stream, faults: list[Fault]) -> Violations:
             if (event.name == "stream_resumed" or is_break) and not is_interrupted:
                 yield "event_order", f"no stream_interrupted before {event}"
             is_interrupted = event.name == "stream_interrupted"
-        if is_interrupted and not has_node_fault(faults, events[-1].node, "kill"):
+        if is_interrupted and not is_killed_after(faults, events[-1].node, events[-1].time):
             yield "event_order", f"neither stream_resumed nor stream_reset follows {events[-1]}"
 
 
@@ -123,20 +139,27 @@ def check_availability(stream: Stream, faults: list[Fault]) -> Violations:
     if outcomes & {Outcome.RESET, Outcome.UNSPECIFIED}:
         return
     context = f"during {[str(fault) for fault in faults[-3:]]}"
-    aborted_at = min((end.closed_at for end in stream.get_ends() if end.has_aborted), default=None)
-    may_be_refused = not stream.service_ends and any(fault.may_refuse for fault in faults)
-    if aborted_at is None and stream.is_failed() and not may_be_refused:
+    has_aborted = any(end.has_aborted for end in stream.get_ends())
+    may_be_refused = not stream.service_ends and any(fault.may_refuse and fault.affects(stream) for fault in faults)
+    if not has_aborted and stream.is_failed() and not may_be_refused:
         yield "lost_stream", f"{stream.refusal or stream.stderr or stream.client_events[-1:]} {context}"
-    if aborted_at is not None and not outcomes:
-        delay = max(end.closed_at for end in stream.get_ends()) - aborted_at
-        if delay > DEADLINE_SECONDS:
-            yield "late_reset", f"an abort reached the far application after {delay:.2f} s"
-    breaks = [fault for fault in faults if fault.affects(stream) and fault.outcome is Outcome.RESUMED]
+    breaks = [fault for fault in faults if fault.affects(stream) and fault.outcome in (Outcome.RESUMED, Outcome.HELD)]
     for event in stream.client_events + stream.connector_events:
         # A fault's record ends when data flows again, which can precede the report that is due for it.
         ends = [max(it.ended_at, it.started_at + DEADLINE_SECONDS) for it in breaks if it.started_at <= event.time]
         if event.name == "stream_interrupted" and not any(event.time <= end for end in ends):
             yield "unexplained_interruption", f"{event} {context}"
+
+
+def check_progress(stream: Stream, faults: list[Fault]) -> Violations:
+    """Every open, byte, FIN and abort of every stream has a deadline, which only a fault on its path extends."""
+    waits = [("late_data", start, stop) for start, stop in list_stream_waits(stream)]
+    closed_at = max(end.closed_at for end in stream.get_ends())
+    waits += [("late_reset", end.closed_at, closed_at) for end in stream.get_ends() if end.has_aborted]
+    for check, start, stop in waits:
+        causes = [fault for fault in faults if fault.affects(stream) and fault.overlaps(start, stop)]
+        if stop > max([start + DEADLINE_SECONDS, *(fault.get_deadline(stream, start) for fault in causes)]):
+            yield check, f"waited {stop - start:.2f} s from {start:.3f}, during {[str(fault) for fault in causes]}"
 
 
 def is_established(stream: Stream, fault: Fault) -> bool:
@@ -157,10 +180,14 @@ def measure_delays(stream: Stream, fault: Fault) -> Iterator[tuple[str, str, flo
     all_events = stream.client_events + stream.connector_events
     report_times = [e.time for e in all_events if e.name == "stream_interrupted" and fault.overlaps(e.time, e.time)]
     is_report_due = fault.has_report or (fault.outcome is Outcome.RESUMED and bool(report_times))
-    broken_at = min(report_times) if fault.is_gradual and report_times else fault.started_at
+    broken_at = fault.started_at
+    if fault.is_gradual and report_times:
+        reported_at = min(report_times)
+        stall_times = [start for start, stop in list_stream_waits(stream) if start < reported_at < stop]
+        broken_at = max(broken_at, min(stall_times, default=reported_at))
     connector = stream.connector_events[0].node if stream.connector_events else "connector"
-    for node, (end, _, events) in zip((stream.client, connector), get_directions(stream), strict=True):
-        if node == fault.node and fault.action in ("kill", "pause"):
+    for node, (end, far_end, events) in zip((stream.client, connector), get_directions(stream), strict=True):
+        if node in (fault.clients if fault.node == "clients" else [fault.node]) and fault.action in ("kill", "pause"):
             continue
         delays = {e.name: e.time - broken_at for e in reversed(events) if e.time >= broken_at}
         if is_report_due:
@@ -172,10 +199,14 @@ def measure_delays(stream: Stream, fault: Fault) -> Iterator[tuple[str, str, flo
             continue
         if is_report_due:
             yield "late_resumption", node, delays.get("stream_resumed", math.inf), fault.timeout_seconds
-        for start, stop in end.read_gaps if stream.plan == INTERACTIVE else []:
-            # A gap that starts just before `ended_at` belongs to the next fault.
-            if fault.started_at < stop and start < fault.ended_at - SETTLE_SECONDS:
-                yield "late_resumption", f"the application at {node}", stop - fault.started_at, fault.timeout_seconds
+        # The next fault waits only for keystrokes, so `check_progress` has the part of a wait after `ended_at`.
+        waits = [(start, min(stop, fault.ended_at)) for start, stop in list_waits(far_end, end)]
+        stop_times = [stop for start, stop in waits if start < fault.started_at + SETTLE_SECONDS]
+        if stream.plan == INTERACTIVE:
+            # Keystrokes must not pause again. A gap that starts just before `ended_at` belongs to the next fault.
+            stop_times += [stop for start, stop, _ in end.read_gaps if start < fault.ended_at - SETTLE_SECONDS]
+        for stop in stop_times:
+            yield "late_resumption", f"the application at {node}", stop - fault.started_at, fault.timeout_seconds
 
 
 def check_deadlines(stream: Stream, faults: list[Fault]) -> Violations:
@@ -200,6 +231,7 @@ def check_record(record: Record) -> Violations:
             check_access_log(stream, select_faults(record, stream, CONFIRMATION_SECONDS)),
             check_event_order(stream, faults),
             check_availability(stream, faults),
+            check_progress(stream, faults),
             check_deadlines(stream, faults),
         ):
             yield check, f"{stream}: {description}"
@@ -210,7 +242,7 @@ def check_record(record: Record) -> Violations:
         if end.has_received_eof or end.wrong_offset is not None:
             yield "false_eof" if end.has_received_eof else "wrong_bytes", f"in the header: {end}"
     for fault in record.faults:
-        is_specific = fault.outcome is not Outcome.UNSPECIFIED and fault.clients
+        is_specific = fault.outcome not in (Outcome.HELD, Outcome.UNSPECIFIED) and fault.clients
         if is_specific and not any(is_established(stream, fault) for stream in record.streams):
             yield "no_coverage", f"no established stream met {fault}"
     for bound in record.bounds:

@@ -78,11 +78,13 @@ class Harness:
         streams = [stream for stream in self.record.streams if stream.client == client and stream.plan == INTERACTIVE]
         return all(has_caught_up(stream) for stream in streams if stream.client_end.closed_at > time.time())
 
-    def wait_for_recovery(self) -> None:
-        """Waits until every client opens streams again and its keystrokes have caught up."""
+    def wait_for_recovery(self) -> float:
+        """Returns the time at which every client had opened a stream again and its keystrokes had caught up."""
         for client in self.get_clients():
             wait_until(f"{client} opens streams", functools.partial(self.has_working_streams, client))
+        recovered_at = time.time()
         time.sleep(SETTLE_SECONDS + 0.5)
+        return recovered_at
 
     @contextlib.contextmanager
     def record_fault(
@@ -98,13 +100,17 @@ class Harness:
         fault = Fault(action, node, outcome, clients, time.time(), timeout_seconds, has_report=has_report)
         self.record.faults.append(fault)
         yield fault
-        self.wait_for_recovery()
+        recovered_at = self.wait_for_recovery()
+        if fault.outcome is not Outcome.RESUMED:
+            fault.recovery_seconds = min(fault.recovery_seconds, recovered_at - fault.started_at)
         fault.ended_at = time.time()
 
-    def add_fault(self, action: str, node: str, outcome: Outcome) -> None:
+    def add_fault(self, action: str, node: str, outcome: Outcome) -> Fault:
         """Records a fault that the next one follows without a wait for recovery."""
         now = time.time()
-        self.record.faults.append(Fault(action, node, outcome, self.get_clients(), now, ended_at=now + 1))
+        clients = [node] if node in self.get_clients() else self.get_clients()
+        self.record.faults.append(Fault(action, node, outcome, clients, now, ended_at=now + 1))
+        return self.record.faults[-1]
 
     def finish_scenario(self) -> None:
         self.load.finish_streams()

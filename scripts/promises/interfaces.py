@@ -1,5 +1,6 @@
 """Opens a stream through each interface that a user calls."""
 
+import math
 import os
 import socket
 import subprocess
@@ -10,6 +11,11 @@ from .record import End, Interface, Stream
 
 SERVICE = "check"
 OPEN_TIMEOUT_SECONDS = 60
+UPGRADE_HEADERS = "Connection: upgrade\r\nUpgrade: check\r\n"
+HTTP_REQUESTS = {
+    Interface.HTTP: (f"CONNECT {SERVICE}.weir:1 HTTP/1.1\r\n", 200),
+    Interface.HTTP_UPGRADE: (f"GET http://{SERVICE}.weir:1/ HTTP/1.1\r\n{UPGRADE_HEADERS}", 101),
+}
 
 Address = tuple[str, int]
 
@@ -39,6 +45,7 @@ class ProcessChannel(Channel):
         with self.process:
             if end.has_aborted:
                 self.process.kill()
+                end.unread_bytes = math.inf
             self.stream.stderr = self.stderr.read().decode()
         self.stream.exit_status = self.process.returncode
         if self.process.returncode != os.EX_OK:
@@ -61,12 +68,12 @@ def read_exactly(connection: socket.socket, size: int) -> bytes:
     return data
 
 
-def read_http_head(connection: socket.socket) -> list[str]:
-    """Returns the words of the head, and leaves the bytes after it in the socket."""
+def read_http_head(connection: socket.socket) -> bytes:
+    """Returns the head, and leaves the bytes after it in the socket."""
     head = b""
     while not head.endswith(b"\r\n\r\n"):
         head += read_exactly(connection, 1)
-    return head.decode().split()
+    return head
 
 
 def negotiate_socks(connection: socket.socket, username: bytes | None) -> None:
@@ -81,20 +88,21 @@ def negotiate_socks(connection: socket.socket, username: bytes | None) -> None:
         raise ConnectionRefusedError(f"SOCKS5 reply {reply}")
 
 
-def negotiate_http(connection: socket.socket) -> None:
-    connection.sendall(f"CONNECT {SERVICE}.weir:1 HTTP/1.1\r\nHost: {SERVICE}.weir:1\r\n\r\n".encode())
-    if (status := read_http_head(connection)[1]) != "200":
+def negotiate_http(connection: socket.socket, interface: Interface) -> None:
+    request, expected_status = HTTP_REQUESTS[interface]
+    connection.sendall(f"{request}Host: {SERVICE}.weir:1\r\n\r\n".encode())
+    if (status := int(read_http_head(connection).split()[1])) != expected_status:
         raise ConnectionRefusedError(f"HTTP status {status}")
 
 
 def open_channel(ports: ClientPorts, stream: Stream) -> Channel:
     if stream.interface is Interface.CONNECT:
         return ProcessChannel(ports.connect_command, stream)
-    address = {Interface.FORWARD: ports.forward, Interface.HTTP: ports.http}.get(stream.interface, ports.socks)
-    connection = socket.create_connection(address, OPEN_TIMEOUT_SECONDS)
+    addresses = {Interface.FORWARD: ports.forward, **dict.fromkeys(HTTP_REQUESTS, ports.http)}
+    connection = socket.create_connection(addresses.get(stream.interface, ports.socks), OPEN_TIMEOUT_SECONDS)
     try:
-        if stream.interface is Interface.HTTP:
-            negotiate_http(connection)
+        if stream.interface in HTTP_REQUESTS:
+            negotiate_http(connection, stream.interface)
         elif stream.interface is not Interface.FORWARD:
             is_isolated = stream.interface is Interface.ISOLATED_SOCKS
             negotiate_socks(connection, f"user-{stream.index}".encode() if is_isolated else None)

@@ -176,8 +176,11 @@ class Network:
                 candidates = [(abs(event.time - end.opened_at), event.stream_id) for event in opens[end.peer_address]]
                 distance, stream_id = min(candidates, default=(JOIN_SECONDS, ""))
                 if distance < JOIN_SECONDS:
-                    stream.client_events = events["client", stream_id]
-                    stream.connector_events = events["connector", stream_id]
+                    sizes = stream.head_sizes
+                    stream.client_events = [it.subtract_offsets(*sizes) for it in events["client", stream_id]]
+                    stream.connector_events = [
+                        it.subtract_offsets(*sizes[::-1]) for it in events["connector", stream_id]
+                    ]
         sessions = [
             (it, it.connector_events[0].stream_id.split("-")[0]) for it in record.streams if it.connector_events
         ]

@@ -99,7 +99,17 @@ def create_record_faults() -> list[tuple[str, str, Callable[[Record, Stream], ob
         stream.client_events[-1] = replace(stream.client_events[-1], confirmed_offset=offset)
 
     def add_read_gap(record: Record, stream: Stream) -> None:
-        stream.client_end.read_gaps.append((record.faults[0].started_at, record.faults[0].started_at + 5.1))
+        stream.client_end.read_gaps.append((record.faults[0].started_at, record.faults[0].started_at + 5.1, 1))
+
+    def delay_open(_: Record, stream: Stream) -> None:
+        stream.client_end.opened_at -= 5.1
+
+    def confirm_after_abort(record: Record, stream: Stream) -> None:
+        stream.service_ends[0].has_aborted = True
+        confirm_extra_byte(record, stream)
+
+    def blame_other_connector(record: Record, _: Stream) -> None:
+        record.faults[-1].node = "connector-1"
 
     def exceed_bound(record: Record, _: Stream) -> None:
         bound = next(bound for bound in record.bounds if bound.check == "memory_limit")
@@ -114,6 +124,9 @@ def create_record_faults() -> list[tuple[str, str, Callable[[Record, Stream], ob
         ("late report", "late_report", edit_log("client", "stream_interrupted", delay_event)),
         ("late stream_resumed", "late_resumption", edit_log("client", "stream_resumed", delay_event)),
         ("late data", "late_resumption", add_read_gap),
+        ("late open", "late_data", delay_open),
+        ("false offset after an abort", "false_offset", confirm_after_abort),
+        ("reset at another connector's failure", "lost_stream", blame_other_connector),
         ("late stream_reset", "late_reset", edit_log("connector", "stream_reset", delay_event)),
         ("application not reset", "late_reset", lambda _, it: setattr(it.service_ends[0], "is_reset", False)),
         ("unresolved interruption", "event_order", edit_log("client", "stream_reset", lambda _: None)),

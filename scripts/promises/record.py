@@ -1,10 +1,12 @@
 """Everything that a scenario observes. Times are Unix seconds, as in the nodes' logs."""
 
 import math
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import StrEnum, auto
 
 DEADLINE_SECONDS = 5.0
+# A client tries to open a stream for this long.
+OPEN_SECONDS = 30.0
 MIB = 1 << 20
 
 
@@ -13,6 +15,7 @@ class Interface(StrEnum):
     ISOLATED_SOCKS = auto()  # A username gives the stream a circuit of its own.
     FORWARD = auto()
     HTTP = auto()
+    HTTP_UPGRADE = auto()  # A plain request through the HTTP proxy, answered with 101.
     CONNECT = auto()
 
 
@@ -50,8 +53,13 @@ class End:
     is_reset: bool = False
     has_aborted: bool = False
     wrong_offset: int | None = None
-    read_gaps: list[tuple[float, float]] = field(default_factory=list)
+    unread_bytes: float = 0  # What the kernel held at an abort. Infinite if that is unknown.
+    read_gaps: list[tuple[float, float, int]] = field(default_factory=list)  # The start, the end and the offset.
+    write_times: dict[int, float] = field(default_factory=dict)  # By offset, of each write or FIN after a gap.
     peer_address: str = ""
+
+    def count_accepted_bytes(self) -> float:
+        return self.received_bytes + self.unread_bytes
 
 
 @dataclass(frozen=True)
@@ -70,6 +78,14 @@ class Event:
     received_offset: int
     local_address: str
 
+    def subtract_offsets(self, sent_bytes: int, received_bytes: int) -> "Event":
+        return replace(
+            self,
+            sent_offset=max(self.sent_offset - sent_bytes, 0),
+            confirmed_offset=max(self.confirmed_offset - sent_bytes, 0),
+            received_offset=max(self.received_offset - received_bytes, 0),
+        )
+
 
 @dataclass
 class Stream:
@@ -83,6 +99,7 @@ class Stream:
     exit_status: int | None = None
     stderr: str = ""
     is_embedded: bool = False  # `weir connect` found no running client, so its path is unknown.
+    head_sizes: tuple[int, int] = (0, 0)  # Of the HTTP request and response, which only the logs count.
     client_events: list[Event] = field(default_factory=list)
     connector_events: list[Event] = field(default_factory=list)
 
@@ -102,8 +119,9 @@ class Outcome(StrEnum):
 
     UNINTERRUPTED = auto()
     RESUMED = auto()
+    HELD = auto()  # Like RESUMED, with no deadline.
     RESET = auto()
-    UNSPECIFIED = auto()  # Overlapping faults: only the safety checks apply.
+    UNSPECIFIED = auto()  # Either RESUMED or RESET, with no deadline.
 
 
 @dataclass
@@ -116,13 +134,25 @@ class Fault:
     timeout_seconds: float = DEADLINE_SECONDS  # Until `outcome`.
     ended_at: float = math.inf
     has_report: bool = True  # If false, the fault may pass without `stream_interrupted`, but not at one end only.
-    is_gradual: bool = False  # It may break a circuit at any time, so log deadlines count from the first report.
-    may_refuse: bool = False  # Whether new streams may be refused although open ones are held.
+    is_gradual: bool = False  # It may break a circuit at any time, so log deadlines count from the data's stall.
+    may_refuse: bool = False  # Whether new streams may be refused, or wait for its end.
     recovery_seconds: float = math.inf  # Streams that open this long after the fault must avoid it.
 
     def affects(self, stream: Stream) -> bool:
         is_exposed = stream.client in self.clients or stream.is_embedded
+        if self.node.startswith("connector") and stream.connector_events:
+            is_exposed &= stream.connector_events[0].node == self.node
         return is_exposed and stream.client_end.opened_at < self.started_at + self.recovery_seconds
+
+    def get_deadline(self, stream: Stream, start: float) -> float:
+        """Returns the end of the stream's longest wait from `start` that the fault explains."""
+        # A paused connector neither serves nor resets its services' sockets.
+        is_connector_paused = self.action == "pause" and self.node in (event.node for event in stream.connector_events)
+        if self.outcome in (Outcome.HELD, Outcome.UNSPECIFIED) or is_connector_paused:
+            return self.ended_at + DEADLINE_SECONDS
+        if self.may_refuse and all(start < end.opened_at for end in stream.service_ends):
+            return min(self.ended_at, start + OPEN_SECONDS) + DEADLINE_SECONDS
+        return self.started_at + self.timeout_seconds
 
     def overlaps(self, start: float, end: float) -> bool:
         return start <= self.ended_at and end >= self.started_at

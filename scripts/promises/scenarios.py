@@ -12,9 +12,9 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from .degradation import Degradation, cut_connection, degrade_relay, label_relays
 from .harness import CANARY, Harness
-from .load import DOWNLOAD, IDLE, INTERACTIVE, STALLED_DOWNLOAD, STALLED_UPLOAD
+from .load import DOWNLOAD, IDLE, INTERACTIVE, SOCKET_INTERFACES, STALLED, STALLED_DOWNLOAD, STALLED_UPLOAD
 from .network import Node, wait_until
-from .record import DEADLINE_SECONDS, MIB, Interface, Outcome
+from .record import DEADLINE_SECONDS, MIB, Behavior, Fault, Interface, Outcome, Plan
 from .servers import AccessProxy, start_thread
 
 CONTROLLER = "controller-0"
@@ -137,7 +137,8 @@ def run_no_other_path(harness: Harness) -> None:
     cases = list(itertools.product(["kill", "pause"], range(3)))
     for action, hop_index in harness.generator.sample(cases, len(cases)):
         relay = harness.get_hop("client-0", hop_index)
-        with harness.record_fault(action, relay.name, Outcome.RESET, harness.get_clients()):
+        with harness.record_fault(action, relay.name, Outcome.RESET, harness.get_clients()) as fault:
+            fault.may_refuse = True
             fail_node(relay, action)
 
 
@@ -171,6 +172,18 @@ def run_endpoint_failures(harness: Harness) -> None:
                 node.send_signal(SIGSTOP)
                 harness.load.start_stream(client, Interface.CONNECT, CANARY, is_repeated=False)
             fail_node(node, action)
+
+
+def run_unread_data(harness: Harness) -> None:
+    """Endpoints die with unread data at each interface, of which only what a kernel accepted may be confirmed."""
+    harness.start_network("--relays 3")
+    plans = [STALLED_DOWNLOAD, STALLED_UPLOAD, Plan("unread reply", STALLED, Behavior(size=MIB // 2))]
+    for interface, plan in itertools.product([*SOCKET_INTERFACES, Interface.HTTP_UPGRADE], plans):
+        harness.load.start_stream("client-0", interface, plan)
+    harness.wait_for_recovery()
+    for node in (harness.network.nodes[name] for name in ("client-0", "connector-0")):
+        with harness.record_fault("kill", node.name, Outcome.RESET, ["client-0"]):
+            fail_node(node, "kill")
 
 
 def run_brief_stalls(harness: Harness) -> None:
@@ -222,7 +235,7 @@ def run_revocation_and_disks(harness: Harness) -> None:
             harness.record.revoked_at[client] = time.time()
             time.sleep(DEADLINE_SECONDS)
     for fault in harness.record.faults:
-        fault.ended_at = float("inf")
+        fault.ended_at = fault.recovery_seconds = float("inf")
 
     def restore_disks(nodes: list[Node], *lost_files: str) -> None:
         for node in nodes:
@@ -321,7 +334,8 @@ def run_bandwidth_limit(harness: Harness) -> None:
         harness.add_bound("unfair_share", f"{phase}, the slowest download's shortfall from the mean", shortfall, 0.25)
 
     check_rates("before the pause", clients)
-    with harness.record_fault("pause", "clients", Outcome.UNSPECIFIED, paused_clients):
+    timeout_seconds = OUTAGE_SECONDS + sample_seconds + RECONNECT_SECONDS
+    with harness.record_fault("pause", "clients", Outcome.RESUMED, paused_clients, timeout_seconds):
         for client in paused_clients:
             harness.network.nodes[client].send_signal(SIGSTOP)
         time.sleep(OUTAGE_SECONDS)
@@ -335,15 +349,27 @@ def run_full_relays(harness: Harness) -> None:
     """One client asks for more circuits than the relays can reserve floors for, beside another's mixed load."""
     harness.start_network("--relays 3 --clients 2 --set relay.total_buffer_limit=4MiB")
     harness.load.start_mixed_load("client-0")
+    harness.load.start_stream("client-1", Interface.SOCKS, IDLE)
     harness.wait_for_recovery()
-    with harness.record_fault("fill", "every relay", Outcome.UNSPECIFIED, ["client-1"]):
+    with harness.record_fault("fill", "every relay", Outcome.UNINTERRUPTED, ["client-1"]) as fault:
+        fault.may_refuse = True
         for _ in range(900):
             harness.load.start_stream("client-1", Interface.ISOLATED_SOCKS, IDLE, is_repeated=False)
             time.sleep(0.01)
         time.sleep(OUTAGE_SECONDS)
+    # The circuits outlast their streams.
+    fault.ended_at = fault.recovery_seconds = float("inf")
     metric = 'refused_circuits_total{reason="buffer_limit"}'
     has_no_refusal = all(name != metric for _, name in harness.peaks)
     harness.add_bound("no_coverage", "no relay refused a circuit", has_no_refusal, 0)
+
+
+def may_lose_streams(harness: Harness, node: Node, faults: list[Fault]) -> bool:
+    """Whether the last of `faults`, which is that of `node`, fails an endpoint or leaves fewer than three relays."""
+    if node.role == "relay":
+        failed_names = {fault.node for fault in faults if fault.ended_at > time.time()}
+        return sum(relay.name not in failed_names for relay in harness.network.select_nodes("relay")) < CONNECTOR_HOP
+    return node.role == "connector" or (node.role == "client" and faults[-1].action != "pause")
 
 
 def run_overlapping_faults(harness: Harness) -> None:
@@ -351,17 +377,23 @@ def run_overlapping_faults(harness: Harness) -> None:
     harness.start_network("--clients 2 --connectors 2 --set relay.drain_timeout=1s --set connector.drain_timeout=1s")
     harness.start_mixed_load()
     generator, clients = harness.generator, harness.get_clients()
-    with harness.record_fault("overlap", "any node", Outcome.UNSPECIFIED, clients):
-        failed: list[tuple[Node, str]] = []
+    faults: list[Fault] = []
+    with harness.record_fault("overlap", "any node", Outcome.HELD, clients):
+        failed: list[tuple[Node, Fault]] = []
         for index in range(33):
             if index >= 3:
-                repair_node(*failed.pop(generator.randrange(len(failed))))
+                node, fault = failed.pop(generator.randrange(len(failed)))
+                repair_node(node, fault.action)
+                fault.ended_at = time.time() + DEADLINE_SECONDS
             if index < 30:
                 nodes = [node for node in harness.network.nodes.values() if all(node is not it for it, _ in failed)]
                 (node,) = generator.choices(nodes, [4 if node.role == "relay" else 1 for node in nodes])
                 action = generator.choice(["kill", "pause", "drain"])
-                failed.append((node, action))
-                harness.add_fault(action, node.name, Outcome.UNSPECIFIED)
+                faults.append(fault := harness.add_fault(action, node.name, Outcome.HELD))
+                fault.ended_at = float("inf")
+                if may_lose_streams(harness, node, faults):
+                    fault.outcome = Outcome.UNSPECIFIED
+                failed.append((node, fault))
                 node.send_signal(SIGNALS[action])
             time.sleep(generator.uniform(0.2, 2.5))
         time.sleep(RECONNECT_SECONDS)
@@ -473,6 +505,7 @@ SCENARIOS: dict[str, Callable[[Harness], None]] = {
     "successive_failures_6": functools.partial(run_successive_failures, relay_count=6),
     "brief_stalls": run_brief_stalls,
     "endpoint_failures": run_endpoint_failures,
+    "unread_data": run_unread_data,
     "no_other_path": run_no_other_path,
     "overlapping_faults": run_overlapping_faults,
     "revocation_and_disks": run_revocation_and_disks,

@@ -78,7 +78,7 @@ class AccessProxy:
             return data
 
         with client, contextlib.suppress(OSError, EOFError):
-            _, port = parse_address(read_http_head(client)[1])
+            _, port = parse_address(read_http_head(client).decode().split()[1])
             self.online.wait()
             generation = self.generation
             server = socket.create_connection(("127.0.0.1", port))
