@@ -2,6 +2,7 @@
 
 import ctypes
 import fcntl
+import math
 import os
 import random
 import select
@@ -30,16 +31,21 @@ def get_payload_position(key: int, offset: int) -> int:
     return (key * 1_000_003 + offset) % PERIOD
 
 
-def reset_socket(connection: socket.socket) -> int:
-    """Returns the unread bytes that the kernel had accepted. A filter drops segments that arrive after the count."""
+def count_unread_bytes(connection: socket.socket) -> float:
+    """Makes the socket drop all further segments, so that the count is final. Some kernels allow that only to root."""
+    if os.geteuid() != 0:
+        return math.inf
     program = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
     connection.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program)))
     time.sleep(FILTER_SECONDS)
     unread_bytes = ctypes.c_int()
     fcntl.ioctl(connection, termios.FIONREAD, unread_bytes)
+    return unread_bytes.value
+
+
+def reset_socket(connection: socket.socket) -> None:
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     connection.close()
-    return unread_bytes.value
 
 
 class Channel(ABC):
@@ -64,7 +70,8 @@ class SocketChannel(Channel):
 
     def close_channel(self, end: End) -> None:
         if end.has_aborted:
-            end.unread_bytes = reset_socket(self.connection)
+            end.unread_bytes = count_unread_bytes(self.connection)
+            reset_socket(self.connection)
         else:
             self.connection.close()
 
