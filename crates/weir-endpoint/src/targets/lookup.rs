@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     io,
-    net::IpAddr,
+    net::{IpAddr, Ipv4Addr},
     sync::mpsc,
     time::{Duration, Instant},
 };
@@ -11,13 +11,12 @@ use std::{
 use futures_util::{StreamExt, stream::FuturesOrdered};
 use hickory_resolver::{
     Hosts, Resolver, TokioResolver,
-    config::ResolverConfig,
+    config::{NameServerConfig, ResolverConfig, ResolverOpts},
     net::NetError,
     proto::{
         op::Query,
         rr::{Name, RecordType},
     },
-    system_conf::read_system_conf,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -55,7 +54,7 @@ pub fn look_up_name(runtime: &Handle, name: &str) -> io::Result<Answer> {
         let config = resolv_conf::Config::parse_with_errors(&bytes).0;
         // Unlike `block_on`, a task cannot outlive the runtime's timers.
         let (names, sender) = (list_search_names(name, &config), sender.clone());
-        runtime.spawn(async move { sender.send(query_dns(names, !config.no_aaaa).await).is_ok() });
+        runtime.spawn(async move { sender.send(query_dns(names, &config).await).is_ok() });
     }
     drop(sender);
     let answer = match receiver.recv().ok().flatten() {
@@ -103,8 +102,8 @@ fn list_search_names(name: &str, config: &resolv_conf::Config) -> Vec<String> {
 
 /// The next name is another host, and the library's own search goes on to it after any error. As with glibc, silence
 /// ends the search. So does a server's error, for a name that has had an address.
-async fn query_dns(names: Vec<String>, has_ipv6: bool) -> Option<SearchResult> {
-    let servers = &NameServers::load().ok()?;
+async fn query_dns(names: Vec<String>, config: &resolv_conf::Config) -> Option<SearchResult> {
+    let (servers, has_ipv6) = (&NameServers::new(config).ok()?, !config.no_aaaa);
     let queries = names.into_iter().zip(0..).map(|(name, index)| async move {
         sleep(SEARCH_STAGGER * index).await;
         (servers.query_name(&name, has_ipv6).await, name)
@@ -144,11 +143,18 @@ struct NameServers {
 }
 
 impl NameServers {
-    fn load() -> Result<Self, NetError> {
-        let (config, mut options) = read_system_conf()?;
-        let attempt_count = std::mem::take(&mut options.attempts).max(1);
-        let resolvers = config.name_servers().iter().map(|server| {
-            let config = ResolverConfig::from_parts(None, Vec::new(), vec![server.clone()]);
+    fn new(config: &resolv_conf::Config) -> Result<Self, NetError> {
+        let mut addresses: Vec<_> = config.nameservers.iter().map(IpAddr::from).collect();
+        if addresses.is_empty() {
+            // The default of resolv.conf(5).
+            addresses.push(Ipv4Addr::LOCALHOST.into());
+        }
+        let mut options = ResolverOpts::default();
+        (options.timeout, options.attempts) = (Duration::from_secs(config.timeout.max(1).into()), 0);
+        options.edns0 = config.edns0;
+        let attempt_count = config.attempts.max(1) as usize;
+        let resolvers = addresses.into_iter().map(|address| {
+            let config = ResolverConfig::from_parts(None, Vec::new(), vec![NameServerConfig::udp_and_tcp(address)]);
             Resolver::builder_with_config(config, Default::default()).with_options(options.clone()).build()
         });
         Ok(Self { resolvers: resolvers.collect::<Result<_, _>>()?, attempt_count })

@@ -237,6 +237,24 @@ fn each_search_name_gets_every_server_and_a_denial_ends_the_old_address() {
 }
 
 #[test]
+fn name_server_defaults_to_localhost() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    let is_deleted = Arc::new(Mutex::new(false));
+    let is_denied = is_deleted.clone();
+    serve_dns(&deployment.connector, "127.0.0.1", move |_, is_ipv4| match *is_denied.lock().unwrap() {
+        true => Some((3, Vec::new())),
+        false => Some((0, if is_ipv4 { vec![127, 0, 0, 1] } else { Vec::new() })),
+    });
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", "search site.test\n")).unwrap();
+    set_echo_target(&mut deployment, &format!("echo:{ECHO_PORT}"));
+    let client = deployment.start_client("laptop");
+    open_echo_stream(&client);
+    *is_deleted.lock().unwrap() = true;
+    wait_until("the address is dropped", || client.open_stream("echo", ECHO_PORT).is_err());
+}
+
+#[test]
 fn slow_ipv6_answer_leads_to_no_other_search_domain() {
     require_lab!();
     let mut deployment = start_deployment(3);
