@@ -2,17 +2,18 @@
 
 Status: fixed
 
-Found by a model tester of relay. 16 commands got 3 to 5 times another technician's rate.
+Found by a model tester of relay.
+
+**How it showed.** 16 commands got 3 to 5 times another technician's rate.
 
 **Cause.** Each process drew its own account, and only an entry relay merges them.
 
-**Fix.** The account is an HMAC of the credential's issue time under the private key, so all processes that start with one credential share
-it. The simulator skips the random value that the client used to draw, so that recorded seeds replay their scenarios. The failures without
-that are failover-56 and failover-57.
+**Fix.** The account is random, and stored in the state directory's `account` file, on which each process holds a shared lock. A process that finds no other holder replaces it. So concurrent processes have one share, and a restart gives a new account, as in cdf109b.
 
-**Tests.** The simulator's `shares::every_process_of_an_identity_uses_the_same_account`, which fails without the fix.
+**Failed attempts.** The first fix derived the account from the private key and the credential's issue time. That let every relay link a client's circuits across restarts, which weakened docs/security.md.
 
-**Reruns.** `relay/identity_shares.py`: 101% of a share.
+**Test.** `account_lease::tests` in weir-directory, and the simulator's `shares::relays_cannot_link_a_client_across_restarts`. The latter replaces a test that required the opposite, one account across restarts, and passed on the first fix.
 
-**Cost.** Relays can link a client's circuits across its restarts, until it renews. A modified client can still choose another account at
-each entry relay.
+**Rerun.** `relay/identity_shares.py`: not rerun yet.
+
+**Cost.** One more state file, which needs no backup. Processes in a read-only state directory, or in copies of one, have separate accounts, and a modified client can choose another account at each entry relay.

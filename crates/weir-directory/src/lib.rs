@@ -3,6 +3,7 @@
 //! Trust starts at a network's root key. The [`Authority`] signs [`Credential`]s and the [`Directory`] with the
 //! newest key of a [`KeyChain`] that leads back to that root. Nodes sign their own [`Status`].
 
+mod account_lease;
 mod authority;
 mod credential;
 mod destination;
@@ -20,6 +21,7 @@ mod status;
 mod store;
 mod table;
 
+pub use account_lease::AccountLease;
 pub use authority::Authority;
 pub use credential::{AdmissionError, Credential, GroupId, Identity, MAX_CREDENTIAL_SIZE, Role, SignedCredential};
 pub use destination::{DOMAIN_SUFFIX, Destination, DestinationError, PortError, normalize_host};

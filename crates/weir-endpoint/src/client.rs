@@ -13,12 +13,14 @@ use tokio::{
     net::TcpStream,
     sync::{mpsc, oneshot, watch},
 };
-use weir_directory::{Credential, Destination, Directory, Identity, Name, PortError, Role, StateDirectory, path::Path};
+use weir_directory::{
+    AccountLease, Credential, Destination, Directory, Identity, Name, PortError, Role, StateDirectory, path::Path,
+};
 use weir_proto::{
     Instant, Node,
     client::{ClientConfig, ClientSnapshot, PingResult},
     endpoint::{ReportKind, StreamReport},
-    wire::Reason,
+    wire::{AccountId, Reason},
 };
 use weir_runtime::{Clock, Handle, NodeState, StartError, Worker, create_channel, metrics::Snapshot, run_worker};
 use weir_transport::{DialError, Dialer, DialerConfig, Mode};
@@ -39,6 +41,8 @@ const DIRECTORY_FETCH_DELAY: Duration = Duration::from_secs(15);
 /// Short, because no replica serves new streams meanwhile.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+/// A process that is stopped while it stores the account delays the start of others by this long.
+const ACCOUNT_LEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct ClientOptions {
     pub state_directory: StateDirectory,
@@ -151,7 +155,8 @@ impl Client {
         }
         let directory = state.directory.borrow().clone();
         let directory = directory.ok_or_else(|| StartError::NoDirectory("the controller sent none".into()))?;
-        Ok(Self::spawn(state, directory, dialer, config, Some(state_directory)))
+        let account_lease = acquire_account_lease(&state_directory).await;
+        Ok(Self::spawn(state, directory, dialer, config, Some(state_directory), account_lease))
     }
 
     /// Starts a client that keeps nothing on disk and does not renew its credential. Many can share one `directory`.
@@ -161,7 +166,7 @@ impl Client {
         dialer: Dialer,
         config: ClientConfig,
     ) -> Self {
-        Self::spawn(NodeState::from_memory(identity, directory.clone()), directory, dialer, config, None)
+        Self::spawn(NodeState::from_memory(identity, directory.clone()), directory, dialer, config, None, None)
     }
 
     fn spawn(
@@ -170,12 +175,21 @@ impl Client {
         dialer: Dialer,
         config: ClientConfig,
         state_directory: Option<StateDirectory>,
+        account_lease: Option<AccountLease>,
     ) -> Self {
-        let node = weir_proto::client::Client::new(state.identity.borrow().clone(), directory, config, rand::random());
+        let account = AccountId(account_lease.as_ref().map_or_else(rand::random, |lease| lease.account));
+        let node = weir_proto::client::Client::new(
+            state.identity.borrow().clone(),
+            directory,
+            config,
+            account,
+            rand::random(),
+        );
         let mut worker = ClientWorker {
             saved_mode: dialer.get_mode(),
             endpoint: Endpoint::new(node, state, dialer),
             state_directory,
+            _account_lease: account_lease,
             pings: HashMap::new(),
             next_ping_id: 0,
             lookups: VecDeque::new(),
@@ -436,9 +450,25 @@ impl Client {
     }
 }
 
+/// Without a lease, as in a read-only `state_directory`, the process uses an account of its own.
+async fn acquire_account_lease(state_directory: &StateDirectory) -> Option<AccountLease> {
+    let started_at = std::time::Instant::now();
+    loop {
+        match AccountLease::try_acquire(state_directory, rand::random()) {
+            Err(error)
+                if error.kind() == std::io::ErrorKind::WouldBlock && started_at.elapsed() < ACCOUNT_LEASE_TIMEOUT =>
+            {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            result => return result.inspect_err(|error| tracing::debug!(event = "account_not_shared", %error)).ok(),
+        }
+    }
+}
+
 struct ClientWorker {
     endpoint: Endpoint,
     state_directory: Option<StateDirectory>,
+    _account_lease: Option<AccountLease>,
     saved_mode: Option<Mode>,
     pings: HashMap<u64, oneshot::Sender<PingResult>>,
     next_ping_id: u64,

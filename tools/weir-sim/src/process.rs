@@ -15,7 +15,7 @@ use weir_proto::{
     endpoint::{Engine, StreamEvent, StreamKey, StreamReport},
     link::{Connection, LinkId},
     relay::{Relay, RelayShared},
-    wire::Purpose,
+    wire::{AccountId, Purpose},
 };
 
 use crate::{HostId, Side, Simulation, SocketId, StreamHandle, get_service_name};
@@ -155,6 +155,7 @@ impl Simulation {
                     identity,
                     directory,
                     self.topology.client_config.clone(),
+                    AccountId(first_worker as u64),
                     self.create_client_rng(),
                 );
                 client.set_region_rtts(self.topology.measure_region_rtts(host));

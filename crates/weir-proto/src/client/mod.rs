@@ -1,6 +1,5 @@
 //! The client: chooses entry relays, builds circuits, and keeps each session on those that work.
 
-mod account;
 mod blame;
 mod builder;
 mod copies;
@@ -130,14 +129,26 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(identity: Arc<Identity>, directory: Arc<Directory>, config: ClientConfig, seed: [u8; 32]) -> Self {
-        Self::with_rng(identity, directory, config, StdRng::from_seed(seed))
+    pub fn new(
+        identity: Arc<Identity>,
+        directory: Arc<Directory>,
+        config: ClientConfig,
+        account: AccountId,
+        seed: [u8; 32],
+    ) -> Self {
+        Self::with_rng(identity, directory, config, account, StdRng::from_seed(seed))
     }
 
-    pub fn with_rng(identity: Arc<Identity>, directory: Arc<Directory>, config: ClientConfig, rng: StdRng) -> Self {
+    pub fn with_rng(
+        identity: Arc<Identity>,
+        directory: Arc<Directory>,
+        config: ClientConfig,
+        account: AccountId,
+        rng: StdRng,
+    ) -> Self {
         let engine = Engine::new(Budget::new(config.buffer_limit), true);
         Self {
-            account: account::derive_account(&identity),
+            account,
             static_key: StaticKey::new(identity.keys.agreement),
             groups: identity.credential().groups.clone(),
             identity,

@@ -263,7 +263,7 @@ fn many_paused_clients_give_up_their_queues_and_keep_their_streams() -> TestResu
 }
 
 #[test]
-fn every_process_of_an_identity_uses_the_same_account() -> TestResult {
+fn relays_cannot_link_a_client_across_restarts() -> TestResult {
     let mut topology = create_topology(3);
     let other_client = topology.add_client(0, AccessLink::BROADBAND);
     let (mut simulation, client) = start_simulation(topology, 1)?;
@@ -283,7 +283,7 @@ fn every_process_of_an_identity_uses_the_same_account() -> TestResult {
         simulation.run_until_closed(seconds(5))?;
         [Fault::Crash(host), Fault::Recover(host)].into_iter().try_for_each(|it| simulation.inject_fault(it))?;
     }
-    assert_eq!(accounts.borrow().len(), 2);
+    assert_eq!(accounts.borrow().len(), 3);
     Ok(())
 }
 

@@ -39,8 +39,13 @@ impl ScriptedPath {
         topology.client_config.standby_circuits = false;
         let (enrollment, now) = (Enrollment::new(&topology, 1000, &mut rng), Instant::from_micros(1_000_000_000));
         let identity = enrollment.get_identity(topology.select_hosts(Role::Client)[0]).clone();
-        let mut client =
-            Client::new(identity, enrollment.directory.clone(), topology.client_config.clone(), rng.random());
+        let mut client = Client::new(
+            identity,
+            enrollment.directory.clone(),
+            topology.client_config.clone(),
+            weir_proto::wire::AccountId(0),
+            rng.random(),
+        );
         let stream = client.open_stream(now, get_service_name(0), 0).unwrap();
         let (events, replies) = Default::default();
         let (destroy_reason, link) = (None, None);
