@@ -8,9 +8,12 @@ Found by a model tester that undid the two changes which 7484f4b made to the sim
 without a path announced that it still held its sessions (7206252), and no longer does. Seeds 3650, 6486, 43916, 110272, 112344 and 128442 pass since
 [the rule for resets](bug-failover-1.md), and 31610 passed at the last run.
 
+Seed 7206252 failed again when the clients' accounts changed. The client had reset, but its report was stuck at the degraded relay, and the connector took a subflow
+through that relay for a sign of a path: 7.4 s. Among exactly three relays, of which one has just failed, the connector now keeps its deadline unless a subflow answers.
+
 **Still open.** 42318 and 123130. An entry that drops large packets goes silent and then answers a new dial, exactly as after a fault of the client's own network, for
 which the streams must be held. 2 of 12,000 fresh seeds failed in this class before the last fix, and both passed after it.
 
 **Tests.** `seeds::scenarios_that_once_failed_keep_every_promise`, and `known_issues::a_degraded_relay_among_three_interrupts_for_at_most_5_seconds`.
 
-**Cost.** None known.
+**Cost.** Among three relays, a client that takes over 2 s to answer on its standby loses its streams when the connector's link to a relay goes silent.

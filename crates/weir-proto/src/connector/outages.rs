@@ -251,9 +251,12 @@ impl Session {
         let (has_path, deadline) =
             (relays.has_path(now, outage.failed_at, &outage.cause), outage.failed_at + outage.hold);
         let is_at_deadline = (deadline..deadline + 2 * super::TICK_INTERVAL).contains(&now);
-        outage.is_abandoned |= is_at_deadline && !has_path && relays.attached.len() == PATH_RELAY_COUNT;
+        // Then every subflow crosses the failed relay, which can also block the client's report of its reset.
+        let lacks_third_relay = !has_path && relays.attached.len() == PATH_RELAY_COUNT;
+        outage.is_abandoned |= is_at_deadline && lacks_third_relay;
         let may_return = is_awaited && !outage.is_abandoned && has_path;
-        if !session.subflows.iter().all(is_stale) || may_return || handshake_at.is_some() {
+        let may_answer = !lacks_third_relay && !session.subflows.iter().all(is_stale);
+        if may_answer || may_return || handshake_at.is_some() {
             outage.path_expected_at = now + super::TICK_INTERVAL;
         }
         if now >= outage.get_expiry_time(self.shared.config.roaming_timeout) {
