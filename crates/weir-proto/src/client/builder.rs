@@ -39,6 +39,8 @@ pub(super) struct CircuitState {
     stage: Stage,
     /// The build has stalled, and its relays have been penalized for that.
     is_blamed: bool,
+    /// See [`Client::start_partition_bypass`].
+    pub bypasses_partition: bool,
     /// When the current stage began.
     pub stage_started_at: Instant,
     /// The expected RTT of the whole path, as last estimated.
@@ -99,6 +101,7 @@ impl Client {
             path,
             stage: Stage::Handshaking(initiator),
             is_blamed: false,
+            bypasses_partition: false,
             stage_started_at: now,
             delay: Duration::ZERO,
             replaces: None,
@@ -181,6 +184,7 @@ impl Client {
         tracing::debug!(event = "circuit_built", relays = ?path.relays, ?rtt);
         self.entries.refusals.record_admission(now, &path.relays[0]);
         self.isolation.record_success(&path.relays[0], &session.route.site);
+        self.isolation.failed_hops.record_success(&self.directory, path);
         session.builds.retain(|&build| build != circuit);
         (session.backoff, self.timeout_exponent) = (Default::default(), self.timeout_exponent.saturating_sub(1));
         self.build_count -= 1;
@@ -254,8 +258,10 @@ impl Client {
         };
         let mut rng = self.fork_rng();
         let path = self.find_path(&self.create_urgent_model(now, session), link, &connector, &mut rng);
-        if path.is_none() && self.statuses.get(entry.as_str()).is_some_and(|it| has_connector(it, &connector)) {
-            // The entry relay is the only one that reaches the connector, so the path must start at another.
+        let is_usable =
+            path.as_ref().is_some_and(|it| !self.isolation.list_unreachable(&entry).contains(&it.relays[2]));
+        if !is_usable && self.statuses.get(entry.as_str()).is_some_and(|it| has_connector(it, &connector)) {
+            // The entry relay is the only working one that reaches the connector, so the path must start at another.
             self.penalize(&entry, now + HOP_TIMEOUT);
             self.request_tick();
             self.sessions[session].offline_at.get_or_insert(now + RECONNECT_TIMEOUT);
@@ -344,6 +350,9 @@ impl Client {
         }
         if let Some(relay) = self.get_awaited_relay(key).cloned() {
             self.penalize(&relay, now + FAILURE_PENALTY);
+        }
+        if let (Some(path), index @ 1..=2) = (&self.circuits[key].path, self.engine.circuits[key].layers.len()) {
+            self.isolation.failed_hops.record_failure(now, &path.relays[index - 1], &path.relays[index]);
         }
     }
 

@@ -66,6 +66,7 @@ impl Client {
         // A busy relay refuses standbys first. Leaving it as an entry for that would cause more handshakes still.
         if !matches!(teardown.reason, Reason::Busy | Reason::IdentityLimit) || is_urgent {
             self.assign_blame(now, state.path.as_ref(), teardown);
+            state.path.iter().for_each(|path| self.record_failed_hop(now, path, teardown, is_urgent));
             self.entries.invalidate_statuses(&self.sessions[key].route.site);
         }
         if let (Reason::Refused(error), Some(link)) = (teardown.reason, self.links.get(state.link)) {
@@ -104,7 +105,10 @@ impl Client {
         self.sessions[key].backoff = Backoff::default();
         self.check_all_links(now);
         let crosses_failed_relay = |&build: &CircuitKey| {
-            self.get_path(build).is_some_and(|path| path.relays[1..].iter().any(|relay| self.is_penalized(now, relay)))
+            !self.circuits[build].bypasses_partition
+                && self
+                    .get_path(build)
+                    .is_some_and(|path| path.relays[1..].iter().any(|relay| self.is_penalized(now, relay)))
         };
         for build in self.sessions[key].builds.iter().copied().filter(crosses_failed_relay).collect::<Vec<_>>() {
             self.remove_circuit(now, build, Reason::Finished);

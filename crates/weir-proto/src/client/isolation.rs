@@ -2,6 +2,8 @@
 //!
 //! One entry cannot know the difference, so the client leaves it and asks one in another region.
 
+mod partitions;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -9,6 +11,7 @@ use std::{
 
 use weir_directory::Name;
 
+use self::partitions::FailedHops;
 use super::{Client, blame::FAILURE_PENALTY, builder::has_connector};
 use crate::{Instant, endpoint::SessionKey};
 
@@ -27,6 +30,7 @@ pub(super) struct Isolation {
     failed: BTreeMap<(Name, Name), Instant>,
     /// A site, and an entry relay that reaches none of its last relays.
     cut_off: BTreeMap<(Name, Name), Instant>,
+    pub failed_hops: FailedHops,
 }
 
 impl Isolation {
@@ -47,9 +51,10 @@ impl Isolation {
         self.listed.retain(|_, (relays, until)| now < *until && !relays.is_empty());
         self.failed.retain(|_, until| now < *until);
         self.cut_off.retain(|_, until| now < *until);
+        self.failed_hops.remove_expired(now);
     }
 
-    fn list_unreachable(&self, entry: &Name) -> BTreeSet<Name> {
+    pub fn list_unreachable(&self, entry: &Name) -> BTreeSet<Name> {
         let failed = self.failed.keys().filter(|(other, _)| other == entry).map(|(_, relay)| relay);
         self.listed.get(entry).into_iter().flat_map(|(relays, _)| relays).chain(failed).cloned().collect()
     }

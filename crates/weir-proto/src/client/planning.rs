@@ -39,6 +39,8 @@ const DETOUR_REVIEW_INTERVAL: Duration = Duration::from_secs(12);
 const DETOUR_REVIEW_COUNT: u32 = 64;
 /// Each starts only when the one before it has stalled. Two degraded relays can hold up several.
 const MAX_URGENT_BUILD_COUNT: usize = 4;
+/// After this many consecutive failed builds, unresponsive relays are no longer a session's last resort.
+const REPEATED_FAILURE_COUNT: u32 = 2;
 const ROLE_COUNT: usize = 3;
 
 /// A pass over the roles of a session's subflows, each of which may get a better circuit.
@@ -130,6 +132,7 @@ impl Client {
         let urgent_at = self.get_urgent_time(now, key);
         if now >= urgent_at {
             self.start_urgent_build(now, key, urgent_at);
+            self.start_partition_bypass(now, key);
             return self.poll_timer.get_next_time(now);
         }
         while let state = &self.sessions[key]
@@ -176,11 +179,13 @@ impl Client {
 
     fn start_urgent_build(&mut self, now: Instant, key: SessionKey, urgent_at: Instant) {
         let state = &self.sessions[key];
-        if !state.backoff.is_due(now) || !self.can_start_build(true) || state.builds.len() >= MAX_URGENT_BUILD_COUNT {
+        let mut builds = state.builds.iter().filter(|&&build| !self.circuits[build].bypasses_partition);
+        if !state.backoff.is_due(now) || !self.can_start_build(true) || builds.clone().count() >= MAX_URGENT_BUILD_COUNT
+        {
             return;
         }
         // A stalled build goes on beside the new one, because its relay may only be busy.
-        if let Some(&build) = state.builds.last() {
+        if let Some(&build) = builds.next_back() {
             if state.token.is_none() || !self.is_build_stalled(now, build) {
                 return;
             }
@@ -228,7 +233,20 @@ impl Client {
         let session = &self.engine.sessions[key];
         let failing = session.subflows.iter().filter(|subflow| !self.is_draining(subflow.circuit));
         let others = failing.filter_map(|subflow| self.get_path(subflow.circuit)).collect();
-        self.create_model(now, others, true, session.outage.is_some())
+        let get_risk = self.create_risk_function(now, session.outage.is_some());
+        if self.sessions[key].backoff.failure_count() < REPEATED_FAILURE_COUNT {
+            return PathModel::new(&self.directory, &self.statuses, others, true, get_risk);
+        }
+        // Other relays may reach one that this client cannot hear, so it takes turns with those that builds have failed at.
+        PathModel::new(&self.directory, &self.statuses, others, true, move |name| match get_risk(name) {
+            risk if risk.unresponsive_count == 0 => risk,
+            risk => Risk {
+                unresponsive_count: 0,
+                failed_count: 1,
+                remaining_penalty: risk.remaining_penalty.max(FAILURE_PENALTY / 2),
+                ..risk
+            },
+        })
     }
 
     pub(super) fn create_model<'a>(
@@ -238,11 +256,16 @@ impl Client {
         avoids_regions: bool,
         is_interrupted: bool,
     ) -> PathModel<'a> {
+        let get_risk = self.create_risk_function(now, is_interrupted);
+        PathModel::new(&self.directory, &self.statuses, others, avoids_regions, get_risk)
+    }
+
+    fn create_risk_function(&self, now: Instant, is_interrupted: bool) -> impl Fn(&Name) -> Risk {
         let unresponsive = self.select_unresponsive_entries(now);
         let failed = self.penalties.iter().filter(|(_, until)| now < **until).map(|(name, _)| name);
         let failed = failed.chain(unresponsive.iter().copied()).filter(|_| is_interrupted);
         let failed_regions: Vec<_> = failed.filter_map(|name| self.get_region(name)).collect();
-        let get_risk = move |name: &Name| {
+        move |name: &Name| {
             let remaining_penalty = self.penalties.get(name).map_or(Duration::ZERO, |&until| until - now);
             Risk {
                 unresponsive_count: unresponsive.contains(&name).into(),
@@ -252,8 +275,7 @@ impl Client {
                 suspect_count: self.suspects.get(name).is_some_and(|&until| now < until).into(),
                 ..Risk::default()
             }
-        };
-        PathModel::new(&self.directory, &self.statuses, others, avoids_regions, get_risk)
+        }
     }
 
     fn create_role_model(&self, now: Instant, key: SessionKey, role: usize) -> PathModel<'_> {

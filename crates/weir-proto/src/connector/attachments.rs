@@ -71,9 +71,19 @@ struct LinkState {
     must_close: bool,
 }
 
+impl LinkState {
+    fn is_usable(&self) -> bool {
+        self.is_welcomed && !self.must_close
+    }
+}
+
 impl RelayState {
     fn is_attached(&self) -> bool {
-        self.links.iter().all(|link| link.as_ref().is_some_and(|link| link.is_welcomed && !link.must_close))
+        self.links.iter().all(|link| link.as_ref().is_some_and(LinkState::is_usable))
+    }
+
+    fn has_usable_link(&self) -> bool {
+        self.links.iter().flatten().any(LinkState::is_usable)
     }
 
     fn find_index(&self, worker_index: u8, id: LinkId) -> Option<usize> {
@@ -150,7 +160,10 @@ impl Attachments {
         let is_complete = is_settled && selected.len() >= relay_count.min(self.relays.len());
         self.check_at = if is_complete { now + SETTLED_CHECK_INTERVAL } else { now };
         let mut has_changed = false;
-        for name in &selected {
+        // A relay's status lists this connector while any of its workers has a link, so every worker needs one.
+        let in_use = self.relays.iter().filter(|(_, relay)| !relay.is_draining && relay.has_usable_link());
+        let in_use: Vec<_> = in_use.map(|(name, _)| name.clone()).collect();
+        for name in selected.iter().chain(&in_use) {
             has_changed |= self.assign_missing_links(now, name, shared.config.worker_count);
         }
         self.relays.retain(|name, relay| {

@@ -257,6 +257,14 @@ fn streams_go_to_a_replica_as_soon_as_a_connector_has_left_a_reply_overdue() -> 
     Ok(())
 }
 
+fn partition_hosts(simulation: &mut Simulation, isolated: &[HostId], others: &[HostId]) -> TestResult {
+    for (&first, &second) in isolated.iter().flat_map(|it| others.iter().map(move |to| (it, to))) {
+        simulation.inject_fault(Fault::CutPair(first, second))?;
+        simulation.inject_fault(Fault::CutPair(second, first))?;
+    }
+    Ok(())
+}
+
 /// Returns a network of three regions in which only clients reach the first `cut_count` relays of their own region.
 fn isolate_near_relays(cut_count: usize, seed: u64) -> Result<(Simulation, Vec<HostId>), Failure> {
     let mut topology = Topology::default();
@@ -266,10 +274,7 @@ fn isolate_near_relays(cut_count: usize, seed: u64) -> Result<(Simulation, Vec<H
     let (mut simulation, _) = start_simulation(topology, seed)?;
     simulation.run_for(seconds(4))?;
     let (isolated, others) = relays.split_at(cut_count);
-    for (&first, &second) in isolated.iter().flat_map(|it| others.iter().chain([&connector]).map(move |to| (it, to))) {
-        simulation.inject_fault(Fault::CutPair(first, second))?;
-        simulation.inject_fault(Fault::CutPair(second, first))?;
-    }
+    partition_hosts(&mut simulation, isolated, &[others, &[connector]].concat())?;
     simulation.run_for(seconds(10))?;
     Ok((simulation, clients))
 }
@@ -281,6 +286,109 @@ fn clients_leave_entry_relays_that_are_cut_off_from_the_others() -> TestResult {
         clients.iter().for_each(|&client| _ = simulation.add_stream(create_request(client, 0)));
         simulation.run_for(seconds(5))?;
         assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "{cut_count} relays, seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn streams_survive_when_their_entry_region_is_partitioned_from_the_others() -> TestResult {
+    let mut failures = Vec::new();
+    for (relay_count, region_count) in [(6, 2), (12, 2), (9, 3), (15, 3)] {
+        for seed in 0..20 {
+            let mut topology = Topology::default();
+            let relays: Vec<_> =
+                (0..relay_count).map(|it| topology.add_relay(it * region_count / relay_count)).collect();
+            let connector = topology.add_connector(region_count - 1, 0);
+            let clients: Vec<_> = (0..4).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
+            let (mut simulation, _) = start_simulation(topology, seed)?;
+            simulation.expectation = Expectation::Safety;
+            for (&client, count) in clients.iter().zip([2, 2, 80, 80]) {
+                simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(40) / count, count.into()));
+            }
+            simulation.run_for(seconds(10))?;
+            let (isolated, others) = relays.split_at(relay_count / region_count);
+            partition_hosts(&mut simulation, isolated, &[others, &[connector]].concat())?;
+            simulation.run_until_closed(seconds(60))?;
+            let lost_count = simulation.streams().iter().filter(|stream| !stream.is_complete()).count();
+            failures.extend((lost_count > 0).then_some((relay_count, seed, lost_count)));
+        }
+    }
+    assert_eq!(failures, [], "(relay_count, seed, lost_count)");
+    Ok(())
+}
+
+/// Returns a network of one region whose connector has two last relays, and those relays.
+fn start_with_two_last_relays(client_count: usize, seed: u64) -> Result<(Simulation, Vec<HostId>), Failure> {
+    let mut topology = create_topology(7);
+    topology.connector_config.relay_count = 2;
+    (1..client_count).for_each(|_| _ = topology.add_client(0, AccessLink::BROADBAND));
+    let (mut simulation, _) = start_simulation(topology.clone(), seed)?;
+    simulation.expectation = Expectation::Safety;
+    simulation.run_for(seconds(4))?;
+    let names = simulation.get_connector(topology.select_hosts(Role::Connector)[0]).unwrap().get_attached_relays();
+    Ok((simulation, names.iter().map(|name| topology.find_host(name).unwrap()).collect()))
+}
+
+#[test]
+fn clients_avoid_a_last_relay_that_is_cut_off_from_the_other_relays() -> TestResult {
+    for seed in 0..20 {
+        let (mut simulation, last_relays) = start_with_two_last_relays(20, seed)?;
+        let mut others = simulation.topology().select_hosts(Role::Relay);
+        others.retain(|&relay| relay != last_relays[0]);
+        partition_hosts(&mut simulation, &last_relays[..1], &others)?;
+        simulation.run_for(seconds(6))?;
+        for client in simulation.topology().select_hosts(Role::Client) {
+            simulation.add_stream(create_request(client, 0));
+        }
+        simulation.run_for(seconds(5))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_build_tries_a_last_relay_that_only_the_client_cannot_reach() -> TestResult {
+    for seed in 0..10 {
+        let mut topology = create_topology(4);
+        topology.add_connector(0, 1);
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 1, millis(100), 600));
+        simulation.run_for(seconds(5))?;
+        let [entry, middle, ..] = simulation.get_path(handle).unwrap();
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        let mut others = simulation.topology().select_hosts(Role::Relay);
+        others.retain(|relay| ![entry, middle].contains(relay));
+        partition_hosts(&mut simulation, &[connector], &others)?;
+        simulation.run_for(seconds(5))?;
+        simulation.inject_fault(Fault::Crash(middle))?;
+        partition_hosts(&mut simulation, &[client], &[entry])?;
+        simulation.run_for(millis(400 * seed))?;
+        let handle = simulation.add_stream(create_request(client, 0));
+        simulation.run_for(seconds(3))?;
+        assert_eq!(get_outcome(&simulation, handle), Some(Outcome::Complete), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_connector_is_attached_to_all_workers_of_a_relay_or_to_none() -> TestResult {
+    for link_index in 0..2 {
+        let mut topology = create_topology(4);
+        topology.add_relay(1);
+        (topology.relay_config.worker_count, topology.connector_config.relay_count) = (2, 1);
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 600));
+        simulation.run_for(seconds(5))?;
+        let [.., relay, connector] = simulation.get_path(handle).unwrap();
+        // The connector selects the other region, and keeps `relay` for its circuits.
+        let regions = simulation.enrollment().directory.mesh().regions().cloned();
+        simulation.get_connector(connector).unwrap().set_region_rtts(regions.zip([millis(90), millis(1)]).collect());
+        simulation.run_for(seconds(2))?;
+        simulation.reset_socket(simulation.find_connections(connector, relay)[link_index].0);
+        simulation.run_for(seconds(5))?;
+        assert_ne!(simulation.find_connections(connector, relay).len(), 1, "link {link_index}");
     }
     Ok(())
 }
