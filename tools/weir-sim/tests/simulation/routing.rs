@@ -372,6 +372,27 @@ fn a_build_tries_a_last_relay_that_only_the_client_cannot_reach() -> TestResult 
 }
 
 #[test]
+fn a_relay_that_loses_its_links_in_turn_is_no_evidence_that_the_connector_is_dead() -> TestResult {
+    let mut failures = Vec::new();
+    for (seed, delay_ms) in (0..4).flat_map(|seed| (1000..2400).step_by(200).map(move |it| (seed, it))) {
+        let mut topology = create_topology(4);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::SATELLITE);
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(500), 60));
+        simulation.run_for(seconds(20))?;
+        let [_, middle, last, connector] = simulation.get_path(handle).unwrap();
+        partition_hosts(&mut simulation, &[middle], &[last])?;
+        simulation.run_for(millis(delay_ms))?;
+        partition_hosts(&mut simulation, &[middle], &[connector])?;
+        simulation.run_until_closed(seconds(60))?;
+        failures.extend((!simulation.get_stream(handle).is_complete()).then_some((seed, delay_ms)));
+    }
+    assert_eq!(failures, [], "(seed, delay_ms)");
+    Ok(())
+}
+
+#[test]
 fn a_connector_is_attached_to_all_workers_of_a_relay_or_to_none() -> TestResult {
     for link_index in 0..2 {
         let mut topology = create_topology(4);

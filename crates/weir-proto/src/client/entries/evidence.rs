@@ -62,6 +62,11 @@ impl Client {
         {
             return;
         }
+        let cause = self.engine.sessions[key].outage.as_ref().map(|outage| &outage.cause);
+        let is_reporter_failing = cause.is_some_and(|cause| {
+            cause.reason != Reason::ConnectorLinkLost
+                && [&cause.reporter, &cause.neighbor].contains(&&teardown.reporter)
+        });
         let state = &mut self.sessions[key];
         match (teardown.reason, &teardown.neighbor) {
             (Reason::RelayLinkLost | Reason::RelayUnreachable, Some(relay)) => {
@@ -71,6 +76,9 @@ impl Client {
             (Reason::IntegrityFailure | Reason::Protocol(_) | Reason::Timeout, _) => {
                 path.iter().flat_map(|path| &path.relays).for_each(|relay| self.record_failed_link(now, None, relay));
             }
+            // The relay whose other link began the outage explains this loss too. The report can come too close to the
+            // deadline for the connector's status to refute it.
+            (Reason::ConnectorLinkLost, _) if is_reporter_failing => {}
             (Reason::ConnectorLinkLost | Reason::StreamUnknown, _) => state.connector_lost_at = Some(now),
             // The first build may have followed an outdated status.
             (Reason::ConnectorNotAttached | Reason::SiteOffline, _) if state.backoff.failure_count() > 0 => {
