@@ -12,7 +12,7 @@ Found by a model tester of the operator's tools.
 
 **Failed attempts.** None.
 
-**Test.** `database::certificates_of_the_postgresql_manual_and_plaintext_rules_work_as_with_libpq` of weir-controller, which fails without the fix. The unit tests `no_variable_or_default_file_that_restricts_libpq_is_ignored` and `silent_address_does_not_hide_the_next_one` need the new code to compile.
+**Test.** `database::certificates_of_the_postgresql_manual_and_plaintext_rules_work_as_with_libpq` of weir-controller, which fails without the fix. The unit tests `no_variable_or_default_file_that_restricts_libpq_is_ignored` and `silent_address_does_not_hide_the_next_one` need the new code to compile, so each fault was put back instead. The first fails if `PGREQUIRESSL`, `PGSERVICE`, `PGSSLMINPROTOCOLVERSION` or `root.crl` is ignored, and the second if a timeout ends the search.
 
 **Rerun.** All eight cases of `operator/libpq_differences.py` agree.
 

@@ -16,4 +16,4 @@ The documented exception is narrower, and cannot go entirely. A reader that has 
 
 **Rerun.** `streams/flush_outage.py`, `connector/rate_limit_reset.py` and `history/upgrade_data_before_reset.py` held. `connector/rate_limit_reset.py` later ended with a harness error, and the script is wrong: it calls `shutdown` 0.1 s after its request, the reply and the reset now arrive before that, and Linux answers `ENOTCONN`. A copy that accepts this one error, with the same check, gets 10 of 10 replies, and 0 of 10 on cdf109b.
 
-**Cost.** An application that does not read sees the reset after 30 s to 2 minutes, and its stream keeps its window that long ([data-37](bug-data-37.md)).
+**Cost.** An application that neither reads nor visibly writes sees the reset after 30 s to 2 minutes, and its stream keeps its window that long ([data-37](bug-data-37.md)).

@@ -12,7 +12,7 @@ Found by a model tester of the fixes.
 
 **Failed attempts.** None.
 
-**Test.** `service_sockets::connect_fails_exactly_if_input_followed_the_close_of_the_service` of the network tests. It was not run without the fix; the script failed before it.
+**Test.** `service_sockets::connect_fails_exactly_if_input_followed_the_close_of_the_service` of the network tests. It fails with a build of the commit before the fix.
 
 **Rerun.** The tester's `connect_exit_after_complete.py` holds.
 

@@ -14,7 +14,7 @@ A copy that recorded each stream's progress found the slowest stream at 6 to 12 
 
 **Failed attempts.** The limiter was read for a lost wakeup at a reload or a move between workers, and none was found. Three runs with about 20 reloads a second passed.
 
-**Test.** The corrected script.
+**Test.** The corrected script. It reports 32 stuck streams for a build whose limiter wakes nobody at a reload.
 
 **Rerun.** With `tasks=90 duration=64`, 3 of 3 runs hold.
 

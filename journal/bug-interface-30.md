@@ -14,6 +14,6 @@ Found by a model tester of the history of requests.
 
 **Test.** `interfaces::commands::connect_fails_when_the_running_client_is_killed` now checks the offset, and fails without the fix.
 
-**Rerun.** `client/killed_client_offset.py` holds.
+**Rerun.** `client/killed_client_offset.py` and `history/history.py` hold, once each.
 
 **Cost.** For each `weir connect` with unconfirmed data, 10 timer wakeups and at most 20 lines a second. Not measured. A running client of an earlier release still gives `unknown`.

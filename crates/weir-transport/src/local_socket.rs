@@ -164,7 +164,13 @@ pub fn find_peer_activity(socket: SockRef<'_>) -> Option<SocketActivity> {
         if peer.ip() != own.ip() && !peer.ip().to_canonical().is_loopback() {
             return None;
         }
-        crate::socket_table::SocketTable::open().ok()?.find_socket(peer, own).ok()??.activity
+        let entry = crate::socket_table::SocketTable::open().ok()?.find_socket(peer, own).ok()??;
+        let mut activity = entry.activity?;
+        // The kernel also withholds `POLLOUT` from half of this limit. It does not show a socket's own limit.
+        let unsent_limit = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_notsent_lowat").unwrap_or_default();
+        activity.is_write_blocked |=
+            unsent_limit.trim().parse().is_ok_and(|limit: u32| entry.send_queue_size > limit / 2);
+        Some(activity)
     }
     #[cfg(not(target_os = "linux"))]
     {

@@ -55,6 +55,7 @@ pub struct SocketEntry {
     /// `false` before the socket's `accept` and after its `close`.
     pub has_descriptor: bool,
     pub is_fin_unacknowledged: bool,
+    pub send_queue_size: u32,
     pub activity: Option<SocketActivity>,
 }
 
@@ -174,6 +175,7 @@ fn decode_entry(body: &[u8]) -> Option<SocketEntry> {
         user_id: read_word(message, USER_OFFSET)?,
         has_descriptor: read_word(message, INODE_OFFSET)? != 0,
         is_fin_unacknowledged: message[STATE_OFFSET] == TCP_FIN_WAIT1,
+        send_queue_size: read_word(message, SEND_QUEUE_OFFSET)?,
         activity: read_activity(),
     })
 }

@@ -22,7 +22,7 @@ fn get_max_probe_count() -> usize {
 
 /// Dropping it ends the probes.
 pub struct HealthMonitor {
-    results: Arc<Mutex<BTreeMap<Name, bool>>>,
+    results: Arc<Mutex<BTreeMap<Name, Result<(), ConnectError>>>>,
     _tasks: JoinSet<()>,
 }
 
@@ -39,7 +39,7 @@ impl HealthMonitor {
                     let interval = sleep(dialer.target.health_check_interval.unwrap_or(DEFAULT_INTERVAL));
                     match dialer.connect(Purpose::Probe).await.map(drop) {
                         Err(ConnectError::Shortage(_) | ConnectError::NoPort) => {}
-                        result => drop(results.lock().insert(service.clone(), result.is_ok())),
+                        result => drop(results.lock().insert(service.clone(), result)),
                     }
                     drop(permit);
                     interval.await;
@@ -50,8 +50,8 @@ impl HealthMonitor {
         Self { results, _tasks: tasks }
     }
 
-    /// Returns whether each service that was probed since the last call is healthy.
-    pub fn take_results(&self) -> BTreeMap<Name, bool> {
+    /// Returns the latest result for each service that was probed since the last call.
+    pub fn take_results(&self) -> BTreeMap<Name, Result<(), ConnectError>> {
         std::mem::take(&mut self.results.lock())
     }
 
@@ -83,6 +83,7 @@ mod tests {
         while monitor.results.lock().is_empty() {
             sleep(Duration::from_millis(10)).await;
         }
-        assert_eq!(monitor.take_results(), [("z".parse().unwrap(), true)].into());
+        let results: Vec<_> = monitor.take_results().into_iter().map(|(name, result)| (name, result.is_ok())).collect();
+        assert_eq!(results, [("z".parse().unwrap(), true)]);
     }
 }

@@ -137,8 +137,11 @@ impl Targets {
 
     /// Called about once a second.
     pub fn update_health(&self) {
-        for (service, is_healthy) in self.table.read().monitor.take_results() {
-            self.connector.set_service_health(&service, is_healthy);
+        for (service, result) in self.table.read().monitor.take_results() {
+            self.connector.set_service_health(&service, result.is_ok());
+            if matches!(result, Err(ConnectError::Service(error)) if error.kind() == io::ErrorKind::TimedOut) {
+                self.connector.record_connect_timeout(&service);
+            }
         }
         let services = self.connector.list_service_health().into_iter();
         let unconfigured = services.filter(|(_, health)| *health == ServiceHealth::NotConfigured);

@@ -15,6 +15,7 @@ pub const HEAD_READ_SIZE: usize = 4 << 10;
 /// Only the proxy's own refusals have it.
 pub const REASON_HEADER: &str = "Weir-Reason";
 const CONTENT_LENGTH: &str = "content-length";
+const HTTP2_SETTINGS: &str = "http2-settings";
 const TRANSFER_ENCODING: &str = "transfer-encoding";
 /// `Transfer-Encoding` is not among them, because a body keeps its framing.
 const HOP_BY_HOP_HEADERS: [&str; 7] =
@@ -103,15 +104,18 @@ impl Headers {
     fn remove_hop_by_hop_headers(&mut self, keeps_upgrade: bool) {
         let keeps_upgrade = keeps_upgrade && self.has_connection_option("upgrade");
         let protocol = self.list_values("upgrade").next().filter(|_| keeps_upgrade).map(<[u8]>::to_vec);
+        // A server refuses an upgrade to h2c without it (RFC 7540, section 3.2.1).
+        let keeps_settings = protocol.is_some() && self.has_connection_option(HTTP2_SETTINGS);
         let options = self.list_elements("connection").map(|option| String::from_utf8_lossy(option).to_lowercase());
         let names: std::collections::HashSet<_> = options
             .filter(|name| name != TRANSFER_ENCODING && name != CONTENT_LENGTH)
+            .filter(|name| !keeps_settings || name != HTTP2_SETTINGS)
             .chain(HOP_BY_HOP_HEADERS.map(String::from))
             .chain(self.get_final_coding().map(|_| CONTENT_LENGTH.into()))
             .collect();
         self.0.retain(|(name, _)| !names.contains(&name.to_ascii_lowercase()));
         if let Some(protocol) = protocol {
-            self.add_header("Connection", "Upgrade");
+            self.add_header("Connection", if keeps_settings { "Upgrade, HTTP2-Settings" } else { "Upgrade" });
             self.add_header("Upgrade", protocol);
         }
     }
@@ -380,6 +384,12 @@ mod tests {
     fn upgrade_is_kept() {
         let head = rewrite_head("ws://app.weir//a", "Connection: keep-alive, Upgrade\r\nUpgrade: websocket");
         assert_eq!(head, "GET //a HTTP/1.1\r\nHost: app.weir\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n");
+    }
+
+    #[test]
+    fn upgrade_to_h2c_keeps_its_settings() {
+        let headers = "HTTP2-Settings: AAMA\r\nConnection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c";
+        assert_eq!(rewrite_head("http://app/", headers), format!("GET / HTTP/1.1\r\nHost: app\r\n{headers}\r\n\r\n"));
     }
 
     #[test]

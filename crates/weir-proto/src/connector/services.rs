@@ -205,7 +205,7 @@ impl Session {
             (Reason::ServiceDown, Some(stream)) => {
                 _ = self.shared.services.lock().refusing.insert(stream.service.clone())
             }
-            (Reason::Timeout, Some(stream)) => _ = self.shared.services.lock().refusing.remove(&stream.service),
+            (Reason::Timeout, Some(stream)) => self.shared.record_connect_timeout(&stream.service),
             _ => {}
         }
         self.engine.end_stream(now, key, Outcome::Refused(reason));
@@ -233,6 +233,11 @@ impl ConnectorShared {
     /// Counts the streams that a policy or a limit has refused. The driver gets no event for them.
     pub fn count_unadmitted_streams(&self) -> u64 {
         self.services.lock().unadmitted_count
+    }
+
+    /// A stream's or a probe's connect got no answer, so another attempt would delay its stream.
+    pub fn record_connect_timeout(&self, service: &Name) {
+        self.services.lock().refusing.remove(service);
     }
 
     /// Clients prefer a replica that does not list the service as unhealthy. Streams are still attempted.

@@ -46,6 +46,37 @@ fn service_without_a_target_is_reported_as_that() {
     assert!(status == 502 && page.contains("not in its connector's file"), "{status} {page}");
 }
 
+#[test]
+fn target_that_refused_and_then_became_silent_is_left_to_a_replica() {
+    let fixture = Fixture::start(&["--connectors", "2"]);
+    let connect = |username: u8| {
+        let handshake = [&b"\x05\x01\x02\x01\x01"[..], &[username], b"\x01x\x05\x01\0\x03\x03app\0\0"].concat();
+        let mut stream = send_request(fixture.client.socks, handshake);
+        assert_received(&mut stream, b"\x05\x02\x01\0\x05\0");
+        stream
+    };
+    // Each username has its own session.
+    let _streams: Vec<_> = (0..40).map(connect).collect();
+    let (connector, target) = (fixture.network.get_node("connector-0"), tokio::net::TcpSocket::new_v4().unwrap());
+    target.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = target.local_addr().unwrap();
+    let settings = format!("target = '{address}'\nconnect_timeout = '1s'\nhealth_check_interval = '1s'");
+    edit_config(connector, |config| {
+        config["connector"]["services"]["app"] = settings.parse::<toml::Table>().unwrap().into()
+    });
+    connector.send_signal(Signal::HUP);
+    connector.wait_for_events("services_reloaded", 1);
+    (0..20).map(connect).for_each(drop);
+
+    // Linux drops the SYNs of a listener whose queue is full.
+    rustix::net::listen(&target, 0).unwrap();
+    let _queued = TcpStream::connect(address).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    let failure_count = connector.read_events("service_connect_failed").len();
+    (20..40).map(connect).for_each(drop);
+    assert_eq!(connector.read_events("service_connect_failed").len(), failure_count);
+}
+
 /// Starts `connector-0` again with standard error as its log.
 fn restart_with_log(fixture: &Fixture, log: impl Into<Stdio>) -> Process {
     let connector = fixture.network.get_node("connector-0");

@@ -52,3 +52,14 @@ fn owners_data_arrives_if_a_reset_follows_at_once() {
     });
     eprintln!("is_delivered={is_delivered}");
 }
+
+/// The headers are those of Chromium's form on `https://login.example`.
+#[test]
+#[should_panic(expected = "the login provider's form was refused")]
+fn form_of_an_allowed_https_page_reaches_a_forward() {
+    let fixture = Fixture::start(&["--set", "client.allowed_hosts=['login.example']"]);
+    let (mut browser, service) = fixture.open_tunnel(Interface::Forward);
+    let headers = "Host: 127.0.0.1\r\nUser-Agent: Mozilla/5.0\r\nOrigin: null\r\nSec-Fetch-Site: cross-site\r\n";
+    browser.write_all(format!("POST /saml HTTP/1.1\r\n{headers}\r\n").as_bytes()).unwrap();
+    service.peek(&mut [0]).expect("the login provider's form was refused");
+}
