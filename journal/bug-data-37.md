@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Cause.** Only an RST fails a write, and it discards what the application's kernel has not accepted. The endpoint saw reads only when the window reopened, which takes 11 s at 10 kB/s, so it gave everyone 30 s.
 
-**Fix.** While a reset waits, the pump asks `sock_diag` for the application's own socket: the bytes read, the bytes written, and whether the send buffer is full, by its size or by `net.ipv4.tcp_notsent_lowat`. A library stream's pipe gives the same. Any read restarts the timeout, so a reader loses nothing however slow it is. An application that keeps writing, or is blocked in a write, and does not read gets the reset after 2 s. It gets 1 s more for each 10 kB that it has read, which it may still be processing, as `weir connect` does with its buffer. `weir connect` applies the same timeout to a TCP socket on its standard streams, where its fixed 2 s had the fault of [data-36](bug-data-36.md).
+**Fix.** While a reset waits, the pump asks `sock_diag` for the application's own socket: the bytes read, the bytes written, and whether the send buffer is full, by its size or by `net.ipv4.tcp_notsent_lowat`. A library stream's pipe gives the same. Any read restarts the timeout, so a reader loses nothing however slow it is. An application that keeps writing, or is blocked in a write, and does not read gets the reset after 2 s. It gets 1 s more for each 250 bytes that it has read ([data-46](bug-data-46.md)), which it may still be processing, as `weir connect` does with its buffer. `weir connect` applies the same timeout to a TCP socket on its standard streams, where its fixed 2 s had the fault of [data-36](bug-data-36.md).
 
 **What remains.** Plain TCP meets both demands because all acknowledged data is already in the reader's kernel. Weir's ends acknowledge more than that kernel accepts, and nothing lets a sender enlarge it. So where two applications look the same, one must lose, and the data has priority. These keep the 30 s:
 

@@ -170,6 +170,8 @@ pub fn find_peer_activity(socket: SockRef<'_>) -> Option<SocketActivity> {
         let unsent_limit = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_notsent_lowat").unwrap_or_default();
         activity.is_write_blocked |=
             unsent_limit.trim().parse().is_ok_and(|limit: u32| entry.send_queue_size > limit / 2);
+        // A program that has shut down its output is in no write, however full its buffer is.
+        activity.is_write_blocked &= !entry.is_fin_unacknowledged;
         Some(activity)
     }
     #[cfg(not(target_os = "linux"))]

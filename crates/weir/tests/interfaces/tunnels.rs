@@ -165,6 +165,32 @@ fn data_that_precedes_a_reset_waits_for_a_reader_that_also_uploads() {
     });
 }
 
+#[test]
+fn data_that_precedes_a_reset_waits_for_a_reader_whose_upload_has_ended() {
+    let fixture = Fixture::start(&[]);
+    let (mut application, service) = fixture.open_tunnel(Interface::Forward);
+    fill_buffers(&mut application);
+    application.shutdown(Shutdown::Write).unwrap();
+    let written_size = fill_and_reset_connection(service);
+    thread::sleep(Duration::from_secs(8));
+    assert_remaining_data(application, written_size, Duration::ZERO);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Until its first read, it is indistinguishable from a writer that never reads.
+    #[test]
+    #[should_panic(expected = " bytes")]
+    fn data_waits_for_a_blocked_writer_that_has_not_read_yet() {
+        let fixture = Fixture::start(&[]);
+        let (application, service) = fixture.open_tunnel(Interface::Forward);
+        let written_size = fill_and_reset_connection(service);
+        write_until_error(&application);
+        assert_remaining_data(application, written_size, Duration::ZERO);
+    }
+}
+
 /// The application or the service is blocked in a write, or sends heartbeats. A reader that pauses would get 30 s.
 #[test]
 fn reset_behind_unread_data_fails_a_write_promptly() {

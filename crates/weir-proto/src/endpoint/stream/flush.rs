@@ -20,8 +20,9 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_COARSE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// In bytes per second. An application may still be processing all that it has read into a buffer of its own.
-const MIN_PROCESSING_RATE: u32 = 10_000;
+/// In bytes per second. An application may still be processing all that it has read into a buffer of its own. At this
+/// rate, one read of 8 KiB gives the longest timeout.
+const MIN_PROCESSING_RATE: u32 = 250;
 
 /// Returns how long an application that has read `read_offset` bytes may write to a reset stream without another read.
 pub fn get_writer_timeout(read_offset: u64) -> Duration {
@@ -210,7 +211,8 @@ mod tests {
     #[test]
     fn paused_reader_keeps_its_data_after_one_write_or_a_large_read() {
         assert_eq!(measure_timeout(|index| ((0, index.min(2)), false)), Some(30));
-        assert_eq!(measure_timeout(|_| ((100_000, 0), true)), Some(12));
+        assert_eq!(measure_timeout(|_| ((2500, 0), true)), Some(12));
+        assert_eq!(measure_timeout(|_| ((8 << 10, 0), true)), Some(30));
     }
 
     #[test]
