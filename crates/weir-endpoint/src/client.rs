@@ -101,12 +101,18 @@ impl LookupError {
 
 /// A socket that the client is carrying. Dropping this changes nothing.
 #[derive(Debug)]
-pub struct Attached(Reports, Option<watch::Receiver<u64>>);
+pub struct Attached(Reports, Option<watch::Receiver<u64>>, Option<oneshot::Receiver<()>>);
 
 impl Attached {
     /// Follows the bytes that the service is known to have received, within 0.1 s. A stream with an adapter has `None`.
     pub fn watch_confirmed_offset(&self) -> Option<watch::Receiver<u64>> {
         self.1.clone()
+    }
+
+    /// The receiver gets a value once the service has reset and the reset waits for its data to be read. A second call
+    /// and a stream with an adapter return `None`.
+    pub fn take_peer_reset(&mut self) -> Option<oneshot::Receiver<()>> {
+        self.2.take()
     }
 
     /// Returns the latest report: opened, interrupted, resumed, or how the stream ended.
@@ -305,11 +311,12 @@ impl Client {
     ) -> Result<Attached, AttachError> {
         let AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter } = request;
         let ((reports, receiver), (open_result, opened)) = (watch::channel(None), oneshot::channel());
-        let (offset_sender, confirmed_offset) = watch::channel(0);
+        let ((offset_sender, confirmed_offset), (reset_sender, peer_reset)) = (watch::channel(0), oneshot::channel());
         let owner = Owner {
             open_result: Some(open_result),
             reports: Some(reports),
             confirmed_offset: Some(offset_sender),
+            peer_reset: Some(reset_sender),
             ..Owner::default()
         };
         let socket = self.adopt_socket(socket).map_err(|_| AttachError {
@@ -321,7 +328,7 @@ impl Client {
         let attachment = Attachment { initial_data, success_reply, input_filter, ..Attachment::new(socket, owner) };
         self.handle.send(move |worker| worker.open_stream(service, destination, isolation_key, attachment));
         let Err((reason, socket)) = opened.await.unwrap_or(Err((Reason::Draining, None))) else {
-            return Ok(Attached(Reports(receiver), Some(confirmed_offset)));
+            return Ok(Attached(Reports(receiver), Some(confirmed_offset), Some(peer_reset)));
         };
         let report = receiver.borrow().clone().filter(|report| report.kind == ReportKind::Reset);
         let socket = if let Some(ApplicationSocket::Tcp(socket, _)) = socket { Some(socket) } else { None };
@@ -342,7 +349,7 @@ impl Client {
             Owner { reports: Some(sender), ..Owner::default() },
         );
         self.handle.send(move |worker| worker.open_stream(service, destination, isolation_key, attachment));
-        Attached(Reports(receiver), None)
+        Attached(Reports(receiver), None, None)
     }
 
     /// A socket of another runtime would wake that runtime's thread, and then the client's, for each keystroke.

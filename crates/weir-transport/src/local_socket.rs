@@ -147,32 +147,15 @@ pub fn check_connection(socket: &TcpStream, _: &mut Option<Instant>) -> io::Resu
     socket.take_error()?.map_or(Ok(false), Err)
 }
 
-/// What a program has done with its socket.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct SocketActivity {
-    pub read_offset: u64,
-    pub written_offset: u64,
-    /// The send buffer is full.
-    pub is_write_blocked: bool,
-}
-
-/// Returns the activity of the program at the other end of `socket`. Only Linux tells, and only on the same host.
-pub fn find_peer_activity(socket: SockRef<'_>) -> Option<SocketActivity> {
+/// Returns how many bytes the program at the other end of `socket` has read. Only Linux tells, and only on the same host.
+pub fn find_peer_read_offset(socket: SockRef<'_>) -> Option<u64> {
     #[cfg(target_os = "linux")]
     {
         let (own, peer) = (socket.local_addr().ok()?.as_socket()?, socket.peer_addr().ok()?.as_socket()?);
         if peer.ip() != own.ip() && !peer.ip().to_canonical().is_loopback() {
             return None;
         }
-        let entry = crate::socket_table::SocketTable::open().ok()?.find_socket(peer, own).ok()??;
-        let mut activity = entry.activity?;
-        // The kernel also withholds `POLLOUT` from half of this limit. It does not show a socket's own limit.
-        let unsent_limit = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_notsent_lowat").unwrap_or_default();
-        activity.is_write_blocked |=
-            unsent_limit.trim().parse().is_ok_and(|limit: u32| entry.send_queue_size > limit / 2);
-        // A program that has shut down its output is in no write, however full its buffer is.
-        activity.is_write_blocked &= !entry.is_fin_unacknowledged;
-        Some(activity)
+        crate::socket_table::SocketTable::open().ok()?.find_socket(peer, own).ok()??.read_offset
     }
     #[cfg(not(target_os = "linux"))]
     {

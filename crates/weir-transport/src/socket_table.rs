@@ -8,11 +8,8 @@ use std::{
 
 use socket2::{Socket, Type};
 
-use crate::local_socket::SocketActivity;
-
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const INET_DIAG_INFO: u16 = 2;
-const INET_DIAG_SKMEMINFO: u16 = 7;
 const TCP_ESTABLISHED: u8 = 1;
 const TCP_SYN_RECV: u8 = 3;
 const TCP_FIN_WAIT1: u8 = 4;
@@ -32,16 +29,11 @@ const PORTS_OFFSET: usize = 4;
 const ADDRESSES_OFFSET: usize = 8;
 const COOKIE_OFFSET: usize = 44;
 const RECEIVE_QUEUE_OFFSET: usize = 56;
-const SEND_QUEUE_OFFSET: usize = 60;
 const USER_OFFSET: usize = 64;
 const INODE_OFFSET: usize = 68;
 const ATTRIBUTES_OFFSET: usize = 72;
-/// Offsets in `struct tcp_info`.
-const BYTES_ACKED_OFFSET: usize = 120;
+/// Offset in `struct tcp_info`.
 const BYTES_RECEIVED_OFFSET: usize = 128;
-/// Offsets of `SK_MEMINFO_SNDBUF` and `SK_MEMINFO_WMEM_QUEUED`.
-const SEND_BUFFER_OFFSET: usize = 12;
-const SEND_MEMORY_OFFSET: usize = 20;
 
 /// One end of a connection in this network namespace.
 #[derive(Debug, Clone, Copy)]
@@ -55,8 +47,8 @@ pub struct SocketEntry {
     /// `false` before the socket's `accept` and after its `close`.
     pub has_descriptor: bool,
     pub is_fin_unacknowledged: bool,
-    pub send_queue_size: u32,
-    pub activity: Option<SocketActivity>,
+    /// The bytes that the program has read.
+    pub read_offset: Option<u64>,
 }
 
 pub struct SocketTable {
@@ -155,17 +147,9 @@ fn decode_entry(body: &[u8]) -> Option<SocketEntry> {
         };
         Some(SocketAddr::new(ip, u16::from_be_bytes(read_field(message, PORTS_OFFSET + 2 * index)?)))
     };
-    let read_activity = || {
-        let read_counter =
-            |offset| read_field(find_attribute(attributes, INET_DIAG_INFO)?, offset).map(u64::from_ne_bytes);
-        let read_memory = |offset| read_word(find_attribute(attributes, INET_DIAG_SKMEMINFO)?, offset).map(u64::from);
-        let unread_size = read_word(message, RECEIVE_QUEUE_OFFSET)?;
-        Some(SocketActivity {
-            read_offset: read_counter(BYTES_RECEIVED_OFFSET)?.saturating_sub(unread_size.into()),
-            written_offset: read_counter(BYTES_ACKED_OFFSET)? + u64::from(read_word(message, SEND_QUEUE_OFFSET)?),
-            // The kernel's condition for withholding `POLLOUT`.
-            is_write_blocked: 3 * read_memory(SEND_MEMORY_OFFSET)? > 2 * read_memory(SEND_BUFFER_OFFSET)?,
-        })
+    let decode_read_offset = || {
+        let received_size = read_field(find_attribute(attributes, INET_DIAG_INFO)?, BYTES_RECEIVED_OFFSET)?;
+        Some(u64::from_ne_bytes(received_size).saturating_sub(read_word(message, RECEIVE_QUEUE_OFFSET)?.into()))
     };
     let [cookie_low, cookie_high] = [0, 4].map(|offset| read_word(message, COOKIE_OFFSET + offset).map(u64::from));
     Some(SocketEntry {
@@ -175,8 +159,7 @@ fn decode_entry(body: &[u8]) -> Option<SocketEntry> {
         user_id: read_word(message, USER_OFFSET)?,
         has_descriptor: read_word(message, INODE_OFFSET)? != 0,
         is_fin_unacknowledged: message[STATE_OFFSET] == TCP_FIN_WAIT1,
-        send_queue_size: read_word(message, SEND_QUEUE_OFFSET)?,
-        activity: read_activity(),
+        read_offset: decode_read_offset(),
     })
 }
 
@@ -201,7 +184,7 @@ fn encode_request(local: SocketAddr, remote: SocketAddr, interface_index: Option
     };
     let family = if local.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
     let (flags, attribute_mask, state_mask) = match interface_index {
-        Some(_) => (libc::NLM_F_REQUEST, 1 << (INET_DIAG_INFO - 1) | 1 << (INET_DIAG_SKMEMINFO - 1), u32::MAX),
+        Some(_) => (libc::NLM_F_REQUEST, 1 << (INET_DIAG_INFO - 1), u32::MAX),
         None => (libc::NLM_F_REQUEST | libc::NLM_F_DUMP, 0, 1 << TCP_ESTABLISHED | 1 << TCP_CLOSE_WAIT),
     };
     let fields: [&[u8]; 12] = [

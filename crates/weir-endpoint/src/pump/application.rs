@@ -134,11 +134,9 @@ impl Application {
     ) -> PerDirection<Progress> {
         if plan.is_check_due {
             engine.set_progress_coarse(key, transfer.is_write_blocked || !self.connection.socket.is_awaiting_output());
-            if engine.is_peer_flushing(key)
-                && let Some(activity) = self.connection.socket.find_activity()
-            {
-                let offsets = (activity.read_offset, activity.written_offset);
-                engine.record_activity(key, offsets, activity.is_write_blocked);
+            if engine.is_peer_flushing(key) {
+                self.owner.notify_peer_reset();
+                self.connection.socket.find_read_offset().into_iter().for_each(|it| engine.record_read_offset(key, it));
             }
         }
         // A blocked socket is where acknowledgements would otherwise stop.

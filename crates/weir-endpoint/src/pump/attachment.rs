@@ -59,6 +59,7 @@ pub(crate) struct Owner {
     pub reports: Option<watch::Sender<Option<Box<StreamReport>>>>,
     pub confirmed_offset: Option<watch::Sender<u64>>,
     pub confirmation_timer: Option<Pin<Box<Sleep>>>,
+    pub peer_reset: Option<oneshot::Sender<()>>,
     pub is_open: bool,
 }
 
@@ -80,6 +81,10 @@ impl Owner {
         self.is_open = true;
         self.open_result.take().into_iter().for_each(|sender| drop(sender.send(Ok(()))));
         report.iter().for_each(|report| self.send_report(report));
+    }
+
+    pub(super) fn notify_peer_reset(&mut self) {
+        self.peer_reset.take().into_iter().for_each(|sender| _ = sender.send(()));
     }
 
     pub(super) fn send_report(&self, report: &StreamReport) {

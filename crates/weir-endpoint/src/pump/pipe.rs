@@ -10,7 +10,6 @@ use std::{
 
 use parking_lot::Mutex;
 use weir_proto::budget::{Budget, Reservation};
-use weir_transport::local_socket::SocketActivity;
 
 /// Each direction may hold this much whatever the budget. An empty one holds no memory.
 const MIN_CAPACITY: usize = 4 << 10;
@@ -126,14 +125,8 @@ impl Pipe {
         self.directions.lock()[self.input_index].data.len()
     }
 
-    pub fn get_peer_activity(&self) -> SocketActivity {
-        let directions = self.directions.lock();
-        let (input, output) = (&directions[self.input_index], &directions[1 - self.input_index]);
-        SocketActivity {
-            read_offset: output.read_offset,
-            written_offset: input.read_offset + input.data.len() as u64,
-            is_write_blocked: input.writer_waker.is_some(),
-        }
+    pub fn get_peer_read_offset(&self) -> u64 {
+        self.directions.lock()[1 - self.input_index].read_offset
     }
 
     pub fn has_input_fin(&self) -> bool {

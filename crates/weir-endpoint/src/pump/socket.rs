@@ -14,7 +14,7 @@ use tokio::{
     net::TcpStream,
 };
 use weir_transport::{
-    local_socket::{self, BLIND_BUFFER_SIZE, SocketActivity},
+    local_socket::{self, BLIND_BUFFER_SIZE},
     platform,
 };
 
@@ -146,11 +146,11 @@ impl ApplicationSocket {
         matches!(self, Self::Adapter(adapter, _) if adapter.is_awaiting_output())
     }
 
-    /// Returns what the application has done with its own end, if that is visible.
-    pub fn find_activity(&self) -> Option<SocketActivity> {
-        let mut activity = if let Self::Pipe(pipe) = self { Some(pipe.get_peer_activity()) } else { None };
-        self.visit_socket(|socket| activity = local_socket::find_peer_activity(socket.into()));
-        activity
+    /// Returns how many bytes the application has read from its own end, if that is visible.
+    pub fn find_read_offset(&self) -> Option<u64> {
+        let mut offset = if let Self::Pipe(pipe) = self { Some(pipe.get_peer_read_offset()) } else { None };
+        self.visit_socket(|socket| offset = local_socket::find_peer_read_offset(socket.into()));
+        offset
     }
 
     /// See [`local_socket::check_connection`].

@@ -15,6 +15,7 @@ use weir_transport::platform;
 
 use super::{
     CommandError,
+    read_ahead::ReadAhead,
     stdio::{OutputSocket, ResetFlag, StandardStream},
 };
 use crate::{
@@ -73,9 +74,21 @@ pub async fn copy_standard_streams(
         let _guard = upload_guard;
         upload_input(input, &upload_socket, discard_size)
     });
-    let download = spawn_thread(move || download_output(&initial_data, &download_socket, output));
+    let read_ahead = Arc::new(ReadAhead::default());
+    let download = spawn_thread({
+        let read_ahead = read_ahead.clone();
+        move || download_output(initial_data.chain(read_ahead.wrap_source(&*download_socket)), &download_socket, output)
+    });
     let last_offset = Cell::new(None);
-    let report = report.receive_report(|offset| last_offset.set(Some(offset))).map(Result::ok).shared();
+    let mut read_ahead = Some((read_ahead, socket.clone()));
+    let report = report.receive_report(|progress| {
+        last_offset.set(Some(progress.confirmed_offset));
+        // The client would take a slow output for a reader that has stopped, and discard the remaining data.
+        if let Some((read_ahead, socket)) = read_ahead.take_if(|_| progress.is_resetting) {
+            std::thread::spawn(move || read_ahead.buffer_source(&*socket));
+        }
+    });
+    let report = report.map(Result::ok).shared();
     let (upload_sender, upload_result) = oneshot::channel();
     // The stream of a service that has closed completes even if the input is still open.
     let confirm_upload = async {
@@ -107,6 +120,7 @@ pub async fn copy_standard_streams(
         let result: Result<bool, CommandError> = tokio::select! {
             result = finish => result,
             result = watch_upload => result,
+            never = report.clone().then(|_| std::future::pending()) => never,
         };
         // What a TCP peer wrote before its reset is still delivered.
         if result.is_err() && output_socket.is_some() {
@@ -171,12 +185,8 @@ fn upload_input(
 }
 
 /// Returns whether the socket reached EOF.
-fn download_output(
-    initial_data: &[u8],
-    tunnel: &TunnelSocket,
-    mut output: StandardStream,
-) -> Result<bool, CommandError> {
-    match copy_bytes(initial_data.chain(tunnel), &mut output) {
+fn download_output(source: impl Read, tunnel: &TunnelSocket, mut output: StandardStream) -> Result<bool, CommandError> {
+    match copy_bytes(source, &mut output) {
         Ok(()) => {
             output.close_output().map_err(CommandError::Output)?;
             // A person at a terminal should not have to type EOF to a service that has finished.

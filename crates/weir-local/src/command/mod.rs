@@ -2,6 +2,7 @@
 
 mod connect;
 mod output;
+mod read_ahead;
 mod stdio;
 
 use std::{

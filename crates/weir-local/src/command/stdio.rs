@@ -10,7 +10,7 @@ use std::{
 use parking_lot::Mutex;
 use socket2::Socket;
 use tokio::time::sleep;
-use weir_proto::endpoint::get_writer_timeout;
+use weir_proto::endpoint::get_reader_timeout;
 use weir_transport::{local_socket, platform};
 
 /// A pipe is enlarged only for bulk data, because its size counts against a limit for all pipes of the user.
@@ -88,7 +88,7 @@ impl OutputSocket {
 
     /// Waits until the peer has stopped taking data.
     pub async fn wait_for_stall(&self) {
-        let find_read_offset = || local_socket::find_peer_activity((&self.0).into()).map(|it| it.read_offset);
+        let find_read_offset = || local_socket::find_peer_read_offset((&self.0).into());
         let wait_for_progress = async || {
             let progress = (self.count_undelivered(), find_read_offset());
             while (self.count_undelivered(), find_read_offset()) == progress {
@@ -96,7 +96,7 @@ impl OutputSocket {
             }
         };
         // A peer whose reads are not visible gets the longest timeout.
-        let get_timeout = || get_writer_timeout(find_read_offset().unwrap_or(u64::MAX));
+        let get_timeout = || get_reader_timeout(find_read_offset().unwrap_or(u64::MAX));
         while tokio::time::timeout(get_timeout(), wait_for_progress()).await.is_ok() {}
     }
 }

@@ -26,14 +26,23 @@ pub const EVENTS_PATH: &str = "/v1/events";
 /// same header has ended.
 pub const REPORT_PATH: &str = "/v1/reports";
 pub const REPORT_HEADER: &str = "weir-report";
-/// With this query, a report's body has a [`ReportLine`] for each rise of the confirmed offset.
+/// With this query, a report's body has a [`ReportLine`] for each rise of the confirmed offset, and for the service's
+/// reset.
 pub const PROGRESS_QUERY: &str = "progress";
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum ReportLine {
     End(Diagnosis),
-    Progress { confirmed_offset: u64 },
+    Progress(Progress),
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub confirmed_offset: u64,
+    /// The service has reset, and the stream ends once its remaining data has been read.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_resetting: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

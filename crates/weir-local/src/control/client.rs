@@ -17,8 +17,8 @@ use weir_directory::{Destination, StateDirectory};
 use super::{
     ControlFile, Diagnosis, Ping, Status,
     api::{
-        DIAGNOSIS_PATH, EVENTS_PATH, FORWARD_PATH, PING_PATH, PROGRESS_QUERY, REPORT_HEADER, REPORT_PATH, ReportLine,
-        STATUS_PATH,
+        DIAGNOSIS_PATH, EVENTS_PATH, FORWARD_PATH, PING_PATH, PROGRESS_QUERY, Progress, REPORT_HEADER, REPORT_PATH,
+        ReportLine, STATUS_PATH,
     },
 };
 
@@ -60,15 +60,15 @@ pub(crate) struct OpenTunnel {
 pub(crate) struct PendingReport(Response<Incoming>);
 
 impl PendingReport {
-    /// Waits until the stream has ended, and meanwhile passes each confirmed offset to `record_offset`.
-    pub async fn receive_report(self, record_offset: impl Fn(u64)) -> Result<Diagnosis, ControlError> {
+    /// Waits until the stream has ended, and meanwhile passes each earlier line to `record_progress`.
+    pub async fn receive_report(self, mut record_progress: impl FnMut(Progress)) -> Result<Diagnosis, ControlError> {
         let (mut body, mut data) = (self.0.into_body(), Vec::new());
         while let Some(frame) = body.frame().await {
             data.extend(frame?.into_data().unwrap_or_default());
             while let Some(end) = data.iter().position(|&byte| byte == b'\n') {
                 match serde_json::from_slice(data.drain(..=end).as_slice())? {
                     ReportLine::End(report) => return Ok(report),
-                    ReportLine::Progress { confirmed_offset } => record_offset(confirmed_offset),
+                    ReportLine::Progress(progress) => record_progress(progress),
                 }
             }
         }

@@ -20,7 +20,7 @@ use serde::Serialize;
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
-    sync::watch,
+    sync::{oneshot, watch},
 };
 use weir_directory::Destination;
 use weir_endpoint::StreamError;
@@ -28,8 +28,8 @@ use weir_endpoint::StreamError;
 use super::{
     ControlFile, Diagnosis, Ping, Status,
     api::{
-        DIAGNOSIS_PATH, EVENTS_PATH, FORWARD_PATH, PING_PATH, PROGRESS_QUERY, REPORT_HEADER, REPORT_PATH, ReportLine,
-        STATUS_PATH,
+        DIAGNOSIS_PATH, EVENTS_PATH, FORWARD_PATH, PING_PATH, PROGRESS_QUERY, Progress, REPORT_HEADER, REPORT_PATH,
+        ReportLine, STATUS_PATH,
     },
 };
 use crate::{
@@ -91,8 +91,10 @@ impl ControlServer {
         let service = target.service.clone();
         let tunnel = Tunnel { target, socket, initial_data: unread_data, success_reply: Vec::new() };
         let report = match self.gateway.attach_socket(tunnel).await.map_err(|error| (error.reason, error.report)) {
-            Ok(attached) => {
-                let progress = attached.watch_confirmed_offset().zip(report_sender.as_ref()).map(send_progress);
+            Ok(mut attached) => {
+                let sources = attached.watch_confirmed_offset().zip(attached.take_peer_reset());
+                let progress =
+                    sources.zip(report_sender.as_ref()).map(|(sources, sender)| send_progress(sources, sender));
                 tokio::select! {
                     Some(never) = OptionFuture::from(progress) => match never {},
                     end = attached.wait_closed() => Diagnosis::from_stream_end(&service, end),
@@ -199,7 +201,7 @@ impl ControlServer {
 
     fn register_report(&self, has_progress: bool) -> Response<Body> {
         let id = HeaderValue::from(rand::random::<u64>());
-        let (sender, mut receiver) = watch::channel(ReportLine::Progress { confirmed_offset: 0 });
+        let (sender, mut receiver) = watch::channel(ReportLine::Progress(Progress::default()));
         receiver.mark_changed();
         let mut reports = self.lock_reports();
         reports.retain(|_, sender| !sender.is_closed());
@@ -220,12 +222,20 @@ impl ControlServer {
     }
 }
 
-async fn send_progress((mut offsets, sender): (watch::Receiver<u64>, &ReportSender)) -> Infallible {
-    while offsets.changed().await.is_ok() {
-        sender.send_replace(ReportLine::Progress { confirmed_offset: *offsets.borrow_and_update() });
+async fn send_progress(
+    (mut offsets, mut peer_reset): (watch::Receiver<u64>, oneshot::Receiver<()>),
+    sender: &ReportSender,
+) -> Infallible {
+    let mut progress = Progress::default();
+    loop {
+        tokio::select! {
+            Ok(()) = offsets.changed() => progress.confirmed_offset = *offsets.borrow_and_update(),
+            Ok(()) = &mut peer_reset, if !peer_reset.is_terminated() => progress.is_resetting = true,
+            else => return pending().await,
+        }
+        sender.send_replace(ReportLine::Progress(progress));
         tokio::time::sleep(MIN_PROGRESS_INTERVAL).await;
     }
-    pending().await
 }
 
 fn encode_line(value: &impl Serialize) -> Bytes {

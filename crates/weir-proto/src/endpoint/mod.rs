@@ -29,7 +29,7 @@ pub(crate) use self::{
 };
 pub use self::{
     report::{ReportKind, StreamId, StreamReport},
-    stream::get_writer_timeout,
+    stream::get_reader_timeout,
 };
 use crate::{
     Instant,

@@ -11,7 +11,10 @@ use std::{
 
 use serde_json::{Value, json};
 
-use super::fixture::*;
+use super::{
+    fixture::*,
+    tunnels::{assert_remaining_data, fill_and_reset_connection},
+};
 use crate::support::*;
 
 struct ConnectProcess {
@@ -178,6 +181,36 @@ fn connect_fails_a_blocked_write_to_its_input_after_a_break() {
     let mut input = connect.input.take().unwrap();
     let writer = thread::spawn(move || while input.write_all(&[0; 1 << 16]).is_ok() {});
     wait_until("the write fails", || writer.is_finished());
+}
+
+#[test]
+fn connect_fails_a_write_after_a_reset_and_keeps_the_unread_data() {
+    let fixture = Fixture::start(&[]);
+    for is_embedded in [false, true] {
+        if is_embedded {
+            fixture.get_client_node().kill();
+        }
+        let ConnectProcess { mut process, input, output, service } = ConnectProcess::start(&fixture);
+        let (written_size, mut input) = (fill_and_reset_connection(service), input.unwrap());
+        wait_until("the write fails", || input.write_all(b"heartbeat").is_err());
+        assert_remaining_data(output, written_size, Duration::ZERO);
+        assert_eq!(process.wait_for_exit().code(), Some(1));
+    }
+}
+
+#[test]
+fn connect_buffers_the_data_before_a_reset_in_order() {
+    let (fixture, payload) = (Fixture::start(&[]), create_payload(64 << 20));
+    let ConnectProcess { process: _process, input: _input, mut output, mut service } = ConnectProcess::start(&fixture);
+    service.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
+    let mut remainder = &payload[..];
+    while let Ok(size @ 1..) = service.write(remainder) {
+        remainder = &remainder[size..];
+    }
+    reset_connection(service);
+    let report = fixture.network.get_node("connector-0").wait_for_events("stream_reset", 1).remove(0);
+    let received = read_until_eof(&mut output);
+    assert!(payload.starts_with(&received) && report["sent_offset"] == received.len(), "{} {report}", received.len());
 }
 
 #[test]

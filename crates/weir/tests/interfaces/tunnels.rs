@@ -136,18 +136,23 @@ fn data_that_precedes_a_reset_arrives() {
 
 #[test]
 fn data_that_precedes_a_reset_waits_for_a_slow_reader() {
-    assert_data_precedes_reset(Duration::ZERO, Duration::from_millis(200));
+    assert_data_precedes_reset(Duration::ZERO, Duration::from_millis(200), false);
 }
 
 /// A reader of 10 kB/s looks the same, because its kernel opens the window only this often.
 #[test]
 fn data_that_precedes_a_reset_waits_for_a_reader_that_pauses() {
-    assert_data_precedes_reset(Duration::from_secs(8), Duration::ZERO);
+    assert_data_precedes_reset(Duration::from_secs(8), Duration::ZERO, false);
+}
+
+#[test]
+fn data_that_precedes_a_reset_waits_for_a_reader_that_also_uploads() {
+    assert_data_precedes_reset(Duration::from_secs(8), Duration::ZERO, true);
 }
 
 /// For 8 s, the application reads too little for its kernel to open the window, or processes one large read.
 #[test]
-fn data_that_precedes_a_reset_waits_for_a_reader_that_also_uploads() {
+fn data_that_precedes_a_reset_waits_for_a_slow_or_buffering_reader_that_uploads() {
     let fixture = Fixture::start(&[]);
     thread::scope(|scope| {
         for (read_count, read_size) in [(80, 100), (1, 200_000)] {
@@ -176,42 +181,58 @@ fn data_that_precedes_a_reset_waits_for_a_reader_whose_upload_has_ended() {
     assert_remaining_data(application, written_size, Duration::ZERO);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Until its first read, it is indistinguishable from a writer that never reads.
-    #[test]
-    #[should_panic(expected = " bytes")]
-    fn data_waits_for_a_blocked_writer_that_has_not_read_yet() {
-        let fixture = Fixture::start(&[]);
-        let (application, service) = fixture.open_tunnel(Interface::Forward);
-        let written_size = fill_and_reset_connection(service);
-        write_until_error(&application);
-        assert_remaining_data(application, written_size, Duration::ZERO);
-    }
-}
-
-/// The application or the service is blocked in a write, or sends heartbeats. A reader that pauses would get 30 s.
 #[test]
-fn reset_behind_unread_data_fails_a_write_promptly() {
+fn data_that_precedes_a_reset_waits_for_a_paused_reader_that_sends_heartbeats() {
     let fixture = Fixture::start(&[]);
     thread::scope(|scope| {
-        for (is_service_writing, is_blocked) in [(false, false), (false, true), (true, false), (true, true)] {
+        for is_service_reading in [false, true] {
             let (application, service) = fixture.open_tunnel(Interface::Forward);
-            let (sender, mut writer) = if is_service_writing { (application, service) } else { (service, application) };
+            let (sender, mut reader) = if is_service_reading { (application, service) } else { (service, application) };
             scope.spawn(move || {
-                fill_and_reset_connection(sender);
-                let reset_at = Instant::now();
-                if is_blocked {
-                    assert_eq!(write_until_error(&writer), ErrorKind::ConnectionReset);
-                }
-                while writer.write_all(b"heartbeat").is_ok() && reset_at.elapsed() < TIMEOUT {
+                let written_size = fill_and_reset_connection(sender);
+                for _ in 0..80 {
+                    _ = reader.write_all(b"heartbeat");
                     thread::sleep(Duration::from_millis(100));
                 }
-                assert!(reset_at.elapsed() < Duration::from_secs(15), "the reset took {:?}", reset_at.elapsed());
+                assert_remaining_data(reader, written_size, Duration::ZERO);
             });
         }
     });
+}
+
+#[test]
+fn reset_reaches_a_writer_that_never_reads_after_the_flush_timeout() {
+    let fixture = Fixture::start(&[]);
+    let (application, service) = fixture.open_tunnel(Interface::Forward);
+    let (other_application, other_service) = fixture.open_tunnel(Interface::Forward);
+    thread::scope(|scope| {
+        for (sender, receiver) in [(service, application), (other_application, other_service)] {
+            scope.spawn(move || {
+                fill_and_reset_connection(sender);
+                let reset_at = Instant::now();
+                assert_eq!(write_until_error(&receiver), ErrorKind::ConnectionReset);
+                assert!(reset_at.elapsed() < Duration::from_secs(45), "the reset took {:?}", reset_at.elapsed());
+            });
+        }
+    });
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Until its first read, a reader that pauses is indistinguishable from this writer.
+    #[test]
+    #[should_panic(expected = "writes succeeded for 4 s after the reset")]
+    fn reset_behind_unread_data_fails_a_write_promptly() {
+        let fixture = Fixture::start(&[]);
+        let (mut application, service) = fixture.open_tunnel(Interface::Forward);
+        fill_and_reset_connection(service);
+        let has_failed = (0..40).any(|_| {
+            thread::sleep(Duration::from_millis(100));
+            application.write_all(b"heartbeat").is_err()
+        });
+        assert!(has_failed, "writes succeeded for 4 s after the reset");
+    }
 }
 
 fn write_until_error(mut stream: &TcpStream) -> ErrorKind {
@@ -220,7 +241,7 @@ fn write_until_error(mut stream: &TcpStream) -> ErrorKind {
 }
 
 /// Returns the number of bytes written.
-fn fill_and_reset_connection(mut stream: TcpStream) -> usize {
+pub(super) fn fill_and_reset_connection(mut stream: TcpStream) -> usize {
     stream.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
     rustix::net::sockopt::set_socket_send_buffer_size(&stream, 16 << 10).unwrap();
     let written_size = std::iter::from_fn(|| stream.write(&[0; 16 << 10]).ok()).sum();
@@ -228,15 +249,19 @@ fn fill_and_reset_connection(mut stream: TcpStream) -> usize {
     written_size
 }
 
-fn assert_data_precedes_reset(initial_delay: Duration, read_interval: Duration) {
+fn assert_data_precedes_reset(initial_delay: Duration, read_interval: Duration, is_uploading: bool) {
     let fixture = Fixture::start(&[]);
     let (application, service) = fixture.open_tunnel(Interface::Forward);
     let written_size = fill_and_reset_connection(service);
+    if is_uploading {
+        let uploader = application.try_clone().unwrap();
+        thread::spawn(move || write_until_error(&uploader));
+    }
     thread::sleep(initial_delay);
     assert_remaining_data(application, written_size, read_interval);
 }
 
-fn assert_remaining_data(mut application: TcpStream, written_size: usize, read_interval: Duration) {
+pub(super) fn assert_remaining_data(mut application: impl Read, written_size: usize, read_interval: Duration) {
     let mut read_size = 0;
     while let Ok(size @ 1..) = application.read(&mut vec![0; written_size / 32]) {
         read_size += size;

@@ -4,8 +4,8 @@
 //! outage or a rate limit. Time counts only while the application's socket has data that it does not accept. The sending
 //! end has a timeout only until a `FlushAck` says that the receiving end has one.
 //!
-//! Only a reset can fail an application's write, and it discards the remaining data. So an application that writes gets
-//! it sooner only where the driver sees each of its reads.
+//! Only a reset can fail an application's write, and it discards the remaining data. Writes do not shorten the timeout,
+//! because an application that writes may still read later.
 
 use std::time::Duration;
 
@@ -20,13 +20,12 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_COARSE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// In bytes per second. An application may still be processing all that it has read into a buffer of its own. At this
-/// rate, one read of 8 KiB gives the longest timeout.
+/// In bytes per second. An application may still be processing all that it has read into a buffer of its own.
 const MIN_PROCESSING_RATE: u32 = 250;
 
-/// Returns how long an application that has read `read_offset` bytes may write to a reset stream without another read.
-pub fn get_writer_timeout(read_offset: u64) -> Duration {
-    (MIN_TIMEOUT + Duration::from_secs(read_offset) / MIN_PROCESSING_RATE).min(MIN_COARSE_TIMEOUT)
+/// Returns how long a reset waits for the next read of an application that has read `read_offset` bytes.
+pub fn get_reader_timeout(read_offset: u64) -> Duration {
+    (Duration::from_secs(read_offset) / MIN_PROCESSING_RATE).clamp(MIN_COARSE_TIMEOUT, MAX_TIMEOUT)
 }
 
 impl Engine {
@@ -35,11 +34,11 @@ impl Engine {
         self.streams.get(key).is_some_and(|stream| stream.reader.is_peer_flushing())
     }
 
-    /// Reports how many bytes the application itself has read and written, and whether its send buffer is full. A driver
-    /// that knows calls this on each `Check` event while [`Self::is_peer_flushing`].
-    pub fn record_activity(&mut self, key: StreamKey, offsets: (u64, u64), is_write_blocked: bool) {
+    /// Reports how many bytes the application itself has read. A driver that knows calls this on each `Check` event
+    /// while [`Self::is_peer_flushing`].
+    pub fn record_read_offset(&mut self, key: StreamKey, read_offset: u64) {
         if let Some(stream) = self.streams.get_mut(key) {
-            stream.reader.record_activity(offsets, is_write_blocked);
+            stream.reader.record_read_offset(read_offset);
         }
     }
 }
@@ -56,12 +55,8 @@ pub(super) struct ReaderMonitor {
     check_at: Option<Instant>,
     /// The checks in a row that found the socket blocked. Unlike a clock, it stands still while this process is paused.
     blocked_check_count: u32,
-    /// Those of them at which `is_writing` was set.
-    writing_check_count: u32,
-    /// Since the last check, the application has written or has been blocked in a write.
-    is_writing: bool,
-    /// What the application has read and written, if the driver knows.
-    offsets: Option<(u64, u64)>,
+    /// What the application has read, or 0 if the driver does not know.
+    read_offset: u64,
 }
 
 impl ReaderMonitor {
@@ -69,16 +64,14 @@ impl ReaderMonitor {
         self.blocked_since.get_or_insert(now);
     }
 
-    fn record_activity(&mut self, offsets: (u64, u64), is_write_blocked: bool) {
-        let (read_offset, written_offset) = self.offsets.replace(offsets).unwrap_or(offsets);
-        if offsets.0 != read_offset {
-            (self.blocked_check_count, self.writing_check_count) = (0, 0);
+    fn record_read_offset(&mut self, read_offset: u64) {
+        if std::mem::replace(&mut self.read_offset, read_offset) != read_offset {
+            self.blocked_check_count = 0;
         }
-        self.is_writing |= is_write_blocked || offsets.1 != written_offset;
     }
 
     pub fn record_progress(&mut self, now: Instant) {
-        (self.blocked_check_count, self.writing_check_count) = (0, 0);
+        self.blocked_check_count = 0;
         let pause = self.blocked_since.take().map_or(Duration::ZERO, |since| now - since);
         if pause >= self.longest_pause || now - self.longest_pause_end > 2 * self.longest_pause {
             (self.longest_pause, self.longest_pause_end) = (pause, now);
@@ -101,15 +94,10 @@ impl ReaderMonitor {
 
     /// Returns whether the application has stopped reading, so that the reset must pass the remaining data.
     pub fn handle_timeout(&mut self, now: Instant) -> bool {
-        let min_timeout = if self.is_progress_coarse { MIN_COARSE_TIMEOUT } else { MIN_TIMEOUT };
+        let min_timeout = if self.is_progress_coarse { get_reader_timeout(self.read_offset) } else { MIN_TIMEOUT };
         self.check_at = Some(now + CHECK_INTERVAL);
         self.blocked_check_count += u32::from(self.blocked_since.is_some());
-        self.writing_check_count += u32::from(std::mem::take(&mut self.is_writing) && self.blocked_since.is_some());
-        let has_expired = |check_count, min_timeout: Duration| {
-            CHECK_INTERVAL * check_count >= (min_timeout + 3 * self.longest_pause).min(MAX_TIMEOUT)
-        };
-        has_expired(self.blocked_check_count, min_timeout)
-            || self.offsets.is_some_and(|offsets| has_expired(self.writing_check_count, get_writer_timeout(offsets.0)))
+        CHECK_INTERVAL * self.blocked_check_count >= (min_timeout + 3 * self.longest_pause).min(MAX_TIMEOUT)
     }
 }
 
@@ -182,37 +170,31 @@ mod tests {
         })
     }
 
-    /// `get_activity` returns the offsets and `is_write_blocked` at a given check of a full socket. Returns the seconds
-    /// until the reset, if they are at most 600.
-    fn measure_timeout(get_activity: impl Fn(u64) -> ((u64, u64), bool)) -> Option<u64> {
+    /// `get_read_offset` takes the index of a check of a full socket. Returns the seconds until the reset, if they are
+    /// at most 600.
+    fn measure_timeout(get_read_offset: impl Fn(u64) -> u64) -> Option<u64> {
         let mut monitor = ReaderMonitor { is_progress_coarse: true, ..ReaderMonitor::default() };
         monitor.record_blocked(Instant::ZERO);
         let check_count = (1..=1200).find(|&index| {
-            let (now, (offsets, is_write_blocked)) =
-                (Instant::ZERO + CHECK_INTERVAL * index as u32, get_activity(index));
-            monitor.record_activity(offsets, is_write_blocked);
-            monitor.handle_timeout(now)
+            monitor.record_read_offset(get_read_offset(index));
+            monitor.handle_timeout(Instant::ZERO + CHECK_INTERVAL * index as u32)
         });
         check_count.map(|count| count / 2)
     }
 
     #[test]
-    fn writer_that_does_not_read_times_out_after_two_seconds() {
-        assert_eq!(measure_timeout(|_| ((0, 0), true)), Some(2));
-        assert_eq!(measure_timeout(|index| ((0, index), false)), Some(2));
-    }
-
-    #[test]
     fn reads_that_open_no_window_prevent_the_timeout() {
-        assert_eq!(measure_timeout(|index| ((index / 2, index), true)), None);
-        assert_eq!(measure_timeout(|index| ((index / 50, 0), false)), None);
+        assert_eq!(measure_timeout(|index| index / 2), None);
+        assert_eq!(measure_timeout(|index| index / 50), None);
     }
 
     #[test]
-    fn paused_reader_keeps_its_data_after_one_write_or_a_large_read() {
-        assert_eq!(measure_timeout(|index| ((0, index.min(2)), false)), Some(30));
-        assert_eq!(measure_timeout(|_| ((2500, 0), true)), Some(12));
-        assert_eq!(measure_timeout(|_| ((8 << 10, 0), true)), Some(30));
+    fn timeout_covers_the_processing_of_buffered_data() {
+        for (read_offset, expected_seconds) in [(0, 30), (2500, 30), (16_000, 64), (u64::MAX, 120)] {
+            assert_eq!(measure_timeout(|_| read_offset), Some(expected_seconds));
+        }
+        // 2 kB/s through a buffer of 128 KiB.
+        assert_eq!(measure_timeout(|index| (index / 131 + 1) * (128 << 10)), None);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use weir_directory::{Destination, Name};
 
-pub use self::flush::get_writer_timeout;
+pub use self::flush::get_reader_timeout;
 use self::flush::{ReaderMonitor, RemoteReaderMonitor};
 use super::{
     Engine, MemoryAccount, SessionKey, StreamEvent, StreamId, StreamKey,
