@@ -53,9 +53,11 @@ impl Write for &TunnelSocket {
 }
 
 /// Succeeds only if both applications have all data. Each direction has a blocking thread. `hangup` cuts the stream.
+/// `is_embedded` if the client ends with this process.
 pub async fn copy_standard_streams(
     control: &ControlClient,
     service: &Destination,
+    is_embedded: bool,
     hangup: impl Future<Output = ()>,
 ) -> Result<(), CommandError> {
     let output = StandardStream::open_output().map_err(CommandError::Output)?;
@@ -129,6 +131,10 @@ pub async fn copy_standard_streams(
                 socket.socket.wait_for_delivery().await;
             };
             tokio::select! { () = deliver_input => {}, () = socket.socket.wait_for_stall() => {} }
+        }
+        // The exit would discard the input that an embedded client has accepted and not yet delivered.
+        if result.is_err() && is_embedded && platform::disconnect_socket((&socket.socket.0).into()).is_ok() {
+            report.clone().await;
         }
         result
     };

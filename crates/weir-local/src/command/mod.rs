@@ -125,7 +125,8 @@ impl Session {
                 {
                     tokio::spawn(print_breaks(client.subscribe().await));
                 }
-                connect::copy_standard_streams(&control, &service, wait_for_hangup()).await?;
+                connect::copy_standard_streams(&control, &service, self.embedded_client.is_some(), wait_for_hangup())
+                    .await?;
                 true
             }
             Command::Status { all, json } => {

@@ -10,6 +10,7 @@ use std::{
 };
 
 use serde_json::{Value, json};
+use weir_transport::platform;
 
 use super::{
     fixture::*,
@@ -141,6 +142,25 @@ fn connect_passes_on_the_reset_of_its_socket_beside_a_blocked_download() {
             });
         }
     });
+}
+
+#[test]
+fn connect_delivers_the_input_before_a_reset_to_a_paused_service() {
+    let (fixture, payload) = (Fixture::start(&[]), create_payload(250_000));
+    for is_embedded in [false, true] {
+        if is_embedded {
+            fixture.get_client_node().kill();
+        }
+        let ((mut parent, mut process), mut service) =
+            (connect_on_socket(&fixture, "app"), fixture.app.accept_connection());
+        parent.write_all(&payload).unwrap();
+        wait_until("the input is acknowledged", || platform::get_unacknowledged_bytes(&parent).unwrap() == 0);
+        reset_connection(parent);
+        thread::sleep(Duration::from_secs(3));
+        let received = read_until_reset(&mut service);
+        assert!(received == payload, "received {} bytes, is_embedded={is_embedded}", received.len());
+        assert_eq!(process.wait_for_exit().code(), Some(1));
+    }
 }
 
 #[test]
