@@ -5,12 +5,13 @@
 
 use std::{
     collections::{HashMap, HashSet, VecDeque},
-    io::{self, Read},
+    io::{self, PipeReader, PipeWriter, Read},
     mem::MaybeUninit,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     os::{fd::OwnedFd, unix::process::CommandExt},
-    process::{ChildStdout, Command, Stdio},
-    time::Duration,
+    process::{Child, Command, Stdio},
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -30,22 +31,22 @@ const RECORD_SIZE: usize = 9;
 const MAX_RECORD_COUNT: usize = 1 << 16;
 /// In a listener's epoll data, above its port.
 const IPV6_FLAG: u64 = 1 << 16;
+/// The delay doubles for each process in a row that ends within `MAX_RESTART_DELAY`.
+const MIN_RESTART_DELAY: Duration = Duration::from_millis(1);
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(10);
 
 /// The client's end. The process shares its epoll instance but holds no listener, and exits when this is dropped.
 pub struct BacklogWatcher {
-    epoll: OwnedFd,
-    output: Mutex<(ChildStdout, VecDeque<[u8; RECORD_SIZE]>)>,
+    epoll: Arc<OwnedFd>,
+    output: Mutex<(PipeReader, VecDeque<[u8; RECORD_SIZE]>)>,
 }
 
 impl BacklogWatcher {
     pub fn start() -> io::Result<Self> {
-        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        let mut command = Command::new("/proc/self/exe");
-        // In the client's process group, a terminal would stop both.
-        command.arg0("weir").arg(WATCHER_COMMAND).process_group(0);
-        let child = command.stdin(epoll.try_clone()?).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
-        let pipe = child.stdout.expect("standard output is piped");
+        let (epoll, (pipe, writer)) = (Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?), io::pipe()?);
         rustix::io::ioctl_fionbio(&pipe, true)?;
+        let (child, weak_epoll) = (spawn_watcher(&epoll, &writer)?, Arc::downgrade(&epoll));
+        std::thread::Builder::new().spawn(move || supervise_watcher(child, &weak_epoll, &writer))?;
         Ok(Self { epoll, output: Mutex::new((pipe, VecDeque::new())) })
     }
 
@@ -69,6 +70,28 @@ impl BacklogWatcher {
             Some(_) => Owner::Other,
             None => owner,
         }
+    }
+}
+
+fn spawn_watcher(epoll: &OwnedFd, output: &PipeWriter) -> io::Result<Child> {
+    let mut command = Command::new("/proc/self/exe");
+    // In the client's process group, a terminal would stop both.
+    command.arg0("weir").arg(WATCHER_COMMAND).process_group(0);
+    command.stdin(epoll.try_clone()?).stdout(output.try_clone()?).stderr(Stdio::null()).spawn()
+}
+
+/// Replaces each process that ends, until `epoll` is dropped. The epoll instance keeps the events that occur meanwhile.
+fn supervise_watcher(child: Child, epoll: &Weak<OwnedFd>, output: &PipeWriter) {
+    let (mut child, mut delay) = (Ok(child), Duration::ZERO);
+    loop {
+        let started_at = Instant::now();
+        let error = child.and_then(|mut it| it.wait()).map_or_else(|error| error.to_string(), |it| it.to_string());
+        let has_failed_early = started_at.elapsed() < MAX_RESTART_DELAY;
+        delay = (2 * delay * u32::from(has_failed_early)).clamp(MIN_RESTART_DELAY, MAX_RESTART_DELAY);
+        std::thread::sleep(delay);
+        let Some(epoll) = epoll.upgrade() else { return };
+        child = spawn_watcher(&epoll, output);
+        tracing::warn!(event = "backlog_watcher_ended", error);
     }
 }
 

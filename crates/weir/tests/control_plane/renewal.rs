@@ -147,3 +147,21 @@ fn wrong_client_clock_neither_locks_out_nor_admits_an_expired_credential() {
     network.wait_for_echo_stream(0);
     assert!(client.load_identity().credential().expires_at > get_unix_seconds());
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Only a controller can extend a credential.
+    #[test]
+    #[should_panic(expected = "no stream opens after the credentials have expired")]
+    fn network_with_short_credentials_runs_without_a_controller() {
+        let network = start_network(&["--set=controller.credential_lifetime=12s"]);
+        network.open_echo_stream(0);
+        network.get_node(CONTROLLER).kill();
+        let nodes = select_enrolled_nodes(&network);
+        // Nodes look for expired credentials every 5 s at most.
+        let end_time = nodes.iter().map(|node| node.load_identity().credential().expires_at).max().unwrap() + 6;
+        wait_until("the credentials have expired", || get_unix_seconds() > end_time);
+        network.open_stream(0, "echo").expect("no stream opens after the credentials have expired");
+    }
+}

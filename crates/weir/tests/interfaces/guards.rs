@@ -135,14 +135,36 @@ fn other_users_are_refused_unless_they_are_allowed() {
     assert_received(&mut fixture.app.accept_connection(), "request");
 }
 
+/// Returns the process id of the client's `weir watch-backlogs`.
+pub(super) fn find_watcher(fixture: &Fixture) -> u32 {
+    let parent_line = format!("\nPPid:\t{}\n", fixture.get_client_node().pid);
+    let is_child =
+        |pid: &u32| fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|it| it.contains(&parent_line));
+    let mut pids = fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    pids.find(is_child).expect("the client has a child process")
+}
+
 #[test]
 fn owner_of_a_socket_that_closes_in_the_backlog_is_known() {
+    assert_backlog_owners_are_known(0);
+}
+
+#[test]
+fn killed_backlog_watcher_is_restarted() {
+    assert_backlog_owners_are_known(3);
+}
+
+fn assert_backlog_owners_are_known(kill_count: usize) {
     const OTHER_USER_ID: u32 = 4321;
     const DAEMON_USER_ID: u32 = 33;
     if !rustix::process::geteuid().is_root() {
         return eprintln!("Not root: no other user is available.");
     }
     let fixture = Fixture::start(&[]);
+    for count in 1..=kill_count {
+        send_signal(find_watcher(&fixture), Signal::KILL);
+        fixture.get_client_node().wait_for_events("backlog_watcher_ended", count);
+    }
     let _other_process = Process::spawn(Command::new("sleep").arg("600").uid(OTHER_USER_ID));
     fixture.get_client_node().pause();
     for user_id in [OTHER_USER_ID, DAEMON_USER_ID, 0] {

@@ -2,7 +2,7 @@
 
 use std::{io::Write, os::unix::process::CommandExt, process::Command, thread::sleep, time::Duration};
 
-use super::fixture::*;
+use super::{fixture::*, guards::find_watcher};
 use crate::support::*;
 
 /// Plays a browser, whose form names its origin unless the page's referrer policy is `no-referrer`.
@@ -34,7 +34,8 @@ fn reset_behind_unread_data_is_visible_to_a_poll() {
     application.take_error().unwrap().expect("the socket has no error 4 s after the reset");
 }
 
-/// The reset races with the lookup of the socket's owner, so the result is only printed.
+/// Both processes are stopped, so that the reset always precedes the lookup of the socket's owner. `should_panic` would
+/// fail a run without root, so this test checks the expected failure itself.
 #[test]
 fn owners_data_arrives_if_a_reset_follows_at_once() {
     if !rustix::process::geteuid().is_root() {
@@ -43,14 +44,16 @@ fn owners_data_arrives_if_a_reset_follows_at_once() {
     let fixture = Fixture::start(&[]);
     let (client, _other_process) =
         (fixture.get_client_node(), Process::spawn(Command::new("sleep").arg("600").uid(4321)));
-    client.pause();
+    let processes = [client.clone(), Node { pid: find_watcher(&fixture), ..client.clone() }];
+    processes.iter().for_each(Node::pause);
     reset_connection(send_request(fixture.client.forwards["app"], "job"));
-    client.resume();
+    processes.iter().for_each(Node::resume);
     let is_delivered = wait_for_value("the client has decided", || {
         let is_refused = !client.read_events("other_user_refused").is_empty();
         fixture.app.try_accept_connection().map(|_| true).or(is_refused.then_some(false))
     });
-    eprintln!("is_delivered={is_delivered}");
+    assert!(!is_delivered, "the expected failure did not occur: the owner's data arrived");
+    assert_eq!(client.read_events("other_user_refused")[0]["is_owner_known"], false);
 }
 
 /// The headers are those of Chromium's form on `https://login.example`.
