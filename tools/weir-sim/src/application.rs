@@ -9,7 +9,7 @@ use weir_proto::{
     wire::Outcome,
 };
 
-use crate::{HostId, payload::Payload};
+use crate::{HostId, payload::Payload, promises::Exposure};
 
 /// What an application's kernel accepts without a read. These bytes count as confirmed.
 const RECEIVE_BUFFER_SIZE: u64 = 32 << 10;
@@ -141,6 +141,10 @@ pub struct StreamEnd {
     pub(crate) session_number: u64,
     pub(crate) key: StreamKey,
     pub(crate) wake_at: Instant,
+    /// Since when the application has read all that was delivered, while the far one has sent more.
+    pub(crate) waiting_since: Option<Instant>,
+    /// When the relay failed that caused the current interruption, once that is known.
+    pub(crate) failed_at: Option<Instant>,
     application: Application,
     writing_since: Option<Instant>,
     read_allowance: Option<TokenBucket>,
@@ -174,6 +178,8 @@ impl StreamEnd {
             session_number,
             key,
             wake_at: Instant::NEVER,
+            waiting_since: None,
+            failed_at: None,
             application: application.clone(),
             writing_since: None,
             read_allowance: application.read_bytes_per_second.map(create_allowance),
@@ -306,12 +312,10 @@ pub struct Stream {
     pub latency_micros: Histogram<u64>,
     pub(crate) has_started: bool,
     pub(crate) refused_count: usize,
-    /// The disturbances that hit a relay of the stream's path, by index.
-    pub(crate) exposures: Vec<usize>,
+    /// The disturbances that hit a relay of the stream's path.
+    pub(crate) exposures: Vec<Exposure>,
     /// The last draining relay on the preferred path, and when it was last seen there.
     pub(crate) draining_relay: Option<(HostId, Instant)>,
-    /// A relay failed when no other path could be ready in time.
-    pub(crate) lacked_alternative: bool,
     /// By the side that sends it.
     payloads: [Payload; 2],
     echoed_count: u64,
@@ -330,7 +334,6 @@ impl Stream {
             refused_count: 0,
             exposures: Vec::new(),
             draining_relay: None,
-            lacked_alternative: false,
             payloads: [Payload::generate(rng), Payload::generate(rng)],
             echoed_count: 0,
         }
@@ -389,6 +392,23 @@ impl Stream {
         let write_at = end.send_bytes(now, engine, outgoing);
         self.record_latencies(now);
         Ok(abort_at.min(read_at).min(write_at))
+    }
+
+    /// Runs after the application at `side`, which had `delivered_bytes` before. Returns the start of a wait that has ended.
+    pub(crate) fn update_waits(&mut self, now: Instant, side: Side, delivered_bytes: u64) -> Option<Instant> {
+        if self.ends().count() < 2 {
+            return None;
+        }
+        let (end, _) = self.split_ends(side);
+        let ended_wait = end.waiting_since.take_if(|_| end.delivered_bytes > delivered_bytes);
+        for side in [Side::Client, Side::Service] {
+            let (end, far_end) = self.split_ends(side);
+            let is_waiting = end.read_bytes == end.delivered_bytes
+                && !end.is_aborted
+                && far_end.is_some_and(|far| !far.is_aborted && far.sent_bytes > end.delivered_bytes);
+            end.waiting_since = end.waiting_since.or(Some(now)).filter(|_| is_waiting);
+        }
+        ended_wait
     }
 
     fn record_latencies(&mut self, now: Instant) {

@@ -9,15 +9,21 @@ use weir_proto::{
     wire::{Outcome, Reason, Teardown},
 };
 
-use crate::{Failure, HostId, Side, Simulation, StreamEnd, StreamHandle, clock::Event, process::Machine};
+use crate::{
+    Failure, HostId, Side, Simulation, StreamEnd, StreamHandle,
+    clock::Event,
+    known_issues::{Violation, Wait},
+    process::Machine,
+};
 
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
 /// On a path with a higher RTT only a standby resumes a stream within `FAILOVER_TIMEOUT`.
-const MAX_REBUILD_RTT: Duration = Duration::from_millis(150);
-/// Without a standby, such a stream must resume within this many further round trips, for a dial and two builds.
-const REBUILD_ROUND_TRIPS: u32 = 10;
+pub(crate) const MAX_REBUILD_RTT: Duration = Duration::from_millis(150);
+/// Above this RTT, a connector waits up to `REDIAL_TIMEOUT` for a client whose connections were closed.
+const MAX_REDIAL_RTT: Duration = Duration::from_millis(300);
+const REDIAL_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long after its end a disturbance can still cause a report, through TCP's backoff and the protocol's timeouts.
-const AFTEREFFECT: Duration = Duration::from_secs(15);
+pub(crate) const AFTEREFFECT: Duration = Duration::from_secs(15);
 
 /// What a run must satisfy.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -47,6 +53,16 @@ pub(crate) struct Disturbance {
     pub kind: DisturbanceKind,
     pub started_at: Instant,
     pub ended_at: Instant,
+}
+
+/// A disturbance of a relay that has carried a stream.
+#[derive(Debug)]
+pub(crate) struct Exposure {
+    pub disturbance_index: usize,
+    /// When the stream's session last had a circuit through the relay.
+    seen_at: Instant,
+    /// The session had no standby, on a path whose RTT is above `MAX_REBUILD_RTT`.
+    pub lacked_alternative: bool,
 }
 
 impl Simulation {
@@ -87,23 +103,22 @@ impl Simulation {
                 let has_just_left = stream.draining_relay.is_some_and(|(host, time)| {
                     host == disturbance.host && disturbance.started_at - time < FAILOVER_TIMEOUT / 2
                 });
-                if has_just_left
-                    && paths.iter().copied().any(has_relay)
-                    && !stream.exposures.contains(&index)
-                    && !has_relay(paths[0])
-                {
-                    stream.exposures.push(index);
-                }
-                let Some(active) = paths.first().filter(|&path| has_relay(path) && !stream.exposures.contains(&index))
-                else {
-                    continue;
-                };
-                stream.exposures.push(index);
-                let path_rtt = self.topology.hosts[state.host.0].access.rtt + active.estimated_rtt;
-                let can_rebuild = path_rtt <= MAX_REBUILD_RTT && self.topology.select_hosts(Role::Relay).len() > 3;
-                stream.lacked_alternative = !can_rebuild && paths.iter().copied().all(has_relay);
-                if now == disturbance.started_at && stream.service.is_some() {
-                    self.clock.schedule(now + FAILOVER_TIMEOUT, Event::VerifyFailover(handle, index));
+                let (is_active, is_used) =
+                    (paths.first().is_some_and(|it| has_relay(it)), paths.iter().copied().any(has_relay));
+                let lacks_alternative = is_active
+                    && self.topology.hosts[state.host.0].access.rtt + paths[0].estimated_rtt > MAX_REBUILD_RTT
+                    && paths.iter().copied().all(has_relay);
+                if let Some(exposure) = stream.exposures.iter_mut().find(|it| it.disturbance_index == index) {
+                    exposure.seen_at = if is_used { now } else { exposure.seen_at };
+                } else if is_active || (has_just_left && is_used) {
+                    stream.exposures.push(Exposure {
+                        disturbance_index: index,
+                        seen_at: now,
+                        lacked_alternative: lacks_alternative,
+                    });
+                    if is_active && now == disturbance.started_at && stream.service.is_some() {
+                        self.clock.schedule(now + FAILOVER_TIMEOUT, Event::VerifyFailover(handle, index));
+                    }
                 }
             }
         }
@@ -117,10 +132,12 @@ impl Simulation {
                 && disturbance.kind != DisturbanceKind::Drain
                 && (cause.reporter.as_ref() == name || cause.neighbor.as_ref() == name)
         };
-        let stream = &mut self.streams[handle.0];
-        if let Some(index) = self.disturbances.iter().rposition(is_named).filter(|it| !stream.exposures.contains(it)) {
-            stream.exposures.push(index);
-            stream.lacked_alternative = self.topology.hosts[stream.plan.client_host.0].access.rtt > MAX_REBUILD_RTT;
+        let Some(disturbance_index) = self.disturbances.iter().rposition(is_named) else { return };
+        let (stream, seen_at) = (&mut self.streams[handle.0], self.clock.now);
+        let lacked_alternative = self.topology.hosts[stream.plan.client_host.0].access.rtt > MAX_REBUILD_RTT;
+        match stream.exposures.iter_mut().find(|it| it.disturbance_index == disturbance_index) {
+            Some(exposure) => exposure.seen_at = seen_at,
+            None => stream.exposures.push(Exposure { disturbance_index, seen_at, lacked_alternative }),
         }
     }
 
@@ -130,37 +147,71 @@ impl Simulation {
         self.expectation == Expectation::Availability && (stream.client.is_some() || stream.service.is_none())
     }
 
-    /// Whether a matching disturbance of the stream's client, or of a connector of its site, can explain an event now.
-    fn is_endpoint_disturbed(&self, handle: StreamHandle, is_match: impl Fn(&Disturbance, Side) -> bool) -> bool {
+    /// Iterates over the disturbances of the stream's client and connector that can explain an event from `since` on.
+    fn select_endpoint_disturbances(
+        &self,
+        handle: StreamHandle,
+        since: Instant,
+    ) -> impl Iterator<Item = (&Disturbance, Side)> {
         let stream = &self.streams[handle.0];
-        let created_at = stream.client.as_ref().map_or(self.clock.now, |end| end.created_at);
-        self.disturbances.iter().filter(|it| created_at <= it.ended_at + AFTEREFFECT).any(|disturbance| {
-            let is_site_host = self.topology.hosts[disturbance.host.0].site == Some(stream.plan.site);
-            (disturbance.host == stream.plan.client_host && is_match(disturbance, Side::Client))
-                || (is_site_host && is_match(disturbance, Side::Service))
+        self.disturbances.iter().filter(move |it| since <= it.ended_at + AFTEREFFECT).filter_map(|disturbance| {
+            let is_connector = self.topology.hosts[disturbance.host.0].site == Some(stream.plan.site)
+                && stream.service.as_ref().is_none_or(|end| end.host == disturbance.host);
+            let side = if is_connector { Side::Service } else { Side::Client };
+            (is_connector || disturbance.host == stream.plan.client_host).then_some((disturbance, side))
         })
     }
 
-    /// Returns how much later than `FAILOVER_TIMEOUT` the stream may resume, because it has a path but no standby.
-    fn get_rebuild_time(&self, handle: StreamHandle) -> Duration {
-        let stream = &self.streams[handle.0];
-        if !stream.lacked_alternative || self.topology.select_hosts(Role::Relay).len() <= 3 {
-            return Duration::ZERO;
-        }
-        REBUILD_ROUND_TRIPS * self.topology.hosts[stream.plan.client_host.0].access.rtt.max(MAX_REBUILD_RTT)
+    /// Iterates over the stream's exposures that can explain an event from `since` on.
+    pub(crate) fn select_exposures(&self, handle: StreamHandle, since: Instant) -> impl Iterator<Item = &Exposure> {
+        self.streams[handle.0].exposures.iter().filter(move |it| since <= it.seen_at + FAILOVER_TIMEOUT)
     }
 
-    /// Runs 5 s after a relay of the stream's path failed, and again at the end of its rebuild time.
-    pub(crate) fn verify_failover(&mut self, handle: StreamHandle, disturbance_index: usize) -> Result<(), Failure> {
-        let deadline =
-            self.disturbances[disturbance_index].started_at + FAILOVER_TIMEOUT + self.get_rebuild_time(handle);
-        if self.clock.now < deadline {
-            self.clock.schedule(deadline, Event::VerifyFailover(handle, disturbance_index));
+    /// Returns when a stream that has waited from `since` on must have resumed or been reset.
+    fn get_deadline(&self, handle: StreamHandle, since: Instant) -> Instant {
+        let rtt = self.topology.hosts[self.streams[handle.0].plan.client_host.0].access.rtt;
+        let get_endpoint_deadline = |(disturbance, side): (&Disturbance, Side)| match disturbance.kind {
+            DisturbanceKind::Drain => Instant::ZERO,
+            DisturbanceKind::Crash if side == Side::Client && rtt > MAX_REDIAL_RTT => {
+                since.max(disturbance.started_at) + REDIAL_TIMEOUT
+            }
+            DisturbanceKind::Crash | DisturbanceKind::Revocation => disturbance.started_at + FAILOVER_TIMEOUT,
+            _ => disturbance.ended_at + AFTEREFFECT,
+        };
+        self.select_endpoint_disturbances(handle, since)
+            .map(get_endpoint_deadline)
+            .fold(since + FAILOVER_TIMEOUT, Instant::max)
+    }
+
+    /// Fails if a wait that began at `since` has passed its deadline.
+    fn check_deadline(&mut self, handle: StreamHandle, side: Side, wait: Wait, since: Instant) -> Result<(), Failure> {
+        let excess = self.clock.now - self.get_deadline(handle, since);
+        if excess.is_zero() {
+            return Ok(());
         }
+        let state = if wait == Wait::Data { "waited for data" } else { "interrupted" };
+        let message = format!("{side:?}: {state} for more than 5 s, by {excess:?}");
+        self.report_violation(handle, Violation::Delay { wait, since, excess }, &message)
+    }
+
+    /// Runs when a wait for data ends that began at `since`. Data must flow within 5 s of a relay's failure or degradation.
+    pub(crate) fn check_data_wait(&mut self, handle: StreamHandle, side: Side, since: Instant) -> Result<(), Failure> {
+        let exposed_at =
+            self.select_exposures(handle, since).map(|it| self.disturbances[it.disturbance_index].started_at).max();
+        match exposed_at.map(|time| time.max(since)) {
+            Some(since) if self.clock.now - since > FAILOVER_TIMEOUT && self.is_availability_expected(handle) => {
+                self.check_deadline(handle, side, Wait::Data, since)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Runs 5 s after a relay of the stream's path failed.
+    pub(crate) fn verify_failover(&mut self, handle: StreamHandle, disturbance_index: usize) -> Result<(), Failure> {
         let (stream, disturbance) = (&self.streams[handle.0], &self.disturbances[disturbance_index]);
+        // Other faults need not break a circuit, so only `check_data_wait` and `record_report` apply to them.
         let has_lasted = disturbance.kind == DisturbanceKind::Crash
-            || (disturbance.kind == DisturbanceKind::Silence
-                && disturbance.ended_at >= disturbance.started_at + FAILOVER_TIMEOUT);
+            || (disturbance.kind == DisturbanceKind::Silence && disturbance.ended_at >= self.clock.now);
         if self.expectation == Expectation::Safety || !has_lasted {
             return Ok(());
         }
@@ -169,19 +220,16 @@ impl Simulation {
         let has_moved = !stream.client.as_ref().is_some_and(has_reported)
             && self.get_path(handle).is_some_and(|path| !path.contains(&disturbance.host));
         for (side, end) in [Side::Client, Side::Service].into_iter().zip(stream.ends()) {
-            if end.is_closed() {
-                continue;
-            }
-            if self.clock.now == disturbance.started_at + FAILOVER_TIMEOUT && !has_reported(end) && !has_moved {
+            if !end.is_closed() && !has_reported(end) && !has_moved {
                 return Err(self.create_stream_failure(handle, &format!("{side:?}: no report 5 s after the failure")));
             }
-            if end.get_interruption_time().is_some()
-                && self.clock.now >= deadline
-                && !self.is_endpoint_disturbed(handle, |_, _| true)
-            {
-                let message = format!("{side:?}: neither resumed nor reset 5 s after the failure");
-                return Err(self.create_stream_failure(handle, &message));
-            }
+        }
+        // An interruption that still lasts counts from the failure, so `record_report` rejects its end.
+        let (failed_at, stream) = (disturbance.started_at, &mut self.streams[handle.0]);
+        for end in
+            stream.client.iter_mut().chain(&mut stream.service).filter(|end| end.get_interruption_time().is_some())
+        {
+            end.failed_at.get_or_insert(failed_at);
         }
         Ok(())
     }
@@ -198,7 +246,8 @@ impl Simulation {
         let (now, kind, cause) = (self.clock.now, report.kind, report.cause.clone());
         let (end, far_end) = self.streams[handle.0].split_ends(side);
         let verdict = check_report(end, far_end, &report, outcome);
-        let interrupted_at = end.get_interruption_time();
+        let interrupted_at = end.get_interruption_time().into_iter().chain(end.failed_at.take()).min();
+        let waiting_since = end.waiting_since.take_if(|_| outcome.is_some());
         end.reports.push((now, report));
         (end.outcome, end.closed_at) = (outcome, outcome.map(|_| now));
         verdict.map_err(|message| self.create_stream_failure(handle, &format!("{side:?}: {message}")))?;
@@ -208,40 +257,52 @@ impl Simulation {
         if let Some(Outcome::Reset(reason) | Outcome::Refused(reason)) = outcome {
             self.check_loss(handle, reason)?;
         }
-        if !self.is_availability_expected(handle) || self.is_endpoint_disturbed(handle, |_, _| true) {
+        if !self.is_availability_expected(handle) {
             return Ok(());
         }
-        let message = if kind == ReportKind::Interrupted && self.streams[handle.0].exposures.is_empty() {
-            format!("{side:?}: interrupted by {cause:?} although no fault touched its path")
-        } else if interrupted_at.is_some_and(|time| now - time > FAILOVER_TIMEOUT + self.get_rebuild_time(handle)) {
-            format!("{side:?}: interrupted for more than 5 s")
-        } else {
-            return Ok(());
-        };
-        Err(self.create_stream_failure(handle, &message))
+        if kind == ReportKind::Interrupted
+            && self.select_exposures(handle, now).next().is_none()
+            && self.select_endpoint_disturbances(handle, now).all(|(it, _)| it.kind == DisturbanceKind::Drain)
+        {
+            let message = format!("{side:?}: interrupted by {cause:?} although no fault touched its path");
+            return Err(self.create_stream_failure(handle, &message));
+        }
+        if let Some(since) = interrupted_at {
+            self.check_deadline(handle, side, Wait::Interruption, since)?;
+        }
+        waiting_since.map_or(Ok(()), |since| self.check_data_wait(handle, side, since))
     }
 
     /// Fails unless an application or a fault explains why the stream was reset or refused.
-    pub(crate) fn check_loss(&self, handle: StreamHandle, reason: Reason) -> Result<(), Failure> {
+    pub(crate) fn check_loss(&mut self, handle: StreamHandle, reason: Reason) -> Result<(), Failure> {
         let stream = &self.streams[handle.0];
         let is_aborted = stream.ends().any(|end| end.is_aborted);
         if reason == Reason::ApplicationReset && !is_aborted {
             return Err(self.create_stream_failure(handle, "ApplicationReset although no application aborted"));
         }
         let is_unopened = stream.client.as_ref().is_none_or(|end| end.opened_at.is_none());
-        let is_fatal = |disturbance: &Disturbance, side| {
+        let is_fatal = |(disturbance, side): (&Disturbance, Side)| {
             let duration = disturbance.ended_at.min(self.clock.now) - disturbance.started_at;
             let is_roaming = (side, disturbance.kind) == (Side::Client, DisturbanceKind::Silence)
                 && duration < self.topology.client_config.roaming_timeout;
             is_unopened || !(is_roaming || disturbance.kind == DisturbanceKind::Drain)
         };
-        let lacks_relays = self.topology.select_hosts(Role::Relay).len() <= 3 && !self.disturbances.is_empty();
+        let removes_relay = |disturbance: &Disturbance| {
+            let is_down = match disturbance.kind {
+                DisturbanceKind::Drain => is_unopened,
+                DisturbanceKind::Degradation | DisturbanceKind::ConnectionLoss => false,
+                _ => true,
+            };
+            is_down
+                && self.topology.get_role(disturbance.host) == Role::Relay
+                && self.clock.now <= disturbance.ended_at + REDIAL_TIMEOUT
+        };
         let is_explained = !self.is_availability_expected(handle)
             || is_aborted
-            || stream.refused_count > 0
-            || lacks_relays
-            || self.is_endpoint_disturbed(handle, is_fatal);
-        if is_explained { Ok(()) } else { Err(self.create_stream_failure(handle, &format!("lost: {reason:?}"))) }
+            || (stream.refused_count > 0 && is_unopened)
+            || (self.topology.select_hosts(Role::Relay).len() <= 3 && self.disturbances.iter().any(removes_relay))
+            || self.select_endpoint_disturbances(handle, self.clock.now).any(is_fatal);
+        if is_explained { Ok(()) } else { self.report_violation(handle, Violation::Loss, &format!("lost: {reason:?}")) }
     }
 }
 

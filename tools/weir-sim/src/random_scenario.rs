@@ -1,6 +1,7 @@
 //! Draws a topology, a workload and faults from a seed.
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
     panic::catch_unwind,
     sync::{
@@ -15,8 +16,8 @@ use weir_directory::Role;
 use weir_proto::{Instant, connector::ServiceLimits, endpoint::ReportKind, link::Connection, wire::CpuLoad};
 
 use crate::{
-    AccessLink, Application, Degradation, Direction, Expectation, Failure, Fault, HostId, Simulation, Source,
-    StreamHandle, StreamPlan, Topology, create_credit_interceptor, get_service_name,
+    AccessLink, Application, Degradation, Direction, Expectation, Failure, Fault, HostId, KnownIssue, Simulation,
+    Source, StreamHandle, StreamPlan, Topology, create_credit_interceptor, get_service_name,
 };
 
 /// Covers the start of a network without a controller.
@@ -27,7 +28,7 @@ const FAULT_SPACING: Duration = Duration::from_secs(16);
 const STALL_TIMEOUT: Duration = Duration::from_secs(35);
 
 /// What one or more runs did.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Summary {
     pub digest: u64,
     pub step_count: u64,
@@ -35,6 +36,8 @@ pub struct Summary {
     pub stream_count: usize,
     pub completed_count: usize,
     pub resumed_count: usize,
+    /// The number of runs that showed each known issue.
+    pub known_issue_counts: BTreeMap<KnownIssue, usize>,
 }
 
 /// Runs the seeds on `thread_count` threads. Returns the sum of the passing runs, and the failures in seed order.
@@ -52,6 +55,9 @@ pub fn explore_seeds(seeds: Range<u64>, thread_count: usize) -> (Summary, Vec<(u
                     total.stream_count += summary.stream_count;
                     total.completed_count += summary.completed_count;
                     total.resumed_count += summary.resumed_count;
+                    for (issue, count) in summary.known_issue_counts {
+                        *total.known_issue_counts.entry(issue).or_default() += count;
+                    }
                 }
                 Err(message) => failures.push((seed, message)),
             }
@@ -71,6 +77,7 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     tracing::info!(?expectation, ?topology);
     let mut simulation = Simulation::new(topology, seed);
     simulation.expectation = expectation;
+    simulation.known_issues = Some(Default::default());
     if seed % 8 >= 6 {
         let servers = [Role::Relay, Role::Connector].map(|role| simulation.topology.select_hosts(role)).concat();
         let load = if seed % 16 < 8 { CpuLoad::Saturated } else { CpuLoad::Overloaded };
@@ -120,6 +127,7 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         stream_count: streams.len(),
         completed_count: streams.iter().filter(|stream| stream.is_complete()).count(),
         resumed_count: client_ends.map(|end| end.select_reports(ReportKind::Resumed).count()).sum(),
+        known_issue_counts: simulation.known_issues.iter().flatten().map(|&issue| (issue, 1)).collect(),
     })
 }
 

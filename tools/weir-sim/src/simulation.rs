@@ -1,7 +1,7 @@
 //! The scenario interface and the main loop.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
     time::Duration,
 };
@@ -20,7 +20,7 @@ use weir_proto::{
 };
 
 use crate::{
-    Enrollment, Expectation, Fault, HostId, Side, SocketId, Stream, StreamHandle, StreamPlan, Topology,
+    Enrollment, Expectation, Fault, HostId, KnownIssue, Side, SocketId, Stream, StreamHandle, StreamPlan, Topology,
     clock::{Clock, Event},
     network::{Network, NetworkEvent, Segment},
     process::{Machine, Process, SocketState, Task, Worker},
@@ -56,6 +56,8 @@ pub type Interceptor = Box<dyn FnMut(&Route, Vec<u8>) -> Vec<Vec<u8>>>;
 
 pub struct Simulation {
     pub expectation: Expectation,
+    /// If set, it collects the known issues that occur, and the run continues.
+    pub known_issues: Option<BTreeSet<KnownIssue>>,
     pub interceptor: Option<Interceptor>,
     /// The interceptor adds, drops or relabels cells, so the two ends of a link need not agree on its credit.
     pub has_forged_cells: bool,
@@ -92,6 +94,7 @@ impl Simulation {
             |_| Process { workers: 0..0, is_paused: false, cached_directory: enrollment.directory.clone() };
         let mut simulation = Self {
             expectation: Expectation::Availability,
+            known_issues: None,
             interceptor: None,
             has_forged_cells: false,
             has_raw_sockets: false,

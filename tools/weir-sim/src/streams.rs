@@ -80,7 +80,7 @@ impl Simulation {
     /// Any `worker` of the stream's process may do this.
     pub(crate) fn run_application(&mut self, worker: usize, handle: StreamHandle, side: Side) -> Result<(), Failure> {
         let (now, stream) = (self.clock.now, &mut self.streams[handle.0]);
-        let session_number = stream.split_ends(side).0.session_number;
+        let StreamEnd { session_number, delivered_bytes, .. } = *stream.split_ends(side).0;
         let result =
             self.workers[worker].machine.use_engine(session_number, |it| stream.run_application(now, side, it));
         let wake_at = match result {
@@ -96,7 +96,9 @@ impl Simulation {
         {
             self.clock.schedule(wake_at, Event::Task(worker, Task::RunApplication(handle, side)));
         }
-        Ok(())
+        stream
+            .update_waits(now, side, delivered_bytes)
+            .map_or(Ok(()), |since| self.check_data_wait(handle, side, since))
     }
 
     /// Returns whether there were any.

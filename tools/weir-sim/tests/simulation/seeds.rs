@@ -56,3 +56,31 @@ fn the_checks_find_a_stuck_stream() -> TestResult {
     assert!(failure.message.contains("stuck"), "{failure}");
     Ok(())
 }
+
+mod known_issues {
+    use weir_sim::{KnownIssue, run_seed};
+
+    fn assert_absent(issue: KnownIssue, seeds: [u64; 6]) {
+        for seed in seeds {
+            assert!(!run_seed(seed).unwrap().known_issue_counts.contains_key(&issue), "seed {seed} shows {issue:?}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "shows DelayOnLongPath")]
+    fn a_stream_on_a_long_path_resumes_within_5_seconds() {
+        assert_absent(KnownIssue::DelayOnLongPath, [70003024, 70002178, 70002172, 70004086, 70002490, 70005314]);
+    }
+
+    #[test]
+    #[should_panic(expected = "shows DelayByDegradedRelay")]
+    fn data_flows_within_5_seconds_of_a_degradation() {
+        assert_absent(KnownIssue::DelayByDegradedRelay, [70001464, 70005274, 70000874, 70003138, 70003028, 70000082]);
+    }
+
+    #[test]
+    #[should_panic(expected = "shows LossAmongThreeRelays")]
+    fn a_degraded_relay_among_three_resets_no_stream() {
+        assert_absent(KnownIssue::LossAmongThreeRelays, [70000220, 70000304, 70001344, 70001470, 70001996, 70002650]);
+    }
+}

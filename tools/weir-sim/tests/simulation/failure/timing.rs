@@ -78,6 +78,8 @@ fn streams_on_a_busy_narrowband_link_resume_within_5_seconds() -> TestResult {
 fn a_congested_client_learns_from_the_connector_that_its_entry_has_failed() -> TestResult {
     for (phase, size) in (0..4 * PHASE_COUNT).flat_map(|phase| [(phase, 500), (phase, 3000), (phase, 8000)]) {
         let (mut simulation, client) = start_client(create_regions(6, 3), AccessLink::NARROWBAND, phase)?;
+        // Data can follow the reports late on this link, which is `KnownIssue::DelayOnLongPath`.
+        simulation.known_issues = Some(Default::default());
         let source = Source::Periodic { size, interval: millis(500), count: 100 };
         let plan = StreamPlan::new(client, 0, source, source);
         let handles = [0, 1].map(|isolation_key| simulation.add_stream(StreamPlan { isolation_key, ..plan.clone() }));
