@@ -24,6 +24,8 @@ use crate::{
 pub(super) const SITE_OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many last relays a new session tries before it reports the site as unreachable.
 const LAST_RELAY_ATTEMPT_COUNT: u32 = 4;
+/// How many builds a new session spends on a detour around full relays before it is refused.
+const FULL_RELAY_ATTEMPT_COUNT: u32 = 16;
 /// A subflow that is suspect for this long while its entry relay answers is lost. Heartbeats find a failed link sooner.
 /// This is for a relay that withholds cells, and must not expire in a queue.
 const SUBFLOW_TIMEOUT: Duration = Duration::from_secs(10);
@@ -222,9 +224,12 @@ impl Client {
         let has_failed = |it: &Subflow| it.is_reported() || self.is_link_failing(now, self.circuits[it.circuit].link);
         let has_no_subflow = self.engine.sessions[key].subflows.iter().all(has_failed);
         let is_site_unreachable = teardown.reason == Reason::RelayUnreachable && self.is_site_unreachable(key);
+        let is_full = teardown.reason == Reason::BufferLimit && self.sessions[key].token.is_none();
+        let has_detour = is_full && self.avoid_full_node(now, key, teardown);
         let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
         // Streams that are held have seconds left. Others can let a storm pass.
-        let is_overloaded = matches!(teardown.reason, Reason::Busy | Reason::BufferLimit | Reason::Timeout);
+        let is_overloaded =
+            !has_detour && matches!(teardown.reason, Reason::Busy | Reason::BufferLimit | Reason::Timeout);
         let (first, longest) = match is_urgent {
             true if is_overloaded && (session.outage.is_none() || session.streams.is_empty()) => (50, 4000),
             true if teardown.reason == Reason::Busy => (50, 2000),
@@ -235,7 +240,7 @@ impl Client {
         state.backoff.record_failure(now, Duration::from_millis(first), longest, &mut self.rng);
         // An urgent build goes on elsewhere, since the node that refused is now penalized.
         let immediate_count = if teardown.reason == Reason::BufferLimit { LAST_RELAY_ATTEMPT_COUNT } else { 1 };
-        if !is_urgent || state.backoff.failure_count() > immediate_count {
+        if !is_urgent || (!has_detour && state.backoff.failure_count() > immediate_count) {
             state.backoff.postpone(
                 now,
                 Duration::from_millis(teardown.retry_after_ms.into()).min(longest),
@@ -251,6 +256,7 @@ impl Client {
             // One last relay knows only its own links, and over a slow link two attempts take longer than the timeout.
             let is_final = matches!(teardown.reason, Reason::SiteOffline | Reason::IdentityLimit | Reason::Refused(_))
                 || is_site_unreachable
+                || (is_full && !has_detour)
                 || (is_connector_missing && state.backoff.failure_count() > LAST_RELAY_ATTEMPT_COUNT);
             let has_no_replica = teardown.reason == Reason::SiteOffline && !state.excluded_connectors.is_empty();
             if is_final && (now > *state.offline_at.get_or_insert(now + SITE_OFFLINE_TIMEOUT) || has_no_replica) {
@@ -264,6 +270,18 @@ impl Client {
         } else if !is_urgent {
             self.defer_review(now, key);
         }
+    }
+
+    /// Penalizes the node that has refused a new session for lack of memory. Returns whether another path may have room.
+    fn avoid_full_node(&mut self, now: Instant, key: SessionKey, teardown: &Teardown) -> bool {
+        let Some(name) = teardown.reporter.as_ref().filter(|it| self.directory.get_node(it.as_str()).is_some()) else {
+            return false;
+        };
+        // The refusal itself has added `SHORT_PENALTY`. Path selection takes a node with a longer one as a last resort.
+        let is_last_resort = self.is_penalized(now + SHORT_PENALTY, name);
+        let is_dialing = self.links.iter().any(|(_, link)| !link.is_welcomed());
+        self.penalize(name, now + FAILURE_PENALTY);
+        (!is_last_resort || is_dialing) && self.sessions[key].backoff.failure_count() < FULL_RELAY_ATTEMPT_COUNT
     }
 
     /// A lost entry is replaced at a random time while another answers, which spreads a failed relay's TLS handshakes.

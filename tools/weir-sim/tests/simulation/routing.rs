@@ -1,5 +1,7 @@
 //! New streams reach a connector that can serve them, whatever the client has cached.
 
+use std::time::Duration;
+
 use weir_directory::{Contents, Name, Role, SignedStatus, Status, StatusBody};
 use weir_proto::wire::{Frame, Gossip, Item, Outcome, Reason, Teardown};
 use weir_sim::{
@@ -493,6 +495,46 @@ fn streams_take_a_detour_around_the_full_relays_of_their_site() -> TestResult {
         let handle = simulation.add_stream(create_request(client, 0));
         simulation.run_for(timeout)?;
         assert!(simulation.get_stream(handle).is_complete(), "{reason:?}");
+    }
+    Ok(())
+}
+
+/// Returns the outcome of a request after `timeout`. Regions have four relays, and the first `full_count` are full.
+fn open_at_full_relays(
+    relay_count: usize,
+    full_count: usize,
+    access: AccessLink,
+    timeout: Duration,
+) -> Result<Option<Outcome>, Failure> {
+    let mut topology = Topology::default();
+    let relays: Vec<_> = (0..relay_count).map(|index| topology.add_relay(index / 4)).collect();
+    topology.add_connector((relay_count - 1) / 4, 0);
+    topology.add_client(0, access);
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    simulation.expectation = Expectation::Safety;
+    simulation.run_for(seconds(5))?;
+    refuse_circuits(&mut simulation, relays[..full_count].to_vec(), Reason::BufferLimit);
+    let handle = simulation.add_stream(create_request(client, 0));
+    simulation.run_for(timeout)?;
+    Ok(get_outcome(&simulation, handle))
+}
+
+#[test]
+fn a_stream_is_refused_if_every_path_has_a_full_relay() -> TestResult {
+    for (relay_count, full_count, timeout) in [(3, 1, 5), (3, 3, 5), (6, 4, 8), (40, 40, 12)] {
+        let outcome = open_at_full_relays(relay_count, full_count, AccessLink::BROADBAND, seconds(timeout))?;
+        assert_eq!(outcome, Some(Outcome::Refused(Reason::BufferLimit)), "{full_count} of {relay_count} are full");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stream_enters_at_another_region_if_the_nearest_relays_are_full() -> TestResult {
+    for (access, timeout) in [(AccessLink::BROADBAND, 5), (AccessLink::SATELLITE, 25)] {
+        for full_count in [4, 8] {
+            let outcome = open_at_full_relays(12, full_count, access, seconds(timeout))?;
+            assert_eq!(outcome, Some(Outcome::Complete), "{full_count} are full, {access:?}");
+        }
     }
     Ok(())
 }
