@@ -30,6 +30,8 @@ const SHARED_LOSS_MEMORY: Duration = Duration::from_secs(20);
 const MAX_ANSWER_AGE: Duration = Duration::from_secs(1);
 const SHARED_LOSS_DAMPING: u32 = 4;
 const MAX_DAMPING_EXPONENT: u32 = 4;
+/// Damping postpones no move by more than this while a transfer waits for it, because a second fault needs time too.
+const MAX_DAMPED_WAIT: Duration = Duration::from_secs(1);
 const COPY_DELAYS_MS: [u8; 2] = [0, 25];
 /// A burst of loss on the access link takes all copies that leave together.
 const SPACED_COPY_DELAYS_MS: [u8; 2] = [20, 55];
@@ -283,7 +285,8 @@ impl Client {
         let reason = reason.or((moves.excess_delay >= threshold).then_some(MoveReason::Slower))?;
         moves.excess_delay = moves.excess_delay.min(MAX_SAMPLE_EXCESS);
         // A stall may come from the access link, so its moves are spaced like the others.
-        if now < moves.moved_at + threshold {
+        let spacing = if matches!(reason, MoveReason::Slower) { threshold } else { threshold.min(MAX_DAMPED_WAIT) };
+        if now < moves.moved_at + spacing {
             return None;
         }
         // Only the first alternative has been compared.
@@ -306,7 +309,8 @@ impl Client {
             let Some(next) = alternatives.next().or(session.subflows[1..].iter().find(|it| !it.is_suspect())) else {
                 return (None, Instant::NEVER);
             };
-            let move_at = since + preferred.get_timeout().max(MIN_SUSPECT_TIME) * damping;
+            let timeout = preferred.get_timeout().max(MIN_SUSPECT_TIME);
+            let move_at = since + (timeout * damping).min(MAX_DAMPED_WAIT).max(timeout);
             if now < move_at && !preferred.is_reported() {
                 return (None, move_at);
             }

@@ -5,7 +5,10 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use weir_directory::Role;
 use weir_proto::link::Connection;
-use weir_sim::{AccessLink, Degradation, Direction, Failure, Fault, HostId, Simulation, StreamHandle, StreamPlan};
+use weir_sim::{
+    AccessLink, Degradation, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StreamHandle,
+    StreamPlan,
+};
 
 use crate::support::*;
 
@@ -227,6 +230,60 @@ fn a_session_leaves_a_slow_entry_and_one_that_drops_large_packets() -> TestResul
     for seed in (0..90).step_by(9) {
         let delays = degrade_both_entries(seed)?;
         assert!(has_become_healthy(&delays), "seed {seed}: {delays:.1?}");
+    }
+    Ok(())
+}
+
+/// Injects the faults that `create_faults` draws for the preferred and the standby path for 6 s, in each of eight rounds.
+/// Returns each round's description and its pause: the longest time in which a stream's end has read nothing, or the
+/// time from the faults to the end of the keystrokes' last pause of 500 ms.
+fn measure_successive_pauses(
+    seed: u64,
+    create_faults: impl Fn(&mut StdRng, [[HostId; 4]; 2]) -> Vec<(HostId, fn(HostId) -> Fault)>,
+) -> Result<Vec<(Duration, String)>, Failure> {
+    let mut topology = create_topology(9);
+    topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(100_000_000, millis(2)));
+    let (mut simulation, client) = start_simulation(topology, seed)?;
+    (simulation.steps_per_conservation_check, simulation.expectation) = (10_000, Expectation::Safety);
+    let [keys, bulk] = [48, 16_384].map(|size| Source::Periodic { size, interval: KEYSTROKE_INTERVAL, count: 1 << 20 });
+    let handles = [keys, keys, bulk, bulk].map(|it| simulation.add_stream(StreamPlan::new(client, 0, it, it)));
+    let (mut rng, mut pauses) = (StdRng::seed_from_u64(seed), Vec::new());
+    for round in 0..8 {
+        simulation.run_for(seconds(2))?;
+        run_until(&mut simulation, seconds(40), |it| it.get_subflow_path(handles[0], 1).is_some())?;
+        let paths = [0, 1].map(|index| simulation.get_subflow_path(handles[0], index).unwrap());
+        let (relays, faults): (Vec<_>, Vec<_>) =
+            create_faults(&mut rng, paths).into_iter().map(|(relay, create)| (relay, create(relay))).unzip();
+        let description = format!("seed {seed}, round {round}: {faults:?} of {paths:?}");
+        faults.into_iter().try_for_each(|fault| simulation.inject_fault(fault))?;
+        let (started_at, mut pause) = (simulation.now(), Duration::ZERO);
+        let mut progress = [(0, started_at); 8];
+        while simulation.now() - started_at < seconds(6) {
+            simulation.run_for(millis(50))?;
+            let ends = handles.iter().flat_map(|&handle| simulation.get_stream(handle).ends());
+            for (index, (end, (byte_count, read_at))) in ends.zip(&mut progress).enumerate() {
+                let is_late_keystroke = index < 4 && simulation.now() - *read_at > millis(500);
+                pause = pause.max(simulation.now() - if is_late_keystroke { started_at } else { *read_at });
+                if end.read_bytes > *byte_count {
+                    (*byte_count, *read_at) = (end.read_bytes, simulation.now());
+                }
+            }
+        }
+        relays.into_iter().try_for_each(|relay| simulation.inject_fault(Fault::Recover(relay)))?;
+        pauses.push((pause, description));
+    }
+    Ok(pauses)
+}
+
+/// Each recent move doubles the wait before the next.
+#[test]
+fn data_leaves_a_silent_connection_within_2_seconds_after_many_moves() -> TestResult {
+    for seed in 0..4 {
+        let pauses = measure_successive_pauses(seed, |_, [preferred, standby]| {
+            let relay = preferred.into_iter().find(|relay| !standby.contains(relay));
+            relay.map(|relay| (relay, FAULTS[9])).into_iter().collect()
+        })?;
+        pauses.iter().for_each(|(pause, description)| assert!(*pause < seconds(2), "{pause:?}: {description}"));
     }
     Ok(())
 }
