@@ -61,6 +61,10 @@ impl Client {
         {
             self.suspects.insert(reporter.clone(), now + OPEN_TIMEOUT);
         }
+        // A stalled build extends the penalties of the relays on its way. That guess must not outrank a later report.
+        if teardown.reason == Reason::RelayUnreachable && teardown.neighbor.is_some() {
+            self.penalties.values_mut().for_each(|until| *until = (now + FAILURE_PENALTY - SHORT_PENALTY).min(*until));
+        }
         let (suspects, duration): (Vec<&Name>, _) = match teardown.reason {
             Reason::RelayLinkLost | Reason::ConnectorLinkLost if self.has_reported_another(now, teardown) => {
                 (teardown.reporter.iter().collect(), FAILURE_PENALTY)

@@ -29,7 +29,7 @@ const RESTART_DIAL_STAGGER: Duration = Duration::from_secs(3);
 /// For one relay. Whatever made a new link unnecessary would otherwise do so again, once per handshake.
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_DIALS: usize = 4;
-/// The newest dial is replaced after this long and four round trips.
+/// A dial is replaced after this long and four round trips.
 const STALE_DIAL_AGE: Duration = Duration::from_secs(3);
 /// The same for a dial that began before a user's request, since the network may have changed in between.
 const OUTDATED_DIAL_AGE: Duration = Duration::from_secs(1);
@@ -119,14 +119,17 @@ impl Client {
         self.poll_timer.get_next_time(now)
     }
 
-    /// Cancels the newest dial if it is stale, which makes room for another. The others run until their own timeouts,
-    /// as a slower network needs.
+    /// Cancels a stale dial, which makes room for another. The oldest runs until its own timeout, as a slower network
+    /// needs. The others are replaced in turn at even intervals, so that one starts soon after the network returns.
     fn replace_stale_dial(&mut self, now: Instant) {
         let links = self.entries.list.iter().filter_map(|entry| Some((entry.link, self.links.get(entry.link)?)));
-        let Some((id, link)) = links.filter(|(_, link)| !link.is_connected()).skip(1).last() else { return };
-        let min_age = if link.created_at() < self.entries.requested_at { OUTDATED_DIAL_AGE } else { STALE_DIAL_AGE };
+        let dials: Vec<_> = links.filter(|(_, link)| !link.is_connected()).skip(1).collect();
+        let (Some(&(id, link)), Some((_, newest))) = (dials.first(), dials.last()) else { return };
+        let min_age = if newest.created_at() < self.entries.requested_at { OUTDATED_DIAL_AGE } else { STALE_DIAL_AGE };
+        let stale_age = min_age + 4 * self.estimate_dial_rtt();
         if (!self.entries.last_rtt.is_zero() || self.have_dials_failed())
-            && now - link.created_at() > min_age + 4 * self.estimate_dial_rtt()
+            && now - link.created_at() > stale_age
+            && now - newest.created_at() > stale_age / dials.len() as u32
         {
             self.links.close(id, CloseReason::Idle);
         }

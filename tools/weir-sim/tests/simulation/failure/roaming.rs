@@ -312,3 +312,55 @@ fn the_far_end_is_reset_within_5_seconds_of_a_partition_that_leaves_an_endpoint_
     assert_eq!(failures, []);
     Ok(())
 }
+
+#[test]
+fn a_stream_on_a_long_path_survives_an_outage_of_nearly_the_roaming_timeout() -> TestResult {
+    let mut failures = Vec::new();
+    for seed in 0..60 {
+        let mut topology = create_topology(3 + seed as usize % 6);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::SATELLITE);
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1), 90));
+        simulation.run_for(seconds(12) + millis(170 * seed))?;
+        simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+        simulation.run_for(seconds(57) + millis(50 * seed))?;
+        simulation.inject_fault(Fault::ChangeAddress(client))?;
+        simulation.inject_fault(Fault::Recover(client))?;
+        simulation.run_until_closed(seconds(60))?;
+        failures.extend((!simulation.get_stream(handle).is_complete()).then_some(seed));
+    }
+    assert!(failures.is_empty(), "{failures:?}");
+    Ok(())
+}
+
+/// Builds that stall at the hung relay also put the healthy ones under suspicion.
+#[test]
+fn a_stream_resumes_on_the_last_three_relays_after_successive_failures() -> TestResult {
+    let mut failures = Vec::new();
+    for seed in 0..135 {
+        let (mut simulation, client) = start_simulation(create_topology(5), seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 400));
+        simulation.run_for(seconds(1))?;
+        let select_relay = |it: &Simulation, divisor: usize| it.get_path(handle).unwrap()[seed as usize / divisor % 3];
+        for (divisor, duration) in [(1, millis(3500)), (1, millis(4200))] {
+            let relay = select_relay(&simulation, divisor);
+            simulation.inject_fault(Fault::Pause(relay))?;
+            simulation.schedule_fault(duration, Fault::Recover(relay));
+            simulation.run_for(millis(800))?;
+        }
+        simulation.run_for(seconds(4))?;
+        run_until(&mut simulation, seconds(10), |it| it.get_path(handle).is_some())?;
+        simulation.inject_fault(Fault::Crash(select_relay(&simulation, 3)))?;
+        simulation.run_for(millis(1600))?;
+        run_until(&mut simulation, seconds(3), |it| it.get_path(handle).is_some())?;
+        simulation.inject_fault(Fault::Pause(select_relay(&simulation, 9)))?;
+        simulation.run_for(millis(4500))?;
+        let read_bytes = simulation.get_stream(handle).count_read_bytes();
+        simulation.run_for(millis(500))?;
+        failures.extend((simulation.get_stream(handle).count_read_bytes() == read_bytes).then_some(seed));
+    }
+    assert!(failures.is_empty(), "{failures:?}");
+    Ok(())
+}
