@@ -11,8 +11,10 @@ without a path announced that it still held its sessions (7206252), and no longe
 Seed 7206252 failed again when the clients' accounts changed. The client had reset, but its report was stuck at the degraded relay, and the connector took a subflow
 through that relay for a sign of a path: 7.4 s. Among exactly three relays, of which one has just failed, the connector now keeps its deadline unless a subflow answers.
 
-**Still open.** 42318 and 123130. An entry that drops large packets goes silent and then answers a new dial, exactly as after a fault of the client's own network, for
-which the streams must be held. 2 of 12,000 fresh seeds failed in this class before the last fix, and both passed after it.
+Seed 3650 failed again after other changes of timing: 7.8 s. An entry that drops large packets goes silent and then answers a new dial, as after a fault of the client's own
+network, for which the streams are held. A client now withdraws that conclusion when a teardown says that the same relay has lost a link to another.
+
+**Still open.** 123130. Such an entry reports the client as silent, which the connector cannot tell from a sleep. It holds the stream until the relay recovers.
 
 **Tests.** `seeds::scenarios_that_once_failed_keep_every_promise`, and `known_issues::a_degraded_relay_among_three_interrupts_for_at_most_5_seconds`.
 

@@ -67,6 +67,11 @@ impl Client {
             cause.reason != Reason::ConnectorLinkLost
                 && [&cause.reporter, &cause.neighbor].contains(&&teardown.reporter)
         });
+        // A relay that drops large packets silences every link that carries data, and answers each new dial.
+        if teardown.reason == Reason::RelayLinkLost {
+            let mut ends = teardown.reporter.iter().chain(&teardown.neighbor);
+            self.entries.reconnection.take_if(|(relay, _)| ends.any(|end| end == relay));
+        }
         let state = &mut self.sessions[key];
         match (teardown.reason, &teardown.neighbor) {
             (Reason::RelayLinkLost | Reason::RelayUnreachable, Some(relay)) => {
@@ -153,10 +158,11 @@ impl Client {
     pub(super) fn compare_entries(&mut self, now: Instant) {
         let responsive = self.links.iter().filter(|(_, link)| link.get_health(now) == LinkHealth::Responsive);
         let answered_at = responsive.filter_map(|(_, link)| link.get_answered_ping_time()).max();
+        let offline_at = self.entries.get_offline_time();
         for entry in &mut self.entries.list {
             let pinged_at = now - self.links.get(entry.link).map_or(Duration::ZERO, |link| link.get_ping_age(now));
             let first_time = (now - pinged_at <= MAX_DETECTION_DELAY).then_some(now);
-            let is_isolated = entry.is_late && answered_at >= Some(pinged_at) && self.entries.offline_at < pinged_at;
+            let is_isolated = entry.is_late && answered_at >= Some(pinged_at) && offline_at < pinged_at;
             entry.isolated_since = entry.isolated_since.or(first_time).filter(|_| is_isolated);
         }
     }

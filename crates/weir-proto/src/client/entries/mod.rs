@@ -59,6 +59,9 @@ pub(super) struct Entries {
     reports: RelayReports,
     /// The last evidence that this client's own network was at fault.
     pub offline_at: Instant,
+    /// The relay that last answered a new connection after one had failed, and when. That is such evidence too, unless
+    /// the relay turns out to lose its other links as well.
+    reconnection: Option<(Name, Instant)>,
     /// The relays whose connections have recently failed, and when.
     closed_links: Vec<(Name, Instant)>,
     pub refusals: Refusals,
@@ -96,6 +99,10 @@ impl Entries {
         self.list.iter_mut().for_each(|entry| entry.is_superseded = true);
         self.backoffs.clear();
         self.refusals = Refusals::default();
+    }
+
+    fn get_offline_time(&self) -> Instant {
+        self.reconnection.as_ref().map_or(self.offline_at, |(_, time)| self.offline_at.max(*time))
     }
 
     fn find(&self, link: LinkId) -> Option<&Entry> {
@@ -179,7 +186,11 @@ impl Client {
     /// Returns the last time at which this client's own network was at fault, as far as it can tell.
     pub(super) fn get_offline_time(&self, now: Instant) -> Instant {
         let is_heard = self.links.iter().any(|(_, link)| link.get_health(now) == LinkHealth::Responsive);
-        if is_heard || self.entries.refusals.explains_disconnection(now) { self.entries.offline_at } else { now }
+        if is_heard || self.entries.refusals.explains_disconnection(now) {
+            self.entries.get_offline_time()
+        } else {
+            now
+        }
     }
 
     /// Why the network refuses this client's credential, once enough nodes agree. An admitted link clears it.
@@ -313,8 +324,13 @@ impl Client {
             && (now - link.created_at() > self.get_dial_time() + Duration::from_millis(500)
                 || late_links.clone().any(|it| it.get_ping_age(now) > RESUME_TIMEOUT)
                 || self.have_dials_failed());
-        if is_reconnection || was_offline {
+        if was_offline {
             self.entries.offline_at = now;
+        } else if is_reconnection
+            && let Some((other, time)) = self.entries.reconnection.replace((name.clone(), now))
+            && other != *name
+        {
+            self.entries.offline_at = self.entries.offline_at.max(time);
         }
         let rtt = Some(self.entries.last_rtt).filter(|rtt| !rtt.is_zero()).unwrap_or_else(|| self.get_relay_rtt(name));
         self.overload.record_delay(now, now - (link.created_at() + 4 * rtt), &mut self.rng);
