@@ -16,4 +16,4 @@ Found by a model tester of the operator's tools.
 
 **Rerun.** `retirement_blocks_merge.py` holds.
 
-**Cost.** In those two cases, whoever has both a retired `network-key` and a listed node's private keys can have a forged directory merged.
+**Cost.** In those two cases, whoever has both a retired `network-key` and a listed node's private keys can have a forged directory merged. docs/security.md states this, and the response.

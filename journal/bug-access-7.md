@@ -10,7 +10,7 @@ Found by a model tester of the operator's tools.
 
 **Fix.** Each enrollment with a token adds an [encrypted record](bug-security-technician-names.md) to the directory, which is thus the one source of who has a credential. `sync` invites a name whose token is void and that has no credential.
 
-Nothing names a leaver whom an earlier release enrolled after the backup, or whose record no relay saved. So the first `sync` after a restoration gives every listed or known technician an entry or a record, and publishes a cutoff generation. Nodes and controllers refuse an older client credential that has neither. Such leavers cannot be shown or counted against `--max-revocations`, so a later list that has the name restores the access.
+Nothing names a leaver whom an earlier release enrolled after the backup, or whose record no relay saved. So the first `sync` after a restoration gives every listed or known technician an entry or a record, and publishes a cutoff generation. Nodes and controllers refuse an older client credential that has neither. That cutoff at first caused [access-30](bug-access-30.md), which readmitted such a leaver, [state-43](bug-state-43.md) and [state-44](bug-state-44.md).
 
 **Failed attempts.** Publishing enrollments alone left those of earlier releases out, and in clear text it showed relays every name.
 
@@ -20,4 +20,4 @@ Two existing tests asserted the cause. `enrolls_every_role_and_applies_policy` r
 
 **Rerun.** `operator/sync_after_restore_keeps_groups.py` and both cases of `operator/sync_after_restore_no_changes.py` hold. `controller/sync_after_old_enrollments.py` fails without the cutoff, and holds with enrollments by 05f4764 and by cdf109b, restored before or after the upgrade.
 
-**Cost.** Each enrollment signs and distributes a directory, which caused [state-29](bug-state-29.md) and [state-42](bug-state-42.md). The first `sync` after a restoration reads all rows under the write lock, and adds a record for each enrollment of an earlier release; not measured. Only upgraded nodes enforce the cutoff: the entry relay or the connector is enough.
+**Cost.** Each enrollment signs and distributes a directory, which caused [state-29](bug-state-29.md) and [state-42](bug-state-42.md). The first `sync` after a restoration adds a record for each enrollment of an earlier release. Only upgraded nodes enforce the cutoff: the entry relay or the connector is enough.

@@ -42,6 +42,8 @@ pub(crate) enum Field<'a> {
     Connector(&'a Name),
     /// The groups of one technician.
     Memberships(&'a Name),
+    /// The groups that an admin gave with a token for a name that has a credential. Its version is the token's generation.
+    TokenGroups(&'a Name),
     /// When this database recorded the use of the name's token.
     Enrollment(&'a Name),
     /// The name's latest revocation by this database.
@@ -68,6 +70,7 @@ impl Field<'_> {
             Self::Relay(name) => format!("relay {name}"),
             Self::Connector(name) => format!("connector {name}"),
             Self::Memberships(name) => format!("memberships {name}"),
+            Self::TokenGroups(name) => format!("token-groups {name}"),
             Self::Enrollment(name) => format!("enrollment {name}"),
             Self::Revocation(name) => format!("revocation {name}"),
             Self::ListedGroup { name, group } => format!("listed-group {name} {group}"),
@@ -114,7 +117,7 @@ impl EditClock {
     }
 }
 
-/// The whole table.
+/// What a merge needs of the table.
 pub(crate) struct EditVersions {
     versions: HashMap<String, u64>,
     /// Maps the version of each earlier merge to the version that it merged.
@@ -123,12 +126,16 @@ pub(crate) struct EditVersions {
 }
 
 impl EditVersions {
-    pub async fn load(connection: &mut AnyConnection, clock: &EditClock) -> Result<Self, Error> {
+    /// The fields that every technician has are left out below `minimum_version`, and so read as unset.
+    pub async fn load(connection: &mut AnyConnection, clock: &EditClock, minimum_version: u64) -> Result<Self, Error> {
         let mut merges = HashMap::new();
         for row in sqlx::query("SELECT * FROM merges").fetch_all(&mut *connection).await? {
             merges.insert(get_unsigned(&row, "version")?, get_unsigned(&row, "merged_version")?);
         }
-        let versions = parse_versions(&sqlx::query("SELECT * FROM edit_versions").fetch_all(connection).await?)?;
+        let statement = "SELECT * FROM edit_versions WHERE version >= $1 OR NOT (field LIKE 'memberships %' \
+                         OR field LIKE 'token-groups %' OR field LIKE 'enrollment %' OR field LIKE 'revocation %')";
+        let versions =
+            parse_versions(&sqlx::query(statement).bind(minimum_version as i64).fetch_all(connection).await?)?;
         Ok(Self { versions, merges, untracked_version: clock.untracked_version })
     }
 

@@ -24,6 +24,8 @@ use crate::{
 const CONTACT_TIMEOUT: u64 = 3 * REPORT_INTERVAL.as_secs();
 /// Seconds that a new directory may take to reach a node.
 const DISTRIBUTION_TIMEOUT: u64 = 5;
+/// Seconds within which a connector reports its sessions again. A restored database holds older reports.
+const MAX_SESSION_AGE: u64 = 35;
 const PATH_RELAY_COUNT: usize = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,7 +157,8 @@ impl Controller {
         let (fleet, mut entries) = (self.load_fleet(directory).await?, Vec::new());
         for (connector, (reported_at, sessions)) in self.load_reports::<Vec<SessionSummary>>("session_reports").await? {
             let entry = directory.contents().connectors.get(connector.as_str());
-            let Some(entry) = entry.filter(|_| fleet.get_recent_report(&connector).is_some()) else { continue };
+            let is_recent = fleet.get_recent_report(&connector).is_some() && fleet.now <= reported_at + MAX_SESSION_AGE;
+            let Some(entry) = entry.filter(|_| is_recent) else { continue };
             entries.extend(sessions.into_iter().map(|SessionSummary { identity, relays, rtt, stream_count }| {
                 let (site, connector, rtt_ms) =
                     (entry.site.clone(), connector.clone(), rtt.as_micros() as f64 / 1000.0);

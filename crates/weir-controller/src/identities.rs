@@ -99,7 +99,7 @@ impl Controller {
     pub(crate) async fn list_identities(&self) -> Result<Vec<IdentitySummary>, Error> {
         let restoration = self.load_restoration().await?;
         let records = load_records(&mut *self.database.pool.acquire().await?, None).await?;
-        Ok(summarize_identities(records, &self.get_snapshot().contents, restoration, get_unix_seconds()))
+        Ok(summarize_identities(&records, &self.get_snapshot().contents, restoration, get_unix_seconds()))
     }
 }
 
@@ -268,8 +268,9 @@ impl<'a> GroupNames<'a> {
     }
 }
 
-fn summarize_identities(
-    mut records: BTreeMap<Name, Record>,
+/// In name order.
+pub(crate) fn summarize_identities(
+    records: &BTreeMap<Name, Record>,
     contents: &Contents,
     restoration: Restoration,
     now: UnixSeconds,
@@ -277,14 +278,15 @@ fn summarize_identities(
     let relays = contents.relays.iter().map(|(name, relay)| (name, relay.keys));
     let nodes: HashMap<_, _> = relays.chain(contents.connectors.iter().map(|(name, node)| (name, node.keys))).collect();
     let regrouped = contents.identities.iter().filter(|(_, identity)| identity.groups.is_some());
+    let (mut records, empty_record) = (records.iter().collect::<BTreeMap<_, _>>(), Record::default());
     for name in nodes.keys().copied().chain(regrouped.map(|(name, _)| name)) {
-        records.entry(name.clone()).or_default();
+        records.entry(name).or_insert(&empty_record);
     }
     let group_names = GroupNames::new(contents);
-    let summarize = |(name, record): (Name, Record)| {
-        let is_technician = is_active_technician(contents, &name, &record);
+    let summarize = |(name, record): (&Name, &Record)| {
+        let is_technician = is_active_technician(contents, name, record);
         let kind = Kind::find_in_topology(contents, name.as_str())
-            .or(find_active_kind(contents, &name, Some(&record)))
+            .or(find_active_kind(contents, name, Some(record)))
             .or(record.get_newest_subject().map(|subject| subject.kind))?;
         let identity = contents.identities.get(name.as_str());
         let enrollment = record.enrollment.as_ref().filter(|enrollment| !enrollment.subject.is_revoked(contents));
@@ -295,7 +297,7 @@ fn summarize_identities(
             // A lost renewal may have replaced it.
             (Some(_), _) if restoration.is_recent(now) => (IdentityState::Unknown, 0),
             (Some(row), _) => (IdentityState::Expired, row.expires_at),
-            _ if nodes.get(&name).is_some_and(Option::is_some) => (IdentityState::Enrolled, 0),
+            _ if nodes.get(name).is_some_and(Option::is_some) => (IdentityState::Enrolled, 0),
             // A restoration has lost the enrollment, and the credential has not been renewed since.
             _ if record.has_credential(identity) && (restoration.is_recent(now) || kind == Kind::Admin) => {
                 (IdentityState::Unknown, 0)
@@ -313,7 +315,7 @@ fn summarize_identities(
             groups: groups.map(|groups| group_names.get_names(groups)).unwrap_or_default(),
             expires_at: (expires_at > 0).then_some(expires_at),
             key_index: enrollment.map(|enrollment| enrollment.key_index),
-            name,
+            name: name.clone(),
             kind,
             state,
         })

@@ -266,16 +266,16 @@ impl Transaction<'_> {
     /// groups until the token is used.
     fn record_invited_groups(&mut self, Subject { name, groups, generation, .. }: &Subject, record: &Record) {
         let published = self.contents().identities.get(name.as_str());
+        if record.has_credential(published) {
+            return self.record_merged_edit(Field::TokenGroups(name), *generation);
+        }
         let previous = [published.and_then(|it| it.groups.as_deref()), record.get_groups(published)];
         let is_changed = previous.into_iter().flatten().any(|previous| previous != groups);
-        if record.has_credential(published) {
-            if !is_changed {
-                self.record_edit(Field::Memberships(name));
-            }
-            return;
-        }
         // An earlier release published no enrollments, so a restoration may have lost one with other groups.
-        if is_changed || (published.is_none() && self.restoration.is_recent(self.now)) {
+        let may_have_lost_enrollment = published.is_none()
+            && self.restoration.is_recent(self.now)
+            && self.restoration.find_pending_cutoff(self.contents()).is_some();
+        if is_changed || may_have_lost_enrollment {
             self.publish_groups(name, Some(*generation), groups);
         }
         self.record_edit(Field::Memberships(name));

@@ -11,6 +11,7 @@ mod compatibility;
 mod config;
 mod controller;
 mod creation;
+mod cutoff;
 mod database;
 mod edit_versions;
 mod enrollment;

@@ -12,7 +12,7 @@ use crate::{
     edit_versions::{EditVersions, Field},
     error::Error,
     identities::{GroupNames, is_active_technician},
-    records::{Kind, Record, UNKNOWN_GROUPS, load_records, save_lost_enrollments, save_records},
+    records::{Invitation, Kind, Record, UNKNOWN_GROUPS, load_records, save_lost_enrollments, save_records},
     snapshot::{Snapshot, remove_private_entries},
     transaction::Transaction,
 };
@@ -45,6 +45,8 @@ impl<'a> Merge<'a, '_> {
         self.add_private_entries(merged);
         self.merge_identities(merged).await?;
         self.replace_group_ids(merged, &aliases).await?;
+        merged.preserve_cutoff(&self.own.contents);
+        merged.preserve_cutoff(&self.other.contents);
         remove_private_entries(merged, published);
         Ok(())
     }
@@ -191,7 +193,13 @@ impl<'a> Merge<'a, '_> {
         let mut lost_enrollments = Vec::new();
         for (name, version, identity) in other.iter_differences(own) {
             let (record, Some(identity)) = (records.remove(name).unwrap_or_default(), identity) else { continue };
-            let is_later = self.adopt_if_later(Field::Memberships(name), own.get_version(name), version);
+            let later_token = self.find_token_with_later_groups(name, &record, version).cloned();
+            let is_token_used = later_token
+                .as_ref()
+                .zip(record.enrollment.as_ref())
+                .is_some_and(|(token, enrollment)| token.subject.generation == enrollment.subject.generation);
+            let is_later =
+                !is_token_used && self.adopt_if_later(Field::Memberships(name), own.get_version(name), version);
             let (entry, groups) = self.merge_identity(name, &record, identity, version, is_later);
             if let Some(generation) = record.find_unrecorded_generation(Some(&entry))
                 && generation > self.own.contents.get_minimum_generation(name.as_str())
@@ -203,11 +211,24 @@ impl<'a> Merge<'a, '_> {
             if let Some(groups) = groups
                 && record.get_newest_subject().is_some_and(|subject| subject.kind == Kind::Technician)
             {
-                edited.push(record.with_groups(groups));
+                let mut record = record.with_groups(groups);
+                record.invitation = later_token.or(record.invitation);
+                edited.push(record);
             }
         }
         save_lost_enrollments(self.transaction.connection(), &lost_enrollments).await?;
         save_records(self.transaction.connection(), edited).await
+    }
+
+    /// Returns the name's token if an admin gave it its groups after `other_version`.
+    fn find_token_with_later_groups<'r>(
+        &self,
+        name: &Name,
+        record: &'r Record,
+        other_version: u64,
+    ) -> Option<&'r Invitation> {
+        let generation = self.versions.get_version(Field::TokenGroups(name), 0);
+        record.invitation.as_ref().filter(|row| row.subject.generation == generation && generation > other_version)
     }
 
     /// Returns the name's entry, and the groups that its rows must get. `other` has the version `other_version`, and
@@ -252,6 +273,13 @@ impl<'a> Merge<'a, '_> {
         let staff_version = self.versions.get_version(Field::Staff, 0).max(1);
         let is_listed = |group| self.versions.get_version(Field::ListedGroup { name, group }, 0) == staff_version;
         let groups = match record.get_groups(own).filter(|_| is_active_technician(&self.own.contents, name, record)) {
+            // The name was invited after a staff list that lacked it, so its groups are those of a new credential.
+            Some(_)
+                if own_generation == 0
+                    && (1..self.own.contents.get_name_cutoff(name)).contains(&minimum_generation) =>
+            {
+                Vec::new()
+            }
             Some(groups) => groups.to_vec(),
             None => self.own.contents.groups.iter().filter(|(group, _)| is_listed(group)).map(|(_, id)| *id).collect(),
         };
@@ -343,6 +371,12 @@ impl<'a> Merge<'a, '_> {
         }
         save_records(self.transaction.connection(), edited).await
     }
+}
+
+/// Returns the lowest version of `other` with which a merge compares the edits of a technician.
+pub(crate) fn find_first_difference(own: &Contents, other: &Contents) -> Option<u64> {
+    let identities = other.identities.iter_differences(&own.identities).map(|(_, version, _)| version);
+    identities.chain(other.groups.iter_differences(&own.groups).map(|(_, version, _)| version)).min()
 }
 
 /// Returns whether `contents` got their first topology at `version`, as those of a database that started empty do. That

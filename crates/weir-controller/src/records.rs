@@ -356,9 +356,11 @@ impl Restoration {
         self.restored_at > 0
     }
 
-    /// Returns a generation above that of every credential that the database has forgotten.
-    pub fn get_generation_bound(self) -> u64 {
-        if self.has_occurred() { (self.restored_at + 1).saturating_mul(1000) } else { 0 }
+    /// Returns a generation above that of every credential that the database has forgotten, unless `contents` already
+    /// have that cutoff.
+    pub fn find_pending_cutoff(self, contents: &Contents) -> Option<u64> {
+        let generation = (self.restored_at + 1).saturating_mul(1000);
+        (self.has_occurred() && generation > contents.get_cutoff_generation()).then_some(generation)
     }
 
     /// Returns whether a credential that the database has forgotten may still be valid.

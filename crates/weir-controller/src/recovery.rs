@@ -10,7 +10,7 @@ use crate::{
     controller::{CONTROLLER_ACTOR, Controller},
     edit_versions::EditVersions,
     error::Error,
-    merge::Merge,
+    merge::{Merge, find_first_difference},
     records::{has_unrecorded_restoration, load_record, record_restoration},
     snapshot::Snapshot,
     transaction::Transaction,
@@ -130,13 +130,14 @@ impl Controller {
 
     async fn commit_merge(mut transaction: Transaction<'_>, other: &Directory, source: &str) -> Result<(), Error> {
         let (base, clock) = (transaction.base.clone(), transaction.load_edit_clock().await?);
-        let versions = EditVersions::load(transaction.connection(), &clock).await?;
+        let branch = Snapshot::new(base.authority.clone(), other.clone(), transaction.key_file(), None);
+        let first_version = find_first_difference(&base.contents, &branch.contents).unwrap_or(MAX_VERSION);
+        let versions = EditVersions::load(transaction.connection(), &clock, first_version).await?;
         let is_newer = other.version() > base.directory.version();
         let (newer, older) = if is_newer { (other, &base.directory) } else { (&base.directory, other) };
         let mut contents = newer.contents().clone();
         // This makes the result reachable by a delta from either branch, and `Merge` then decides its values.
         contents.merge_branch(older, &|version| versions.resolve_merge(version));
-        let branch = Snapshot::new(base.authority.clone(), other.clone(), transaction.key_file(), None);
         let merge = Merge { transaction: &mut transaction, versions: &versions, own: &base, other: &branch };
         merge.merge_fields(&mut contents).await?;
 

@@ -13,16 +13,16 @@ use weir_enrollment::{api::Refusal, get_unix_seconds};
 use crate::{
     admin::api::AdminReply,
     controller::Controller,
+    cutoff::{CUTOFF_DESCRIPTION, Cutoff, create_cutoff_change, find_lost_names},
     edit_versions::Field,
     error::{Error, refuse_input},
     identities::{
-        GroupNames, IdentityState, IdentitySummary, Invitee, IssuedToken, Roster, join_names, resolve_invitee,
+        GroupNames, IdentityState, IdentitySummary, Invitee, IssuedToken, Roster, join_names, summarize_identities,
     },
     invitation::{BATCH_SIZE, Terms},
-    records::{Kind, load_records, load_unfinished_ids, load_unused_tokens},
+    records::{Kind, Record, load_records, load_unfinished_ids, load_unused_tokens},
     request_order::RequestContext,
     topology::{Change, create_change},
-    transaction::Transaction,
 };
 
 /// Each batch signs the whole directory, which grows with the batches before it.
@@ -61,6 +61,7 @@ struct Plan {
     regrouped: Vec<Invitee>,
     leavers: Vec<Name>,
     still_revoked: Vec<Invitee>,
+    cutoff: Option<Cutoff>,
     reply: SyncReply,
 }
 
@@ -85,13 +86,16 @@ impl Controller {
         if let Some(changes) = self.load_unreported_changes(context.options).await? {
             return Ok(AdminReply::PartlySynced(changes));
         }
-        let (reply, leavers) = (std::mem::take(&mut plan.reply), &plan.leavers);
+        let reply = std::mem::take(&mut plan.reply);
         if !is_approved(&reply.changes) {
             return Ok(AdminReply::Synced(reply));
         }
-        if let Some(limit) = max_revocations.filter(|limit| leavers.len() > *limit) {
+        let (leaver_count, has_cutoff) = (plan.leavers.len(), plan.cutoff.is_some());
+        if let Some(limit) = max_revocations.filter(|limit| leaver_count + usize::from(has_cutoff) > *limit) {
+            let cutoff =
+                if has_cutoff { format!(" and {CUTOFF_DESCRIPTION}, which counts as 1") } else { String::new() };
             let message =
-                format!("the file would revoke {} technicians, and --max-revocations is {limit}", leavers.len());
+                format!("the file would revoke {leaver_count} technicians{cutoff}, and --max-revocations is {limit}");
             return Err(refuse_input(None, message).into());
         }
         let mut changed_count = 0;
@@ -117,32 +121,38 @@ impl Controller {
         terms: Terms,
         changed_count: &mut usize,
     ) -> Result<Vec<IssuedToken>, Error> {
-        let Plan { joiners, reinstated, regrouped, leavers, still_revoked, .. } = plan;
+        let Plan { joiners, reinstated, regrouped, leavers, still_revoked, cutoff, .. } = plan;
         let batch_size = BATCH_SIZE.max((leavers.len() + regrouped.len()).div_ceil(MAX_BATCH_COUNT));
         // This write supersedes abandoned requests, even if the list changes nothing.
         self.begin_urgent_transaction(context.actor.as_str()).await?.commit_request(context).await?;
         for batch in leavers.chunks(batch_size) {
             let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
-            transaction.revoke(batch, false).await?;
-            transaction.record_sync_progress(context.options, changes, batch).await?;
+            transaction.revoke(batch, true).await?;
+            transaction.record_sync_progress(context.options, changes, batch.iter().map(Name::as_str)).await?;
             transaction.commit_request(context).await?;
             *changed_count += batch.len();
         }
         for batch in regrouped.chunks(batch_size) {
             let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
             transaction.set_groups(batch).await?;
-            let names: Vec<_> = batch.iter().map(|invitee| invitee.name.clone()).collect();
-            transaction.record_sync_progress(context.options, changes, &names).await?;
+            let names = batch.iter().map(|invitee| invitee.name.as_str());
+            transaction.record_sync_progress(context.options, changes, names).await?;
             transaction.commit_request(context).await?;
             *changed_count += batch.len();
         }
+        if let Some(cutoff) = &cutoff {
+            self.prepare_cutoff(context, cutoff).await?;
+        }
         let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
         transaction.record_edit(Field::Staff);
-        transaction.exclude_lost_enrollments(&joiners).await?;
+        if let Some(cutoff) = &cutoff {
+            transaction.publish_cutoff(context.options, cutoff).await?;
+        }
         for Invitee { name, groups, .. } in &still_revoked {
             groups.iter().for_each(|group| transaction.record_edit(Field::ListedGroup { name, group }));
         }
         transaction.commit_request(context).await?;
+        *changed_count += usize::from(cutoff.is_some());
         Ok(self.issue_tokens(context, joiners, Terms { reenrolled: reinstated, ..terms }).await?.tokens)
     }
 
@@ -156,7 +166,14 @@ impl Controller {
     }
 
     async fn plan_sync(&self, staff: Vec<Invitee>, allow_reinstatement: bool) -> Result<Plan, Error> {
-        let (mut identities, snapshot) = (self.list_identities().await?, self.get_snapshot());
+        let restoration = self.load_restoration().await?;
+        let cutoff_generation = restoration.find_pending_cutoff(&self.get_snapshot().contents);
+        // Sessions are read before the rows, so that a name which enrolls meanwhile is not taken for a lost enrollment.
+        let sessions = if cutoff_generation.is_some() { self.list_sessions(None).await? } else { Vec::new() };
+        let records = load_records(&mut *self.database.pool.acquire().await?, None).await?;
+        let snapshot = self.get_snapshot();
+        let mut identities = summarize_identities(&records, &snapshot.contents, restoration, get_unix_seconds());
+        let lost_names = find_lost_names(sessions, &identities, &snapshot.contents);
         let (tokens, group_names) = (self.load_pending_tokens().await?, GroupNames::new(&snapshot.contents));
         identities.retain(|identity| identity.kind == Kind::Technician);
         // Earlier releases published the same entry for an enrollment and for a reinstated name's token.
@@ -168,17 +185,16 @@ impl Controller {
                 && identity.key_index.is_none()
                 && generation > recorded.map_or(0, |it| it.minimum_generation)
         };
-        let unknown = identities.iter().filter(|it| it.state == IdentityState::Unknown);
-        let unknown_names: Vec<_> = unknown.map(|it| it.name.clone()).collect();
-        let mut unknown_records = load_records(&mut *self.database.pool.acquire().await?, Some(&unknown_names)).await?;
         let (mut plan, listed) = (Plan::default(), staff.iter().map(|it| it.name.clone()).collect::<HashSet<_>>());
+        plan.cutoff = cutoff_generation.map(|generation| Cutoff::new(generation, &staff, &records, &snapshot.contents));
+        let empty_record = Record::default();
         let describe_groups = |groups: &[Name]| Some(format!("groups [{}]", join_names(groups)));
         for invitee in staff {
             let index = identities.binary_search_by_key(&&invitee.name, |identity| &identity.name);
             let identity = index.ok().map(|index| &identities[index]);
             // `revoke --force` leaves a name in the directory alone.
             let published = snapshot.contents.identities.get(invitee.name.as_str());
-            let unknown_record = unknown_records.remove(&invitee.name).unwrap_or_default();
+            let record = records.get(&invitee.name).unwrap_or(&empty_record);
             let token = tokens.get(&invitee.name);
             let (list, before) = match identity.map(|it| it.state).or(published.map(|_| IdentityState::Revoked)) {
                 Some(IdentityState::Revoked) if !allow_reinstatement => {
@@ -193,7 +209,7 @@ impl Controller {
                 None | Some(IdentityState::NotInvited | IdentityState::TokenExpired) => (&mut plan.joiners, None),
                 Some(IdentityState::Invited) if token.is_some_and(|it| !it.is_delivered) => (&mut plan.joiners, None),
                 // A restoration has voided the token.
-                Some(IdentityState::Unknown) if !unknown_record.has_credential(published) => (&mut plan.joiners, None),
+                Some(IdentityState::Unknown) if !record.has_credential(published) => (&mut plan.joiners, None),
                 _ if identity.is_some_and(is_ambiguous) && token.is_none_or(|it| !it.is_delivered) => {
                     if let Some(identity) = identity.filter(|it| it.groups != invitee.groups) {
                         let (before, after) = (describe_groups(&identity.groups), describe_groups(&invitee.groups));
@@ -221,36 +237,11 @@ impl Controller {
             plan.reply.changes.extend(create_change("technician", identity.name.as_str(), before, None));
             plan.leavers.push(identity.name);
         }
+        for name in lost_names.into_iter().filter(|name| !listed.contains(name)) {
+            plan.reply.changes.extend(create_change("technician", name.as_str(), Some("groups unknown".into()), None));
+            plan.leavers.push(name);
+        }
+        plan.reply.changes.extend(plan.cutoff.as_ref().and_then(|_| create_cutoff_change()));
         Ok(plan)
-    }
-}
-
-impl Transaction<'_> {
-    /// After a restoration, nothing names a leaver whose enrollment no relay has, such as one of an earlier release. This
-    /// gives `joiners` and every known technician an entry or a record, and makes nodes refuse all other clients.
-    async fn exclude_lost_enrollments(&mut self, joiners: &[Invitee]) -> Result<(), Error> {
-        let cutoff_generation = self.restoration.get_generation_bound();
-        if cutoff_generation <= self.contents().get_cutoff_generation() {
-            return Ok(());
-        }
-        let records = load_records(self.connection(), None).await?;
-        for invitee in joiners {
-            if self.contents().identities.get(invitee.name.as_str()).is_none() {
-                let resolved = resolve_invitee(self.contents(), invitee, records.get(&invitee.name));
-                let (_, groups) = resolved.map_err(|message| refuse_input(invitee.line, message))?;
-                self.publish_groups(&invitee.name, None, &groups);
-            }
-        }
-        for (name, record) in &records {
-            let subject = record.get_newest_subject().filter(|subject| subject.kind == Kind::Technician);
-            match (subject, self.contents().identities.get(name.as_str()), &record.enrollment) {
-                (Some(_), None, Some(enrollment)) => self.publish_record(enrollment),
-                (Some(subject), None, None) => self.publish_groups(name, None, &subject.groups),
-                _ => {}
-            }
-        }
-        self.contents_mut().set_cutoff_generation(cutoff_generation);
-        self.record_audit("exclude-unlisted", "", "enrollments that the restoration lost");
-        Ok(())
     }
 }

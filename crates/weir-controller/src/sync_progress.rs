@@ -2,8 +2,6 @@
 
 use std::collections::HashSet;
 
-use weir_directory::Name;
-
 use crate::{
     admin::api::RequestOptions, controller::Controller, database::get_encoded, error::Error, topology::Change,
     transaction::Transaction,
@@ -17,10 +15,10 @@ impl Transaction<'_> {
         &mut self,
         options: RequestOptions,
         planned_changes: &[Change],
-        names: &[Name],
+        names: impl IntoIterator<Item = &str>,
     ) -> Result<(), Error> {
         let Some(command_id) = options.command_id else { return Ok(()) };
-        let names: HashSet<_> = names.iter().map(Name::as_str).collect();
+        let names: HashSet<_> = names.into_iter().collect();
         // The invitation of a name that is also regrouped comes later.
         let is_made = |change: &&Change| change.before.is_some() && names.contains(change.name.as_str());
         let changes: Vec<_> = planned_changes.iter().filter(is_made).collect();

@@ -128,7 +128,7 @@ impl Transaction<'_> {
         self.edit_versions.insert(field.to_key(), None);
     }
 
-    /// Records that another branch of the directory set `field` at `version`.
+    /// Records that `field` was set at `version`, as by another branch of the directory.
     pub fn record_merged_edit(&mut self, field: Field<'_>, version: u64) {
         self.edit_versions.insert(field.to_key(), Some(version));
     }
@@ -155,6 +155,7 @@ impl Transaction<'_> {
             return self.commit_directory(None).await;
         }
         let mut contents = std::mem::take(self.contents_mut());
+        contents.preserve_cutoff(&self.base.contents);
         remove_private_entries(&mut contents, self.base.directory.contents().identities.clone());
         // A directory that is already unreadable must still take revocations, for the nodes that can read it.
         if let Some(entry) = find_unreadable_entry(&contents)

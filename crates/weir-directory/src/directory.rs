@@ -327,12 +327,9 @@ impl Directory {
     /// Decides whether an identity that was admitted under an older directory may stay.
     pub fn check_revocation(&self, signed: &SignedCredential) -> Result<(), AdmissionError> {
         let credential = &signed.credential;
-        let identity = self.contents.identities.get(credential.name.as_str());
-        let is_revoked = match identity {
-            Some(identity) => credential.generation < identity.minimum_generation,
-            None => credential.role == Role::Client && self.contents.lacks_required_record(credential),
-        };
-        if is_revoked {
+        if credential.generation < self.contents.get_minimum_generation(credential.name.as_str())
+            || (credential.role == Role::Client && self.contents.lacks_required_record(credential))
+        {
             return Err(AdmissionError::Revoked);
         }
         // After the revocation check, because a connector holds the streams of a client that only needs to renew.

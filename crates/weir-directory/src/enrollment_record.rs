@@ -6,6 +6,7 @@
 
 use aws_lc_rs::cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey};
 use data_encoding::BASE32_DNSSEC;
+use serde::Serialize;
 
 use crate::{
     Contents, Credential, GroupId, IdentityOverride, Name, PublicKeys, Scope, Table, decode, directory::compute_hash,
@@ -15,6 +16,8 @@ use crate::{
 const RESERVED_PREFIX: &str = "0+@";
 /// Its minimum generation applies to the clients that have neither an entry nor a record.
 const CUTOFF_NAME: &str = "0+@.cutoff";
+/// With a name's fingerprint, it holds the cutoff that applied to the name before the name got an entry.
+const NAME_CUTOFF_PREFIX: &str = "0+@-";
 /// Its minimum generation is a sequence number of the controllers' audit log.
 const SEAL_BOUND_NAME: &str = "0+@.sealed";
 /// [`RESERVED_PREFIX`] and a fingerprint of 60 bits.
@@ -57,11 +60,16 @@ pub struct EnrollmentRecord<'a> {
 impl EnrollmentRecord<'_> {
     /// Only a node that has seen the credential can compute it.
     fn compute_id(&self) -> String {
-        let mut id = RESERVED_PREFIX.to_owned();
-        BASE32_DNSSEC.encode_append(&compute_hash(&(self.name, self.generation, self.keys)), &mut id);
-        id.truncate(RECORD_ID_LENGTH);
-        id
+        format_fingerprint(RESERVED_PREFIX, &(self.name, self.generation, self.keys))
     }
+}
+
+/// The result is too short to be a part of a record.
+fn format_fingerprint(prefix: &str, value: &impl Serialize) -> String {
+    let mut text = prefix.to_owned();
+    BASE32_DNSSEC.encode_append(&compute_hash(value), &mut text);
+    text.truncate(RECORD_ID_LENGTH);
+    text
 }
 
 impl Contents {
@@ -103,13 +111,35 @@ impl Contents {
         Self { identities, ..self.select_changes(0, Scope::Public) }
     }
 
-    /// Client credentials of a lower generation are refused, unless they have a record or their name has an entry.
+    /// It applies to the names that had no entry when it was set. See [`Self::get_name_cutoff`].
     pub fn get_cutoff_generation(&self) -> u64 {
         self.get_minimum_generation(CUTOFF_NAME)
     }
 
     pub fn set_cutoff_generation(&mut self, generation: u64) {
         self.set_reserved_entry(CUTOFF_NAME, generation);
+    }
+
+    /// Client credentials for `name` of a lower generation are refused, unless they have a record.
+    pub fn get_name_cutoff(&self, name: &Name) -> u64 {
+        match self.identities.get(name.as_str()) {
+            Some(_) => self.get_minimum_generation(&format_fingerprint(NAME_CUTOFF_PREFIX, name)),
+            None => self.get_cutoff_generation(),
+        }
+    }
+
+    /// Keeps the entries that `earlier` lacks from readmitting the credentials that its cutoff refuses.
+    pub fn preserve_cutoff(&mut self, earlier: &Self) {
+        let generation = earlier.get_cutoff_generation();
+        if generation == 0 {
+            return;
+        }
+        // An entry with a generation is a revocation or an enrollment, and refuses the name's older credentials itself.
+        let entries = self.identities.iter().filter(|(_, entry)| entry.minimum_generation == 0);
+        let names = entries.map(|(name, _)| name).filter(|name| earlier.identities.get(name.as_str()).is_none());
+        for name in names.map(|name| format_fingerprint(NAME_CUTOFF_PREFIX, name)).collect::<Vec<_>>() {
+            self.set_reserved_entry(&name, generation.max(self.get_minimum_generation(&name)));
+        }
     }
 
     /// Audit entries from this sequence number on must have a tag. It is 0 until a controller has set it.
@@ -121,14 +151,17 @@ impl Contents {
         self.set_reserved_entry(SEAL_BOUND_NAME, sequence);
     }
 
-    fn set_reserved_entry(&mut self, name: &'static str, minimum_generation: u64) {
-        let name = name.parse().expect("the constant is a valid name");
+    fn set_reserved_entry(&mut self, name: &str, minimum_generation: u64) {
+        let name = name.parse().expect("a reserved name is valid");
         self.identities.insert(name, IdentityOverride { minimum_generation, groups: None });
     }
 
     pub(crate) fn lacks_required_record(&self, Credential { name, generation, keys, groups, .. }: &Credential) -> bool {
         let record = EnrollmentRecord { name, generation: *generation, keys, groups };
-        *generation < self.get_cutoff_generation() && self.identities.iter_prefix(&record.compute_id()).next().is_none()
+        // No name's cutoff exceeds the network's, whose comparison needs no hash.
+        *generation < self.get_cutoff_generation()
+            && *generation < self.get_name_cutoff(name)
+            && self.identities.iter_prefix(&record.compute_id()).next().is_none()
     }
 }
 

@@ -27,7 +27,7 @@ pub(crate) const ADMIN_TIMEOUT: Duration = Duration::from_secs(300);
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct RequestOptions {
     /// The command's random id. With it, the tokens of a reply count as undelivered until
-    /// [`AdminRequest::ConfirmDelivery`], and the reply may be [`AdminReply::WithWarning`].
+    /// [`AdminRequest::ConfirmDelivery`].
     pub command_id: Option<i64>,
     /// [`AdminRequest::Apply`] makes no other changes than those with this digest.
     pub preview_digest: Option<i64>,
@@ -141,7 +141,6 @@ pub enum AdminReply {
     Nodes(Vec<NodeEntry>),
     Services(Vec<ServiceEntry>),
     Sessions(Vec<SessionEntry>),
-    WithWarning { reply: Box<AdminReply>, warning: String },
     // A `sync` made these changes and was then superseded or interrupted. The caller sends it again.
     PartlySynced(Vec<Change>),
 }

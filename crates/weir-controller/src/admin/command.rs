@@ -417,11 +417,7 @@ impl Session<'_> {
         };
         let target = format!("{ADMIN_PATH}?{}", options.to_query());
         let credential = self.select_controllers(stored.clone());
-        let (mut response, address) = credential.post_request(&self.context.dialer, &target, &request).await?;
-        if let AdminReply::WithWarning { reply, warning } = response.reply {
-            eprintln!("{warning}");
-            response.reply = *reply;
-        }
+        let (response, address) = credential.post_request(&self.context.dialer, &target, &request).await?;
         let renewal = stored.update_file(&path, &response, address);
         Ok((response, renewal))
     }

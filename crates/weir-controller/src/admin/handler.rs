@@ -22,8 +22,6 @@ use crate::{
 
 const KEY_REQUIRED_MESSAGE: &str = "a controller that has not caught up cannot tell whether an admin is revoked; run \
     `skip-catch-up` with its configuration, so that the state directory holds its `network-key`";
-const RESTORATION_WARNING: &str = "The database was restored recently. Unlisted technicians whose enrollment it has \
-    lost also lose access, although they cannot be shown. A later list that has their names gives it back.";
 
 impl Controller {
     /// See [`RequestContext`] for `write_count`.
@@ -125,12 +123,7 @@ impl Controller {
                 return Ok(AdminReply::Sessions(self.list_sessions(name.as_ref()).await?));
             }
             AdminRequest::Sync { request, approval } => {
-                let reply = self.sync_staff(context, request, |changes| approval.allows(changes)).await?;
-                if context.options.command_id.is_some() && self.load_restoration().await?.is_recent(get_unix_seconds())
-                {
-                    return Ok(AdminReply::WithWarning { reply: Box::new(reply), warning: RESTORATION_WARNING.into() });
-                }
-                return Ok(reply);
+                return self.sync_staff(context, request, |changes| approval.allows(changes)).await;
             }
             AdminRequest::ConfirmDelivery { command_id } => {
                 finish_request(&mut *self.database.pool.acquire().await?, command_id).await?;
@@ -143,8 +136,9 @@ impl Controller {
             }
             AdminRequest::Apply { topology, approval } => {
                 let topology = Topology::parse(&topology)?;
+                let member_counts = self.count_lost_members(&topology).await?;
                 let mut transaction = begin().await?;
-                let losses = transaction.find_losses(&topology).await?;
+                let losses = transaction.find_losses(&topology, &member_counts).await?;
                 let changes = transaction.apply_topology(&topology).await?;
                 let is_previewed =
                     context.options.preview_digest.is_none_or(|it| it == compute_preview_digest(&changes));

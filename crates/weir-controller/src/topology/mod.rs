@@ -14,7 +14,7 @@ use crate::{
     controller::{Controller, LOCAL_ACTOR},
     edit_versions::Field,
     error::Error,
-    identities::{GroupNames, find_active_kind, is_active_technician, join_names},
+    identities::{GroupNames, find_active_kind, join_names},
     records::{ADMIN_GROUPS, Kind, UNKNOWN_GROUPS, delete_record, load_records},
     transaction::Transaction,
 };
@@ -46,6 +46,19 @@ impl Controller {
         let changes = transaction.apply_topology(&topology).await?;
         transaction.commit().await?;
         Ok(changes)
+    }
+}
+
+impl Controller {
+    /// Counts each group's members, if `topology` removes a group. It reads all rows, so it must not hold the write lock.
+    pub(crate) async fn count_lost_members(&self, topology: &Topology<'_>) -> Result<BTreeMap<Name, usize>, Error> {
+        let mut member_counts = BTreeMap::new();
+        if !find_removed_groups(&self.get_snapshot().contents, topology).is_empty() {
+            for group in self.list_identities().await?.into_iter().flat_map(|identity| identity.groups) {
+                *member_counts.entry(group).or_default() += 1;
+            }
+        }
+        Ok(member_counts)
     }
 }
 
@@ -110,22 +123,19 @@ impl Transaction<'_> {
         }
     }
 
-    /// Describes what applying `topology` would destroy.
-    pub async fn find_losses(&mut self, topology: &Topology<'_>) -> Result<Vec<Loss>, Error> {
+    /// Describes what applying `topology` would destroy. `member_counts` is from [`Controller::count_lost_members`].
+    pub async fn find_losses(
+        &mut self,
+        topology: &Topology<'_>,
+        member_counts: &BTreeMap<Name, usize>,
+    ) -> Result<Vec<Loss>, Error> {
         let base = self.base.clone();
         let (contents, mut losses) = (&base.contents, Vec::new());
-        let groups: Vec<_> = contents.groups.iter().filter(|(name, _)| !topology.groups.contains_key(*name)).collect();
         let nodes = find_removed_nodes(contents, topology);
-        let records = load_records(self.connection(), groups.is_empty().then_some(&nodes[..])).await?;
-        let mut member_counts = BTreeMap::<GroupId, usize>::new();
-        for (name, record) in records.iter().filter(|(name, record)| is_active_technician(contents, name, record)) {
-            for id in record.get_groups(contents.identities.get(name.as_str())).unwrap_or_default() {
-                *member_counts.entry(*id).or_default() += 1;
-            }
-        }
+        let records = load_records(self.connection(), Some(&nodes)).await?;
         // A group with no known member counts too, because a restored database may have forgotten its members.
-        for (name, id) in groups {
-            let description = format!("memberships deleted: {}", member_counts.get(id).unwrap_or(&0));
+        for name in find_removed_groups(contents, topology) {
+            let description = format!("memberships deleted: {}", member_counts.get(name).unwrap_or(&0));
             losses.push(Loss { kind: "group".into(), name: name.clone(), description });
         }
         for name in nodes {
@@ -171,6 +181,10 @@ impl Transaction<'_> {
         let query = sqlx::query("INSERT INTO used_group_ids VALUES ($1) ON CONFLICT DO NOTHING").bind(i64::from(id.0));
         Ok(query.execute(self.connection()).await?.rows_affected() == 1)
     }
+}
+
+fn find_removed_groups<'a>(contents: &'a Contents, topology: &Topology<'_>) -> Vec<&'a Name> {
+    contents.groups.iter().map(|(name, _)| name).filter(|name| !topology.groups.contains_key(*name)).collect()
 }
 
 fn find_removed_nodes(contents: &Contents, topology: &Topology<'_>) -> Vec<Name> {

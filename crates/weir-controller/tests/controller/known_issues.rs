@@ -2,6 +2,8 @@
 
 use crate::{
     audit::{edit_database, restart_replica, start_untagged_network},
+    cutoff::start_with_lost_enrollments,
+    staff::sync_rows,
     support::*,
 };
 
@@ -22,4 +24,13 @@ async fn backup_that_lists_no_relay_waits_for_a_report() {
     network.add_node("relay-0").await;
     network.restore_disk(Some("backup")).await;
     assert!(network.run_admin("list").await.is_err(), "the controller answers without a report");
+}
+
+#[tokio::test]
+#[should_panic(expected = "more enrollments are revoked than the limit")]
+async fn lost_enrollments_without_a_session_count_against_the_revocation_limit() {
+    let (network, mut relay, laptops) = start_with_lost_enrollments(["bo", "cy"]).await;
+    let _ = sync_rows(&network, "ada,field", "--yes --max-revocations 1").await;
+    relay.synchronize_directory().await;
+    assert!(laptops.iter().any(|it| relay.admit_node(it).is_ok()), "more enrollments are revoked than the limit");
 }

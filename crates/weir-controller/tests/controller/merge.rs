@@ -300,3 +300,52 @@ async fn retired_key_is_not_trusted_from_a_node_that_is_unlisted_or_has_renewed(
     let _ = tokio::join!(relay.poll_directory(Duration::ZERO), unlisted.poll_directory(Duration::ZERO));
     assert_eq!(network.get_state("relay-1").await, "not-invited");
 }
+
+#[tokio::test]
+async fn groups_of_a_re_enrollment_token_and_of_the_previous_credential_merge_separately() {
+    // `ada` is in `field` in the backup, and in `ops` in the relay's directory.
+    for (option, expected) in
+        [("", [true, true]), (" --group field", [true, false]), (" --group guests", [false, false])]
+    {
+        for enrolls_before_merge in [false, true] {
+            let mut network = Network::start().await;
+            network.apply_topology(&TOPOLOGY.replace("\"field\", ", "\"field\", \"guests\", ")).await.unwrap();
+            let (mut relay, ada) = (network.add_node("relay-0").await, network.add_node("ada --group field").await);
+            network.run_admin("backup @backup.db").await.unwrap();
+            network.run_admin("set-groups ada ops").await.unwrap();
+            restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+            let token = network.invite(&format!("ada --re-enroll{option}")).await;
+            if !enrolls_before_merge {
+                relay.synchronize_directory().await;
+                assert!(relay.is_authorized(&ada, "ssh"), "the previous credential has the backup's groups: {option}");
+            }
+            let laptop = network.enroll(&token, "laptop").await.unwrap();
+            relay.synchronize_directory().await;
+            let access = ["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service));
+            assert_eq!(access, expected, "{option}, enrolls_before_merge: {enrolls_before_merge}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn sessions_of_a_backup_are_not_listed_as_current() {
+    let (mut network, mut relay, _) = start_with_backup().await;
+    let connector = network.add_node("york-0").await;
+    connector.report_sessions(&["ada"]).await;
+    assert_eq!(network.query_admin("sessions").await[0]["identity"], "ada");
+    network.run_admin("backup @second.db").await.unwrap();
+    execute_sqlite(&network.get_path("second.db"), "UPDATE session_reports SET received_at = received_at - 36").await;
+    restore_and_recover(&mut network, &mut relay, Some("second.db")).await;
+    // A connector with many sessions leaves them out of most reports.
+    connector.send_report().await;
+    assert_eq!(network.query_admin("sessions").await, json!([]));
+}
+
+#[tokio::test]
+async fn preview_of_a_group_removal_counts_the_members_that_only_the_directory_has() {
+    let (mut network, mut relay, _) = start_with_backup().await;
+    network.add_node("bo --group field").await;
+    restore_and_recover(&mut network, &mut relay, Some("backup.db")).await;
+    let output = network.apply_topology(&TOPOLOGY.replace("field", "sales")).await.unwrap();
+    assert!(output.contains("group field: memberships deleted: 2"), "{output}");
+}

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Enrolls `name` in the group `ops` without a trace in the directory, as earlier releases did.
-async fn enroll_unpublished(network: &Network, name: &str) -> Node {
+pub async fn enroll_unpublished(network: &Network, name: &str) -> Node {
     let controller = Controller::open(network.config.clone(), network.get_state_directory("replica-0")).await.unwrap();
     let request = MintRequest { name: name.parse().unwrap(), groups: vec!["ops".parse().unwrap()] };
     let identity = controller.mint_identities(vec![request]).await.unwrap().remove(0);
@@ -47,10 +47,14 @@ async fn sync_after_a_restoration_revokes_a_leaver_whose_enrollment_is_unpublish
             assert_eq!(relay.admit_node(&laptop), Ok(()), "{}", laptop.identity.name());
         }
 
-        // A truncated list is not counted against `--max-revocations`, so the whole list must undo it.
-        sync_rows(&network, &format!("{rows}leaver,field"), "--yes").await.unwrap();
+        // A later list gives the name access only through a new token.
+        let reply = sync_rows(&network, &format!("{rows}leaver,field"), "--yes").await.unwrap();
         relay.synchronize_directory().await;
-        assert_eq!((relay.admit_node(&leaver), relay.is_authorized(&leaver, "ssh")), (Ok(()), false));
+        assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked));
+        let laptop = network.enroll(reply["tokens"][0]["token"].as_str().unwrap(), "new-laptop").await.unwrap();
+        relay.synchronize_directory().await;
+        assert_eq!(relay.admit_node(&laptop), Ok(()));
+        assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), [true, false]);
     }
 }
 

@@ -18,7 +18,7 @@ use weir_controller::{
     ControllerConfig, Metrics, Server,
     admin::{self, AdminArgs, AdminContext},
 };
-use weir_directory::{Directory, Identity, NodeReport, Scope, StateDirectory};
+use weir_directory::{Directory, Identity, NodeReport, Scope, SessionSummary, StateDirectory};
 use weir_enrollment::{
     Error,
     api::{Refusal, ReportRequest, ReportedState},
@@ -265,7 +265,22 @@ impl Node {
         Ok(())
     }
 
+    /// Reports one session for each of `names`.
+    pub async fn report_sessions(&self, names: &[&str]) {
+        let create_session = |name: &&str| SessionSummary {
+            identity: name.parse().unwrap(),
+            relays: Vec::new(),
+            rtt: Duration::ZERO,
+            stream_count: 1,
+        };
+        self.send_report_with(Some(names.iter().map(create_session).collect())).await;
+    }
+
     pub async fn send_report(&self) {
+        self.send_report_with(None).await;
+    }
+
+    async fn send_report_with(&self, sessions: Option<Vec<SessionSummary>>) {
         let report = NodeReport {
             is_synchronized: true,
             is_draining: false,
@@ -277,7 +292,7 @@ impl Node {
         };
         let state =
             ReportedState { version: "1".parse().unwrap(), directory_version: self.directory.version(), report };
-        weir_enrollment::send_report(&create_dialer(), &self.identity, None, &ReportRequest { state, sessions: None })
+        weir_enrollment::send_report(&create_dialer(), &self.identity, None, &ReportRequest { state, sessions })
             .await
             .unwrap();
     }

@@ -1,0 +1,110 @@
+//! The cutoff, with which the first `sync` after a restoration revokes the enrollments that nothing names.
+
+use std::fs;
+
+use serde_json::json;
+use weir_directory::AdmissionError;
+
+use crate::{
+    merge::{restore_and_fork, restore_and_recover},
+    staff::sync_rows,
+    support::*,
+    upgrade::enroll_unpublished,
+};
+
+/// Returns a restored network, its relay, and a laptop for each of `names`, whose enrollments left no trace.
+pub async fn start_with_lost_enrollments<const N: usize>(names: [&str; N]) -> (Network, Node, [Node; N]) {
+    let mut network = Network::start().await;
+    let (mut relay, mut laptops) = (network.add_node("relay-0").await, Vec::new());
+    network.add_node("ada --group field").await;
+    network.run_admin("backup @backup").await.unwrap();
+    for name in names {
+        laptops.push(enroll_unpublished(&network, name).await);
+    }
+    restore_and_recover(&mut network, &mut relay, Some("backup")).await;
+    (network, relay, laptops.try_into().unwrap())
+}
+
+#[tokio::test]
+async fn no_command_for_its_name_readmits_a_credential_that_was_cut_off() {
+    let run_case = async |commands: &[&str], is_restored_again: bool| {
+        let (mut network, mut relay, [mut leaver]) = start_with_lost_enrollments(["bo"]).await;
+        sync_rows(&network, "ada,field", "--yes").await.unwrap();
+        if is_restored_again {
+            restore_and_recover(&mut network, &mut relay, Some("backup")).await;
+        }
+        fs::write(network.get_path("staff.csv"), "name,groups\nada,field\nbo,field\n").unwrap();
+        let mut token = None;
+        for command in commands {
+            token = network.query_admin(command).await["tokens"][0]["token"].as_str().map(String::from).or(token);
+            relay.synchronize_directory().await;
+            assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked), "{command}");
+            assert_eq!(get_refusal(leaver.renew_identity().await), AdmissionError::Revoked.into());
+        }
+        let laptop = network.enroll(&token.unwrap(), "new-laptop").await.unwrap();
+        relay.synchronize_directory().await;
+        assert_eq!([relay.admit_node(&leaver), relay.admit_node(&laptop)], [Err(AdmissionError::Revoked), Ok(())]);
+        assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), [true, false]);
+    };
+    for commands in [
+        &["invite bo --re-enroll --group field"][..],
+        &["invite bo --group ops", "set-groups bo field"],
+        &["sync @staff.csv --yes"],
+    ] {
+        tokio::join!(run_case(commands, false), run_case(commands, true));
+    }
+}
+
+#[tokio::test]
+async fn merge_readmits_no_credential_that_the_other_branch_has_cut_off() {
+    let (mut network, mut relay, [leaver]) = start_with_lost_enrollments(["bo"]).await;
+    sync_rows(&network, "ada,field", "--yes").await.unwrap();
+    restore_and_fork(&mut network, &mut relay, Some("backup")).await;
+    network.invite("bo --re-enroll --group field").await;
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked));
+}
+
+#[tokio::test]
+async fn merged_enrollment_that_was_cut_off_gets_no_group_of_a_later_token() {
+    let (mut network, mut relay, []) = start_with_lost_enrollments([]).await;
+    let leaver = network.add_node("bo --group field").await;
+    restore_and_fork(&mut network, &mut relay, Some("backup")).await;
+    sync_rows(&network, "ada,field", "--yes").await.unwrap();
+    let token = network.invite("bo --re-enroll --group ops").await;
+    relay.synchronize_directory().await;
+    assert!(!relay.is_authorized(&leaver, "tickets"));
+    let laptop = network.enroll(&token, "new-laptop").await.unwrap();
+    relay.synchronize_directory().await;
+    assert!(relay.is_authorized(&laptop, "ssh"));
+}
+
+#[tokio::test]
+async fn cutoff_is_previewed_confirmed_and_counted_as_a_revocation() {
+    let (network, mut relay, [laptop]) = start_with_lost_enrollments(["bo"]).await;
+    let error = sync_rows(&network, "ada,field", "--yes --max-revocations 0").await.unwrap_err();
+    assert!(error.contains("--max-revocations is 0") && error.contains("restoration"), "{error}");
+    let preview = sync_rows(&network, "ada,field", "--dry-run").await.unwrap()["changes"].clone();
+    assert_eq!([&preview[0]["action"], &preview[0]["kind"]], ["remove", "lost-enrollments"]);
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&laptop), Ok(()));
+
+    assert_eq!(sync_rows(&network, "ada,field", "--yes --max-revocations 1").await.unwrap()["changes"], preview);
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&laptop), Err(AdmissionError::Revoked));
+    assert_eq!(sync_rows(&network, "ada,field", "--yes --max-revocations 0").await.unwrap()["changes"], json!([]));
+}
+
+#[tokio::test]
+async fn lost_enrollments_with_a_session_are_named_and_counted() {
+    let (network, mut relay, laptops) = start_with_lost_enrollments(["bo", "cy", "di"]).await;
+    let connector = network.add_node("york-0").await;
+    connector.report_sessions(&["ada", "bo", "bo", "cy", "di", "relay-0", "admin", "0+@.cutoff"]).await;
+    let rows = "ada,field\ndi,ops";
+    sync_rows(&network, rows, "--yes --max-revocations 2").await.unwrap_err();
+    let reply = sync_rows(&network, rows, "--yes --max-revocations 3").await.unwrap();
+    let removals = reply["changes"].as_array().unwrap().iter().filter(|change| change["action"] == "remove");
+    assert_eq!(removals.map(|change| &change["name"]).collect::<Vec<_>>(), ["bo", "cy", ""]);
+    relay.synchronize_directory().await;
+    assert_eq!(laptops.map(|laptop| relay.admit_node(&laptop).is_ok()), [false, false, true]);
+}

@@ -1,0 +1,159 @@
+//! Large networks whose link to PostgreSQL has 3 Mbit/s.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use futures_util::{StreamExt, stream};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until},
+};
+use weir_directory::AdmissionError;
+
+use crate::{
+    staff::sync_rows,
+    support::{postgresql::PostgreSql, *},
+};
+
+const BYTES_PER_SECOND: usize = 3_000_000 / 8;
+/// The promise of docs/promises.md.
+const REVOCATION_DEADLINE: Duration = Duration::from_secs(5);
+
+/// Sizes are in bytes, of both directions.
+#[derive(Default)]
+struct Traffic {
+    total_size: usize,
+    max_transaction_size: usize,
+    /// When the link has carried what it has accepted. It is `None` while the rate is unlimited.
+    idle_at: Option<Instant>,
+}
+
+struct MeteredDatabase {
+    server: PostgreSql,
+    url: String,
+    traffic: Arc<Mutex<Traffic>>,
+    _proxy: JoinSet<()>,
+}
+
+impl MeteredDatabase {
+    async fn start() -> Self {
+        let (address, listener) = (reserve_address(), TcpListener::bind(reserve_address()).await.unwrap());
+        let url = format!("postgres://weir@{}/postgres", listener.local_addr().unwrap());
+        let (traffic, mut proxy) = (Arc::<Mutex<Traffic>>::default(), JoinSet::new());
+        let proxy_traffic = traffic.clone();
+        proxy.spawn(async move {
+            let mut tasks = JoinSet::new();
+            while let Ok((near, _)) = listener.accept().await {
+                tasks.spawn(forward_connection(
+                    near,
+                    TcpStream::connect(address).await.unwrap(),
+                    proxy_traffic.clone(),
+                ));
+            }
+        });
+        Self { server: PostgreSql::start(address), url, traffic, _proxy: proxy }
+    }
+}
+
+async fn forward_connection(
+    mut near: TcpStream,
+    mut far: TcpStream,
+    traffic: Arc<Mutex<Traffic>>,
+) -> std::io::Result<()> {
+    near.set_nodelay(true)?;
+    far.set_nodelay(true)?;
+    let (mut request, mut reply, mut transaction_size) = ([0; 8192], [0; 8192], None);
+    loop {
+        let (bytes, writer) = tokio::select! {
+            length = near.read(&mut request) => (&request[..length?], &mut far),
+            length = far.read(&mut reply) => (&reply[..length?], &mut near),
+        };
+        transaction_size = match bytes {
+            [] => return Ok(()),
+            _ if bytes.ends_with(b"BEGIN\0") => Some(0),
+            _ if bytes.ends_with(b"COMMIT\0") || bytes.ends_with(b"ROLLBACK\0") => None,
+            _ => transaction_size.map(|size| size + bytes.len()),
+        };
+        let delay = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND as f64);
+        let arrival = {
+            let mut traffic = traffic.lock().unwrap();
+            traffic.total_size += bytes.len();
+            traffic.max_transaction_size = traffic.max_transaction_size.max(transaction_size.unwrap_or(0));
+            traffic.idle_at = traffic.idle_at.map(|time| time.max(Instant::now()) + delay);
+            traffic.idle_at
+        };
+        if let Some(time) = arrival {
+            sleep_until(time).await;
+        }
+        writer.write_all(bytes).await?;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revocations_beside_enrollments_keep_their_deadline() {
+    let database = MeteredDatabase::start().await;
+    let network = Network::start_with(2, |config| config.database = Some(database.url.clone())).await;
+    let names: Vec<_> = (0..40_000).map(|index| format!("person-{index:05}@example.com")).collect();
+    network.run_admin(&format!("revoke --force {}", names.join(" "))).await.unwrap();
+    let joiners: Vec<_> = (0..30).map(|index| format!("joiner-{index}")).collect();
+    let reply = network.query_admin(&format!("invite {}", joiners.join(" "))).await;
+    let mut contexts = [network.create_admin_context(), network.create_admin_context()];
+    for (context, address) in contexts.iter_mut().zip(&network.addresses) {
+        context.admin.controllers = vec![address.to_string()];
+        network.run_admin_as(context, "nodes").await.unwrap();
+    }
+
+    *database.traffic.lock().unwrap() = Traffic { idle_at: Some(Instant::now()), ..Traffic::default() };
+    let tokens = stream::iter(reply["tokens"].as_array().unwrap().iter().zip(&joiners));
+    let enroll_all = tokens.for_each_concurrent(10, async |(issued, name)| {
+        network.enroll(issued["token"].as_str().unwrap(), name).await.unwrap();
+    });
+    let revoke_repeatedly = async {
+        for (index, context) in contexts.iter().cycle().enumerate().take(6) {
+            sleep(Duration::from_millis(300)).await;
+            let started_at = Instant::now();
+            network.run_admin_as(context, &format!("revoke --force leaver-{index}")).await.unwrap();
+            assert!(started_at.elapsed() < REVOCATION_DEADLINE, "a revocation took {:?}", started_at.elapsed());
+        }
+    };
+    tokio::join!(enroll_all, revoke_repeatedly);
+    // In no other order could these writes hold a revocation for its deadline either.
+    let total_size = database.traffic.lock().unwrap().total_size;
+    assert!(total_size < BYTES_PER_SECOND * REVOCATION_DEADLINE.as_secs() as usize, "{total_size} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_write_after_a_restoration_holds_the_lock_while_all_rows_cross_the_link() {
+    const NAME_COUNT: usize = 8000;
+    let database = MeteredDatabase::start().await;
+    let mut network = Network::start_with(1, |config| config.database = Some(database.url.clone())).await;
+    let (mut relay, _) = (network.add_node("relay-0").await, network.add_node("ada --group field").await);
+    // Enrollments without a record, as an earlier release left them, and the edits that this release records for each.
+    database.server.execute_sql(&format!(
+        "INSERT INTO enrollments (name, kind, group_ids, generation, public_keys, key_index, expires_at) \
+         SELECT 'person-' || index || '@example.com', kind, group_ids, generation, public_keys, key_index, expires_at \
+         FROM enrollments, generate_series(1, {NAME_COUNT}) AS index WHERE name = 'ada'; \
+         INSERT INTO edit_versions SELECT prefix || name, generation FROM enrollments, \
+         unnest(ARRAY['memberships ', 'enrollment ']) AS prefix ON CONFLICT DO NOTHING"
+    ));
+    database.server.save_dump();
+    let leaver = network.add_node("leaver --group ops").await;
+    relay.synchronize_directory().await;
+    network.stop_replica(0).await;
+    database.server.restore_dump();
+    network.start_replica(0).await;
+    relay.synchronize_directory().await;
+
+    let rows: String = (1..=NAME_COUNT).map(|index| format!("person-{index}@example.com,field\n")).collect();
+    sync_rows(&network, &rows, "--yes").await.unwrap();
+    network.apply_topology(&TOPOLOGY.replace("ops", "it")).await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked));
+    assert!(relay.directory.contents().get_cutoff_generation() > 0);
+    let size = database.traffic.lock().unwrap().max_transaction_size;
+    assert!((1..BYTES_PER_SECOND).contains(&size), "a write of {size} bytes holds the lock for more than 1 s");
+}
