@@ -3,15 +3,15 @@
 use std::{
     collections::BTreeMap,
     io,
-    net::{IpAddr, Ipv4Addr},
+    net::{IpAddr, Ipv4Addr, UdpSocket},
     sync::mpsc,
     time::{Duration, Instant},
 };
 
 use futures_util::{StreamExt, stream::FuturesOrdered};
 use hickory_resolver::{
-    Hosts, Resolver, TokioResolver,
-    config::{NameServerConfig, ResolverConfig, ResolverOpts},
+    Hosts, Resolver,
+    config::{NameServerConfig, ResolveHosts, ResolverConfig, ResolverOpts},
     net::NetError,
     proto::{
         op::Query,
@@ -25,6 +25,8 @@ use tokio::{
 };
 use weir_transport::Answer;
 
+use super::scoped_runtime::ScopedRuntime;
+
 /// Also the TTL of an answer that has none.
 const MIN_TTL: Duration = Duration::from_secs(1);
 const MAX_TTL: Duration = Duration::from_secs(300);
@@ -33,6 +35,11 @@ const IPV4_WAIT: Duration = Duration::from_secs(3);
 const IPV6_WAIT: Duration = Duration::from_millis(500);
 /// The head start of each search name over the next. Their timeouts overlap, and their results count in order.
 const SEARCH_STAGGER: Duration = Duration::from_millis(25);
+/// The default of resolv.conf(5).
+const DEFAULT_SERVER: Ipv4Addr = Ipv4Addr::LOCALHOST;
+const DNS_PORT: u16 = 53;
+/// On loopback, a closed port refuses at once.
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// The last answer to each query, by absolute name. It stands in for a family whose query fails.
 static LAST_ADDRESSES: Mutex<BTreeMap<(String, RecordType), Vec<IpAddr>>> = Mutex::new(BTreeMap::new());
@@ -50,19 +57,21 @@ pub fn look_up_name(runtime: &Handle, name: &str) -> io::Result<Answer> {
     let (sender, receiver) = mpsc::channel();
     if !is_in_hosts_file(name)
         && let Ok(bytes) = std::fs::read("/etc/resolv.conf")
+        && let config = parse_config(&bytes)
+        && let names = list_search_names(name, &config)
+        && !names.iter().any(|name| is_special_use_name(name))
+        && (!config.nameservers.is_empty() || !is_default_server_absent())
     {
-        let config = resolv_conf::Config::parse_with_errors(&bytes).0;
         // Unlike `block_on`, a task cannot outlive the runtime's timers.
-        let (names, sender) = (list_search_names(name, &config), sender.clone());
+        let sender = sender.clone();
         runtime.spawn(async move { sender.send(query_dns(names, &config).await).is_ok() });
     }
     drop(sender);
     let answer = match receiver.recv().ok().flatten() {
         Some(SearchResult::Found(answer)) => answer,
-        Some(SearchResult::Failed(_, NetError::Timeout)) => {
-            return Err(io::Error::new(io::ErrorKind::TimedOut, "no DNS server answers"));
-        }
         // The system may have other sources, such as mDNS. It searches no domain for an absolute name.
+        Some(SearchResult::Failed(absolute_name, NetError::Timeout)) => Answer::query_system(&absolute_name)
+            .map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "no DNS server answers"))?,
         Some(SearchResult::Failed(absolute_name, _)) => Answer::query_system(&absolute_name)?,
         Some(SearchResult::Denied) => {
             Answer::query_system(name).unwrap_or(Answer { addresses: Vec::new(), ttl: MIN_TTL })
@@ -70,6 +79,41 @@ pub fn look_up_name(runtime: &Handle, name: &str) -> io::Result<Answer> {
         None => Answer::query_system(name)?,
     };
     Ok(Answer { ttl: answer.ttl.clamp(MIN_TTL, MAX_TTL), ..answer })
+}
+
+/// Omits the lines that glibc ignores and the parser would accept.
+fn parse_config(bytes: &[u8]) -> resolv_conf::Config {
+    let is_effective = |line: &&str| {
+        let (keyword, values) = line.split_once([' ', '\t']).unwrap_or_default();
+        let first_value = values.split([' ', '\t']).find(|value| !value.is_empty());
+        !keyword.is_empty()
+            && first_value
+                .is_some_and(|value| keyword != "nameserver" || value.parse::<resolv_conf::ScopedIp>().is_ok())
+    };
+    let text = String::from_utf8_lossy(bytes);
+    resolv_conf::Config::parse_with_errors(
+        text.split('\n').filter(is_effective).collect::<Vec<_>>().join("\n").as_bytes(),
+    )
+    .0
+}
+
+/// The library answers for these zones by itself (RFC 6761), whatever the system would say.
+fn is_special_use_name(absolute_name: &str) -> bool {
+    let zone = absolute_name.rsplit('.').nth(1).unwrap_or_default();
+    ["localhost", "invalid", "onion"].iter().any(|it| zone.eq_ignore_ascii_case(it))
+}
+
+/// The library would wait for its timeouts, because it does not notice a closed port.
+fn is_default_server_absent() -> bool {
+    const ROOT_QUERY: &[u8] = b"\0\0\x01\0\0\x01\0\0\0\0\0\0\0\0\x01\0\x01";
+    let send_query = || {
+        let socket = UdpSocket::bind((DEFAULT_SERVER, 0))?;
+        socket.connect((DEFAULT_SERVER, DNS_PORT))?;
+        socket.set_read_timeout(Some(REFUSAL_TIMEOUT))?;
+        socket.send(ROOT_QUERY)?;
+        socket.recv(&mut [0])
+    };
+    send_query().is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
 }
 
 /// For such a name the library would still ask DNS about the family that the file lacks.
@@ -93,10 +137,19 @@ fn list_search_names(name: &str, config: &resolv_conf::Config) -> Vec<String> {
     if domains.is_empty() {
         domains.extend(config.get_system_domain());
     }
-    let names = domains.iter().map(|domain| format!("{name}.{}.", domain.trim_end_matches('.')));
-    let mut names: Vec<_> = names.filter(|name| !name.ends_with("..") && name.parse::<Name>().is_ok()).collect();
-    let index = if name.matches('.').count() >= config.ndots as usize { 0 } else { names.len() };
-    names.insert(index, format!("{name}."));
+    let (absolute_name, dot_count) = (format!("{name}."), name.matches('.').count());
+    let append_domain = |domain: &String| match domain.trim_end_matches('.') {
+        "" => absolute_name.clone(),
+        domain => format!("{name}.{domain}."),
+    };
+    let first = (dot_count >= config.ndots as usize).then(|| absolute_name.clone());
+    let last = (dot_count > 0 || domains.is_empty() || !config.no_tld_query).then(|| absolute_name.clone());
+    let mut names = Vec::new();
+    for name in first.into_iter().chain(domains.iter().map(append_domain)).chain(last) {
+        if !names.contains(&name) && (name == absolute_name || name.parse::<Name>().is_ok()) {
+            names.push(name);
+        }
+    }
     names
 }
 
@@ -138,24 +191,25 @@ async fn query_dns(names: Vec<String>, config: &resolv_conf::Config) -> Option<S
 
 /// The library would race the servers, and a fallback may have another view of a zone.
 struct NameServers {
-    resolvers: Vec<TokioResolver>,
+    resolvers: Vec<Resolver<ScopedRuntime>>,
     attempt_count: usize,
 }
 
 impl NameServers {
     fn new(config: &resolv_conf::Config) -> Result<Self, NetError> {
-        let mut addresses: Vec<_> = config.nameservers.iter().map(IpAddr::from).collect();
+        let mut addresses = config.nameservers.clone();
         if addresses.is_empty() {
-            // The default of resolv.conf(5).
-            addresses.push(Ipv4Addr::LOCALHOST.into());
+            addresses.push(IpAddr::from(DEFAULT_SERVER).into());
         }
         let mut options = ResolverOpts::default();
         (options.timeout, options.attempts) = (Duration::from_secs(config.timeout.max(1).into()), 0);
-        options.edns0 = config.edns0;
+        // The hosts file applies only to the name as given, not to its search names.
+        (options.edns0, options.use_hosts_file) = (config.edns0, ResolveHosts::Never);
         let attempt_count = config.attempts.max(1) as usize;
         let resolvers = addresses.into_iter().map(|address| {
-            let config = ResolverConfig::from_parts(None, Vec::new(), vec![NameServerConfig::udp_and_tcp(address)]);
-            Resolver::builder_with_config(config, Default::default()).with_options(options.clone()).build()
+            let create_server = if config.use_vc { NameServerConfig::tcp } else { NameServerConfig::udp_and_tcp };
+            let config = ResolverConfig::from_parts(None, Vec::new(), vec![create_server((&address).into())]);
+            Resolver::builder_with_config(config, ScopedRuntime::new(&address)).with_options(options.clone()).build()
         });
         Ok(Self { resolvers: resolvers.collect::<Result<_, _>>()?, attempt_count })
     }
@@ -186,7 +240,7 @@ impl NameServers {
 }
 
 /// Returns the results for A and AAAA. A query that is too late goes on, and its answer serves the next lookup.
-async fn query_both_families(resolver: &TokioResolver, name: &str) -> Option<[Result<Answer, NetError>; 2]> {
+async fn query_both_families(resolver: &Resolver<ScopedRuntime>, name: &str) -> Option<[Result<Answer, NetError>; 2]> {
     let [mut ipv4, mut ipv6] = [RecordType::A, RecordType::AAAA]
         .map(|record_type| tokio::spawn(query_family(resolver.clone(), name.into(), record_type)));
     let (first, is_ipv4_first) = tokio::select! {
@@ -200,7 +254,11 @@ async fn query_both_families(resolver: &TokioResolver, name: &str) -> Option<[Re
     Some(if is_ipv4_first { [first, second] } else { [second, first] })
 }
 
-async fn query_family(resolver: TokioResolver, name: String, record_type: RecordType) -> Result<Answer, NetError> {
+async fn query_family(
+    resolver: Resolver<ScopedRuntime>,
+    name: String,
+    record_type: RecordType,
+) -> Result<Answer, NetError> {
     let result = resolver.lookup(name.as_str(), record_type).await.map(|lookup| Answer {
         addresses: lookup.answers().iter().filter_map(|record| record.data.ip_addr()).collect(),
         ttl: lookup.valid_until().saturating_duration_since(Instant::now()),
@@ -219,4 +277,28 @@ fn has_addresses(result: &Result<Answer, NetError>) -> bool {
 
 fn is_unanswered(result: &Result<Answer, NetError>) -> bool {
     !matches!(result, Ok(_) | Err(NetError::Dns(_)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn search_names_are_those_of_glibc() {
+        for (text, expected) in [
+            (&b"search a.test\n  search b.test\n"[..], "db.a.test. db."),
+            (b"search a.test\nsearch\n", "db.a.test. db."),
+            (b"search a.test . b.test\n", "db.a.test. db. db.b.test."),
+            (b"search a.test\noptions no-tld-query\n", "db.a.test."),
+            (b"search a.test. # b\xfcro\n", "db.a.test. db."),
+        ] {
+            assert_eq!(list_search_names("db", &parse_config(text)).join(" "), expected, "{}", text.escape_ascii());
+        }
+    }
+
+    #[test]
+    fn name_servers_are_those_of_glibc() {
+        let config = parse_config(b" nameserver ::2\nnameserver ::3#old\nnameserver ::4\r\nnameserver\t::1 # new\n");
+        assert_eq!(config.nameservers, ["::1".parse().unwrap()]);
+    }
 }

@@ -3,6 +3,7 @@
 mod connect;
 mod health;
 mod lookup;
+mod scoped_runtime;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    io::{Read, Write},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket},
     sync::{Arc, Mutex},
     thread,
@@ -252,6 +253,80 @@ fn name_server_defaults_to_localhost() {
     open_echo_stream(&client);
     *is_deleted.lock().unwrap() = true;
     wait_until("the address is dropped", || client.open_stream("echo", ECHO_PORT).is_err());
+}
+
+/// The system resolver, which could have other sources, finds that the name has no address.
+#[test]
+fn absent_default_name_server_causes_no_timeout() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", "search site.test\n")).unwrap();
+    set_echo_target(&mut deployment, &format!("echo:{ECHO_PORT}"));
+    assert_eq!(deployment.start_client("laptop").open_stream("echo", ECHO_PORT).err(), Some(SERVICE_DOWN_CODE));
+}
+
+#[test]
+fn link_local_name_server_is_asked_through_its_interface() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    let (connector, router) = (&deployment.connector, &deployment.relays[0]);
+    let run_script = |node: &HostedNode, script: &str| read_output(node.host.command("sh").args(["-ec", script]));
+    let add_interfaces = format!(
+        "ip link add first type veth peer name unused; ip link add second type veth peer name router netns {}
+        for name in first unused second; do ip link set $name up; done
+        ip address add fe80::1/64 dev first nodad metric 1; ip address add fe80::2/64 dev second nodad",
+        router.pid
+    );
+    connector.host.set_firewall(weir_lab::Firewall::Open).unwrap();
+    run_script(connector, &add_interfaces);
+    run_script(router, "ip link set router up; ip address add fe80::53/64 dev router nodad");
+    serve_dns(router, "::", |_, is_ipv4| Some((0, if is_ipv4 { vec![127, 0, 0, 1] } else { Vec::new() })));
+    connector.host.run(|| fs::write("/etc/resolv.conf", "nameserver fe80::53%second\noptions timeout:30\n")).unwrap();
+    wait_until("the interfaces are up", || {
+        let output = run_script(connector, "ip -6 route show fe80::/64");
+        output.contains("second")
+            && !output.contains("linkdown")
+            && run_script(router, "ip link show router").contains("state UP")
+    });
+    set_echo_target(&mut deployment, &format!("echo.site.test:{ECHO_PORT}"));
+    open_echo_stream(&deployment.start_client("laptop"));
+}
+
+#[test]
+fn hosts_file_does_not_apply_to_search_names() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    serve_dns(&deployment.connector, "127.0.0.1", |_, is_ipv4| {
+        Some((0, if is_ipv4 { vec![127, 0, 0, 1] } else { Vec::new() }))
+    });
+    deployment.connector.host.run(|| {
+        fs::write("/etc/resolv.conf", "nameserver 127.0.0.1\nsearch site.test\n").unwrap();
+        fs::write("/etc/hosts", fs::read_to_string("/etc/hosts").unwrap() + "\n127.0.0.2 echo.site.test\n").unwrap();
+    });
+    set_echo_target(&mut deployment, &format!("echo:{ECHO_PORT}"));
+    open_echo_stream(&deployment.start_client("laptop"));
+}
+
+#[test]
+fn option_use_vc_makes_queries_use_tcp() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    let listener = deployment.connector.host.run(|| std::net::TcpListener::bind("127.0.0.1:53").unwrap());
+    thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let (mut size, mut query) = ([0; 2], [0; 512]);
+            while stream.read_exact(&mut size).and_then(|()| stream.read_exact(&mut query[..size[1].into()])).is_ok() {
+                let (question, header) = (&query[12..size[1].into()], [0x81, 0x80, 0, 1, 0, 1, 0, 0, 0, 0]);
+                let record = [0xc0, 12, 0, 1, 0, 1, 0, 0, 0, 1, 0, 4, 127, 0, 0, 1];
+                let reply = [&query[..2], &header, question, &record].concat();
+                _ = stream.write_all(&[&[0, reply.len() as u8], &reply[..]].concat());
+            }
+        }
+    });
+    let settings = "nameserver 127.0.0.1\noptions use-vc no-aaaa timeout:30\n";
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
+    set_echo_target(&mut deployment, &format!("echo.site.test:{ECHO_PORT}"));
+    open_echo_stream(&deployment.start_client("laptop"));
 }
 
 #[test]
