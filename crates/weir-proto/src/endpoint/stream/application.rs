@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use super::{
-    INTERACTIVE_BURST, MIN_SEND_BUFFER, Phase, RemoteReaderMonitor, Stream, web_protocol::may_be_web_protocol,
+    INTERACTIVE_BURST, MIN_SEND_BUFFER, Phase, RemoteReaderMonitor, Stream,
+    web_protocol::{may_be_web_greeting, may_be_web_protocol},
 };
 use crate::{
     Instant,
@@ -56,8 +57,8 @@ impl Engine {
             return stream.release_surplus();
         }
         assert!(size <= stream.send.credit(), "wrote {size} bytes, which exceeds the reserved capacity");
-        // In HTTP and TLS the application speaks first.
-        if !self.is_client && stream.receive.delivered() == 0 && stream.receive.buffered() == 0 {
+        let is_greeting = stream.send.end() == 0 && stream.receive.delivered() == 0 && stream.receive.buffered() == 0;
+        if !self.is_client && is_greeting && !may_be_web_greeting(stream.send.get_free_space().iter().take(size)) {
             stream.destination = None;
         }
         let cost = size.max(MIN_WRITE_COST);

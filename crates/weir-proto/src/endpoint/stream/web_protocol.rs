@@ -2,6 +2,9 @@
 
 const TLS_HANDSHAKE: u8 = 0x16;
 const TLS_MAJOR_VERSION: u8 = 3;
+/// The header of a SETTINGS frame of less than 256 bytes. `None` is its size.
+const HTTP2_SETTINGS_HEADER: [Option<u8>; 9] =
+    [Some(0), Some(0), None, Some(4), Some(0), Some(0), Some(0), Some(0), Some(0)];
 
 /// Returns whether a stream on which the application has first sent `data` may carry HTTP or TLS.
 pub(super) fn may_be_web_protocol(data: &[u8]) -> bool {
@@ -13,6 +16,11 @@ pub(super) fn may_be_web_protocol(data: &[u8]) -> bool {
         (1.., rest) => rest.iter().zip(b" http").all(|(byte, expected)| byte == expected),
         _ => false,
     }
+}
+
+/// Returns whether a stream on which the service has first sent `data` may carry HTTP. Only HTTP/2 lets it speak first.
+pub(super) fn may_be_web_greeting<'a>(data: impl Iterator<Item = &'a u8>) -> bool {
+    data.zip(HTTP2_SETTINGS_HEADER).all(|(&byte, expected)| expected.is_none_or(|expected| byte == expected))
 }
 
 #[cfg(test)]
