@@ -16,4 +16,4 @@ Found by a model tester of the clients.
 
 **Rerun.** `connect_on_socket.py mode=reset` gives 40 of 40 resets, also with `pause=0`.
 
-**Cost.** If the service does not read the remaining input, the reset waits for it, up to 30 s.
+**Cost.** If the service does not read the remaining input, the reset waits for it ([data-50](bug-data-50.md)).

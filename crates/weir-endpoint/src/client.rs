@@ -14,7 +14,8 @@ use tokio::{
     sync::{mpsc, oneshot, watch},
 };
 use weir_directory::{
-    AccountLease, Credential, Destination, Directory, Identity, Name, PortError, Role, StateDirectory, path::Path,
+    AccountLease, Credential, Destination, Directory, GroupId, Identity, Name, PortError, Role, StateDirectory,
+    path::Path,
 };
 use weir_proto::{
     Instant, Node,
@@ -101,7 +102,7 @@ impl LookupError {
 
 /// A socket that the client is carrying. Dropping this changes nothing.
 #[derive(Debug)]
-pub struct Attached(Reports, Option<watch::Receiver<u64>>, Option<oneshot::Receiver<()>>);
+pub struct Attached(Reports, Option<watch::Receiver<u64>>, Option<oneshot::Receiver<()>>, Option<oneshot::Sender<()>>);
 
 impl Attached {
     /// Follows the bytes that the service is known to have received, within 0.1 s. A stream with an adapter has `None`.
@@ -113,6 +114,12 @@ impl Attached {
     /// and a stream with an adapter return `None`.
     pub fn take_peer_reset(&mut self) -> Option<oneshot::Receiver<()>> {
         self.2.take()
+    }
+
+    /// A value on the sender says that the application will reset its socket once all its data has been read. The stream
+    /// then ends if the service stops reading. A second call and a stream with an adapter return `None`.
+    pub fn take_reset_announcer(&mut self) -> Option<oneshot::Sender<()>> {
+        self.3.take()
     }
 
     /// Returns the latest report: opened, interrupted, resumed, or how the stream ended.
@@ -142,6 +149,7 @@ pub struct Client {
     handle: Handle<ClientWorker>,
     runtime: tokio::runtime::Handle,
     directory: watch::Receiver<Option<Arc<Directory>>>,
+    groups: watch::Receiver<Vec<GroupId>>,
     dialer: Dialer,
 }
 
@@ -192,6 +200,7 @@ impl Client {
             rand::random(),
         );
         let mut worker = ClientWorker {
+            groups: watch::Sender::new(node.groups().to_vec()),
             saved_mode: dialer.get_mode(),
             endpoint: Endpoint::new(node, state, dialer),
             state_directory,
@@ -211,9 +220,13 @@ impl Client {
         }
         worker.start_measurement();
         let (directory, dialer) = (worker.endpoint.state.directory.subscribe(), worker.endpoint.dialer.clone());
-        let (handle, commands) = create_channel();
+        let (groups, (handle, commands)) = (worker.groups.subscribe(), create_channel());
         tokio::spawn(run_worker(worker, commands));
-        Self { handle, runtime: tokio::runtime::Handle::current(), directory, dialer }
+        Self { handle, runtime: tokio::runtime::Handle::current(), directory, groups, dialer }
+    }
+
+    pub fn get_groups(&self) -> Vec<GroupId> {
+        self.groups.borrow().clone()
     }
 
     pub fn get_directory(&self) -> Arc<Directory> {
@@ -312,7 +325,9 @@ impl Client {
         let AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter } = request;
         let ((reports, receiver), (open_result, opened)) = (watch::channel(None), oneshot::channel());
         let ((offset_sender, confirmed_offset), (reset_sender, peer_reset)) = (watch::channel(0), oneshot::channel());
+        let (announcer, reset_announcement) = oneshot::channel();
         let owner = Owner {
+            reset_announcement: Some(reset_announcement),
             open_result: Some(open_result),
             reports: Some(reports),
             confirmed_offset: Some(offset_sender),
@@ -328,7 +343,7 @@ impl Client {
         let attachment = Attachment { initial_data, success_reply, input_filter, ..Attachment::new(socket, owner) };
         self.handle.send(move |worker| worker.open_stream(service, destination, isolation_key, attachment));
         let Err((reason, socket)) = opened.await.unwrap_or(Err((Reason::Draining, None))) else {
-            return Ok(Attached(Reports(receiver), Some(confirmed_offset), Some(peer_reset)));
+            return Ok(Attached(Reports(receiver), Some(confirmed_offset), Some(peer_reset), Some(announcer)));
         };
         let report = receiver.borrow().clone().filter(|report| report.kind == ReportKind::Reset);
         let socket = if let Some(ApplicationSocket::Tcp(socket, _)) = socket { Some(socket) } else { None };
@@ -349,7 +364,7 @@ impl Client {
             Owner { reports: Some(sender), ..Owner::default() },
         );
         self.handle.send(move |worker| worker.open_stream(service, destination, isolation_key, attachment));
-        Attached(Reports(receiver), None, None)
+        Attached(Reports(receiver), None, None, None)
     }
 
     /// A socket of another runtime would wake that runtime's thread, and then the client's, for each keystroke.
@@ -477,6 +492,7 @@ struct ClientWorker {
     state_directory: Option<StateDirectory>,
     _account_lease: Option<AccountLease>,
     saved_mode: Option<Mode>,
+    groups: watch::Sender<Vec<GroupId>>,
     pings: HashMap<u64, oneshot::Sender<PingResult>>,
     next_ping_id: u64,
     /// The callers of `fetch_directory`, in the order of their start times.
@@ -562,6 +578,9 @@ impl ClientWorker {
             saved.into_iter().for_each(|directory| node.set_directory(Arc::new(directory)));
         }
         weir_runtime::publish_directory(&state.directory, node.directory());
+        if *self.groups.borrow() != node.groups() {
+            self.groups.send_replace(node.groups().to_vec());
+        }
         while let Some(result) = self.lookups.front().and_then(|&(started_at, _)| node.check_lookup(now, started_at)) {
             self.lookups.pop_front().into_iter().for_each(|(_, sender)| _ = sender.send(result));
         }

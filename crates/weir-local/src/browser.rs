@@ -9,7 +9,8 @@
 use std::{net::IpAddr, sync::Arc};
 
 use hyper::{Method, http::uri::Authority};
-use weir_directory::{DOMAIN_SUFFIX, Destination, Directory, Name, normalize_host};
+use weir_directory::{DOMAIN_SUFFIX, Destination, Directory, GroupId, Name, normalize_host};
+use weir_endpoint::Client;
 use wildmatch::WildMatch;
 
 /// Longer than any header that the verdict depends on.
@@ -61,13 +62,36 @@ fn parse_authority(authority: &str, default_port: u16) -> Option<(String, u16)> 
     Some((normalize_host(authority.host()), authority.port_u16().unwrap_or(default_port)))
 }
 
-/// Returns the service that a browser with the PAC file loads `host` and `port` from.
-fn find_proxied_service(directory: &Directory, (host, port): &(String, u16)) -> Option<Name> {
-    let destination = Destination::new(host, Some(*port)).ok()?;
-    if host.ends_with(DOMAIN_SUFFIX) {
-        destination.to_service_name().filter(|name| directory.contents().services.get(name.as_str()).is_some())
-    } else {
-        directory.find_host(&destination).ok()?.cloned()
+/// Whether the PAC file routes a service's `name` without the suffix, for a user who may use that service. A name must
+/// not capture a public domain or loopback.
+pub fn is_bare_name_routed(name: &Name) -> bool {
+    !name.as_str().contains('.') && name.as_str() != "localhost"
+}
+
+/// The names that a browser with the PAC file sends to the proxy.
+pub struct ProxiedNames {
+    directory: Arc<Directory>,
+    groups: Vec<GroupId>,
+}
+
+impl ProxiedNames {
+    pub fn new(client: &Client) -> Self {
+        Self { directory: client.get_directory(), groups: client.get_groups() }
+    }
+
+    /// Returns the service that the browser loads `host` and `port` from.
+    fn find_service(&self, (host, port): &(String, u16)) -> Option<Name> {
+        let destination = Destination::new(host, Some(*port)).ok()?;
+        let name = destination.to_service_name();
+        if host.ends_with(DOMAIN_SUFFIX) {
+            return name.filter(|name| self.directory.contents().services.get(name.as_str()).is_some());
+        }
+        let listed = self.directory.find_host(&destination).ok()?.cloned();
+        listed.or_else(|| {
+            name.filter(|name| {
+                is_bare_name_routed(name) && self.directory.authorize(&self.groups, name.as_str()).is_ok()
+            })
+        })
     }
 }
 
@@ -95,16 +119,16 @@ impl Provenance {
         }
     }
 
-    /// `proxy_directory` is given if the request came through a proxy. A refusal is logged, because on a tunnel the
+    /// `proxied_names` is given if the request came through a proxy. A refusal is logged, because on a tunnel the
     /// browser shows only a reset.
     pub fn check_request(
         &self,
         policy: &HostPolicy,
         service: &Name,
-        proxy_directory: Option<&Directory>,
+        proxied_names: Option<&ProxiedNames>,
     ) -> Result<(), BrowserError> {
         let log_refusal = |error: &BrowserError| tracing::warn!(event = "browser_request_refused", %service, %error);
-        self.apply_policy(policy, service, proxy_directory).inspect_err(log_refusal)
+        self.apply_policy(policy, service, proxied_names).inspect_err(log_refusal)
     }
 
     /// Whether `policy` can refuse requests of this sender.
@@ -117,16 +141,16 @@ impl Provenance {
         &self,
         policy: &HostPolicy,
         service: &Name,
-        directory: Option<&Directory>,
+        names: Option<&ProxiedNames>,
     ) -> Result<(), BrowserError> {
         if !self.is_checked(policy) {
             return Ok(());
         }
         let authority = parse_authority(&self.host, HTTP_PORT);
-        let is_proxied_name = directory.zip(authority.as_ref()).is_some_and(|(directory, authority)| {
-            // `directory` may not list a new service yet.
+        let is_proxied_name = names.zip(authority.as_ref()).is_some_and(|(names, authority)| {
+            // The directory may not list a new service yet.
             authority.0.strip_suffix(DOMAIN_SUFFIX).unwrap_or(&authority.0) == service.as_str()
-                || find_proxied_service(directory, authority).as_ref() == Some(service)
+                || names.find_service(authority).as_ref() == Some(service)
         });
         if !is_proxied_name && !policy.allows_authority(&self.host) {
             return Err(BrowserError::ForeignHost(self.host.clone()));
@@ -141,7 +165,7 @@ impl Provenance {
                 let is_trusted = origin.is_some_and(|origin| {
                     policy.trusts_host(&origin.0)
                         || Some(&origin) == authority.as_ref()
-                        || directory.is_some_and(|directory| find_proxied_service(directory, &origin).is_some())
+                        || names.is_some_and(|names| names.find_service(&origin).is_some())
                 });
                 if is_trusted { Ok(()) } else { Err(BrowserError::ForeignOrigin(text.clone())) }
             }
@@ -244,17 +268,18 @@ mod tests {
     }
 
     fn check_headers(headers: &str, allowed_hosts: &[&str]) -> Result<(), BrowserError> {
-        scan_request(headers, allowed_hosts, Some(&create_directory()))
+        let names = ProxiedNames { directory: create_directory().into(), groups: Vec::new() };
+        scan_request(headers, allowed_hosts, Some(&names))
     }
 
     /// Scans a browser's request with `headers`, one byte at a time.
-    fn scan_request(headers: &str, allowed_hosts: &[&str], directory: Option<&Directory>) -> Result<(), BrowserError> {
+    fn scan_request(headers: &str, allowed_hosts: &[&str], names: Option<&ProxiedNames>) -> Result<(), BrowserError> {
         let padding = "a".repeat(100_000);
         let head = format!("POST /{padding} HTTP/1.1\r\n{padding}: 1\r\nAccept-Language: en\r\n{headers}\r\n\r\n");
         let (mut scanner, (start, end)) = (HeadScanner::default(), head.as_bytes().split_at(head.len() - 1));
         assert!(start.chunks(1).all(|chunk| scanner.scan_chunk(chunk).is_none()));
         let policy = HostPolicy::new(&allowed_hosts.iter().map(|host| host.to_string()).collect::<Vec<_>>());
-        scanner.scan_chunk(end).unwrap().check_request(&policy, &"git.paris".parse().unwrap(), directory)
+        scanner.scan_chunk(end).unwrap().check_request(&policy, &"git.paris".parse().unwrap(), names)
     }
 
     #[test]

@@ -7,7 +7,7 @@ use weir_directory::{Destination, Name};
 use weir_endpoint::{AttachError, AttachRequest, Attached, Client, InputFilter, Reason, Verdict};
 
 use crate::{
-    browser::{HeadScanner, HostPolicy},
+    browser::{HeadScanner, HostPolicy, ProxiedNames},
     diagnosis::{Diagnosis, Observation, explain_lookup_error},
     socket::close_with_reply,
     target::Target,
@@ -52,12 +52,12 @@ impl Gateway {
         let Tunnel { target: Target { service, destination, isolation_key }, socket, initial_data, success_reply } =
             tunnel;
         let (mut scanner, policy, name) = (HeadScanner::default(), self.policy.clone(), service.clone());
-        let proxy_directory = (!success_reply.is_empty()).then(|| self.client.get_directory());
+        let proxied_names = (!success_reply.is_empty()).then(|| ProxiedNames::new(&self.client));
         let input_filter: Option<InputFilter> = Some(Box::new(move |chunk| {
             let Some(provenance) = scanner.scan_chunk(chunk) else {
                 return scanner.is_within_request().then_some(Verdict::Hold);
             };
-            let result = provenance.check_request(&policy, &name, proxy_directory.as_deref());
+            let result = provenance.check_request(&policy, &name, proxied_names.as_ref());
             Some(if result.is_ok() { Verdict::Allow } else { Verdict::Reset })
         }));
         let request = AttachRequest { service, isolation_key, socket, initial_data, success_reply, input_filter };

@@ -114,6 +114,7 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
                 state_directory: config.get_state_directory()?,
                 dialer: config.create_dialer()?,
                 client_config: config.client.to_client_config(),
+                allowed_hosts: config.client.local.allowed_hosts,
                 forwards: config.client.local.forwards,
             };
             return run_single_threaded(async { Ok(weir_local::run_command(command, context).await) });

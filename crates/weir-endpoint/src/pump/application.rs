@@ -161,7 +161,7 @@ impl Application {
         if transfer.is_aborted || (transfer.has_failed_after_fin && is_fin_confirmed()) {
             self.is_aborted = true;
             engine.abort_stream(now, key);
-        } else if transfer.has_failed {
+        } else if transfer.has_failed || self.owner.take_reset_announcement(&mut self.waker.context()) {
             engine.start_flush(now, key);
         } else if transfer.is_peer_closed && is_fin_confirmed() {
             engine.end_stream(now, key, Outcome::Complete);

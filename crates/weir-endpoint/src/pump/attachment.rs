@@ -1,6 +1,10 @@
 //! What the owner of a stream hands to the pump, and what it is told in return.
 
-use std::{pin::Pin, task::Context, time::Duration};
+use std::{
+    pin::Pin,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use tokio::{
     sync::{oneshot, watch},
@@ -60,6 +64,7 @@ pub(crate) struct Owner {
     pub confirmed_offset: Option<watch::Sender<u64>>,
     pub confirmation_timer: Option<Pin<Box<Sleep>>>,
     pub peer_reset: Option<oneshot::Sender<()>>,
+    pub reset_announcement: Option<oneshot::Receiver<()>>,
     pub is_open: bool,
 }
 
@@ -81,6 +86,15 @@ impl Owner {
         self.is_open = true;
         self.open_result.take().into_iter().for_each(|sender| drop(sender.send(Ok(()))));
         report.iter().for_each(|report| self.send_report(report));
+    }
+
+    /// Returns `true` once, when the owner has announced its application's reset. That wakes the waker of `context`.
+    pub(super) fn take_reset_announcement(&mut self, context: &mut Context<'_>) -> bool {
+        let Some(Poll::Ready(result)) = self.reset_announcement.as_mut().map(|it| Pin::new(it).poll(context)) else {
+            return false;
+        };
+        self.reset_announcement = None;
+        result.is_ok()
     }
 
     pub(super) fn notify_peer_reset(&mut self) {

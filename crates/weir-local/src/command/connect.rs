@@ -63,13 +63,14 @@ pub async fn copy_standard_streams(
     let output = StandardStream::open_output().map_err(CommandError::Output)?;
     let input = StandardStream::open_input(&output).map_err(CommandError::Input)?;
     let (output_socket, mut hangup) = (OutputSocket::reset_on_close(&output), pin!(hangup));
-    let OpenTunnel { socket, initial_data, report } = tokio::select! {
+    let OpenTunnel { socket, initial_data, report, report_id } = tokio::select! {
         tunnel = control.open_tunnel(service) => tunnel?,
         () = &mut hangup => return Err(CommandError::Hangup(format_offset("hangup", Some(0)))),
     };
     // The socket must outlive both threads: closing it is a reset, which discards the unsent end of the upload.
     let socket = Arc::new(TunnelSocket { socket: OutputSocket(socket.into()), reset_flag: ResetFlag::default() });
     let (upload_socket, download_socket) = (socket.clone(), socket.clone());
+    let is_duplex = input.is_duplex;
     let discard_size = if output_socket.is_some() { MAX_DISCARD_SIZE } else { 0 };
     let (upload_guard, upload_end) = oneshot::channel::<()>();
     let upload = spawn_thread(move || {
@@ -127,10 +128,19 @@ pub async fn copy_standard_streams(
         // What a TCP peer wrote before its reset is still delivered.
         if result.is_err() && output_socket.is_some() {
             let deliver_input = async {
-                let _ = upload_end.await;
+                if is_duplex {
+                    let _ = upload_end.await;
+                }
                 socket.socket.wait_for_delivery().await;
             };
-            tokio::select! { () = deliver_input => {}, () = socket.socket.wait_for_stall() => {} }
+            // The connector then ends the stream if the service has stopped reading, which is not visible from here.
+            let announce_reset = async {
+                match control.announce_reset(report_id.as_ref()).await {
+                    Ok(()) => std::future::pending().await,
+                    Err(_) => socket.socket.wait_for_stall().await,
+                }
+            };
+            tokio::select! { () = deliver_input => {}, () = announce_reset => {} }
         }
         // The exit would discard the input that an embedded client has accepted and not yet delivered.
         if result.is_err() && is_embedded && platform::disconnect_socket((&socket.socket.0).into()).is_ok() {

@@ -71,6 +71,7 @@ pub struct CommandContext {
     /// For the embedded client, which is started if none is running.
     pub dialer: Dialer,
     pub client_config: ClientConfig,
+    pub allowed_hosts: Vec<String>,
     /// The configured forwards, which `doctor` checks. The embedded client does not serve them.
     pub forwards: BTreeMap<Destination, SocketAddr>,
 }
@@ -170,7 +171,7 @@ impl Session {
 
     /// An embedded client serves the control API too, with a token that stays in this process.
     async fn locate_or_start_client(&mut self) -> Result<ControlClient, CommandError> {
-        let CommandContext { state_directory, dialer, client_config, forwards } = &self.context;
+        let CommandContext { state_directory, dialer, client_config, allowed_hosts, forwards } = &self.context;
         match ControlClient::locate(state_directory) {
             Err(ControlError::NotRunning) => {}
             result => return Ok(result?),
@@ -183,8 +184,10 @@ impl Session {
         let client =
             Client::start(options).await.map_err(|error| ControlError::Failed(Diagnosis::from_start_error(&error)))?;
         let (listener, address) = bind_address((Ipv4Addr::LOCALHOST, 0).into()).map_err(CommandError::Listen)?;
-        let (file, gateway) =
-            (ControlFile::generate(address), Gateway { client: client.clone(), policy: HostPolicy::default() });
+        let (file, gateway) = (
+            ControlFile::generate(address),
+            Gateway { client: client.clone(), policy: HostPolicy::new(allowed_hosts) },
+        );
         let addresses = ListenAddresses { forwards: forwards.clone(), ..ListenAddresses::default() };
         tokio::spawn(Arc::new(ControlServer::new(gateway, &file, addresses, None)).serve(listener));
         self.embedded_client = Some(client);

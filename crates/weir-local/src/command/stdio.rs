@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io::{self, Read, Write},
+    net::Shutdown,
     sync::Arc,
     time::Duration,
 };
@@ -22,8 +23,15 @@ const ERROR_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// writes no message into its data.
 pub fn protect_output_socket() -> io::Result<()> {
     let output = StandardStream::open_output()?;
-    OutputSocket::reset_on_close(&output);
-    system::separate_error_stream(&output.file)
+    // A journal's socket does not carry only the stream, and keeps the messages.
+    if OutputSocket::reset_on_close(&output).is_some() || output.is_duplex {
+        system::separate_error_stream(&output.file)?;
+    }
+    Ok(())
+}
+
+fn is_tcp_socket(socket: &Socket) -> bool {
+    socket.local_addr().is_ok_and(|address| address.as_socket().is_some())
 }
 
 /// The kernel reports a reset once. If one thread's write takes it, another's read returns EOF.
@@ -52,8 +60,7 @@ pub struct OutputSocket(pub Socket);
 impl OutputSocket {
     /// Makes the exit a reset, even if this process is killed. Returns `None` if `output` is no TCP socket.
     pub fn reset_on_close(output: &StandardStream) -> Option<Self> {
-        let socket = system::duplicate_socket(&output.file)?;
-        socket.local_addr().ok()?.as_socket()?;
+        let socket = system::duplicate_socket(&output.file).filter(is_tcp_socket)?;
         socket.set_linger(Some(Duration::ZERO)).ok().map(|()| Self(socket))
     }
 
@@ -104,31 +111,47 @@ impl OutputSocket {
 pub struct StandardStream {
     file: File,
     pub byte_count: u64,
-    /// Input and output share it, because they may be one socket.
+    /// Input and output share it if they are one socket.
     reset_flag: Arc<ResetFlag>,
+    /// Input and output are one socket.
+    pub is_duplex: bool,
 }
 
 impl StandardStream {
     pub fn open_input(output: &Self) -> io::Result<Self> {
-        let file = system::duplicate_stream(io::stdin())?;
+        let (file, is_duplex) = (system::duplicate_stream(io::stdin())?, output.is_duplex);
         // Standard input may be a TCP socket. For anything else the call fails.
         #[cfg(unix)]
         let _ = socket2::SockRef::from(&file).set_out_of_band_inline(true);
-        Ok(Self { file, byte_count: 0, reset_flag: output.reset_flag.clone() })
+        let reset_flag = if is_duplex { output.reset_flag.clone() } else { Arc::default() };
+        Ok(Self { file, byte_count: 0, reset_flag, is_duplex })
     }
 
     pub fn open_output() -> io::Result<Self> {
-        Ok(Self { file: system::duplicate_stream(io::stdout())?, byte_count: 0, reset_flag: Arc::default() })
+        let file = system::duplicate_stream(io::stdout())?;
+        let is_duplex = system::is_same_socket(&file, &system::duplicate_stream(io::stdin())?)?;
+        Ok(Self { file, byte_count: 0, reset_flag: Arc::default(), is_duplex })
     }
 
     /// Gives EOF to the reader of the process's standard output.
     pub fn close_output(self) -> io::Result<()> {
-        system::close_output(self.file)
+        if let Some(socket) = system::duplicate_socket(&self.file).filter(|_| cfg!(target_vendor = "apple")) {
+            let _ = socket.set_linger(None);
+        }
+        self.shut_down_socket(Shutdown::Write);
+        system::close_output()
     }
 
     /// Makes further writes to the process's standard input fail, unless it is a TCP socket.
     pub fn close_input(self) -> io::Result<()> {
-        system::close_input(self.file)
+        self.shut_down_socket(Shutdown::Read);
+        system::close_input()
+    }
+
+    /// Any other socket, such as a journal's, is closed like a pipe, because other processes may still use it.
+    fn shut_down_socket(&self, direction: Shutdown) {
+        let socket = system::duplicate_socket(&self.file).filter(|socket| self.is_duplex || is_tcp_socket(socket));
+        socket.into_iter().for_each(|socket| _ = socket.shutdown(direction));
     }
 
     fn transfer_bytes(
@@ -188,12 +211,9 @@ impl Write for StandardStream {
 
 #[cfg(unix)]
 mod system {
-    use std::{
-        net::Shutdown,
-        os::{
-            fd::{AsFd, AsRawFd},
-            unix::fs::MetadataExt,
-        },
+    use std::os::{
+        fd::{AsFd, AsRawFd},
+        unix::fs::{FileTypeExt, MetadataExt},
     };
 
     use super::*;
@@ -206,31 +226,22 @@ mod system {
         socket2::SockRef::from(file).try_clone().ok()
     }
 
-    pub fn close_output(output: File) -> io::Result<()> {
-        if cfg!(target_vendor = "apple") {
-            let _ = socket2::SockRef::from(&output).set_linger(None);
-        }
-        close_stream(output, Shutdown::Write, libc::STDOUT_FILENO)
+    pub fn is_same_socket(first: &File, second: &File) -> io::Result<bool> {
+        let (first, second) = (first.metadata()?, second.metadata()?);
+        Ok(first.file_type().is_socket() && (first.dev(), first.ino()) == (second.dev(), second.ino()))
     }
 
-    pub fn close_input(input: File) -> io::Result<()> {
-        close_stream(input, Shutdown::Read, libc::STDIN_FILENO)
+    pub fn close_output() -> io::Result<()> {
+        redirect_to_null(libc::STDOUT_FILENO)
     }
 
-    fn close_stream(duplicate: File, direction: Shutdown, descriptor: libc::c_int) -> io::Result<()> {
-        // Input and output may be one socket, which stays open. For anything else this call fails harmlessly.
-        let _ = socket2::SockRef::from(&duplicate).shutdown(direction);
-        redirect_to_null(descriptor)
+    pub fn close_input() -> io::Result<()> {
+        redirect_to_null(libc::STDIN_FILENO)
     }
 
-    /// Discards standard error if it is the socket that carries the stream. A journal's socket is no such one.
+    /// Discards standard error if it is the socket `output`.
     pub fn separate_error_stream(output: &File) -> io::Result<()> {
-        let get_identity = |file: &File| file.metadata().map(|metadata| (metadata.dev(), metadata.ino()));
-        let is_output = |file: File| io::Result::Ok(get_identity(&file)? == get_identity(output)?);
-        if let Ok(address) = socket2::SockRef::from(output).local_addr()
-            && is_output(duplicate_stream(io::stderr())?)?
-            && (address.as_socket().is_some() || is_output(duplicate_stream(io::stdin())?)?)
-        {
+        if is_same_socket(output, &duplicate_stream(io::stderr())?)? {
             redirect_to_null(libc::STDERR_FILENO)?;
         }
         Ok(())
@@ -263,13 +274,17 @@ mod system {
         Ok(stream.as_handle().try_clone_to_owned()?.into())
     }
 
-    pub fn close_output(_duplicate: File) -> io::Result<()> {
+    pub fn is_same_socket(_: &File, _: &File) -> io::Result<bool> {
+        Ok(false)
+    }
+
+    pub fn close_output() -> io::Result<()> {
         // SAFETY: the handle is open, because it was duplicated, and `weir connect` never uses it again.
         drop(unsafe { OwnedHandle::from_raw_handle(io::stdout().as_raw_handle()) });
         Ok(())
     }
 
-    pub fn close_input(_duplicate: File) -> io::Result<()> {
+    pub fn close_input() -> io::Result<()> {
         // SAFETY: the handle is open, because it was duplicated, and `weir connect` never reads it again.
         drop(unsafe { OwnedHandle::from_raw_handle(io::stdin().as_raw_handle()) });
         Ok(())

@@ -26,6 +26,8 @@ pub const EVENTS_PATH: &str = "/v1/events";
 /// same header has ended.
 pub const REPORT_PATH: &str = "/v1/reports";
 pub const REPORT_HEADER: &str = "weir-report";
+/// A POST with [`REPORT_HEADER`] says that the caller will reset that CONNECT once its remaining data has been read.
+pub const RESET_PATH: &str = "/v1/resets";
 /// With this query, a report's body has a [`ReportLine`] for each rise of the confirmed offset, and for the service's
 /// reset.
 pub const PROGRESS_QUERY: &str = "progress";

@@ -18,7 +18,7 @@ use super::{
     ControlFile, Diagnosis, Ping, Status,
     api::{
         DIAGNOSIS_PATH, EVENTS_PATH, FORWARD_PATH, PING_PATH, PROGRESS_QUERY, Progress, REPORT_HEADER, REPORT_PATH,
-        ReportLine, STATUS_PATH,
+        RESET_PATH, ReportLine, STATUS_PATH,
     },
 };
 
@@ -55,6 +55,7 @@ pub(crate) struct OpenTunnel {
     /// The start of the service's data.
     pub initial_data: Bytes,
     pub report: PendingReport,
+    pub report_id: Option<header::HeaderValue>,
 }
 
 pub(crate) struct PendingReport(Response<Incoming>);
@@ -114,14 +115,18 @@ impl ControlClient {
 
     pub(crate) async fn open_tunnel(&self, service: &Destination) -> Result<OpenTunnel, ControlError> {
         let report = self.send_request(Method::POST, &format!("{REPORT_PATH}?{PROGRESS_QUERY}"), None).await?;
-        let response =
-            self.send_request(Method::CONNECT, &service.to_string(), report.headers().get(REPORT_HEADER)).await?;
+        let report_id = report.headers().get(REPORT_HEADER).cloned();
+        let response = self.send_request(Method::CONNECT, &service.to_string(), report_id.as_ref()).await?;
         let upgraded = hyper::upgrade::on(response).await?;
         let parts = upgraded.downcast::<TokioIo<TcpStream>>().expect("`send_request` uses this type");
         let socket = parts.io.into_inner().into_std()?;
         socket.set_nonblocking(false)?;
         let _ = weir_transport::platform::disable_kernel_pacing((&socket).into());
-        Ok(OpenTunnel { socket, initial_data: parts.read_buf, report: PendingReport(report) })
+        Ok(OpenTunnel { socket, initial_data: parts.read_buf, report: PendingReport(report), report_id })
+    }
+
+    pub(crate) async fn announce_reset(&self, report_id: Option<&header::HeaderValue>) -> Result<(), ControlError> {
+        self.send_request(Method::POST, RESET_PATH, report_id).await.map(drop)
     }
 
     async fn send_request(

@@ -4,7 +4,7 @@ use std::{
     collections::HashMap,
     convert::Infallible,
     future::{pending, ready},
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, Weak},
     time::Duration,
 };
 
@@ -20,7 +20,7 @@ use serde::Serialize;
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
-    sync::{oneshot, watch},
+    sync::{Notify, oneshot, watch},
 };
 use weir_directory::Destination;
 use weir_endpoint::StreamError;
@@ -29,7 +29,7 @@ use super::{
     ControlFile, Diagnosis, Ping, Status,
     api::{
         DIAGNOSIS_PATH, EVENTS_PATH, FORWARD_PATH, PING_PATH, PROGRESS_QUERY, Progress, REPORT_HEADER, REPORT_PATH,
-        ReportLine, STATUS_PATH,
+        RESET_PATH, ReportLine, STATUS_PATH,
     },
 };
 use crate::{
@@ -51,6 +51,12 @@ const MIN_PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 
 type ReportSender = watch::Sender<ReportLine>;
 
+/// What a report request and the CONNECT with its id share.
+struct ReportChannel {
+    sender: ReportSender,
+    reset_announcement: Arc<Notify>,
+}
+
 pub struct ControlServer {
     gateway: Gateway,
     authorization: String,
@@ -58,7 +64,9 @@ pub struct ControlServer {
     /// `None` in an embedded client.
     forwards: Option<Arc<Forwards>>,
     /// The report requests whose CONNECT has not arrived yet.
-    reports: Mutex<HashMap<HeaderValue, ReportSender>>,
+    reports: Mutex<HashMap<HeaderValue, ReportChannel>>,
+    /// Of every report request whose stream may be open.
+    reset_announcements: parking_lot::Mutex<HashMap<HeaderValue, Weak<Notify>>>,
 }
 
 impl ControlServer {
@@ -74,6 +82,7 @@ impl ControlServer {
             addresses,
             forwards,
             reports: Mutex::default(),
+            reset_announcements: Default::default(),
         }
     }
 
@@ -83,7 +92,7 @@ impl ControlServer {
 
     async fn serve_connection(self: Arc<Self>, socket: TcpStream) {
         let detached = serve_requests(socket, |request| self.handle_request(request)).await;
-        let Some(Detached { mut socket, unread_data, value: (target, report_sender) }) = detached else { return };
+        let Some(Detached { mut socket, unread_data, value: (target, channel) }) = detached else { return };
         // The reply does not wait for the service, so that the caller's first bytes travel with the open.
         if socket.write_all(CONNECT_REPLY).await.is_err() {
             return;
@@ -93,10 +102,11 @@ impl ControlServer {
         let report = match self.gateway.attach_socket(tunnel).await.map_err(|error| (error.reason, error.report)) {
             Ok(mut attached) => {
                 let sources = attached.watch_confirmed_offset().zip(attached.take_peer_reset());
-                let progress =
-                    sources.zip(report_sender.as_ref()).map(|(sources, sender)| send_progress(sources, sender));
+                let progress = sources.zip(channel.as_ref()).map(|(sources, it)| send_progress(sources, &it.sender));
+                let announcement = attached.take_reset_announcer().zip(channel.as_ref()).map(forward_announcement);
                 tokio::select! {
                     Some(never) = OptionFuture::from(progress) => match never {},
+                    Some(never) = OptionFuture::from(announcement) => match never {},
                     end = attached.wait_closed() => Diagnosis::from_stream_end(&service, end),
                 }
             }
@@ -106,25 +116,31 @@ impl ControlServer {
             Err((reason, None)) => explain_refusal(&self.gateway.client, &service, reason).await,
         };
         // The caller may have exited.
-        report_sender.into_iter().for_each(|sender| drop(sender.send(ReportLine::End(report.clone()))));
+        channel.into_iter().for_each(|it| drop(it.sender.send(ReportLine::End(report.clone()))));
     }
 
-    async fn handle_request(&self, request: Request<Incoming>) -> Reply<(Target, Option<ReportSender>)> {
+    async fn handle_request(&self, request: Request<Incoming>) -> Reply<(Target, Option<ReportChannel>)> {
         if let Err(status) = self.authorize_request(&request) {
             return Reply::Response(create_status_response(status));
         }
         if request.method() == Method::CONNECT {
-            let report_sender = request.headers().get(REPORT_HEADER).and_then(|id| self.lock_reports().remove(id));
+            let channel = request.headers().get(REPORT_HEADER).and_then(|id| self.lock_reports().remove(id));
             let Some(Ok(destination)) = request.uri().authority().map(|authority| authority.as_str().parse()) else {
                 return Reply::Response(create_status_response(StatusCode::BAD_REQUEST));
             };
             return match self.gateway.client.resolve_stream_service(&destination).await {
-                Ok(service) => Reply::Detach((Target::new(service, destination, b""), report_sender)),
+                Ok(service) => Reply::Detach((Target::new(service, destination, b""), channel)),
                 Err(error) => {
                     let diagnosis = explain_lookup_error(&self.gateway.client, &destination, error).await;
                     Reply::Response(create_json_response(StatusCode::BAD_GATEWAY, &diagnosis))
                 }
             };
+        }
+        if request.method() == Method::POST && request.uri().path() == RESET_PATH {
+            let id = request.headers().get(REPORT_HEADER);
+            let announcement = id.and_then(|id| self.reset_announcements.lock().get(id)?.upgrade());
+            let status = announcement.inspect(|it| it.notify_one()).map_or(StatusCode::NOT_FOUND, |_| StatusCode::OK);
+            return Reply::Response(create_status_response(status));
         }
         let result = self.answer_request(request.method(), request.uri()).await;
         Reply::Response(result.unwrap_or_else(|diagnosis| create_json_response(StatusCode::BAD_GATEWAY, &diagnosis)))
@@ -204,8 +220,11 @@ impl ControlServer {
         let (sender, mut receiver) = watch::channel(ReportLine::Progress(Progress::default()));
         receiver.mark_changed();
         let mut reports = self.lock_reports();
-        reports.retain(|_, sender| !sender.is_closed());
-        reports.insert(id.clone(), sender);
+        reports.retain(|_, channel| !channel.sender.is_closed());
+        let (reset_announcement, mut announcements) = (Arc::new(Notify::new()), self.reset_announcements.lock());
+        announcements.retain(|_, announcement| announcement.strong_count() > 0);
+        announcements.insert(id.clone(), Arc::downgrade(&reset_announcement));
+        reports.insert(id.clone(), ReportChannel { sender, reset_announcement });
         let lines = stream::unfold(receiver, async |mut receiver| {
             receiver.changed().await.ok()?;
             let line = receiver.borrow_and_update().clone();
@@ -217,7 +236,7 @@ impl ControlServer {
         response
     }
 
-    fn lock_reports(&self) -> MutexGuard<'_, HashMap<HeaderValue, ReportSender>> {
+    fn lock_reports(&self) -> MutexGuard<'_, HashMap<HeaderValue, ReportChannel>> {
         self.reports.lock().expect("no code panics while it holds the reports")
     }
 }
@@ -236,6 +255,12 @@ async fn send_progress(
         sender.send_replace(ReportLine::Progress(progress));
         tokio::time::sleep(MIN_PROGRESS_INTERVAL).await;
     }
+}
+
+async fn forward_announcement((announcer, channel): (oneshot::Sender<()>, &ReportChannel)) -> Infallible {
+    channel.reset_announcement.notified().await;
+    let _ = announcer.send(());
+    pending().await
 }
 
 fn encode_line(value: &impl Serialize) -> Bytes {

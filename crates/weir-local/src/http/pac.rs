@@ -10,6 +10,8 @@ use weir_directory::DOMAIN_SUFFIX;
 use weir_endpoint::Client;
 use weir_transport::{Dialer, ProxyException};
 
+use crate::browser::is_bare_name_routed;
+
 pub const PAC_PATH: &str = "/proxy.pac";
 pub const PAC_TYPE: &str = "application/x-ns-proxy-autoconfig";
 /// A browser loads no page while it waits for the file, so an offline client answers from its cached directory.
@@ -35,9 +37,9 @@ const FUNCTION: &str = r#"function FindProxyForURL(url, host) {
 /// Fetches the newest directory first, because a browser keeps the file until it restarts.
 pub async fn create_pac_file(own_address: SocketAddr, client: &Client) -> String {
     let _ = tokio::time::timeout(FETCH_TIMEOUT, client.fetch_directory()).await;
-    // A service's name must not capture a public domain, or a local host of a user who may not use that service.
-    let names = client.get_status().await.snapshot.services.into_iter().map(|(name, _)| name.to_string());
-    let (names, directory) = (names.filter(|name| !name.contains('.') && name != "localhost"), client.get_directory());
+    // A service's name must not capture a local host of a user who may not use that service.
+    let names = client.get_status().await.snapshot.services.into_iter().map(|(name, _)| name);
+    let (names, directory) = (names.filter(is_bare_name_routed).map(|name| name.to_string()), client.get_directory());
     format_pac_file(own_address, names.chain(directory.list_hosts().map(|(_, host)| host.to_string())), client.dialer())
 }
 

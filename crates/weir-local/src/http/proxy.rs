@@ -17,7 +17,7 @@ use super::{
     upstream::{Upstream, UpstreamError},
 };
 use crate::{
-    browser::Provenance,
+    browser::{Provenance, ProxiedNames},
     diagnosis::{explain_lookup_error, explain_refusal},
     gateway::{Gateway, HANDSHAKE_TIMEOUT, Tunnel},
     socket::close_with_reply,
@@ -130,7 +130,7 @@ impl ProxyConnection<'_> {
                 let (Gateway { client, policy }, mut provenance) = (self.gateway, Provenance::default());
                 request.headers.0.iter().for_each(|(name, value)| provenance.record_header(name, value));
                 request.options.needs_origin = provenance.is_checked(policy);
-                match provenance.check_request(policy, &target.service, Some(&client.get_directory())) {
+                match provenance.check_request(policy, &target.service, Some(&ProxiedNames::new(client))) {
                     Ok(()) => Ok(target),
                     Err(error) => refuse(StatusCode::FORBIDDEN, &format!("The request is refused: {error}.")),
                 }

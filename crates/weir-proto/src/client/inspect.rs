@@ -59,6 +59,11 @@ pub(super) struct Ping {
 }
 
 impl Client {
+    /// A relay reports them, since a client's directory lists no identities.
+    pub fn groups(&self) -> &[weir_directory::GroupId] {
+        &self.groups
+    }
+
     pub fn create_snapshot(&self, now: Instant) -> ClientSnapshot {
         let links = self.links.iter().filter(|(_, link)| link.is_welcomed()).map(|(_, link)| LinkSnapshot {
             relay: link.peer().name.clone(),

@@ -164,6 +164,49 @@ fn connect_delivers_the_input_before_a_reset_to_a_paused_service() {
 }
 
 #[test]
+fn connect_leaves_the_timeout_for_unread_input_to_the_connector() {
+    let fixture = Fixture::start(&[]);
+    let ((mut parent, mut process), mut service) =
+        (connect_on_socket(&fixture, "app"), fixture.app.accept_connection());
+    fill_buffers(&mut parent);
+    reset_connection(parent);
+    // The command finds the reset when it writes this.
+    service.write_all(b"reply").unwrap();
+    wait_until("the service is reset", || service.take_error().unwrap().is_some());
+    assert_eq!(process.wait_for_exit().code(), Some(1));
+}
+
+#[test]
+fn connect_passes_on_the_end_of_its_input_beside_a_blocked_output() {
+    let fixture = Fixture::start(&[]);
+    let mut connect = ConnectProcess::start(&fixture);
+    fill_buffers(&mut connect.service);
+    connect.upload_and_close(b"request");
+}
+
+#[test]
+fn connect_leaves_an_output_socket_that_is_not_its_input_usable() {
+    let fixture = Fixture::start(&[]);
+    let (mut reader, mut writer) = UnixStream::pair().unwrap();
+    let mut command = fixture.client.create_command(&["connect", "app"]);
+    let mut process = Process::spawn(command.stdin(Stdio::null()).stdout(OwnedFd::from(writer.try_clone().unwrap())));
+    fixture.app.accept_connection().write_all(b"reply, ").unwrap();
+    assert!(process.wait_for_exit().success());
+    writer.write_all(b"later output").unwrap();
+    assert_received(&mut reader, "reply, later output");
+}
+
+#[test]
+fn embedded_client_applies_allowed_hosts() {
+    const REQUEST: &str = "GET / HTTP/1.1\r\nHost: alias.example\r\nUser-Agent: Mozilla/5.0\r\n\r\n";
+    let fixture = Fixture::start(&["--set", "client.allowed_hosts=['alias.example']"]);
+    fixture.get_client_node().kill();
+    let mut connect = ConnectProcess::start(&fixture);
+    connect.input.as_ref().unwrap().write_all(REQUEST.as_bytes()).unwrap();
+    assert_received(&mut connect.service, REQUEST);
+}
+
+#[test]
 fn connect_notices_a_reset_after_the_end_of_its_input() {
     let fixture = Fixture::start(&[]);
     let ((parent, mut process), mut service) = (connect_on_socket(&fixture, "app"), fixture.app.accept_connection());

@@ -136,6 +136,23 @@ fn stream_that_is_neither_http_nor_tls_outlives_its_host() {
 }
 
 #[test]
+fn http2_stream_whose_service_speaks_first_is_reset_when_its_host_moves() {
+    let fixture = Fixture::start(&[]);
+    assign_host(&fixture, "grpc.example:80", "app");
+    let mut application = connect_socks(fixture.client.socks, "grpc.example", 80).unwrap();
+    let mut service = fixture.app.accept_connection();
+    // SETTINGS, then WINDOW_UPDATE.
+    for frame in [&b"\0\0\x06\x04\0\0\0\0\0\0\x03\0\0\0\x64"[..], b"\0\0\x04\x08\0\0\0\0\0\0\x01\0\0"] {
+        service.write_all(frame).unwrap();
+        assert_received(&mut application, frame);
+    }
+    application.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").unwrap();
+    assert_received(&mut service, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
+    assign_host(&fixture, "grpc.example:80", "other");
+    assert_eq!(read_until_reset(&mut application), b"");
+}
+
+#[test]
 fn browser_reaches_a_service_that_the_clients_directory_lacks() {
     let fixture = Fixture::start(&[]);
     let rename_service = |old_name: &str, name: &str| {
@@ -165,6 +182,20 @@ fn pac_file_has_the_bare_names_of_the_allowed_services() {
     assert!(has_name());
     fixture.remove_client_groups();
     assert!(!has_name());
+}
+
+#[test]
+fn page_under_a_bare_name_is_trusted_only_if_the_pac_file_routes_it() {
+    const REQUEST: &str = "POST http://app/ HTTP/1.1\r\nUser-Agent: Mozilla/5.0\r\nOrigin: http://other\r\n\r\n";
+    let fixture = Fixture::start(&[]);
+    let _browser = send_request(fixture.client.http, REQUEST);
+    wait_until("the service has the request", || {
+        assert_eq!(fixture.get_client_node().read_events("browser_request_refused").len(), 0);
+        fixture.app.try_accept_connection().is_some()
+    });
+    fixture.remove_client_groups();
+    let (status, page) = read_response(&mut send_request(fixture.client.http, REQUEST));
+    assert!(status == 403 && page.contains("allowed_hosts"), "{status} {page}");
 }
 
 #[test]
