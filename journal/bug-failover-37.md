@@ -14,4 +14,10 @@ Status: partly fixed
 
 **Cost.** That of failover-36.
 
-**Still open.** A second model tester killed a whole region and the site's connector. At an RTT of 600 ms the refusal takes up to 28 s, and 1 of 18 streams times out (`open_cases.py case=offline relays=9 regions=3 dead=3 rtt=0.6`). Making the agreement final without four further failed builds did not change that, and the cause is not isolated. `routing::known_issues` has a slow refusal as an expected failure.
+**A whole region.** A second model tester killed a region and the site's connector. At an RTT of 600 ms the refusal took up to 28 s, and 1 of 18 streams timed out (`open_cases.py case=offline relays=9 regions=3 dead=3 rtt=0.6`).
+
+The client left a cut-off entry only when it first recorded that. If the other region's record expired first, it kept building there, without an agreement, until this record expired too. It now renews the record with each build, and leaves the entry whenever the agreement is missing. `routing::every_stream_to_a_site_behind_a_dead_region_is_refused_beside_a_working_site` takes 22 s without that, and allows 10 s. In two reruns all 36 streams were refused, the slowest after 11.4 s.
+
+**Failed attempts.** Making the agreement final without four further failed builds changed nothing.
+
+**Still open.** The refusal should take 2 s. A relay knows only of its own failed links, so the client tries each dead last relay from a second region, at three round trips each. `routing::known_issues` has that as an expected failure.

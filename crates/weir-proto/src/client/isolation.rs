@@ -61,7 +61,7 @@ impl Isolation {
 }
 
 impl Client {
-    /// Starts to replace `entry` if it has just turned out to reach no last relay of the session's site, and returns
+    /// Starts to replace `entry` if it reaches no last relay of the session's site, and returns
     /// whether it did. A later build may try it all the same, since its reports can be outdated.
     pub(super) fn leave_isolated_entry(&mut self, now: Instant, key: SessionKey, entry: &Name) -> bool {
         let (site, unreachable) = (&self.sessions[key].route.site, self.isolation.list_unreachable(entry));
@@ -71,11 +71,12 @@ impl Client {
         let partition_size = MIN_PARTITION_SIZE.min(self.directory.mesh().relay_count().div_ceil(3));
         let is_cut_off = lasts.iter().all(|last| unreachable.contains(&last.name))
             && (!lasts.is_empty() || unreachable.len() >= partition_size);
-        if !is_cut_off || self.isolation.cut_off.contains_key(&(site.clone(), entry.clone())) {
+        if !is_cut_off {
             return false;
         }
-        self.isolation.cut_off.insert((site.clone(), entry.clone()), now + FAILURE_PENALTY);
-        if self.is_site_unreachable(key) {
+        let is_known = self.isolation.cut_off.insert((site.clone(), entry.clone()), now + FAILURE_PENALTY).is_some();
+        // The entry stays while others agree with it, and is left when their reports have expired.
+        if self.is_site_unreachable(key) || (is_known && self.is_penalized(now, entry)) {
             return false;
         }
         let is_cut_off = |name: &Name| self.isolation.cut_off.keys().any(|(_, other)| other == name);

@@ -1,8 +1,8 @@
 //! Brings the directory up to date before a refusal becomes final, and applies each new version.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use weir_directory::Name;
+use weir_directory::{Directory, Name};
 
 use super::{Client, requests::OPEN_TIMEOUT};
 use crate::{Instant, endpoint::SessionKey, link::LinkId, wire::Reason};
@@ -23,8 +23,8 @@ pub(super) struct Lookups {
     answers: Vec<(Instant, Name)>,
     /// Until when a client without sessions keeps a second entry relay.
     pub second_needed_until: Instant,
-    /// The directory version that the statuses, sessions and requests were last checked against.
-    applied_version: u64,
+    /// The directory that the statuses, sessions and requests were last checked against.
+    applied: Option<Arc<Directory>>,
     /// The links whose last answer has left out an update, with their relay's version.
     newer_versions: BTreeMap<LinkId, u64>,
 }
@@ -110,17 +110,31 @@ impl Client {
 
     /// Stops using the nodes and the resolved names that a new directory no longer has.
     pub(super) fn apply_directory(&mut self, now: Instant) {
-        let version = self.directory.version();
-        if std::mem::replace(&mut self.lookups.applied_version, version) == version {
+        let previous = self.lookups.applied.replace(self.directory.clone());
+        if previous.as_ref().is_some_and(|it| it.version() == self.directory.version()) {
             return;
         }
         self.statuses.remove_unlisted(&self.directory);
+        previous.iter().for_each(|previous| self.abandon_revoked_connectors(now, previous));
         for key in self.sessions.keys().filter(|&key| self.has_connector_left(key)).collect::<Vec<_>>() {
             self.reroute_streams(now, key);
         }
         self.retarget_streams(now);
         // The tick closes the links to relays that are no longer listed.
         self.request_tick();
+    }
+
+    /// Ends the sessions and builds whose connector no longer has the keys that it had in `previous`. Honest relays close
+    /// its links, but others need not.
+    fn abandon_revoked_connectors(&mut self, now: Instant, previous: &Directory) {
+        let is_revoked = |name: &Name| previous.get_node(name.as_str()) != self.directory.get_node(name.as_str());
+        let has_revoked_connector = |&key: &SessionKey| {
+            let paths = self.sessions[key].builds.iter().filter_map(|&build| self.get_path(build));
+            self.engine.sessions[key].peer.iter().chain(paths.map(|path| &path.connector)).any(is_revoked)
+        };
+        for key in self.sessions.keys().filter(has_revoked_connector).collect::<Vec<_>>() {
+            self.abandon_session(now, key, Reason::ConnectorLinkLost);
+        }
     }
 
     /// Whether the session's connector has been revoked, or has moved to another site.

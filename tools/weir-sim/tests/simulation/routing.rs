@@ -195,6 +195,35 @@ fn a_site_whose_only_connector_is_revoked_is_offline() -> TestResult {
 }
 
 #[test]
+fn a_client_ends_the_session_of_a_revoked_connector_that_relays_still_serve() -> TestResult {
+    for is_enrolled_again in [false, true] {
+        let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 600));
+        simulation.run_for(seconds(2))?;
+        let name = simulation.topology().get_name(simulation.get_path(handle).unwrap()[3]).clone();
+        let enrollment = simulation.enrollment();
+        let (mut contents, head) = (enrollment.directory.contents().clone(), enrollment.directory.head());
+        let keys = is_enrolled_again.then(|| enrollment.get_identity(client).credential().keys);
+        let connector = weir_directory::Connector { keys, ..contents.connectors.get(name.as_str()).unwrap().clone() };
+        contents.connectors.insert(name, connector);
+        let directory = enrollment.authority.sign_directory(contents, 2, head.issued_at, head.expires_at);
+        let update = Some(directory.create_update(0, weir_directory::Scope::Public));
+        // Only the client gets the update, in place of its next answer.
+        let fragment = weir_directory::encode(&Gossip { update, ..Gossip::default() });
+        simulation.interceptor = Some(create_item_interceptor(move |route, item| {
+            (route.destination == client && matches!(item, Item::Frame(Frame::Gossip { .. })))
+                .then(|| Frame::Gossip { is_last: true, fragment: &fragment }.encode_record())
+        }));
+        simulation.add_stream(create_request(client, 9));
+        simulation.run_for(seconds(1))?;
+        let expected = Some(Outcome::Reset(Reason::ConnectorLinkLost));
+        assert_eq!(get_outcome(&simulation, handle), expected, "is_enrolled_again = {is_enrolled_again}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_stream_survives_an_outage_between_its_open_and_the_answer() -> TestResult {
     let faults = [Fault::Pause, |host| Fault::Cut(host, Direction::Both)];
     for (create_fault, has_arrived) in faults.into_iter().flat_map(|it| [(it, true), (it, false)]) {
@@ -426,6 +455,34 @@ fn the_status_of_a_dead_relay_does_not_hide_that_a_site_is_offline() -> TestResu
     let handle = simulation.add_stream(create_request(client, 0));
     simulation.run_for(seconds(4))?;
     assert_eq!(get_outcome(&simulation, handle), Some(Outcome::Refused(Reason::SiteOffline)));
+    Ok(())
+}
+
+#[test]
+fn every_stream_to_a_site_behind_a_dead_region_is_refused_beside_a_working_site() -> TestResult {
+    for seed in 0..10 {
+        let mut topology = Topology::default();
+        topology.client_config.idle_circuit_timeout = seconds(900);
+        let relays: Vec<_> = (0..9).map(|index| topology.add_relay(index % 3)).collect();
+        let connector = topology.add_connector(0, 0);
+        topology.add_connector(1, 1);
+        topology.add_client(1, AccessLink::SATELLITE);
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.run_for(seconds(4))?;
+        relays.iter().step_by(3).chain([&connector]).try_for_each(|&it| simulation.inject_fault(Fault::Crash(it)))?;
+        simulation.run_for(seconds(8))?;
+        simulation.add_stream(StreamPlan::keystrokes(client, 1, seconds(30), 3));
+        for index in 0..12 {
+            simulation.add_stream(StreamPlan { start_delay: seconds(4 + 5 * index), ..create_request(client, 0) });
+        }
+        simulation.run_until_closed(seconds(120))?;
+        for end in simulation.streams()[1..].iter().map(|it| it.client.as_ref().unwrap()) {
+            let delay = end.closed_at.unwrap() - end.created_at;
+            assert_eq!(end.outcome, Some(Outcome::Refused(Reason::SiteOffline)), "seed {seed}");
+            assert!(delay < seconds(10), "seed {seed}: refused after {delay:?}");
+        }
+    }
     Ok(())
 }
 
