@@ -1,13 +1,12 @@
 //! Reads invitees from CSV as spreadsheets save it, and writes their tokens.
 
-use std::collections::HashSet;
-
 use csv::{Position, ReaderBuilder, StringRecord, Trim};
 use weir_directory::{Name, NameError};
 use weir_enrollment::api::{LineError, Refusal};
 
 use super::{
     api::{Invitee, IssuedToken, Roster},
+    csv_quotes::find_stray_quotes,
     output::format_time,
 };
 use crate::{error::refuse_input, identities::join_names};
@@ -24,12 +23,12 @@ const AMBIGUOUS_TOTAL_LABELS: [&str; 2] = ["sum", "count"];
 /// How many rows, such as a title, may come before the header.
 const MAX_HEADER_INDEX: usize = 20;
 
-struct Layout {
-    delimiter: u8,
-    header_index: usize,
-    header: StringRecord,
-    name_column: usize,
-    group_columns: Vec<usize>,
+pub(super) struct Layout {
+    pub delimiter: u8,
+    pub header_index: usize,
+    pub header: StringRecord,
+    pub name_column: usize,
+    pub group_columns: Vec<usize>,
 }
 
 impl Layout {
@@ -130,97 +129,8 @@ fn find_only_label(row: &StringRecord) -> Option<(usize, String)> {
     Some((index, field.split([' ', ':']).filter(has_letter).map(str::to_lowercase).collect()))
 }
 
-/// A quoted field may span lines, so a stray quote hides the rows that follow it, and `sync` would revoke their names.
-fn find_stray_quotes(text: &str, layout: &Layout) -> Vec<LineError> {
-    let mut reader = create_reader(layout.delimiter).from_reader(text.as_bytes());
-    let (mut row, mut errors) = (StringRecord::new(), Vec::new());
-    let mut rows = read_rows(text, layout.delimiter).skip(layout.header_index + 1).flatten();
-    let has_only_emails =
-        rows.all(|row| row.get(layout.name_column).is_none_or(|name| name.is_empty() || name.contains('@')));
-    let rows = read_rows(text, layout.delimiter).skip(layout.header_index + 1).flatten();
-    let listed_groups = rows.flat_map(|row| parse_row(&row, layout)).flat_map(|(_, groups)| groups).collect();
-    // The caller reports a row that cannot be read.
-    while reader.read_record(&mut row).unwrap_or(false) {
-        let start = row.position().map_or(0, Position::byte);
-        if let Some(message) = check_quotes(
-            &row,
-            &text[start as usize..reader.position().byte() as usize],
-            layout,
-            has_only_emails,
-            &listed_groups,
-        ) {
-            errors.push(LineError { line: find_line(text, row.position()).unwrap_or_default(), message });
-        }
-    }
-    errors
-}
-
-/// Returns an error message. `source` is the text from which the untrimmed `row` was read.
-fn check_quotes(
-    row: &StringRecord,
-    source: &str,
-    layout: &Layout,
-    has_only_emails: bool,
-    listed_groups: &HashSet<Name>,
-) -> Option<String> {
-    let delimiter = char::from(layout.delimiter);
-    // A lone quote opens a field that starts with the delimiter, and shifts the later columns.
-    let last_column = layout.group_columns.iter().fold(layout.name_column, |last, &index| last.max(index));
-    let is_joined = |field: &str| field.starts_with(delimiter) && (field.ends_with(delimiter) || field.contains('"'));
-    let field_count = if row.len() < layout.header.len() { row.len() } else { last_column };
-    if row.iter().take(field_count).any(|field| is_joined(field.trim_matches(' '))) {
-        return Some("a quote (\") joins several fields; replace each ditto mark with its value".into());
-    }
-    let mut multiline_fields = row.iter().filter(|field| field.contains('\n')).peekable();
-    multiline_fields.peek()?;
-    let is_quoted = |field: &str| source.contains(&format!("\"{}\"", field.replace('"', "\"\"")));
-    if multiline_fields.any(|field| !is_quoted(field) && !is_quoted(field.trim_end_matches(' '))) {
-        return Some("a field starts with a quote (\") and does not end with one".into());
-    }
-    // The line on which a stray quote ends has an ignored column, in addition to those that are read.
-    let min_field_count = (layout.group_columns.len() + 2).min(layout.header.len());
-    let parse_line = |line| {
-        let fields = split_line(line, delimiter);
-        parse_row(&fields, layout).ok().filter(|_| fields.len() >= min_field_count)
-    };
-    let mut lines = source.trim_start_matches('\n').lines();
-    let (name, groups) = parse_line(lines.next()?)?;
-    // The first line of a cell before the name may be any text, so it counts as a row only if it resembles the others.
-    if row.iter().take(layout.name_column).any(|field| field.contains('\n'))
-        && ((has_only_emails && name.as_str().contains('@'))
-            || groups.iter().any(|group| listed_groups.contains(group)))
-    {
-        return Some(format!(
-            "a quote (\") joins the row of {name:?} with the next; remove the quote or the line break"
-        ));
-    }
-    // Text with a closing quote before the first delimiter is the end of a cell, and not the start of a row.
-    let is_end_of_cell = |line: &str| line.split(delimiter).next().is_some_and(|it| it.ends_with('"') && it.len() > 1);
-    let (name, _) = lines
-        .filter(|line| !is_end_of_cell(line))
-        .filter_map(parse_line)
-        .find(|(name, _)| !has_only_emails || name.as_str().contains('@'))?;
-    Some(format!("a quote (\") joins this line with the row of {name:?}; remove the quote or the line break"))
-}
-
-/// Reads one line in which a quote may lack its partner, or be a whole field.
-fn split_line(line: &str, delimiter: char) -> StringRecord {
-    let (pieces, mut fields): (Vec<_>, _) = (line.split(delimiter).map(str::trim).collect(), StringRecord::new());
-    let mut remaining = &pieces[..];
-    while let [first, ..] = remaining {
-        let is_opening = first.len() > 1 && first.starts_with('"');
-        let closing_index = remaining.iter().position(|piece| is_opening && piece.ends_with('"'));
-        match closing_index {
-            Some(index) => fields.push_field(remaining[..=index].join(" ").trim_matches('"')),
-            None => fields.push_field(first),
-        }
-        remaining = &remaining[closing_index.unwrap_or(0) + 1..];
-    }
-    fields
-}
-
 /// Returns the name and its groups.
-fn parse_row(row: &StringRecord, layout: &Layout) -> Result<(Name, Vec<Name>), String> {
+pub(super) fn parse_row(row: &StringRecord, layout: &Layout) -> Result<(Name, Vec<Name>), String> {
     if let Some(field) = row.iter().skip(layout.header.len()).find(|field| !field.is_empty()) {
         return Err(format!("the field {field:?} has no column; separate groups with spaces"));
     }
@@ -262,18 +172,18 @@ fn find_layout(text: &str, name_header: Option<&str>) -> Result<Layout, Refusal>
     })
 }
 
-fn read_rows(text: &str, delimiter: u8) -> csv::StringRecordsIntoIter<&[u8]> {
+pub(super) fn read_rows(text: &str, delimiter: u8) -> csv::StringRecordsIntoIter<&[u8]> {
     create_reader(delimiter).trim(Trim::All).from_reader(text.as_bytes()).into_records()
 }
 
-fn create_reader(delimiter: u8) -> ReaderBuilder {
+pub(super) fn create_reader(delimiter: u8) -> ReaderBuilder {
     let mut builder = ReaderBuilder::new();
     builder.has_headers(false).flexible(true).delimiter(delimiter);
     builder
 }
 
 /// A record's position is before the empty lines that precede it.
-fn find_line(text: &str, position: Option<&Position>) -> Option<u64> {
+pub(super) fn find_line(text: &str, position: Option<&Position>) -> Option<u64> {
     let position = position?;
     let remainder = text.as_bytes().get(position.byte() as usize..)?;
     Some(position.line() + remainder.iter().take_while(|byte| **byte == b'\n').count() as u64)
@@ -292,10 +202,10 @@ pub(super) fn format_tokens(tokens: &[IssuedToken]) -> String {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
-    fn summarize_rows(text: &str) -> Result<Vec<String>, String> {
+    pub fn summarize_rows(text: &str) -> Result<Vec<String>, String> {
         let Roster { invitees, errors } = parse_roster(text, None, &[]).map_err(|error| error.to_string())?;
         errors.first().map_or(Ok(()), |error| Err(error.to_string()))?;
         Ok(invitees.iter().map(|invitee| format!("{}: {}", invitee.name, join_names(&invitee.groups))).collect())

@@ -7,6 +7,7 @@ mod certificate;
 mod command;
 mod credential;
 mod csv_file;
+mod csv_quotes;
 mod handler;
 mod output;
 mod output_file;
