@@ -5,7 +5,7 @@
 //! last replica to be upgraded covers what 0.1.0 wrote beside the others. The directory records where those entries
 //! end, for a replica on a new disk.
 
-use std::{collections::BTreeMap, sync::atomic::Ordering};
+use std::collections::BTreeMap;
 
 use aws_lc_rs::{digest, hmac};
 use serde::{Deserialize, Serialize};
@@ -29,12 +29,12 @@ type Seals = BTreeMap<u64, i64>;
 enum SealFile {
     /// The log began with a tag, so no entry may lack one.
     Tagged,
+    /// The replica started on a new disk, so it cannot tell whether the log had been sealed before.
     Sealed(Seals),
     /// The replica's first start found an unused database, into which a dump from before `started_at` may be restored.
-    Deferred {
-        started_at: UnixSeconds,
-        has_served_before: bool,
-    },
+    Deferred { started_at: UnixSeconds, has_served_before: bool },
+    /// The replica ran an earlier release on this disk, so the directory must accept all of these seals.
+    Upgraded(Seals),
 }
 
 pub(crate) struct AuditSeals {
@@ -59,15 +59,12 @@ impl Controller {
         let pending = match self.state_directory.load_file(FILE_NAME)? {
             None => Some((None, has_served_before)),
             Some(SealFile::Deferred { started_at, has_served_before }) => Some((Some(started_at), has_served_before)),
-            Some(SealFile::Tagged | SealFile::Sealed(_)) => None,
+            Some(SealFile::Tagged | SealFile::Sealed(_) | SealFile::Upgraded(_)) => None,
         };
         if let Some((deferred_at, has_served_before)) = pending {
             let file =
                 create_seal_file(&mut connection, &key_file.derive_seal_key(), deferred_at, has_served_before).await?;
             self.state_directory.save_file(FILE_NAME, &file)?;
-            if let (SealFile::Sealed(seals), true) = (&file, has_served_before) {
-                self.upgrade_seal_bound.store(compute_bound(seals), Ordering::Relaxed);
-            }
         }
         if let Some(seals) = self.load_own_seals()?.filter(|seals| !seals.is_empty()).as_ref().map(encode) {
             let query = sqlx::query("INSERT INTO audit_seals VALUES ($1, $2) ON CONFLICT DO NOTHING");
@@ -78,13 +75,15 @@ impl Controller {
 
     /// Runs after the catch-up. Once the directory has a bound, only a replica's upgrade raises it.
     pub(crate) async fn publish_seal_bound(&self) -> Result<(), Error> {
-        if !matches!(self.state_directory.load_file(FILE_NAME), Ok(Some(SealFile::Tagged | SealFile::Sealed(_)))) {
-            return Ok(());
-        }
+        let upgrade_bound = match self.state_directory.load_file(FILE_NAME) {
+            Ok(Some(SealFile::Upgraded(seals))) => compute_bound(&seals),
+            Ok(Some(SealFile::Tagged | SealFile::Sealed(_))) => 0,
+            Ok(None | Some(SealFile::Deferred { .. })) | Err(_) => return Ok(()),
+        };
         let published_bound = self.get_snapshot().contents.get_seal_bound();
         let bound = match published_bound {
             0 => compute_bound(&self.load_audit_seals().await?.seals),
-            _ => self.upgrade_seal_bound.load(Ordering::Relaxed),
+            _ => upgrade_bound,
         };
         if bound > published_bound {
             let mut transaction = self.begin_transaction(CONTROLLER_ACTOR).await?;
@@ -112,7 +111,7 @@ impl Controller {
     fn load_own_seals(&self) -> Result<Option<Seals>, Error> {
         Ok(match self.state_directory.load_file(FILE_NAME)? {
             None | Some(SealFile::Tagged) => None,
-            Some(SealFile::Sealed(seals)) => Some(seals),
+            Some(SealFile::Sealed(seals) | SealFile::Upgraded(seals)) => Some(seals),
             Some(SealFile::Deferred { .. }) => Some(Seals::new()),
         })
     }
@@ -144,5 +143,6 @@ async fn create_seal_file(
     let rows = sqlx::query("SELECT * FROM audit_log WHERE tag = 0").fetch_all(connection).await?;
     let entries = rows.iter().filter_map(|row| AuditEntry::parse_row(row).ok());
     let entries = entries.filter(|entry| deferred_at.is_none_or(|time| entry.recorded_at <= time));
-    Ok(SealFile::Sealed(entries.map(|entry| (entry.sequence, entry.compute_tag(key))).collect()))
+    let seals = entries.map(|entry| (entry.sequence, entry.compute_tag(key))).collect();
+    Ok(if has_served_before { SealFile::Upgraded(seals) } else { SealFile::Sealed(seals) })
 }

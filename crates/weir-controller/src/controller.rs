@@ -48,8 +48,6 @@ pub struct Controller {
     pub(crate) started_at: tokio::time::Instant,
     /// The latest step of the maintenance could not use the database.
     pub(crate) has_database_failed: AtomicBool,
-    /// The sequence numbers that this replica has sealed at its upgrade are below it. It is 0 after any other start.
-    pub(crate) upgrade_seal_bound: AtomicU64,
 }
 
 /// Locked for each transaction and refresh, so that the database's counters are observed in order.
@@ -93,7 +91,6 @@ impl Controller {
             poll_contacts: PollContacts::default(),
             started_at: tokio::time::Instant::now(),
             has_database_failed: AtomicBool::new(false),
-            upgrade_seal_bound: AtomicU64::new(0),
             config,
             state_directory,
         };

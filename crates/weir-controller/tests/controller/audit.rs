@@ -1,7 +1,8 @@
 //! `audit --verify` on logs with entries that have no tag, as version 0.1.0 and an editor of the database leave them.
 
-use std::fs;
+use std::{fs, net::TcpListener};
 
+use weir_controller::{ControllerConfig, Metrics, Server};
 use weir_directory::Authority;
 
 use crate::{merge::restore_and_recover, support::*};
@@ -130,4 +131,27 @@ async fn restoration_onto_a_new_disk_seals_no_entry_that_had_a_tag() {
     network.run_admin("backup @edited").await.unwrap();
     restore_and_recover(&mut network, &mut relay, Some("edited")).await;
     assert_edited(&network).await;
+}
+
+#[tokio::test]
+async fn entries_of_a_rolling_upgrade_verify_after_a_first_start_that_fails() {
+    let mut network = start_upgraded_network().await;
+    let untagged_count = network.query_admin("audit --verify").await["untagged_count"].as_u64().unwrap();
+    // The same disk stands for the last replica, whose port is in use at its first start.
+    network.stop_replica(0).await;
+    edit_database(&network, APPEND_UNTAGGED_ENTRY).await;
+    fs::remove_file(network.get_path("replica-0/audit-seals")).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = ControllerConfig { listen: listener.local_addr().unwrap(), ..network.config.clone() };
+    assert!(Server::bind(config, network.get_state_directory("replica-0"), Metrics::default()).await.is_err());
+    // The failed start has sealed the log, so the next one must accept no later entry.
+    edit_database(&network, APPEND_UNTAGGED_ENTRY).await;
+    network.start_replica(0).await;
+    assert_edited(&network).await;
+    edit_database(
+        &network,
+        "DELETE FROM audit_log WHERE sequence >= (SELECT MAX(sequence) FROM audit_log WHERE tag = 0)",
+    )
+    .await;
+    assert_eq!(network.query_admin("audit --verify").await["untagged_count"], untagged_count + 1);
 }
