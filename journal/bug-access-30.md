@@ -14,7 +14,7 @@ Found by a model tester of the controller's fixes.
 
 **Test.** `no_command_for_its_name_readmits_a_credential_that_was_cut_off`, `merge_readmits_no_credential_that_the_other_branch_has_cut_off` and `merged_enrollment_that_was_cut_off_gets_no_group_of_a_later_token` of weir-controller's `cutoff`, which fail without the fix.
 
-The end of `upgrade::sync_after_a_restoration_revokes_a_leaver_whose_enrollment_is_unpublished` asserted the cause: that a later list readmits the laptop. It now requires that the laptop stays refused, and that the list's token gives exactly the listed group.
+The end of `upgrade::sync_after_a_restoration_revokes_a_leaver_whose_enrollment_is_unpublished` asserted the cause: that a later list readmits the laptop. It now requires that the laptop stays refused, and that the list's token gives exactly the listed group. A second model found it as strict.
 
 **Rerun.** The finder's script is lost. A new one, with a leaver whom cdf109b enrolled, shows the bug before the fix. It holds after it, with `invite --re-enroll` and with `sync`.
 

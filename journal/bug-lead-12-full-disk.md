@@ -16,4 +16,4 @@ Found by a model tester of the operator's tools.
 
 **Rerun.** `node_disk_faults.py` holds.
 
-**Cost.** A connector whose directory did not fit needs a controller for its next start.
+**Cost.** A connector whose directory did not fit needed a controller for its next start, so since [failover-74](bug-failover-74.md) only a relay overwrites the file.

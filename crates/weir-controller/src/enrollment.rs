@@ -259,8 +259,12 @@ pub(crate) fn check_enrollment<'a>(
         return Err(AdmissionError::NotListed);
     }
     // A retired key may be stolen, so its signature counts only where the database or the directory confirms the keys.
-    let is_confirmed = stored.is_some() || listed == Some((subject.kind, presented.keys));
-    if presented.key_index < snapshot.authority.oldest_key_index && !is_confirmed {
+    let is_confirmed = || {
+        stored.is_some()
+            || listed == Some((subject.kind, presented.keys))
+            || (subject.kind == Kind::Technician && snapshot.has_record(presented))
+    };
+    if presented.key_index < snapshot.authority.oldest_key_index && !is_confirmed() {
         return Err(AdmissionError::RetiredKey);
     }
     Ok(stored)

@@ -16,6 +16,11 @@ pub enum Error {
     NetworkExists(String),
     #[error("the database belongs to a network other than that of `network-key`")]
     WrongNetwork,
+    #[error(
+        "`network-key` and the database hold signing keys of different rotations; if the nodes accept the replica that \
+         wrote the database, copy its `network-key` here, and otherwise copy this one there and restore the backup again"
+    )]
+    DivergedKeys,
     #[error("there is no admin credential at {}; set admin.credential, or run `weir admin init`", .0.display())]
     NoAdminCredential(PathBuf),
     #[error("{} already exists, and is not overwritten", .0.display())]

@@ -132,5 +132,6 @@ impl Maintenance {
         remaining < lifetime - lifetime / 10
             || (remaining > lifetime && !self.has_checked_lifetime)
             || snapshot.authority.chain() != &snapshot.directory.head().chain
+            || snapshot.authority.oldest_key_index > snapshot.directory.head().oldest_key_index
     }
 }

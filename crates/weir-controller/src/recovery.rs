@@ -9,7 +9,7 @@ use crate::{
     catch_up::CatchUp,
     controller::{CONTROLLER_ACTOR, Controller},
     edit_versions::EditVersions,
-    error::Error,
+    error::{Error, refuse_input},
     merge::{Merge, find_first_difference},
     records::{has_unrecorded_restoration, load_record, record_restoration},
     snapshot::Snapshot,
@@ -203,6 +203,26 @@ impl Controller {
 }
 
 impl Transaction<'_> {
+    /// After a retirement, only a node whose keys the directory lists can bring the changes that a restoration lost.
+    /// A database that began from the key alone lists only the nodes that have enrolled since, until its first merge.
+    pub async fn check_merge_survives_retirement(&mut self) -> Result<(), Error> {
+        let statement = "SELECT 1 FROM audit_log WHERE sequence = 1 AND action = 'skip-catch-up' AND NOT EXISTS \
+                         (SELECT 1 FROM audit_log WHERE action = 'recover' AND detail LIKE 'directory version %')";
+        if !self.restoration.is_recent(self.now)
+            || sqlx::query(statement).fetch_optional(self.connection()).await?.is_none()
+        {
+            return Ok(());
+        }
+        let enrolled_count = self.base.directory.enrolled_relays().count();
+        if enrolled_count > 0 && enrolled_count == self.contents().relays.iter().count() {
+            return Ok(());
+        }
+        let message = "nothing was retired, because the controller started from `network-key` alone and the relays' \
+                       directory could never be merged afterwards; start one of the former relays, or enroll each relay of \
+                       the topology again";
+        Err(refuse_input(None, message).into())
+    }
+
     async fn record_restoration(&mut self, generation: u64) -> Result<(), Error> {
         let now = self.now;
         record_restoration(self.connection(), generation, now).await

@@ -5,7 +5,8 @@
 //! write is refused with [`Refusal::Superseded`], and only a caller that still waits sends it again.
 //!
 //! A caller also sends a request again if its reply is lost. A request of one write then gets the stored reply. Any other
-//! continues, unless that would undo what a later command did to a subject of its earlier writes.
+//! continues, unless that would undo what a later command did. After a refusal, only the subjects of its earlier
+//! writes count, because the other command was concurrent.
 
 use std::collections::BTreeSet;
 
@@ -22,6 +23,7 @@ use crate::{
 
 /// A write's scope is kept for this many further writes.
 const RETAINED_WRITE_COUNT: u64 = 10_000;
+const REPLACED_MESSAGE: &str = "a later `sync` of another staff list has replaced this one";
 
 /// What one transaction changed.
 #[derive(Serialize, Deserialize)]
@@ -42,7 +44,7 @@ pub(crate) struct RequestContext {
     /// Writes up to this one precede the request, or are in `concurrent_subjects`.
     write_count: u64,
     concurrent_subjects: BTreeSet<String>,
-    /// The subjects of earlier attempts that another command has changed since.
+    /// The subjects that a later command has changed since an earlier attempt.
     overwritten_subjects: BTreeSet<String>,
     has_written: bool,
 }
@@ -88,7 +90,7 @@ impl RequestContext {
             if other.staff_digest.is_some() && other.staff_digest != self.staff_digest {
                 // Two runs that restarted each other would never end.
                 return Err(match self.staff_digest.is_some() && self.has_written {
-                    true => refuse_input(None, "a later `sync` of another staff list has replaced this one").into(),
+                    true => refuse_input(None, REPLACED_MESSAGE).into(),
                     false => Refusal::Superseded.into(),
                 });
             }
@@ -105,11 +107,11 @@ impl RequestContext {
         }
         if let Some(command_id) = self.options.command_id {
             if !self.has_written {
-                self.overwritten_subjects = load_overwritten_subjects(connection, command_id).await?;
+                self.overwritten_subjects = self.load_overwritten_subjects(connection, command_id).await?;
             }
             if let Some(subject) = self.overwritten_subjects.intersection(&subjects).next() {
                 let message = format!(
-                    "this command was interrupted after it had changed {subject:?}, which another command has changed since; \
+                    "this command was interrupted, and another command has changed {subject:?} since; \
                      check `weir admin audit` before you run it again"
                 );
                 return Err(refuse_input(None, message).into());
@@ -123,21 +125,30 @@ impl RequestContext {
         (self.write_count, self.has_written) = (write_count, true);
         Ok(())
     }
-}
 
-async fn load_overwritten_subjects(connection: &mut AnyConnection, command_id: i64) -> Result<BTreeSet<String>, Error> {
-    let statement = "SELECT scope, COALESCE(command_id, 0) AS command_id FROM admin_writes \
+    async fn load_overwritten_subjects(
+        &self,
+        connection: &mut AnyConnection,
+        command_id: i64,
+    ) -> Result<BTreeSet<String>, Error> {
+        let statement = "SELECT scope, COALESCE(command_id, 0) AS command_id FROM admin_writes \
                      LEFT JOIN command_writes USING (write_count) \
                      WHERE write_count >= (SELECT MIN(write_count) FROM command_writes WHERE command_id = $1) \
                      ORDER BY write_count";
-    let (mut own, mut overwritten) = (BTreeSet::new(), BTreeSet::new());
-    for row in sqlx::query(statement).bind(command_id).fetch_all(connection).await? {
-        let WriteScope { subjects, .. } = get_encoded(&row, "scope")?;
-        if row.try_get::<i64, _>("command_id")? == command_id {
-            own.extend(subjects);
-        } else {
-            overwritten.extend(subjects.intersection(&own).cloned());
+        let (mut own, mut overwritten) = (BTreeSet::new(), BTreeSet::new());
+        for row in sqlx::query(statement).bind(command_id).fetch_all(connection).await? {
+            let WriteScope { subjects, staff_digest } = get_encoded(&row, "scope")?;
+            if row.try_get::<i64, _>("command_id")? == command_id {
+                own.extend(subjects);
+            } else if !self.options.has_failed_over {
+                overwritten.extend(subjects.intersection(&own).cloned());
+            } else if staff_digest.zip(self.staff_digest.as_ref()).is_some_and(|(other, own)| other != *own) {
+                return Err(refuse_input(None, REPLACED_MESSAGE).into());
+            } else {
+                // A staff list also sets the names that it leaves unchanged. The empty subject is the network's.
+                overwritten.extend(subjects.into_iter().filter(|subject| !subject.is_empty()));
+            }
         }
+        Ok(overwritten)
     }
-    Ok(overwritten)
 }

@@ -87,6 +87,11 @@ pub(crate) async fn load_deltas(
 
 fn open_authority(row: &AnyRow, key_file: &KeyFile) -> Result<Authority, Error> {
     let mut authority = key_file.open_authority(&row.try_get::<Vec<u8>, _>("sealed_authority")?)?;
+    let (stored_chain, own_chain) = (authority.chain(), key_file.authority.chain());
+    // Either may hold the only copy of the key that the nodes follow.
+    if !stored_chain.extends(own_chain) && !own_chain.extends(stored_chain) {
+        return Err(Error::DivergedKeys);
+    }
     // A restored database must not undo a rotation or a retirement that the key file has seen.
     if key_file.authority.chain().newest_index() > authority.chain().newest_index() {
         authority = key_file.authority.clone();

@@ -3,9 +3,11 @@
 //! In that view, a technician whom nodes know only by an encrypted record has an ordinary entry. Such an entry is
 //! published once it is edited, because nodes must then enforce it.
 
-use weir_directory::{Authority, Contents, Directory, IdentityOverride, Table, UnixSeconds};
+use weir_directory::{
+    Authority, Contents, Directory, EnrollmentRecord, IdentityOverride, RecordKey, Table, UnixSeconds,
+};
 
-use crate::key_file::KeyFile;
+use crate::{key_file::KeyFile, records::Enrollment};
 
 /// Longer than a node's report counts as recent.
 const HISTORY_SECONDS: u64 = 30;
@@ -20,6 +22,7 @@ pub(crate) struct Snapshot {
     pub enrollments: Table<IdentityOverride>,
     /// The version and issue time of `directory`, of the recent ones, and of the one before those.
     pub history: Vec<(u64, UnixSeconds)>,
+    record_key: RecordKey,
 }
 
 impl Snapshot {
@@ -27,14 +30,24 @@ impl Snapshot {
     pub fn new(authority: Authority, directory: Directory, key_file: &KeyFile, ancestor: Option<&Self>) -> Self {
         let (base_version, mut enrollments) =
             ancestor.map(|it| (it.directory.version(), it.enrollments.clone())).unwrap_or_default();
-        directory.contents().decrypt_records(&key_file.derive_record_key(), base_version, &mut enrollments);
+        let record_key = key_file.derive_record_key();
+        directory.contents().decrypt_records(&record_key, base_version, &mut enrollments);
         let mut contents = directory.contents().clone_without_records();
         let published = std::mem::replace(&mut contents.identities, enrollments.clone());
         contents.identities.merge_changes(published);
         let (previous, issued_at) = (ancestor.map_or(&[][..], |it| &it.history), directory.head().issued_at);
         let first_index = previous.iter().rposition(|(_, time)| time + HISTORY_SECONDS < issued_at).unwrap_or(0);
         let history = [&previous[first_index..], &[(directory.version(), issued_at)]].concat();
-        Self { authority, directory, contents, enrollments, history }
+        Self { authority, directory, contents, enrollments, history, record_key }
+    }
+
+    /// Returns whether the name's newest record is that of `enrollment`.
+    pub fn has_record(&self, Enrollment { subject, keys, .. }: &Enrollment) -> bool {
+        let (name, generation) = (&subject.name, subject.generation);
+        let newest = self.enrollments.get(name.as_str()).filter(|entry| entry.minimum_generation == generation);
+        newest.and_then(|entry| entry.groups.as_deref()).is_some_and(|groups| {
+            self.directory.contents().has_record(&self.record_key, &EnrollmentRecord { name, generation, keys, groups })
+        })
     }
 
     pub fn create_empty(key_file: &KeyFile) -> Self {

@@ -62,6 +62,16 @@ impl EnrollmentRecord<'_> {
     fn compute_id(&self) -> String {
         format_fingerprint(RESERVED_PREFIX, &(self.name, self.generation, self.keys))
     }
+
+    /// Returns the names of its entries.
+    fn encrypt_parts(&self, key: &RecordKey) -> Vec<String> {
+        let (id, mut bytes) = (self.compute_id(), encode(&(self.name, self.groups)));
+        let padding = vec![0_u8; PADDING_SIZE - 1 - bytes.len() % PADDING_SIZE];
+        bytes.extend(encode(&padding));
+        key.apply_keystream(&id, &mut bytes);
+        let parts = bytes.chunks(PART_SIZE).enumerate();
+        parts.map(|(index, part)| format!("{id}{index:x}{}", BASE32_DNSSEC.encode(part))).collect()
+    }
 }
 
 /// The result is too short to be a part of a record.
@@ -75,15 +85,15 @@ fn format_fingerprint(prefix: &str, value: &impl Serialize) -> String {
 impl Contents {
     /// The caller adds each record once, because its id is the cipher's nonce.
     pub fn add_record(&mut self, key: &RecordKey, record: &EnrollmentRecord<'_>) {
-        let (id, mut bytes) = (record.compute_id(), encode(&(record.name, record.groups)));
-        let padding = vec![0_u8; PADDING_SIZE - 1 - bytes.len() % PADDING_SIZE];
-        bytes.extend(encode(&padding));
-        key.apply_keystream(&id, &mut bytes);
-        for (index, part) in bytes.chunks(PART_SIZE).enumerate() {
-            let name = format!("{id}{index:x}{}", BASE32_DNSSEC.encode(part));
+        for name in record.encrypt_parts(key) {
             let entry = IdentityOverride { minimum_generation: record.generation, groups: None };
             self.identities.insert(name.parse().expect("a name and 64 groups fit in 16 parts"), entry);
         }
+    }
+
+    /// The ciphertext is compared too, so the fingerprint of another name's record does not match.
+    pub fn has_record(&self, key: &RecordKey, record: &EnrollmentRecord<'_>) -> bool {
+        record.encrypt_parts(key).iter().all(|name| self.identities.get(name).is_some())
     }
 
     /// Adds the records that are newer than `base_version` to `enrollments`, which keeps each name's newest.

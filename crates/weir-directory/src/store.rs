@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Directory, DirectoryError, Identity, KeyChain, Scope, Update};
+use crate::{Directory, DirectoryError, Identity, KeyChain, Role, Scope, Update};
 
 const MAGIC: &[u8; 4] = b"weir";
 const FORMAT_VERSION: u8 = 1;
@@ -63,12 +63,14 @@ impl StateDirectory {
         self.save_file(DIRECTORY_FILE, &directory.create_update(0, Scope::Full))
     }
 
-    /// Like [`Self::save_directory`], but a full disk does not keep the older directory, which may lack a revocation.
-    /// The file is then overwritten in place, and an incomplete one fails to load.
-    pub fn replace_directory(&self, directory: &Directory) -> Result<(), StoreError> {
+    /// Like [`Self::save_directory`], but a relay's full disk does not keep the older directory, with which it would
+    /// vote against a revocation. The file is then overwritten in place, and an incomplete one fails to load. Any other
+    /// `role` has no vote, and needs the older file's addresses to start without a controller.
+    pub fn replace_directory(&self, directory: &Directory, role: Role) -> Result<(), StoreError> {
         match self.save_directory(directory) {
             Err(StoreError::Io { path, error })
                 if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+                    && role == Role::Relay
                     && path.exists() =>
             {
                 let bytes = encode_file(&directory.create_update(0, Scope::Full));

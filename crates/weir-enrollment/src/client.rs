@@ -74,6 +74,18 @@ impl<'a> Client<'a> {
         timeout: Duration,
         record_progress: &(dyn Fn() + Sync),
     ) -> Result<(T, String), Error> {
+        self.send_with_failover(&|_| path.into(), body, timeout, record_progress).await
+    }
+
+    /// Like [`Self::send_observed_request`]. `get_path` is told whether an earlier attempt has failed, and so may have
+    /// taken effect.
+    pub async fn send_with_failover<T: DeserializeOwned>(
+        &self,
+        get_path: &(dyn Fn(bool) -> String + Sync),
+        body: &(impl Serialize + Sync),
+        timeout: Duration,
+        record_progress: &(dyn Fn() + Sync),
+    ) -> Result<(T, String), Error> {
         let body = Bytes::from(weir_directory::encode(body));
         let mut remaining = self.addresses.clone();
         let mut error = Error::NoController;
@@ -82,6 +94,7 @@ impl<'a> Client<'a> {
                 Ok(connection) => connection,
                 Err(dial_error) => return Err(select_error(error, dial_error)),
             };
+            let path = get_path(remaining.len() < self.addresses.len());
             let address = remaining.remove(index);
             let progress = Notify::new();
             let record_progress = || {
@@ -91,7 +104,7 @@ impl<'a> Client<'a> {
             let wait_for_silence = async { while tokio::time::timeout(timeout, progress.notified()).await.is_ok() {} };
             let reply = tokio::select! {
                 biased;
-                reply = self.exchange_messages(stream, path, body.clone(), &record_progress) => reply,
+                reply = self.exchange_messages(stream, &path, body.clone(), &record_progress) => reply,
                 () = wait_for_silence => Err(format!("no reply within {timeout:?}").into()),
             };
             let next_error = match reply {

@@ -51,11 +51,7 @@ impl DirectoryCache {
         let write_file = move || {
             let mut saved_version = saved_version.lock().unwrap_or_else(PoisonError::into_inner);
             if *saved_version < directory.version() {
-                match role {
-                    // It enforces no revocation, and needs a directory to start without a controller.
-                    Role::Client => state_directory.save_directory(&directory)?,
-                    Role::Relay | Role::Connector => state_directory.replace_directory(&directory)?,
-                }
+                state_directory.replace_directory(&directory, role)?;
                 *saved_version = directory.version();
             }
             Ok(())

@@ -33,6 +33,8 @@ pub(crate) struct RequestOptions {
     pub preview_digest: Option<i64>,
     /// How many changes the command has received in [`AdminReply::PartlySynced`].
     pub reported_change_count: Option<i64>,
+    /// An earlier attempt got no result, so what other commands have done since its first write counts as later.
+    pub has_failed_over: bool,
 }
 
 impl RequestOptions {
@@ -42,12 +44,17 @@ impl RequestOptions {
             command_id: get_value("command"),
             preview_digest: get_value("preview"),
             reported_change_count: get_value("reported"),
+            has_failed_over: get_value("failover").is_some(),
         }
     }
 
     pub fn to_query(self) -> String {
-        let pairs =
-            [("command", self.command_id), ("preview", self.preview_digest), ("reported", self.reported_change_count)];
+        let pairs = [
+            ("command", self.command_id),
+            ("preview", self.preview_digest),
+            ("reported", self.reported_change_count),
+            ("failover", self.has_failed_over.then_some(1)),
+        ];
         let pairs = pairs.into_iter().filter_map(|(name, value)| Some((name, value?.to_string())));
         form_urlencoded::Serializer::new(String::new()).extend_pairs(pairs).finish()
     }

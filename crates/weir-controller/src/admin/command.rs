@@ -4,6 +4,7 @@ use std::{
     collections::HashSet,
     io::{self, IsTerminal, Write},
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
 
@@ -73,6 +74,7 @@ pub async fn run(args: AdminArgs, context: &AdminContext, output: &mut (dyn Writ
         command_id,
         preview_digest: None,
         reported_change_count: 0,
+        has_failed_over: AtomicBool::new(false),
         has_tokens_in_output: false,
     };
     let text = session.execute_command(args.command).await?;
@@ -92,6 +94,7 @@ struct Session<'a> {
     command_id: i64,
     preview_digest: Option<i64>,
     reported_change_count: i64,
+    has_failed_over: AtomicBool,
     has_tokens_in_output: bool,
 }
 
@@ -410,14 +413,17 @@ impl Session<'_> {
     async fn exchange_messages(&self, request: AdminRequest) -> Result<(AdminResponse, Result<(), Error>), Error> {
         let path = self.get_credential_path();
         let stored = AdminCredential::load(&path)?;
-        let options = RequestOptions {
-            command_id: Some(self.command_id),
-            preview_digest: self.preview_digest,
-            reported_change_count: Some(self.reported_change_count),
+        let get_target = |is_failover| {
+            let options = RequestOptions {
+                command_id: Some(self.command_id),
+                preview_digest: self.preview_digest,
+                reported_change_count: Some(self.reported_change_count),
+                has_failed_over: self.has_failed_over.fetch_or(is_failover, Ordering::Relaxed) || is_failover,
+            };
+            format!("{ADMIN_PATH}?{}", options.to_query())
         };
-        let target = format!("{ADMIN_PATH}?{}", options.to_query());
         let credential = self.select_controllers(stored.clone());
-        let (response, address) = credential.post_request(&self.context.dialer, &target, &request).await?;
+        let (response, address) = credential.post_request(&self.context.dialer, &get_target, &request).await?;
         let renewal = stored.update_file(&path, &response, address);
         Ok((response, renewal))
     }

@@ -101,21 +101,22 @@ impl AdminCredential {
         dialer: &Dialer,
         request: &AdminRequest,
     ) -> Result<AdminResponse, weir_enrollment::Error> {
-        Ok(self.post_request(dialer, ADMIN_PATH, request).await?.0)
+        Ok(self.post_request(dialer, &|_| ADMIN_PATH.into(), request).await?.0)
     }
 
-    /// `target` is [`ADMIN_PATH`] with an optional query. Also returns the address that answered.
+    /// `get_target` returns [`ADMIN_PATH`] with an optional query; see [`Client::send_with_failover`].
+    /// Also returns the address that answered.
     pub(super) async fn post_request(
         &self,
         dialer: &Dialer,
-        target: &str,
+        get_target: &(dyn Fn(bool) -> String + Sync),
         request: &AdminRequest,
     ) -> Result<(AdminResponse, String), weir_enrollment::Error> {
         let (addresses, authorization) = (self.controllers.clone(), Some(encode_authorization(&self.certificate)));
         let client = Client { dialer, addresses, key: &self.key, pinned_key: self.pinned_key, authorization };
         let (deadline, mut retry_delay) = (Instant::now() + ADMIN_TIMEOUT, MIN_RETRY_DELAY);
         loop {
-            match client.send_observed_request(target, request, ADMIN_TIMEOUT, &|| ()).await {
+            match client.send_with_failover(get_target, request, ADMIN_TIMEOUT, &|| ()).await {
                 Err(weir_enrollment::Error::Refused(Refusal::Superseded)) if Instant::now() < deadline => {}
                 result => return result,
             }

@@ -177,6 +177,7 @@ impl Controller {
                     self.check_all_renewed().await?;
                 }
                 let mut transaction = begin().await?;
+                transaction.check_merge_survives_retirement().await?;
                 transaction.authority.oldest_key_index = transaction.authority.chain().newest_index();
                 transaction.record_key_change("retire-keys");
                 (transaction, AdminReply::Done)
@@ -201,19 +202,20 @@ impl Controller {
             matches!(identity.state, IdentityState::Enrolled | IdentityState::Unknown)
                 && identity.key_index != Some(newest_index)
         });
-        let Some(example) = unrenewed.first() else {
-            if self.load_restoration().await?.is_recent(get_unix_seconds()) {
-                let message = "the database was restored less than one credential lifetime ago, and may not list every \
-                               credential signed by an older key; --force locks their holders out until they enroll again";
-                return Err(refuse_input(None, message).into());
-            }
-            return Ok(());
-        };
-        let message = format!(
+        let mut reasons = Vec::from_iter(unrenewed.first().map(|example| format!(
             "credentials signed by an older key: {}, among them {:?}; --force cuts nodes off until they renew, and admins for good",
             unrenewed.len(),
             example.name
-        );
+        )));
+        if self.load_restoration().await?.is_recent(get_unix_seconds()) {
+            let reason = "the database was restored less than one credential lifetime ago, and may not list every \
+                          credential signed by an older key; --force locks their holders out until they enroll again";
+            reasons.push(reason.into());
+        }
+        if reasons.is_empty() {
+            return Ok(());
+        }
+        let message = reasons.join("; also, ");
         Err(refuse_input(None, message).into())
     }
 }

@@ -21,11 +21,10 @@ pub(super) trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 
 impl Server {
-    /// Connects, and forwards the startup message of `driver` and the first byte of the answer.
-    pub(super) async fn start_session(&self, driver: &mut UnixStream) -> io::Result<Box<dyn Stream>> {
-        let length = driver.read_u32().await?;
-        let mut startup = length.to_be_bytes().to_vec();
-        (&mut *driver).take(length.saturating_sub(4).into()).read_to_end(&mut startup).await?;
+    /// Connects, and forwards the startup message of `driver` and the first byte of the answer. Returns `None` if `driver`
+    /// closes first, as it does for a cancelled request.
+    pub(super) async fn start_session(&self, driver: &mut UnixStream) -> io::Result<Option<Box<dyn Stream>>> {
+        let Ok(startup) = read_startup_message(driver).await else { return Ok(None) };
         let send_startup = |mut stream: Box<dyn Stream>| async {
             stream.write_all(&startup).await?;
             stream.flush().await?;
@@ -39,8 +38,7 @@ impl Server {
                 (message_type, stream) = plaintext;
             }
         }
-        driver.write_u8(message_type).await?;
-        Ok(stream)
+        Ok(driver.write_u8(message_type).await.ok().map(|()| stream))
     }
 
     pub(super) async fn connect(&self) -> io::Result<Box<dyn Stream>> {
@@ -92,12 +90,38 @@ impl Server {
     }
 }
 
+async fn read_startup_message(driver: &mut UnixStream) -> io::Result<Vec<u8>> {
+    let length = driver.read_u32().await?;
+    let mut message = length.to_be_bytes().to_vec();
+    message.resize(message.len().max(length as usize), 0);
+    driver.read_exact(&mut message[4..]).await?;
+    Ok(message)
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
     use crate::postgresql::url::PostgreSqlUrl;
+
+    #[tokio::test]
+    async fn closed_driver_is_no_failure_of_the_server() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("postgres://{}/weir?sslmode=disable", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            let mut stream = listener.accept().await?.0;
+            stream.read_u64().await?;
+            stream.write_u8(b'R').await
+        });
+        let server = PostgreSqlUrl::parse(&url, |_| None).unwrap().server.unwrap();
+        for startup in [&[][..], &[0, 0, 0, 8, 0, 3, 0, 0]] {
+            let (mut driver, mut peer) = UnixStream::pair().unwrap();
+            peer.write_all(startup).await.unwrap();
+            drop(peer);
+            assert!(server.start_session(&mut driver).await.is_ok(), "{startup:?}");
+        }
+    }
 
     #[tokio::test]
     async fn silent_address_does_not_hide_the_next_one() {

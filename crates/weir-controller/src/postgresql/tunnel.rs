@@ -105,7 +105,8 @@ async fn accept_connections(
 
 async fn forward_connection(mut driver: UnixStream, server: Arc<Server>) {
     match server.start_session(&mut driver).await {
-        Ok(mut stream) => _ = tokio::io::copy_bidirectional(&mut driver, &mut stream).await,
+        Ok(Some(mut stream)) => _ = tokio::io::copy_bidirectional(&mut driver, &mut stream).await,
+        Ok(None) => {}
         Err(error) => tracing::warn!(event = "database_unreachable", %error),
     }
 }

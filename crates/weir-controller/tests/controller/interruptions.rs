@@ -248,10 +248,16 @@ async fn command_whose_reply_is_lost_does_not_undo_a_later_one() {
         ("revoke ada", "invite ada --re-enroll", true),
         ("sync @wide.csv --yes", "set-groups ada field", false),
         ("invite ada --re-enroll", "revoke ada", false),
+        // The first attempt of these does not change the name that the later command does.
+        ("sync @joiner.csv --yes", "set-groups ada ops", false),
+        ("sync @joiner.csv --yes", "invite cy --group ops", false),
+        ("sync @joiner.csv --yes", "sync @wide.csv --yes", false),
+        ("sync @joiner.csv --yes", "revoke --force cy", true),
     ] {
         let (network, mut expected) = (Network::start().await, Value::Null);
         network.add_node("ada --group field").await;
         fs::write(network.get_path("wide.csv"), "name,groups\nada,ops\n").unwrap();
+        fs::write(network.get_path("joiner.csv"), "name,groups\nada,field\nbo,field\n").unwrap();
         let run_later = async || {
             network.run_admin(later).await.unwrap();
             expected = network.query_admin("list technicians").await;

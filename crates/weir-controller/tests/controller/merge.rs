@@ -3,7 +3,7 @@
 use std::{fs, time::Duration};
 
 use serde_json::json;
-use weir_directory::AdmissionError;
+use weir_directory::{AdmissionError, Authority, Credential, Identity, NodeKeys};
 
 use crate::{staff::sync_rows, support::*};
 
@@ -348,4 +348,49 @@ async fn preview_of_a_group_removal_counts_the_members_that_only_the_directory_h
     restore_and_recover(&mut network, &mut relay, Some("backup.db")).await;
     let output = network.apply_topology(&TOPOLOGY.replace("field", "sales")).await.unwrap();
     assert!(output.contains("group field: memberships deleted: 2"), "{output}");
+}
+
+#[tokio::test]
+async fn retirement_waits_for_a_merge_if_no_listed_node_could_bring_it() {
+    let (mut network, mut relay, ada) = start_with_backup().await;
+    restore_and_fork(&mut network, &mut relay, None).await;
+    network.run_admin("rotate-key").await.unwrap();
+    for has_new_relay in [false, true] {
+        if has_new_relay {
+            network.apply_topology(TOPOLOGY).await.unwrap();
+            network.add_node("relay-1").await;
+        }
+        let error = network.run_admin("retire-keys --force").await.unwrap_err();
+        assert!(error.contains("could never be merged"), "{error}");
+    }
+    relay.synchronize_directory().await;
+    for command in ["retire-keys --force", "revoke ada"] {
+        network.run_admin(command).await.unwrap();
+    }
+    relay.renew_identity().await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&ada), Err(AdmissionError::Revoked));
+}
+
+#[tokio::test]
+async fn record_lets_a_lost_enrollment_renew_after_a_retirement() {
+    let (mut network, mut relay, _) = start_with_backup().await;
+    let mut bo = network.add_node("bo --group field").await;
+    let key_file = network.get_state_directory("replica-0").load_file::<([u8; 32], Authority)>("network-key");
+    restore_and_recover(&mut network, &mut relay, Some("backup.db")).await;
+    for command in ["rotate-key", "retire-keys --force"] {
+        network.run_admin(command).await.unwrap();
+    }
+
+    // The retired key signs the same name and generation for other keys.
+    let (state_directory, keys) = (network.get_state_directory("other"), NodeKeys::generate(&mut rand::rng()));
+    let credential = Credential { keys: keys.public_keys(), ..bo.identity.credential().clone() };
+    let signed_credential = key_file.unwrap().unwrap().1.sign_credential(credential);
+    state_directory.save_identity(&Identity { keys, signed_credential, ..bo.identity.clone() }).unwrap();
+    let result = weir_enrollment::renew_identity(&create_dialer(), &state_directory).await;
+    assert_eq!(get_refusal(result), AdmissionError::RetiredKey.into());
+
+    tokio::try_join!(bo.renew_identity(), relay.renew_identity()).unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!((relay.admit_node(&bo), relay.is_authorized(&bo, "tickets")), (Ok(()), true));
 }

@@ -4,7 +4,12 @@ use serde_json::json;
 use weir_directory::{AdmissionError, Directory, DirectoryError, Scope};
 use weir_enrollment::api::Refusal;
 
-use crate::{merge::restore_and_recover, staff::sync_rows, support::*};
+use crate::{
+    merge::{copy_disk, restore_and_recover},
+    staff::sync_rows,
+    support::*,
+    upgrade::enroll_unpublished,
+};
 
 #[tokio::test]
 async fn restored_controller_answers_only_after_it_has_the_newest_directory() {
@@ -155,7 +160,7 @@ async fn old_database_does_not_undo_a_key_retirement() {
     let mut network = Network::start().await;
     let (mut relay, mut ada) = (network.add_node("relay-0").await, network.add_node("ada").await);
     network.run_admin("backup @backup.db").await.unwrap();
-    let mut unrecorded = network.add_node("bo").await;
+    let mut unrecorded = enroll_unpublished(&network, "bo").await;
     network.run_admin("rotate-key").await.unwrap();
     network.run_admin("retire-keys --force").await.unwrap();
     relay.synchronize_directory().await;
@@ -240,4 +245,44 @@ async fn add_admin_takes_no_name_that_only_the_directory_knows() {
         let error = network.run_admin(&format!("add-admin {name} --output @new")).await.unwrap_err();
         assert!(error.contains("in use"), "{error}");
     }
+}
+
+#[tokio::test]
+async fn database_with_another_rotation_does_not_overwrite_the_key_file() {
+    let mut network = Network::start().await;
+    let key_path = network.get_path("replica-0/network-key");
+    let first_file = fs::read(&key_path).unwrap();
+    network.run_admin("backup @backup.db").await.unwrap();
+    fs::copy(network.get_path("admin"), network.get_path("first-admin")).unwrap();
+    network.run_admin("rotate-key").await.unwrap();
+    let rotated_file = fs::read(&key_path).unwrap();
+
+    // A replica that has missed the rotation serves the backup, and rotates too.
+    fs::write(&key_path, first_file).unwrap();
+    fs::copy(network.get_path("first-admin"), network.get_path("admin")).unwrap();
+    network.restore_disk(Some("backup.db")).await;
+    network.run_admin("rotate-key").await.unwrap();
+    network.stop_replica(0).await;
+
+    fs::write(&key_path, &rotated_file).unwrap();
+    let result =
+        weir_controller::Controller::open(network.config.clone(), network.get_state_directory("replica-0")).await;
+    assert!(fs::read(&key_path).unwrap() == rotated_file, "the key of the first rotation is lost");
+    assert!(result.err().unwrap().to_string().contains("different rotations"));
+}
+
+#[tokio::test]
+async fn retirement_that_only_the_key_file_has_reaches_the_nodes() {
+    let mut network = Network::start().await;
+    let (mut relay, ada) = (network.add_node("relay-0").await, network.add_node("ada").await);
+    network.run_admin("rotate-key").await.unwrap();
+    relay.renew_identity().await.unwrap();
+    copy_disk(&mut network, &mut relay).await;
+    network.run_admin("retire-keys --force").await.unwrap();
+    network.restore_disk(Some("disk.db")).await;
+    wait_until("the relay refuses the retired key", async || {
+        relay.synchronize_directory().await;
+        relay.admit_node(&ada) == Err(AdmissionError::RetiredKey)
+    })
+    .await;
 }

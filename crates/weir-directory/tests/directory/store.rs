@@ -83,10 +83,15 @@ fn full_disk_keeps_no_older_directory() {
     let (state_directory, identity, _) = save_state(Path::new(&path), "relay-0", Role::Relay);
     fs::write(Path::new(&path).join("filler"), [0; 64 << 10]).unwrap_err();
     let (authority, mut contents) = (create_authority(), create_contents());
-    state_directory.replace_directory(&sign_contents(&authority, contents.clone(), 8)).unwrap();
+    state_directory.replace_directory(&sign_contents(&authority, contents.clone(), 8), Role::Relay).unwrap();
     assert_eq!(state_directory.load_directory(&identity).unwrap().unwrap().version(), 8);
 
     (0..1000).for_each(|index| contents.identities.insert(parse_name(&format!("user-{index}")), Default::default()));
-    state_directory.replace_directory(&sign_contents(&authority, contents, 9)).unwrap_err();
+    let larger = sign_contents(&authority, contents, 9);
+    for role in [Role::Connector, Role::Client] {
+        state_directory.replace_directory(&larger, role).unwrap_err();
+        assert_eq!(state_directory.load_directory(&identity).unwrap().unwrap().version(), 8, "{role}");
+    }
+    state_directory.replace_directory(&larger, Role::Relay).unwrap_err();
     assert!(state_directory.load_directory(&identity).is_err());
 }

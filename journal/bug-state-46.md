@@ -1,0 +1,21 @@
+# state-46: `retire-keys --force` locks out a technician who enrolled after the backup
+
+Status: fixed
+
+Found by a model tester of the operator's tools.
+
+**How it showed.** `list` showed the technician, and the refusal of `retire-keys` promised a renewal. After `--force`, every renewal was refused.
+
+**Cause.** Only a row or a node's entry could confirm a credential that a retired key had signed.
+
+**Fix.** The name's newest encrypted record confirms it too. After a restoration, the refusal of `retire-keys` always says that unlisted credentials are locked out.
+
+**Failed attempts.** None.
+
+**Test.** `merge::record_lets_a_lost_enrollment_renew_after_a_retirement` of weir-controller, which fails without the fix. It also requires that other keys are refused.
+
+`recovery::old_database_does_not_undo_a_key_retirement` required the refusal of an unrecorded enrollment, which had come to have a record. It now enrolls that name without one, and its assertions are unchanged.
+
+**Rerun.** `retirement_locks_out_listed_technician.py` holds.
+
+**Cost.** A record's fingerprint has 60 bits. The thief of a retired key who knows such a name's generation could find matching keys with about 2^60 hashes, until the name has renewed.
