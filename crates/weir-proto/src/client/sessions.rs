@@ -116,6 +116,7 @@ impl Client {
                 && session.streams.is_empty()
                 && session.next_stream_index > 0
                 && !session.has_undelivered_data()
+                && !session.has_signals_in_transit(now)
         };
         let mut idle: Vec<_> =
             self.sessions.iter().filter(|(key, _)| is_idle(*key)).map(|(key, it)| (it.last_used_at, key)).collect();

@@ -191,6 +191,12 @@ impl Session {
         !self.is_acknowledged((Lane::Interactive, self.stream_end.max(self.answer_end)))
     }
 
+    /// Whether a `Destroy` could overtake a stream's last signal. An answer asks for no acknowledgement, so it counts
+    /// as delivered after a round trip.
+    pub(crate) fn has_signals_in_transit(&self, now: Instant) -> bool {
+        self.has_unacknowledged_stream_signals() && now - self.used_at <= self.rtt()
+    }
+
     pub fn is_routing_acknowledged(&self) -> bool {
         !self.is_routing_pending && self.is_acknowledged((Lane::Interactive, self.routing_end))
     }

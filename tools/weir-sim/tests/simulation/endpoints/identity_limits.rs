@@ -2,7 +2,7 @@
 
 use weir_directory::AdmissionError;
 use weir_proto::wire::CloseReason;
-use weir_sim::{AccessLink, Expectation, Fault, StreamPlan};
+use weir_sim::{AccessLink, Expectation, Fault, Source, StreamPlan};
 
 use super::*;
 
@@ -288,5 +288,35 @@ fn a_stream_opens_after_an_outage_whatever_the_age_of_the_pending_dials() -> Tes
         }
     }
     assert_eq!(failures, []);
+    Ok(())
+}
+
+#[test]
+fn a_session_that_is_removed_at_the_circuit_limit_has_delivered_its_last_signals() -> TestResult {
+    for seed in 0..4 {
+        let mut topology = create_topology(6);
+        topology.client_config = Default::default();
+        topology.connector_config.max_circuits_per_identity = 64;
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(50_000_000, millis(60)));
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        // The connector refuses a circuit at its first cell, which interrupts the stream that is opening.
+        simulation.expectation = Expectation::Safety;
+        for isolation_key in 0..300 {
+            let reply = Source::Periodic { size: 1000, interval: millis(100 + isolation_key % 200), count: 2 };
+            let mut plan = StreamPlan { isolation_key, ..StreamPlan::new(client, 0, Source::Bytes(100), reply) };
+            (plan.client.closes_after_eof, plan.service.closes_after_eof) = (false, true);
+            simulation.add_stream(plan);
+            // A relay that reads a teardown together with the cells before it drops those.
+            if isolation_key % 3 == 0 {
+                let relay = simulation.topology().select_hosts(Role::Relay)[isolation_key as usize / 3 % 6];
+                simulation.inject_fault(Fault::Pause(relay))?;
+                simulation.schedule_fault(millis(50), Fault::Recover(relay));
+            }
+            let count_open = |it: &Simulation| it.streams().iter().filter(|stream| !stream.is_closed()).count();
+            run_until(&mut simulation, seconds(20), |it| count_open(it) < 30)?;
+        }
+        simulation.run_until_closed(seconds(20))?;
+        assert_all_complete(&simulation, seed);
+    }
     Ok(())
 }
