@@ -70,7 +70,8 @@ class SocketChannel(Channel):
 
     def close_channel(self, end: End) -> None:
         if end.has_aborted:
-            end.unread_bytes = count_unread_bytes(self.connection)
+            # Counting separates the RST from the last data, and half of the aborts must leave them together.
+            end.unread_bytes = count_unread_bytes(self.connection) if random.getrandbits(1) else math.inf
             reset_socket(self.connection)
         else:
             self.connection.close()

@@ -88,7 +88,7 @@ def check_connect(stream: Stream, faults: list[Fault]) -> Violations:
         return
     sender, receiver, _ = get_directions(stream)[0]
     if stream.exit_status == 0:
-        if receiver.count_accepted_bytes() != sender.sent_bytes:
+        if not receiver.has_accepted(sender.sent_bytes):
             yield "connect_status", f"status 0, but {receiver.received_bytes} of {sender.sent_bytes} bytes arrived"
     elif stream.exit_status != 1 or not stream.stderr:
         yield "connect_status", f"status {stream.exit_status}, stderr {stream.stderr!r}"
@@ -115,8 +115,8 @@ def check_access_log(stream: Stream, faults: list[Fault]) -> Violations:
     if len(final_events) != 1:
         yield "access_log", f"expected stream_opened and one final event: {events}"
     elif (last := final_events[0]).name == "stream_closed":
-        offsets = (last.sent_offset, last.confirmed_offset, last.received_offset)
-        if offsets != (end.sent_bytes, end.sent_bytes, end.count_accepted_bytes()):
+        has_sent_all = last.sent_offset == last.confirmed_offset == end.sent_bytes
+        if not has_sent_all or not end.has_accepted(last.received_offset):
             yield "access_log", f"the service sent {end.sent_bytes} and received {end.received_bytes}: {last}"
 
 

@@ -61,6 +61,11 @@ class End:
     def count_accepted_bytes(self) -> float:
         return self.received_bytes + self.unread_bytes
 
+    def has_accepted(self, byte_count: int) -> bool:
+        """Whether the record is consistent with exactly `byte_count` accepted bytes."""
+        is_unknown = math.isinf(self.unread_bytes)
+        return byte_count >= self.received_bytes if is_unknown else byte_count == self.count_accepted_bytes()
+
 
 @dataclass(frozen=True)
 class Event:
@@ -136,6 +141,7 @@ class Fault:
     has_report: bool = True  # If false, the fault may pass without `stream_interrupted`, but not at one end only.
     is_gradual: bool = False  # It may break a circuit at any time, so log deadlines count from the data's stall.
     may_refuse: bool = False  # Whether new streams may be refused, or wait for its end.
+    refusal_seconds: float = OPEN_SECONDS  # The longest such wait.
     recovery_seconds: float = math.inf  # Streams that open this long after the fault must avoid it.
 
     def affects(self, stream: Stream) -> bool:
@@ -151,7 +157,7 @@ class Fault:
         if self.outcome in (Outcome.HELD, Outcome.UNSPECIFIED) or is_connector_paused:
             return self.ended_at + DEADLINE_SECONDS
         if self.may_refuse and all(start < end.opened_at for end in stream.service_ends):
-            return min(self.ended_at, start + OPEN_SECONDS) + DEADLINE_SECONDS
+            return min(self.ended_at, start + self.refusal_seconds) + DEADLINE_SECONDS
         return self.started_at + self.timeout_seconds
 
     def overlaps(self, start: float, end: float) -> bool:

@@ -352,7 +352,7 @@ def run_full_relays(harness: Harness) -> None:
     harness.load.start_stream("client-1", Interface.SOCKS, IDLE)
     harness.wait_for_recovery()
     with harness.record_fault("fill", "every relay", Outcome.UNINTERRUPTED, ["client-1"]) as fault:
-        fault.may_refuse = True
+        fault.may_refuse, fault.refusal_seconds = True, 2 * DEADLINE_SECONDS
         for _ in range(900):
             harness.load.start_stream("client-1", Interface.ISOLATED_SOCKS, IDLE, is_repeated=False)
             time.sleep(0.01)

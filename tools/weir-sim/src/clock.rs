@@ -17,6 +17,7 @@ pub(crate) enum Event {
     OpenStream(StreamHandle),
     /// Checks a stream whose path failed. The value is an index into the disturbances.
     VerifyFailover(StreamHandle, usize),
+    VerifyResumption(StreamHandle),
 }
 
 /// Events at the same instant run in the order in which they were scheduled.

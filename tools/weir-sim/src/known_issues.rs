@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_directory::Role;
-use weir_proto::Instant;
+use weir_proto::{Instant, wire::Reason};
 
 use crate::{
     Failure, Simulation, StreamHandle,
@@ -35,7 +35,7 @@ pub(crate) enum Wait {
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Violation {
-    Loss,
+    Loss(Reason),
     Delay { wait: Wait, since: Instant, excess: Duration },
 }
 
@@ -58,15 +58,20 @@ impl Simulation {
 
     fn classify_violation(&self, handle: StreamHandle, violation: Violation) -> Option<KnownIssue> {
         let is_relay_degraded = |since: Instant| {
-            self.disturbances.iter().any(|it| {
-                matches!(it.kind, DisturbanceKind::Degradation | DisturbanceKind::ConnectionLoss)
-                    && self.topology.get_role(it.host) == Role::Relay
-                    && since <= it.ended_at + AFTEREFFECT
+            self.select_exposures(handle, since).any(|exposure| {
+                let kind = self.disturbances[exposure.disturbance_index].kind;
+                matches!(kind, DisturbanceKind::Degradation | DisturbanceKind::ConnectionLoss)
             })
         };
         let has_three_relays = self.topology.select_hosts(Role::Relay).len() == 3;
-        let Violation::Delay { wait, since, excess } = violation else {
-            return (has_three_relays && is_relay_degraded(self.clock.now)).then_some(KnownIssue::LossAmongThreeRelays);
+        let (wait, since, excess) = match violation {
+            Violation::Delay { wait, since, excess } => (wait, since, excess),
+            Violation::Loss(reason) => {
+                let is_link_loss =
+                    matches!(reason, Reason::RelayLinkLost | Reason::ConnectorLinkLost | Reason::ClientLinkSilent);
+                let is_known = has_three_relays && is_link_loss && is_relay_degraded(self.clock.now - AFTEREFFECT);
+                return is_known.then_some(KnownIssue::LossAmongThreeRelays);
+            }
         };
         if wait == Wait::Data && is_relay_degraded(since) && excess <= MAX_DEGRADATION_EXCESS {
             return Some(KnownIssue::DelayByDegradedRelay);

@@ -22,6 +22,7 @@ pub(crate) const MAX_REBUILD_RTT: Duration = Duration::from_millis(150);
 /// Above this RTT, a connector waits up to `REDIAL_TIMEOUT` for a client whose connections were closed.
 const MAX_REDIAL_RTT: Duration = Duration::from_millis(300);
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(8);
+const RECHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long after its end a disturbance can still cause a report, through TCP's backoff and the protocol's timeouts.
 pub(crate) const AFTEREFFECT: Duration = Duration::from_secs(15);
 
@@ -231,7 +232,17 @@ impl Simulation {
         {
             end.failed_at.get_or_insert(failed_at);
         }
-        Ok(())
+        self.verify_resumption(handle)
+    }
+
+    /// Repeats while an end is interrupted beyond the time of `verify_failover`, since its next report may never come.
+    pub(crate) fn verify_resumption(&mut self, handle: StreamHandle) -> Result<(), Failure> {
+        let ends = [Side::Client, Side::Service].into_iter().zip(self.streams[handle.0].ends());
+        let waits: Vec<_> = ends.filter_map(|(side, end)| Some((side, end.failed_at?))).collect();
+        if !waits.is_empty() {
+            self.clock.schedule(self.clock.now + RECHECK_INTERVAL, Event::VerifyResumption(handle));
+        }
+        waits.into_iter().try_for_each(|(side, since)| self.check_deadline(handle, side, Wait::Interruption, since))
     }
 
     /// `outcome` is given with a stream's last report.
@@ -302,7 +313,11 @@ impl Simulation {
             || (stream.refused_count > 0 && is_unopened)
             || (self.topology.select_hosts(Role::Relay).len() <= 3 && self.disturbances.iter().any(removes_relay))
             || self.select_endpoint_disturbances(handle, self.clock.now).any(is_fatal);
-        if is_explained { Ok(()) } else { self.report_violation(handle, Violation::Loss, &format!("lost: {reason:?}")) }
+        if is_explained {
+            Ok(())
+        } else {
+            self.report_violation(handle, Violation::Loss(reason), &format!("lost: {reason:?}"))
+        }
     }
 }
 

@@ -208,6 +208,7 @@ impl Simulation {
                 self.handle_event(Event::Task(worker, Task::OpenStream(handle)))
             }
             Event::VerifyFailover(handle, disturbance_index) => self.verify_failover(handle, disturbance_index),
+            Event::VerifyResumption(handle) => self.verify_resumption(handle),
         }
     }
 

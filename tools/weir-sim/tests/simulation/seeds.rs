@@ -10,6 +10,7 @@ fn random_scenarios_keep_every_promise() {
     let (summary, failures) = explore_seeds(0..300, 2);
     assert_eq!(failures, []);
     assert!(summary.completed_count > summary.stream_count / 2 && summary.resumed_count > 50, "{summary:?}");
+    assert!(summary.known_issue_counts.values().sum::<usize>() <= 12, "{summary:?}");
 }
 
 /// Each seed keeps its topology and workload when the protocol changes. `failure::timing` repeats the races themselves.
