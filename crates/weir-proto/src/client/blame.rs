@@ -80,6 +80,12 @@ impl Client {
             Reason::ConnectorLinkLost | Reason::ConnectorNotAttached => {
                 (teardown.reporter.iter().chain(&teardown.neighbor).collect(), SHORT_PENALTY)
             }
+            // Among penalized relays a build takes the shortest penalty, so a lasting refusal must not keep a short one.
+            Reason::BufferLimit | Reason::Draining
+                if teardown.reporter.as_ref().is_some_and(|name| self.is_penalized(now, name)) =>
+            {
+                (teardown.reporter.iter().collect(), FAILURE_PENALTY)
+            }
             Reason::Busy | Reason::BufferLimit | Reason::Refused(_) | Reason::Draining | Reason::IdentityLimit => {
                 (teardown.reporter.iter().collect(), SHORT_PENALTY)
             }

@@ -7,6 +7,7 @@ use rand::RngExt;
 use super::{
     Client,
     blame::{FAILURE_PENALTY, SHORT_PENALTY},
+    sessions::SessionState,
 };
 use crate::{
     Instant,
@@ -224,6 +225,11 @@ impl Client {
         let has_failed = |it: &Subflow| it.is_reported() || self.is_link_failing(now, self.circuits[it.circuit].link);
         let has_no_subflow = self.engine.sessions[key].subflows.iter().all(has_failed);
         let is_site_unreachable = teardown.reason == Reason::RelayUnreachable && self.is_site_unreachable(key);
+        let SessionState { route, excluded_connectors, .. } = &self.sessions[key];
+        // A replica that is attached only to the entry relay has a path from another.
+        let has_no_replica = teardown.reason == Reason::SiteOffline
+            && !excluded_connectors.is_empty()
+            && self.get_attached_connectors(&route.site).all(|name| excluded_connectors.contains(name));
         let is_full = teardown.reason == Reason::BufferLimit && self.sessions[key].token.is_none();
         let has_detour = is_full && self.avoid_full_node(now, key, teardown);
         let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
@@ -258,7 +264,6 @@ impl Client {
                 || is_site_unreachable
                 || (is_full && !has_detour)
                 || (is_connector_missing && state.backoff.failure_count() > LAST_RELAY_ATTEMPT_COUNT);
-            let has_no_replica = teardown.reason == Reason::SiteOffline && !state.excluded_connectors.is_empty();
             if is_final && (now > *state.offline_at.get_or_insert(now + SITE_OFFLINE_TIMEOUT) || has_no_replica) {
                 let reason = if is_connector_missing { Reason::SiteOffline } else { teardown.reason };
                 self.fail_requests(now, key, reason);
@@ -277,7 +282,7 @@ impl Client {
         let Some(name) = teardown.reporter.as_ref().filter(|it| self.directory.get_node(it.as_str()).is_some()) else {
             return false;
         };
-        // The refusal itself has added `SHORT_PENALTY`. Path selection takes a node with a longer one as a last resort.
+        // A first refusal adds only `SHORT_PENALTY`. Path selection takes a node with a longer one as a last resort.
         let is_last_resort = self.is_penalized(now + SHORT_PENALTY, name);
         let is_dialing = self.links.iter().any(|(_, link)| !link.is_welcomed());
         self.penalize(name, now + FAILURE_PENALTY);

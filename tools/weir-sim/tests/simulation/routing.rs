@@ -597,6 +597,43 @@ fn a_stream_enters_at_another_region_if_the_nearest_relays_are_full() -> TestRes
 }
 
 #[test]
+fn a_restarted_relay_takes_the_builds_that_a_draining_or_full_one_refuses() -> TestResult {
+    for (reason, seed) in
+        [Reason::Draining, Reason::BufferLimit].into_iter().flat_map(|it| (0..10).map(move |n| (it, n)))
+    {
+        let mut topology = create_topology(4);
+        topology.connector_config.relay_count = 2;
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(200), 200));
+        simulation.run_for(seconds(5))?;
+        let path = simulation.get_path(handle).unwrap();
+        simulation.inject_fault(Fault::Crash(path[1]))?;
+        simulation.schedule_fault(millis(200), Fault::Recover(path[1]));
+        simulation.run_for(seconds(4))?;
+        let middle = simulation.get_path(handle).unwrap()[1];
+        refuse_circuits(&mut simulation, vec![middle], reason);
+        let handle = simulation.add_stream(StreamPlan { isolation_key: 1, ..create_request(client, 0) });
+        simulation.run_for(seconds(5))?;
+        assert_eq!(get_outcome(&simulation, handle), Some(Outcome::Complete), "{reason:?}, seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_refused_stream_reaches_a_replica_whose_only_relay_is_the_entry() -> TestResult {
+    for seed in 0..40 {
+        let mut topology = create_topology(3);
+        topology.add_connector(0, 0);
+        topology.connector_config.relay_count = 1;
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        let handle = simulation.add_stream(StreamPlan { refusal_count: 1, ..create_request(client, 0) });
+        assert_eq!(wait_for_outcome(&mut simulation, handle)?, Outcome::Complete, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
 fn an_idle_client_fetches_a_new_directory_within_15_minutes() -> TestResult {
     let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
     simulation.edit_directory(|contents| contents.sites.insert(get_site_name(1), ()))?;
