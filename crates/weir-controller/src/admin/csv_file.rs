@@ -141,10 +141,13 @@ pub(super) fn parse_row(row: &StringRecord, layout: &Layout) -> Result<(Name, Ve
         return Err(format!("{name:?} is a number that a spreadsheet has rounded; export the column as text"));
     }
     let fields = layout.group_columns.iter().filter_map(|index| row.get(*index));
-    let words =
-        fields.flat_map(|field| field.split(|character: char| character.is_whitespace() || ",;|".contains(character)));
-    let groups = words.filter(|word| !word.is_empty()).map(str::parse).collect::<Result<Vec<Name>, _>>();
+    let groups = fields.flat_map(split_groups).map(str::parse).collect::<Result<Vec<Name>, _>>();
     Ok((name, groups.map_err(|error| error.to_string())?))
+}
+
+pub(super) fn split_groups(field: &str) -> impl Iterator<Item = &str> {
+    let words = field.split(|character: char| character.is_whitespace() || ",;|".contains(character));
+    words.filter(|word| !word.is_empty())
 }
 
 /// Finds the first row with a name column under any delimiter, preferring one that also has groups, then a wider one.

@@ -13,7 +13,7 @@ use csv::{Position, StringRecord};
 use weir_directory::Name;
 use weir_enrollment::api::LineError;
 
-use super::csv_file::{Layout, create_reader, find_line, parse_row, read_rows};
+use super::csv_file::{Layout, create_reader, find_line, parse_row, read_rows, split_groups};
 
 /// A record has at most 2 to this power interpretations. Further compound fields are split together with the last.
 const MAX_INDEPENDENT_FIELD_COUNT: usize = 8;
@@ -30,7 +30,7 @@ pub(super) fn find_stray_quotes(text: &str, layout: &Layout) -> Vec<LineError> {
             continue;
         }
         let fields = split_source(source, checker.delimiter);
-        if let Some(message) = checker.check_syntax(&fields).or_else(|| checker.check_ambiguity(&fields)) {
+        if let Some(message) = checker.check_syntax(&fields).or_else(|| checker.check_ambiguity(source, &fields)) {
             errors.push(LineError { line: find_line(text, row.position()).unwrap_or_default(), message });
         }
     }
@@ -143,8 +143,12 @@ impl<'a> QuoteChecker<'a> {
     }
 
     /// Returns an error message if `fields` give another row when some of their quotes count as ordinary characters.
-    fn check_ambiguity(&self, fields: &[&str]) -> Option<String> {
-        let compound_count = fields.iter().filter(|field| self.is_compound(field)).count();
+    fn check_ambiguity(&self, source: &str, fields: &[&str]) -> Option<String> {
+        // A space after the record's own delimiters makes its rows look like prose.
+        let is_regular =
+            fields.len() == self.layout.header.len() && !source.contains(&format!("\"{} ", self.delimiter));
+        let may_split = |field: &str| self.is_compound(field) && !(is_regular && self.is_free_text(field));
+        let compound_count = fields.iter().filter(|field| may_split(field)).count();
         let parsed_row = parse_row(&fields.iter().copied().map(get_value).collect(), self.layout).ok();
         // Prose has a space after a comma, and the reader opens a quote only where a delimiter has none.
         let is_prose = |field: &&str| {
@@ -153,7 +157,7 @@ impl<'a> QuoteChecker<'a> {
         };
         let starts_with_prose = fields.iter().all(is_prose);
         for split_mask in 1..1 << compound_count.min(MAX_INDEPENDENT_FIELD_COUNT) {
-            for (line_index, row) in self.split_compound_fields(fields, split_mask).iter().enumerate() {
+            for (line_index, row) in self.split_compound_fields(fields, may_split, split_mask).iter().enumerate() {
                 let Ok((name, groups)) = parse_row(row, self.layout) else { continue };
                 let is_same_row = parsed_row.as_ref().is_some_and(|(parsed_name, parsed_groups)| {
                     *parsed_name == name && (*parsed_groups == groups || row.len() <= self.last_column)
@@ -176,11 +180,25 @@ impl<'a> QuoteChecker<'a> {
         None
     }
 
-    /// Returns the rows that `fields` form if the compound ones that `split_mask` selects have stray quotes.
-    fn split_compound_fields(&self, fields: &[&str], split_mask: u32) -> Vec<StringRecord> {
+    /// Whether `field` has white space after each delimiter, and no word that is a listed group or an email address.
+    fn is_free_text(&self, field: &str) -> bool {
+        let text = get_value(field);
+        let is_listed_group = |word: &str| word.parse().is_ok_and(|name: Name| self.listed_groups.contains(&name));
+        text.split(self.delimiter).skip(1).all(|part| part.starts_with([' ', '\n']))
+            && !text.contains('@')
+            && !split_groups(text).any(is_listed_group)
+    }
+
+    /// Returns the rows that `fields` form if some have stray quotes. `split_mask` has a bit for each that `may_split`.
+    fn split_compound_fields(
+        &self,
+        fields: &[&str],
+        may_split: impl Fn(&str) -> bool,
+        split_mask: u32,
+    ) -> Vec<StringRecord> {
         let (mut rows, mut row, mut bit_index) = (Vec::new(), StringRecord::new(), 0);
         for field in fields {
-            let is_compound = self.is_compound(field);
+            let is_compound = may_split(field);
             if is_compound && split_mask >> bit_index & 1 == 1 {
                 for (line_index, line) in field.split('\n').enumerate() {
                     if line_index > 0 {
@@ -269,7 +287,7 @@ mod tests {
 
     #[test]
     fn list_with_stray_quotes_is_read_as_typed_or_refused() {
-        let cells = [&STRAY_CELLS[..], &["\"Dock 4, Hull\"", "\"1 High St\nYork\""]].concat();
+        let cells = [&STRAY_CELLS[..], &["\"Dock 4, Hull\"", "\"1 High St\nYork\"", "\"Quay\nYork, UK\""]].concat();
         visit_lists(&cells, |text, result| {
             result.into_iter().for_each(|rows| assert_eq!(rows, get_expected_rows(), "{text}"));
         });
@@ -278,6 +296,7 @@ mod tests {
     #[test]
     fn well_formed_list_is_read() {
         let cells = ["", "\"14\"\"\"", "\"\"\"\"", "\"Dock 4, Hull\"", "\"a,b\"", "\"Quay\nLeeds\nUK\"", "14\" screen"];
+        let cells = [&cells[..], &["\"1 High St\nYork, UK\"", "\"away,\nback\""]].concat();
         visit_lists(&cells, |text, result| assert_eq!(result, Ok(get_expected_rows()), "{text}"));
     }
 
@@ -298,8 +317,24 @@ mod tests {
     }
 
     #[test]
+    fn address_or_note_of_several_lines_is_accepted() {
+        for text in [
+            "user,address,groups\nbo,\"1 High St\nYork, UK\",it\n",
+            "user,groups,address\nbo,it,\"5 Main St\nAustin, TX, USA\"\n",
+            "groups,address,phone,user,site\nit,\"12 Dock Road\nHull, HU1 2AB\",123,bo,York\n",
+            "user,address,person,groups\nbo,\"1 High St\nYork, UK\",\"Berg, Bo\",it\n",
+            "user,note,groups\nbo,\"on leave,\nback in May\",it\n",
+        ] {
+            assert_eq!(summarize_rows(text).unwrap(), ["bo: it"], "{text:?}");
+        }
+    }
+
+    #[test]
     fn quote_that_may_move_a_boundary_is_refused() {
         for (text, expected) in [
+            ("user,groups,a\nbo,it,\"away\ncy, it, 15\"\n", "line 2: a quote (\") joins the row of \"cy\""),
+            ("user,groups,a\nbo@x.org,it,\"away\ncy@x.org, ops, 15\"\n", "line 2: a quote (\") joins the row of"),
+            ("a, user, groups\n\"away, ada, ops\nx, cy, ops\n15\", bo, it\n", "line 2: a quote (\") joins the row of"),
             ("a,b,user,groups\n\"14\"\",\"York\",\"bo\",\"it\"\n", "line 2: a field starts with a quote"),
             ("user,groups\n\"bo\",\"fie", "line 2: a field starts with a quote"),
             ("user,a,b,groups,c\nbo, \"Ops, North\",it\n", "line 2: a field starts with a quote"),
