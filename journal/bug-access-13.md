@@ -10,9 +10,11 @@ Found by a model tester of the operator's tools.
 
 **Fix.** Every row is checked. An entry without a tag passes only with a seal: an HMAC that a replica computes once, at its first start after the upgrade. The file `audit-seals` on the replica's disk keeps it from sealing again, and a new replica of a sealed database seals nothing. A network that this release creates is marked in `network-key`, and never seals. So is a replica's own file, if the log began with a tag.
 
-The directory records where the untagged entries end, and only a replica's upgrade raises that bound. So a restoration onto a new disk accepts no entry that had a tag.
+The directory has [checkpoints](bug-access-34.md) of the seals, which bind a replica on a new disk.
 
-Entries that have no tag at the upgrade cannot be authenticated for the time before it. 0.1.0 and cdf109b write the same `network-key`, and keep nothing about the log outside the database, so an edited log equals one that 0.1.0 wrote. Refusing both would fail every upgraded network, which was [state-17](bug-state-17.md). cdf109b accepted such edits at any time, and did not say so. `--verify` counts these entries apart from the verified ones. They are also sealed again by a replica on a new disk if the database has no seals, as a dump of 0.1.0 has none. `known_issues::edit_of_an_untagged_audit_log_before_its_sealing_is_detected` shows the remainder.
+Entries that have no tag at the upgrade cannot be authenticated for the time before it. 0.1.0 and cdf109b write the same `network-key`, and keep nothing about the log outside the database, so an edited log equals one that 0.1.0 wrote. Refusing both would fail every upgraded network, which was [state-17](bug-state-17.md). cdf109b accepted such edits at any time, and did not say so. `--verify` counts these entries apart from the verified ones. `known_issues::edit_of_an_untagged_audit_log_before_its_sealing_is_detected` shows this remainder, for which no fix is possible: 0.1.0 stored no authenticator, and the directory names no actor.
+
+A replica on a new disk also trusts what no checkpoint covers: the last entries of a log that ends between two, which are fewer than 1 in 512, and every entry if it ends its catch-up without the relays' directory. Covering each entry would add about 3 MB to every relay's directory for 100,000 entries. `known_issues::edit_of_an_old_backup_after_its_last_checkpoint_is_detected` shows it.
 
 **Failed attempts.** None.
 

@@ -8,7 +8,7 @@ Found by a model tester of the controller's fixes.
 
 **Cause.** The cutoff of [access-7](bug-access-7.md) applied only to names without an entry. `invite`, `set-groups`, a later `sync` and a merge each add an entry for the groups of a token.
 
-**Fix.** The cutoff is final, like any revocation. A write or merge that gives a name its first entry also adds a reserved entry with the cutoff that applied to the name, which nodes enforce. An enrollment that was cut off and that a later merge brings gets no groups, instead of those of a newer token. `sync` waits until the cutoff, which is the end of the restoration's second, has passed, so that every later generation is above it.
+**Fix.** The cutoff is final, like any revocation. A write or merge that gives a name its first entry also adds a reserved entry with the cutoff that applied to the name, which nodes enforce. An enrollment that was cut off and that a later merge brings gets no groups, and is [revoked](bug-access-36.md) if the name has a newer token. `sync` waits until the cutoff, which is the end of the restoration's second, has passed, so that every later generation is above it.
 
 **Failed attempts.** None. Putting the cutoff into the name's own entry was rejected: groups beside a generation mean an enrollment, so `sync` would not invite the name after another restoration.
 

@@ -8,7 +8,7 @@ Found by a model tester of the operator's tools.
 
 **Cause.** An admin's entry in the directory had the form of a revocation.
 
-**Fix.** The entry has a reserved group id, and `add-admin` always publishes it. A restored database lists that admin as `unknown`. An entry that an earlier release wrote still looks like a revocation until the admin's next command.
+**Fix.** A [reserved entry](bug-access-35.md) marks it as an admin's, and `add-admin` always publishes both. A restored database lists that admin as `unknown`. An entry that an earlier release wrote still looks like a revocation until the admin's next command.
 
 **Failed attempts.** None.
 

@@ -1,19 +1,23 @@
 # lead-backup-without-relays: a backup from before the first relay is served without a report
 
-Status: open
+Status: partly fixed
 
 Found by a model tester of the operator's tools.
 
-**How it showed.** The controller ended its catch-up after `catch_up_period` and answered from the backup, although relays with a newer directory existed. It takes a new disk, and relays that do not poll in that time. Their directory is merged once they do.
+**How it showed.** The controller ended its catch-up after `catch_up_period` and answered from the backup, although relays with a newer directory existed. It takes a new disk, and relays that do not poll in that time.
 
 **Cause.** Such a backup lists no relay to wait for.
 
-**Fix.** None.
+**Fix.** A database that has been served, but not from this disk, waits for a relay, a replica that has caught up, or `skip-catch-up`.
 
-**Failed attempts.** A database that had been served from another disk was made to wait for a relay or for `skip-catch-up`. That also stopped the documented restoration of a network that has no relay yet, and failed four existing tests, so it was undone. The two cases have the same key, database and silence, so a controller must wait in both or in neither.
+An image of the whole disk from before the first relay, and a dump from before the controller's first start, are still served until a relay polls. They have the same files as a restart and as the first start of a network without relays. A controller that waited there could never enroll the first relay by itself.
 
-**Test.** `known_issues::backup_that_lists_no_relay_waits_for_a_report` of weir-controller, which is expected to fail.
+**Failed attempts.** An earlier attempt was undone, because the restoration of a network without relays also waits. The two cases have the same key, database and silence, so that is the fix's cost.
 
-**Rerun.** No script shows it; the test reproduces it on a real controller.
+**Test.** `recovery::backup_that_lists_no_relay_waits_for_a_report` of weir-controller, which fails without the fix. `known_issues::disk_image_that_lists_no_relay_waits_for_a_report` shows the remainder.
 
-**Cost.** None.
+Three tests of `audit` and two of `recovery` restore a network without relays. They now run `skip-catch-up`, and their assertions are unchanged.
+
+**Rerun.** On real processes, `list` showed a revoked technician as enrolled before the fix. It is now refused until the relays return.
+
+**Cost.** A network without an enrolled relay needs `skip-catch-up` after a restoration onto a new disk.

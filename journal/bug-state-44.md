@@ -12,7 +12,7 @@ Found by a model tester of the controller's fixes.
 
 One without a reported session cannot be counted, so a limit above 0 can still be exceeded. A network with one such leaver and a network with thirty such technicians whom a truncated list omits have the same database, directory and list. The first must be synchronized, and the second refused.
 
-**Failed attempts.** None. Refusing every limit would fail each unattended `sync` after a restoration, and leave the leavers their access.
+**Failed attempts.** The cutoff was made to exceed every limit. The documented `sync --yes` then failed after each restoration and left even the named leavers their access, which is [access-7](bug-access-7.md) again. Ten tests of `merge`, `upgrade` and `model` failed, so it was undone.
 
 **Test.** `cutoff_is_previewed_confirmed_and_counted_as_a_revocation` and `lost_enrollments_with_a_session_are_named_and_counted` of weir-controller's `cutoff`, which fail without the fix. `known_issues::lost_enrollments_without_a_session_count_against_the_revocation_limit` shows the remainder.
 

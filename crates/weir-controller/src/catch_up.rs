@@ -19,6 +19,8 @@ pub(crate) struct CatchUp {
     pub own_directory: Option<Directory>,
     /// The database was seen to lose writes.
     pub is_rollback: bool,
+    /// The database has been served, but not from this disk, so it may be a backup from before the first relay.
+    is_from_other_disk: bool,
 }
 
 impl CatchUp {
@@ -27,6 +29,7 @@ impl CatchUp {
             started_at: Instant::now(),
             reporters: HashSet::new(),
             first_heartbeat_count,
+            is_from_other_disk: own_directory.is_none() && first_heartbeat_count > 0,
             own_directory,
             is_rollback,
         }
@@ -42,7 +45,7 @@ impl CatchUp {
     /// have caught up. A majority waits `period` for the other relays.
     pub fn find_evidence(&self, directory: &Directory, heartbeat_count: u64, period: Duration) -> Option<&'static str> {
         let (reported_count, relay_count) = self.count_reports(directory);
-        let has_majority = relay_count == 0 || 2 * reported_count > relay_count;
+        let has_majority = (relay_count == 0 && !self.is_from_other_disk) || 2 * reported_count > relay_count;
         if self.own_directory.is_some() || directory.version() == 0 {
             None
         } else if heartbeat_count > self.first_heartbeat_count {

@@ -48,6 +48,8 @@ pub struct Controller {
     pub(crate) started_at: tokio::time::Instant,
     /// The latest step of the maintenance could not use the database.
     pub(crate) has_database_failed: AtomicBool,
+    /// Held by the thread that writes the directory's copy, which outlives a cancelled maintenance step.
+    pub(crate) copy_lock: Arc<Mutex<()>>,
 }
 
 /// Locked for each transaction and refresh, so that the database's counters are observed in order.
@@ -91,6 +93,7 @@ impl Controller {
             poll_contacts: PollContacts::default(),
             started_at: tokio::time::Instant::now(),
             has_database_failed: AtomicBool::new(false),
+            copy_lock: Arc::default(),
             config,
             state_directory,
         };
@@ -104,8 +107,9 @@ impl Controller {
         Ok(self.get_snapshot().directory.clone())
     }
 
-    /// Waits until the database connections have closed.
+    /// Waits until the database connections have closed and no file is being written.
     pub async fn close(&self) {
+        drop(self.copy_lock.lock().await);
         self.database.pool.close().await;
     }
 

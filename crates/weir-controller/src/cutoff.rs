@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    slice::Chunks,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
@@ -15,7 +16,7 @@ use crate::{
     controller::Controller,
     error::{Error, refuse_input},
     fleet::SessionEntry,
-    identities::{IdentitySummary, Invitee, resolve_invitee},
+    identities::{IdentitySummary, Invitee, is_active_technician, resolve_invitee},
     records::{Enrollment, Record},
     request_order::RequestContext,
     topology::{Change, create_change},
@@ -32,13 +33,30 @@ pub(crate) struct Cutoff {
     generation: u64,
     /// The listed names that have neither an entry nor a record.
     exemptions: Vec<(Invitee, Option<Enrollment>)>,
+    /// A revocation may hide a lost reinstatement, and version 0.1.0 published the same entry for a re-enrollment.
+    revoked_names: Vec<Name>,
 }
 
 impl Cutoff {
-    pub fn new(generation: u64, staff: &[Invitee], records: &BTreeMap<Name, Record>, contents: &Contents) -> Self {
+    pub fn new(
+        generation: u64,
+        staff: &[Invitee],
+        allow_reinstatement: bool,
+        records: &BTreeMap<Name, Record>,
+        contents: &Contents,
+    ) -> Self {
         let unpublished = staff.iter().filter(|invitee| contents.identities.get(invitee.name.as_str()).is_none());
         let find_enrollment = |name| records.get(name)?.enrollment.clone();
-        Self { generation, exemptions: unpublished.map(|it| (it.clone(), find_enrollment(&it.name))).collect() }
+        let exemptions = unpublished.map(|it| (it.clone(), find_enrollment(&it.name))).collect();
+        let reinstated: BTreeSet<_> = staff.iter().filter(|_| allow_reinstatement).map(|it| &it.name).collect();
+        let revocations = contents.identities.iter().filter(|(name, entry)| {
+            entry.groups.is_none()
+                && entry.minimum_generation < generation
+                && !is_reserved_name(name)
+                && !reinstated.contains(name)
+                && !records.get(*name).is_some_and(|record| is_active_technician(contents, name, record))
+        });
+        Self { generation, exemptions, revoked_names: revocations.map(|(name, _)| name.clone()).collect() }
     }
 }
 
@@ -61,14 +79,18 @@ pub(crate) fn find_lost_names(
 }
 
 impl Controller {
-    /// Publishes the exemptions in batches, and waits until every new generation is above the cutoff.
+    /// Publishes the entries for single names in batches, and waits until every new generation is above the cutoff.
     pub(crate) async fn prepare_cutoff(&self, context: &mut RequestContext, cutoff: &Cutoff) -> Result<(), Error> {
-        let batch_size = MIN_BATCH_SIZE.max(cutoff.exemptions.len().div_ceil(MAX_BATCH_COUNT));
-        for batch in cutoff.exemptions.chunks(batch_size) {
+        for batch in split_into_batches(&cutoff.exemptions) {
             let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
             for (invitee, enrollment) in batch {
                 transaction.publish_exemption(invitee, enrollment.as_ref())?;
             }
+            transaction.commit_request(context).await?;
+        }
+        for batch in split_into_batches(&cutoff.revoked_names) {
+            let mut transaction = self.begin_urgent_transaction(context.actor.as_str()).await?;
+            batch.iter().for_each(|name| transaction.contents_mut().raise_name_cutoff(name, cutoff.generation));
             transaction.commit_request(context).await?;
         }
         // The cutoff is the end of the restoration's second, by the clock of the replica that recorded it.
@@ -101,4 +123,8 @@ impl Transaction<'_> {
         self.record_audit("exclude-unlisted", "", "enrollments that the restoration lost");
         self.record_sync_progress(options, create_cutoff_change().as_slice(), [""]).await
     }
+}
+
+fn split_into_batches<T>(items: &[T]) -> Chunks<'_, T> {
+    items.chunks(MIN_BATCH_SIZE.max(items.len().div_ceil(MAX_BATCH_COUNT)))
 }

@@ -248,6 +248,19 @@ pub(crate) async fn select_rows<T>(
     Ok(records)
 }
 
+pub(crate) async fn delete_rows(
+    connection: &mut AnyConnection,
+    table: &'static str,
+    names: &[Name],
+) -> Result<(), Error> {
+    for batch in names.chunks(BATCH_SIZE) {
+        let statement = format!("DELETE FROM {table} WHERE name IN {}", format_parameters(0, batch.len()));
+        let query = batch.iter().fold(sqlx::query(AssertSqlSafe(statement)), |query, name| query.bind(name.as_str()));
+        query.execute(&mut *connection).await?;
+    }
+    Ok(())
+}
+
 fn format_parameters(offset: usize, count: usize) -> String {
     let parameters: Vec<_> = (offset + 1..=offset + count).map(|number| format!("${number}")).collect();
     format!("({})", parameters.join(", "))

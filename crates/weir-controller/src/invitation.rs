@@ -218,6 +218,9 @@ impl Transaction<'_> {
             let undelivered = kept.filter(|_| seed.is_some());
             subject.generation = undelivered.map_or(subject.generation, |row| row.subject.generation);
             let is_repeated = undelivered.is_some_and(|row| row.subject.groups == subject.groups);
+            // Another attempt of the same command does not extend the token's lifetime.
+            let expires_at =
+                undelivered.filter(|row| row.request_id == request_id).map_or(expires_at, |row| row.expires_at);
             if valid.is_some() && !is_repeated {
                 // A new directory exposes an old disk, on which the previous token or its groups would be valid.
                 self.require_signature();

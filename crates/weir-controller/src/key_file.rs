@@ -65,6 +65,10 @@ impl KeyFile {
         self.derive_key(b"weir/2 audit seal")
     }
 
+    pub fn derive_checkpoint_key(&self) -> hmac::Key {
+        self.derive_key(b"weir/2 audit checkpoint")
+    }
+
     pub fn derive_record_key(&self) -> RecordKey {
         RecordKey::new(&self.derive_secret(b"weir/2 enrollment record"))
     }

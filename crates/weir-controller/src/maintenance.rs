@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tokio::task::JoinSet;
 use weir_enrollment::{api::Refusal, get_unix_seconds};
 
 use crate::{
@@ -32,6 +33,8 @@ pub(crate) struct Maintenance {
     /// A replica shortens the directory only once, because another may still have a longer `directory_lifetime`.
     has_checked_lifetime: bool,
     has_published_seal_bound: bool,
+    /// Repeats a sealing that failed at the start. It reads the whole audit log, which must not delay the refreshes.
+    sealing_task: JoinSet<()>,
     last_heartbeat: Instant,
     save_files_at: Instant,
 }
@@ -40,8 +43,10 @@ impl Maintenance {
     /// Starts the catch-up, so it must be called before any request is served.
     pub async fn start(controller: Arc<Controller>, metrics: Metrics) -> Result<Self, Error> {
         let copy = controller.load_directory_copy();
-        if let Err(error) = controller.seal_audit_log(copy.is_some()).await {
+        let (has_served_before, mut sealing_task) = (copy.is_some(), JoinSet::new());
+        if let Err(error) = controller.seal_audit_log(has_served_before).await {
             tracing::error!(event = "maintenance_failed", %error);
+            sealing_task.spawn(repeat_sealing(controller.clone(), has_served_before));
         }
         let copied_version = copy.as_ref().map_or(0, |directory| directory.version());
         controller.catch_up.send_replace(Some(CatchUp::new(copy, controller.refresh_snapshot().await?, false)));
@@ -51,6 +56,7 @@ impl Maintenance {
             copied_version,
             has_checked_lifetime: false,
             has_published_seal_bound: false,
+            sealing_task,
             last_heartbeat: Instant::now(),
             save_files_at: Instant::now(),
         })
@@ -97,6 +103,7 @@ impl Maintenance {
             }
         }
         self.has_checked_lifetime = true;
+        self.has_published_seal_bound &= self.sealing_task.try_join_next().is_none();
         if !self.has_published_seal_bound {
             controller.publish_seal_bound().await?;
             self.has_published_seal_bound = true;
@@ -117,7 +124,11 @@ impl Maintenance {
         let snapshot = controller.get_snapshot();
         let version = snapshot.directory.version();
         if version > self.copied_version {
-            let task = tokio::task::spawn_blocking(move || controller.save_directory_copy(&snapshot.directory));
+            let guard = controller.copy_lock.clone().lock_owned().await;
+            let task = tokio::task::spawn_blocking(move || {
+                let _guard = guard;
+                controller.save_directory_copy(&snapshot.directory)
+            });
             task.await.map_err(|_| Refusal::Unavailable)??;
             self.copied_version = version;
         }
@@ -133,5 +144,12 @@ impl Maintenance {
             || (remaining > lifetime && !self.has_checked_lifetime)
             || snapshot.authority.chain() != &snapshot.directory.head().chain
             || snapshot.authority.oldest_key_index > snapshot.directory.head().oldest_key_index
+    }
+}
+
+async fn repeat_sealing(controller: Arc<Controller>, has_served_before: bool) {
+    while let Err(error) = controller.seal_audit_log(has_served_before).await {
+        tracing::error!(event = "maintenance_failed", %error);
+        tokio::time::sleep(RETRY_DELAY).await;
     }
 }

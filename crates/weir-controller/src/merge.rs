@@ -9,10 +9,14 @@ use std::collections::{BTreeMap, HashMap};
 use weir_directory::{Connector, Contents, GroupId, IdentityOverride, Name, PublicKeys, Relay, Table};
 
 use crate::{
+    database::delete_rows,
     edit_versions::{EditVersions, Field},
     error::Error,
     identities::{GroupNames, is_active_technician},
-    records::{Invitation, Kind, Record, UNKNOWN_GROUPS, load_records, save_lost_enrollments, save_records},
+    records::{
+        Invitation, Kind, Record, UNKNOWN_GROUPS, load_records, load_technician_generations, save_lost_enrollments,
+        save_records,
+    },
     snapshot::{Snapshot, remove_private_entries},
     transaction::Transaction,
 };
@@ -44,9 +48,12 @@ impl<'a> Merge<'a, '_> {
         let published = merged.identities.clone();
         self.add_private_entries(merged);
         self.merge_identities(merged).await?;
+        self.apply_cutoff(merged, self.own, self.other).await?;
+        self.apply_cutoff(merged, self.other, self.own).await?;
         self.replace_group_ids(merged, &aliases).await?;
         merged.preserve_cutoff(&self.own.contents);
         merged.preserve_cutoff(&self.other.contents);
+        self.delete_refused_enrollments(merged).await?;
         remove_private_entries(merged, published);
         Ok(())
     }
@@ -273,13 +280,6 @@ impl<'a> Merge<'a, '_> {
         let staff_version = self.versions.get_version(Field::Staff, 0).max(1);
         let is_listed = |group| self.versions.get_version(Field::ListedGroup { name, group }, 0) == staff_version;
         let groups = match record.get_groups(own).filter(|_| is_active_technician(&self.own.contents, name, record)) {
-            // The name was invited after a staff list that lacked it, so its groups are those of a new credential.
-            Some(_)
-                if own_generation == 0
-                    && (1..self.own.contents.get_name_cutoff(name)).contains(&minimum_generation) =>
-            {
-                Vec::new()
-            }
             Some(groups) => groups.to_vec(),
             None => self.own.contents.groups.iter().filter(|(group, _)| is_listed(group)).map(|(_, id)| *id).collect(),
         };
@@ -324,6 +324,51 @@ impl<'a> Merge<'a, '_> {
             }
         };
         (entry, forgotten)
+    }
+
+    /// Keeps the enrollments that only `branch` has from regaining the access that the cutoff of `source` has ended.
+    async fn apply_cutoff(&mut self, merged: &mut Contents, source: &Snapshot, branch: &Snapshot) -> Result<(), Error> {
+        let (source, branch) = (&source.contents, &branch.contents);
+        let is_cut_off = |(name, version, _): &(&Name, u64, _)| {
+            let generation = merged.get_minimum_generation(name.as_str());
+            // An entry from after the cutoff is a later command, as it is in every descendant of `source`.
+            Kind::find_in_identities(merged, name.as_str()) == Some(Kind::Technician)
+                && generation > source.get_minimum_generation(name.as_str())
+                && generation.max(self.versions.resolve_merge(*version)) < source.get_name_cutoff(name)
+        };
+        let entries = branch.identities.iter_differences(&source.identities).filter(is_cut_off);
+        let names: Vec<_> = entries.map(|(name, ..)| name.clone()).collect();
+        let records = load_records(self.transaction.connection(), Some(&names)).await?;
+        for name in names {
+            let (cutoff, generation) = (source.get_name_cutoff(&name), merged.get_minimum_generation(name.as_str()));
+            let is_invited_again = Kind::find_in_identities(source, name.as_str()).is_some()
+                || records.get(&name).is_some_and(|it| it.has_token_after(cutoff - 1));
+            let has_later_groups = [Field::Memberships(&name), Field::Staff]
+                .into_iter()
+                .any(|field| self.versions.get_version(field, 0) >= cutoff);
+            if is_invited_again {
+                // The name's groups are those of a new credential, and the next staff list would give them to this one.
+                merged.identities.insert(name, IdentityOverride { minimum_generation: generation + 1, groups: None });
+            } else if !has_later_groups {
+                let groups = Some(Vec::new());
+                merged.identities.insert(name, IdentityOverride { minimum_generation: generation, groups });
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the rows of the enrollments that the other branch has cut off, to which `sync` would give a record.
+    async fn delete_refused_enrollments(&mut self, merged: &Contents) -> Result<(), Error> {
+        if self.other.contents.get_cutoff_generation() <= self.own.contents.get_cutoff_generation() {
+            return Ok(());
+        }
+        let mut rows = load_technician_generations(self.transaction.connection()).await?;
+        rows.retain(|(name, generation)| {
+            self.own.enrollments.get(name.as_str()).is_none_or(|record| record.minimum_generation != *generation)
+                && (merged.get_minimum_generation(name.as_str())..merged.get_name_cutoff(name)).contains(generation)
+        });
+        let names: Vec<_> = rows.into_iter().map(|(name, _)| name).collect();
+        delete_rows(self.transaction.connection(), "enrollments", &names).await
     }
 
     /// Moves the members of each key of `aliases` to its value.

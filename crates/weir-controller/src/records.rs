@@ -186,7 +186,7 @@ impl Subject {
 
     fn parse_row(row: &AnyRow) -> Result<Self, Error> {
         Ok(Self {
-            name: row.try_get::<String, _>("name")?.parse().map_err(|_| Error::MalformedRecord("name"))?,
+            name: parse_name(row)?,
             kind: Kind::from_str(&row.try_get::<String, _>("kind")?, false)
                 .map_err(|_| Error::MalformedRecord("kind"))?,
             groups: get_encoded(row, "group_ids")?,
@@ -254,6 +254,21 @@ pub(crate) async fn load_unused_tokens(
                      WHERE enrollments.name = invitations.name AND enrollments.generation >= invitations.generation)";
     let rows = sqlx::query(statement).bind(now as i64).fetch_all(connection).await?;
     rows.iter().map(|row| Ok((Subject::parse_row(row)?, row.try_get("request_id")?))).collect()
+}
+
+/// Loads the name and generation of each technician's enrollment.
+pub(crate) async fn load_technician_generations(connection: &mut AnyConnection) -> Result<Vec<(Name, u64)>, Error> {
+    let query = sqlx::query("SELECT name, generation FROM enrollments WHERE kind = 'technician'");
+    query
+        .fetch_all(connection)
+        .await?
+        .iter()
+        .map(|row| Ok((parse_name(row)?, get_unsigned(row, "generation")?)))
+        .collect()
+}
+
+fn parse_name(row: &AnyRow) -> Result<Name, Error> {
+    row.try_get::<String, _>("name")?.parse().map_err(|_| Error::MalformedRecord("name"))
 }
 
 pub(crate) async fn delete_record(connection: &mut AnyConnection, name: &Name) -> Result<(), Error> {

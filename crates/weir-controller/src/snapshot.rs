@@ -2,12 +2,18 @@
 //!
 //! In that view, a technician whom nodes know only by an encrypted record has an ordinary entry. Such an entry is
 //! published once it is edited, because nodes must then enforce it.
+//!
+//! An admin's entry has [`ADMIN_GROUPS`] only in that view, because earlier releases take any entry with groups for a
+//! technician's. The directory has a mark instead.
 
 use weir_directory::{
     Authority, Contents, Directory, EnrollmentRecord, IdentityOverride, RecordKey, Table, UnixSeconds,
 };
 
-use crate::{key_file::KeyFile, records::Enrollment};
+use crate::{
+    key_file::KeyFile,
+    records::{ADMIN_GROUPS, Enrollment},
+};
 
 /// Longer than a node's report counts as recent.
 const HISTORY_SECONDS: u64 = 30;
@@ -33,6 +39,11 @@ impl Snapshot {
         let record_key = key_file.derive_record_key();
         directory.contents().decrypt_records(&record_key, base_version, &mut enrollments);
         let mut contents = directory.contents().clone_without_records();
+        for name in contents.list_admins() {
+            let minimum_generation = contents.get_minimum_generation(name.as_str());
+            let entry = IdentityOverride { minimum_generation, groups: Some(ADMIN_GROUPS.to_vec()) };
+            contents.identities.insert_with_version(name.clone(), contents.identities.get_version(&name), entry);
+        }
         let published = std::mem::replace(&mut contents.identities, enrollments.clone());
         contents.identities.merge_changes(published);
         let (previous, issued_at) = (ancestor.map_or(&[][..], |it| &it.history), directory.head().issued_at);
@@ -58,6 +69,14 @@ impl Snapshot {
 
 /// Turns `view` into contents for nodes: the identities of `published`, and those that have been edited.
 pub(crate) fn remove_private_entries(view: &mut Contents, mut published: Table<IdentityOverride>) {
+    let admins = view.identities.iter().filter(|(_, entry)| entry.groups.as_deref() == Some(ADMIN_GROUPS));
+    for (name, generation) in admins.map(|(name, entry)| (name.clone(), entry.minimum_generation)).collect::<Vec<_>>() {
+        let entry = IdentityOverride { minimum_generation: generation, groups: None };
+        view.mark_admin(&name, generation);
+        // With a version, the view's entry is not copied, so there is an edit only if `published` differs.
+        view.identities.insert_with_version(name.clone(), u64::MAX, entry.clone());
+        published.insert(name, entry);
+    }
     published.copy_edits(&view.identities);
     view.identities = published;
 }

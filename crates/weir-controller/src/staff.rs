@@ -186,7 +186,8 @@ impl Controller {
                 && generation > recorded.map_or(0, |it| it.minimum_generation)
         };
         let (mut plan, listed) = (Plan::default(), staff.iter().map(|it| it.name.clone()).collect::<HashSet<_>>());
-        plan.cutoff = cutoff_generation.map(|generation| Cutoff::new(generation, &staff, &records, &snapshot.contents));
+        plan.cutoff = cutoff_generation
+            .map(|generation| Cutoff::new(generation, &staff, allow_reinstatement, &records, &snapshot.contents));
         let empty_record = Record::default();
         let describe_groups = |groups: &[Name]| Some(format!("groups [{}]", join_names(groups)));
         for invitee in staff {

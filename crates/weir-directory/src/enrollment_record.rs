@@ -4,6 +4,8 @@
 //! one or more entries without groups in [`Contents::identities`]: [`RESERVED_PREFIX`], a fingerprint of the credential,
 //! the entry's index, and a part of the ciphertext. The directory's signature authenticates it.
 
+use std::collections::BTreeSet;
+
 use aws_lc_rs::cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey};
 use data_encoding::BASE32_DNSSEC;
 use serde::Serialize;
@@ -16,15 +18,18 @@ use crate::{
 const RESERVED_PREFIX: &str = "0+@";
 /// Its minimum generation applies to the clients that have neither an entry nor a record.
 const CUTOFF_NAME: &str = "0+@.cutoff";
-/// With a name's fingerprint, it holds the cutoff that applied to the name before the name got an entry.
+/// With a name's fingerprint, it holds the cutoff that applies to the name although the name has an entry.
 const NAME_CUTOFF_PREFIX: &str = "0+@-";
-/// Its minimum generation is a sequence number of the controllers' audit log.
-const SEAL_BOUND_NAME: &str = "0+@.sealed";
+/// With the fingerprint of a checkpoint of the controllers' audit log, it holds the first sequence number after it.
+const CHECKPOINT_PREFIX: &str = "0+@_";
+/// With a name's fingerprint, it holds the newest generation at which the name was an admin's.
+const ADMIN_PREFIX: &str = "0+@+";
 /// [`RESERVED_PREFIX`] and a fingerprint of 60 bits.
 const RECORD_ID_LENGTH: usize = 15;
 /// The ciphertext that fits in a name of 64 characters.
 const PART_SIZE: usize = 30;
-/// The plaintext is padded to a multiple of this.
+/// The plaintext is padded to a multiple of this, with at least as many bytes. They are the end of the credential's
+/// hash, so a record has 140 bits of that hash or more.
 const PADDING_SIZE: usize = 10;
 
 /// Returns whether `name` is one of those that the directory uses for its own entries.
@@ -60,14 +65,19 @@ pub struct EnrollmentRecord<'a> {
 impl EnrollmentRecord<'_> {
     /// Only a node that has seen the credential can compute it.
     fn compute_id(&self) -> String {
-        format_fingerprint(RESERVED_PREFIX, &(self.name, self.generation, self.keys))
+        format_fingerprint(RESERVED_PREFIX, &self.get_hashed_fields())
+    }
+
+    fn get_hashed_fields(&self) -> impl Serialize {
+        (self.name, self.generation, self.keys)
     }
 
     /// Returns the names of its entries.
     fn encrypt_parts(&self, key: &RecordKey) -> Vec<String> {
         let (id, mut bytes) = (self.compute_id(), encode(&(self.name, self.groups)));
-        let padding = vec![0_u8; PADDING_SIZE - 1 - bytes.len() % PADDING_SIZE];
-        bytes.extend(encode(&padding));
+        let (hash, padding_size) =
+            (compute_hash(&self.get_hashed_fields()), 2 * PADDING_SIZE - 1 - bytes.len() % PADDING_SIZE);
+        bytes.extend(encode(&hash[hash.len() - padding_size..]));
         key.apply_keystream(&id, &mut bytes);
         let parts = bytes.chunks(PART_SIZE).enumerate();
         parts.map(|(index, part)| format!("{id}{index:x}{}", BASE32_DNSSEC.encode(part))).collect()
@@ -91,7 +101,7 @@ impl Contents {
         }
     }
 
-    /// The ciphertext is compared too, so the fingerprint of another name's record does not match.
+    /// The ciphertext is compared too, so other keys or another name with the same fingerprint do not match.
     pub fn has_record(&self, key: &RecordKey, record: &EnrollmentRecord<'_>) -> bool {
         record.encrypt_parts(key).iter().all(|name| self.identities.get(name).is_some())
     }
@@ -147,18 +157,53 @@ impl Contents {
         // An entry with a generation is a revocation or an enrollment, and refuses the name's older credentials itself.
         let entries = self.identities.iter().filter(|(_, entry)| entry.minimum_generation == 0);
         let names = entries.map(|(name, _)| name).filter(|name| earlier.identities.get(name.as_str()).is_none());
-        for name in names.map(|name| format_fingerprint(NAME_CUTOFF_PREFIX, name)).collect::<Vec<_>>() {
-            self.set_reserved_entry(&name, generation.max(self.get_minimum_generation(&name)));
+        for name in names.cloned().collect::<Vec<_>>() {
+            self.raise_name_cutoff(&name, generation);
         }
     }
 
-    /// Audit entries from this sequence number on must have a tag. It is 0 until a controller has set it.
-    pub fn get_seal_bound(&self) -> u64 {
-        self.get_minimum_generation(SEAL_BOUND_NAME)
+    /// It applies once the network's cutoff has reached `generation`.
+    pub fn raise_name_cutoff(&mut self, name: &Name, generation: u64) {
+        self.raise_reserved_entry(&format_fingerprint(NAME_CUTOFF_PREFIX, name), generation);
     }
 
-    pub fn set_seal_bound(&mut self, sequence: u64) {
-        self.set_reserved_entry(SEAL_BOUND_NAME, sequence);
+    pub fn list_checkpoint_bounds(&self) -> BTreeSet<u64> {
+        self.list_generations(CHECKPOINT_PREFIX)
+    }
+
+    pub fn has_checkpoint(&self, tag: &[u8]) -> bool {
+        self.identities.get(&format_fingerprint(CHECKPOINT_PREFIX, &tag)).is_some()
+    }
+
+    /// `tag` authenticates audit entries below the sequence number `bound`. It must be a MAC, because its fingerprint
+    /// is too short to resist an offline search.
+    pub fn add_checkpoint(&mut self, tag: &[u8], bound: u64) {
+        self.set_reserved_entry(&format_fingerprint(CHECKPOINT_PREFIX, &tag), bound);
+    }
+
+    /// Tells the entry of `name` at `generation`, which has no groups, from a revocation.
+    pub fn mark_admin(&mut self, name: &Name, generation: u64) {
+        self.raise_reserved_entry(&format_fingerprint(ADMIN_PREFIX, name), generation);
+    }
+
+    /// Returns the names whose entries have been marked with [`Self::mark_admin`], and not replaced since.
+    pub fn list_admins(&self) -> Vec<Name> {
+        // Comparing generations first avoids a hash for each revoked name.
+        let generations = self.list_generations(ADMIN_PREFIX);
+        let is_admin = |(name, entry): &(&Name, &IdentityOverride)| {
+            entry.groups.is_none()
+                && generations.contains(&entry.minimum_generation)
+                && self.get_minimum_generation(&format_fingerprint(ADMIN_PREFIX, name)) == entry.minimum_generation
+        };
+        self.identities.iter().filter(is_admin).map(|(name, _)| name.clone()).collect()
+    }
+
+    fn list_generations(&self, prefix: &str) -> BTreeSet<u64> {
+        self.identities.iter_prefix(prefix).map(|(_, _, entry)| entry.minimum_generation).collect()
+    }
+
+    fn raise_reserved_entry(&mut self, name: &str, minimum_generation: u64) {
+        self.set_reserved_entry(name, minimum_generation.max(self.get_minimum_generation(name)));
     }
 
     fn set_reserved_entry(&mut self, name: &str, minimum_generation: u64) {

@@ -91,7 +91,7 @@ pub enum Refusal {
     Admission(#[from] AdmissionError),
     #[error("the credential expired more than the renewal grace period ago; enroll again with a new token")]
     GracePeriodEnded,
-    #[error("the controller is catching up: {reported_count} of {relay_count} relays have reported their directory")]
+    #[error("the controller is catching up: {reported_count} of {relay_count} relays have reported their directory{}", if *.relay_count == 0 { "; if the network has no enrolled relay, run `weir admin skip-catch-up`" } else { "" })]
     CatchingUp { reported_count: usize, relay_count: usize },
     #[error("the controller cannot use its storage; see its log")]
     Unavailable,

@@ -82,6 +82,7 @@ async fn replica_on_a_new_disk_seals_no_edit() {
     for mut network in [Network::start().await, start_upgraded_network().await] {
         edit_database(&network, "UPDATE audit_log SET actor = 'ada', tag = 0").await;
         restart_replica(&mut network, &["audit-seals", "published-directory"]).await;
+        network.run_admin("skip-catch-up").await.unwrap();
         assert_edited(&network).await;
     }
 }
@@ -99,6 +100,7 @@ async fn entries_of_a_rolling_upgrade_and_of_an_old_backup_verify() {
     assert_eq!(network.query_admin("audit --verify").await["untagged_count"], untagged_count + 1);
 
     network.restore_disk(Some("backup")).await;
+    network.run_admin("skip-catch-up").await.unwrap();
     assert_eq!(network.query_admin("audit --verify").await["untagged_count"], untagged_count);
 }
 
@@ -113,6 +115,7 @@ async fn first_start_on_an_empty_database_defers_sealing_to_the_restored_backup(
             execute_sqlite(&network.get_path("backup"), "UPDATE audit_log SET recorded_at = recorded_at + 3600").await;
         }
         network.start_replica(0).await;
+        network.run_admin("skip-catch-up").await.unwrap();
         if !is_postdated {
             network.run_admin("audit --verify").await.unwrap();
             execute_sqlite(&network.get_path("backup"), "UPDATE audit_log SET actor = 'ada' WHERE sequence = 1").await;
@@ -154,4 +157,72 @@ async fn entries_of_a_rolling_upgrade_verify_after_a_first_start_that_fails() {
     )
     .await;
     assert_eq!(network.query_admin("audit --verify").await["untagged_count"], untagged_count + 1);
+}
+
+#[tokio::test]
+async fn sealing_that_fails_at_the_start_is_repeated() {
+    let mut network = start_untagged_network().await;
+    restart_replica(&mut network, &["audit-seals"]).await;
+    network.stop_replica(0).await;
+    let path = network.get_path("replica-0/audit-seals");
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    network.start_replica(0).await;
+    fs::remove_dir(&path).unwrap();
+    wait_until("the log verifies", async || network.run_admin("audit --verify").await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn restoration_onto_a_new_disk_seals_no_edit_from_after_the_upgrade() {
+    const EDIT: &str = "UPDATE audit_log SET actor = 'ada' WHERE sequence = 1";
+    const DELETE_LAST: &str =
+        "DELETE FROM audit_log WHERE sequence = (SELECT MAX(sequence) FROM audit_log WHERE tag = 0)";
+    // Without its last entry, the backup of 0.1.0 is an older one.
+    for (backup, edits, is_authentic) in [
+        ("backup", &[][..], true),
+        ("backup", &[DELETE_LAST], true),
+        ("backup", &[EDIT], false),
+        ("backup", &[EDIT, DELETE_LAST], false),
+        ("upgraded", &[], true),
+        ("upgraded", &[EDIT], false),
+        ("upgraded", &[EDIT, DELETE_LAST], false),
+    ] {
+        let mut network = start_upgraded_network().await;
+        let mut relay = network.add_node("relay-0").await;
+        network.run_admin("backup @upgraded").await.unwrap();
+        for statement in edits.iter().chain(&["DELETE FROM audit_seals"]) {
+            execute_sqlite(&network.get_path(backup), statement).await;
+        }
+        restore_and_recover(&mut network, &mut relay, Some(backup)).await;
+        let result = network.run_admin("audit --verify").await;
+        let is_reported = result.as_ref().is_err_and(|error| error.contains("the audit log has been edited"));
+        assert_eq!((result.is_ok(), is_reported), (is_authentic, !is_authentic), "{backup}, {edits:?}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn backup_that_ends_between_two_checkpoints_verifies_unless_it_is_edited() {
+    for (edit, is_authentic) in
+        [("SELECT 1", true), ("UPDATE audit_log SET actor = 'ada' WHERE sequence = 2000", false)]
+    {
+        assert_eq!(restore_long_log(edit).await.run_admin("audit --verify").await.is_ok(), is_authentic, "{edit}");
+    }
+}
+
+/// Upgrades a log of 3,000 entries, and restores its first 2,002 onto a new disk after the statement `edit`.
+pub async fn restore_long_log(edit: &'static str) -> Network {
+    let mut network = start_untagged_network().await;
+    let append_entries = "WITH RECURSIVE numbers (number) AS (SELECT MAX(sequence) + 1 FROM audit_log UNION ALL \
+                          SELECT number + 1 FROM numbers WHERE number < 3000) \
+                          INSERT INTO audit_log SELECT number, 1, 'bo', 'enroll', 'bo', '', 0 FROM numbers";
+    edit_database(&network, append_entries).await;
+    network.run_admin("backup @older").await.unwrap();
+    restart_replica(&mut network, &["audit-seals"]).await;
+    network.run_admin("audit --verify").await.unwrap();
+    let mut relay = network.add_node("relay-0").await;
+    for statement in ["DELETE FROM audit_log WHERE sequence > 2002", edit] {
+        execute_sqlite(&network.get_path("older"), statement).await;
+    }
+    restore_and_recover(&mut network, &mut relay, Some("older")).await;
+    network
 }

@@ -2,7 +2,11 @@
 
 use std::fs;
 
-use crate::{audit::start_untagged_network, merge::restore_and_recover, support::*};
+use crate::{
+    audit::start_untagged_network,
+    merge::{restore_and_fork, restore_and_recover},
+    support::*,
+};
 
 #[tokio::test]
 async fn entries_that_version_0_1_0_cannot_read_wait_for_the_last_node() {
@@ -75,4 +79,38 @@ async fn node_that_may_poll_another_replica_counts_as_running() {
     network.stop_replica(0).await;
     network.start_replica(0).await;
     assert!(network.run_admin("revoke o'brien --force").await.unwrap_err().contains("0.1.0 cannot read"));
+}
+
+/// An earlier release takes each entry with groups for a technician, whom its `sync` revokes.
+#[tokio::test]
+async fn admins_have_no_groups_in_the_directory_and_outlast_a_restoration() {
+    for is_fork in [false, true] {
+        let mut network = Network::start().await;
+        let mut relay = network.add_node("relay-0").await;
+        network.run_admin("backup @backup").await.unwrap();
+        for command in [
+            "add-admin bo --output @bo",
+            "add-admin cy --output @cy",
+            "add-admin di --output @di",
+            "revoke cy di",
+            "add-admin di --output @di-2",
+        ] {
+            network.run_admin(command).await.unwrap();
+        }
+        let mut expected_names = vec!["bo", "di"];
+        if is_fork {
+            restore_and_fork(&mut network, &mut relay, Some("backup")).await;
+            network.run_admin("add-admin eve --output @eve").await.unwrap();
+            expected_names.push("eve");
+        } else {
+            restore_and_recover(&mut network, &mut relay, Some("backup")).await;
+        }
+        relay.synchronize_directory().await;
+        for (name, identity) in relay.directory.contents().identities.iter() {
+            assert_eq!(identity.groups, None, "{name}");
+        }
+        let rows = network.query_admin("list").await;
+        let admins = rows.as_array().unwrap().iter().filter(|row| row["kind"] == "admin" && row["name"] != "admin");
+        assert_eq!(admins.map(|row| row["name"].as_str().unwrap()).collect::<Vec<_>>(), expected_names);
+    }
 }

@@ -73,7 +73,7 @@ async fn merged_enrollment_that_was_cut_off_gets_no_group_of_a_later_token() {
     sync_rows(&network, "ada,field", "--yes").await.unwrap();
     let token = network.invite("bo --re-enroll --group ops").await;
     relay.synchronize_directory().await;
-    assert!(!relay.is_authorized(&leaver, "tickets"));
+    assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked));
     let laptop = network.enroll(&token, "new-laptop").await.unwrap();
     relay.synchronize_directory().await;
     assert!(relay.is_authorized(&laptop, "ssh"));
@@ -107,4 +107,74 @@ async fn lost_enrollments_with_a_session_are_named_and_counted() {
     assert_eq!(removals.map(|change| &change["name"]).collect::<Vec<_>>(), ["bo", "cy", ""]);
     relay.synchronize_directory().await;
     assert_eq!(laptops.map(|laptop| relay.admit_node(&laptop).is_ok()), [false, false, true]);
+}
+
+#[tokio::test]
+async fn cutoff_ends_a_lost_enrollment_of_a_name_that_is_listed_as_revoked() {
+    for rows in ["ada,field", "ada,field\nbo,field"] {
+        let mut network = Network::start().await;
+        let (mut relay, _) = (network.add_node("relay-0").await, network.add_node("bo --group ops").await);
+        network.run_admin("revoke bo").await.unwrap();
+        network.run_admin("backup @backup").await.unwrap();
+        relay.synchronize_directory().await;
+        let mut leaver = network.enroll(&network.invite("bo --re-enroll").await, "leaver").await.unwrap();
+        network.restore_disk(Some("backup")).await;
+        relay.synchronize_directory().await;
+        sync_rows(&network, rows, "--yes").await.unwrap();
+        let token = network.invite("bo --re-enroll").await;
+        relay.synchronize_directory().await;
+        assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked));
+        assert_eq!(get_refusal(leaver.renew_identity().await), AdmissionError::Revoked.into());
+        let laptop = network.enroll(&token, "new-laptop").await.unwrap();
+        assert_eq!(relay.admit_node(&laptop), Ok(()));
+    }
+}
+
+#[tokio::test]
+async fn staff_list_gives_no_group_to_a_merged_enrollment_whose_name_was_cut_off_and_invited_again() {
+    let (mut network, mut relay, []) = start_with_lost_enrollments([]).await;
+    let leaver = network.add_node("bo --group field").await;
+    restore_and_fork(&mut network, &mut relay, Some("backup")).await;
+    sync_rows(&network, "ada,field", "--yes").await.unwrap();
+    let reply = sync_rows(&network, "ada,field\nbo,ops", "--yes").await.unwrap();
+    relay.synchronize_directory().await;
+    sync_rows(&network, "ada,field\nbo,ops", "--yes").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked));
+    let laptop = network.enroll(reply["tokens"][0]["token"].as_str().unwrap(), "new-laptop").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!((relay.admit_node(&laptop), relay.is_authorized(&laptop, "ssh")), (Ok(()), true));
+}
+
+/// Cuts off `bo` after the restoration of a backup without that name, and then restores one with it.
+async fn restore_newer_backup(has_record: bool) -> (Network, Node, Node) {
+    let mut network = Network::start().await;
+    let (mut relay, ada) = (network.add_node("relay-0").await, enroll_unpublished(&network, "ada").await);
+    network.run_admin("backup @older").await.unwrap();
+    let leaver =
+        if has_record { network.add_node("bo --group ops").await } else { enroll_unpublished(&network, "bo").await };
+    network.run_admin("backup @newer").await.unwrap();
+    network.restore_disk(Some("older")).await;
+    relay.synchronize_directory().await;
+    sync_rows(&network, "ada,ops", "--yes").await.unwrap();
+    restore_and_recover(&mut network, &mut relay, Some("newer")).await;
+    assert_eq!((relay.admit_node(&ada), relay.is_authorized(&ada, "ssh")), (Ok(()), true));
+    assert_eq!(network.get_state("ada").await, "enrolled");
+    (network, relay, leaver)
+}
+
+#[tokio::test]
+async fn record_in_a_newer_backup_returns_no_access_that_was_cut_off() {
+    let (_network, relay, leaver) = restore_newer_backup(true).await;
+    assert!(!relay.is_authorized(&leaver, "ssh"));
+}
+
+#[tokio::test]
+async fn row_in_a_newer_backup_returns_no_access_that_was_cut_off() {
+    let (network, mut relay, leaver) = restore_newer_backup(false).await;
+    let reply = sync_rows(&network, "ada,ops\nbo,ops", "--yes").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked));
+    let laptop = network.enroll(reply["tokens"][0]["token"].as_str().unwrap(), "new-laptop").await.unwrap();
+    assert_eq!(relay.admit_node(&laptop), Ok(()));
 }

@@ -1,7 +1,9 @@
 //! Open bugs. Each test asserts the right behavior, and is expected to fail.
 
+use std::fs;
+
 use crate::{
-    audit::{edit_database, restart_replica, start_untagged_network},
+    audit::{edit_database, restart_replica, restore_long_log, start_untagged_network},
     cutoff::start_with_lost_enrollments,
     staff::sync_rows,
     support::*,
@@ -17,12 +19,25 @@ async fn edit_of_an_untagged_audit_log_before_its_sealing_is_detected() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the edited log verifies")]
+async fn edit_of_an_old_backup_after_its_last_checkpoint_is_detected() {
+    let network = restore_long_log("UPDATE audit_log SET actor = 'ada' WHERE sequence = 2002").await;
+    assert!(network.run_admin("audit --verify").await.is_err(), "the edited log verifies");
+}
+
+#[tokio::test]
 #[should_panic(expected = "the controller answers without a report")]
-async fn backup_that_lists_no_relay_waits_for_a_report() {
+async fn disk_image_that_lists_no_relay_waits_for_a_report() {
     let mut network = Network::start().await;
+    let path = network.get_path("replica-0/published-directory");
+    wait_until("the replica has served", async || path.exists()).await;
+    let directory_copy = fs::read(&path).unwrap();
     network.run_admin("backup @backup").await.unwrap();
     network.add_node("relay-0").await;
     network.restore_disk(Some("backup")).await;
+    network.stop_replica(0).await;
+    fs::write(path, directory_copy).unwrap();
+    network.start_replica(0).await;
     assert!(network.run_admin("list").await.is_err(), "the controller answers without a report");
 }
 

@@ -55,6 +55,7 @@ async fn token_used_after_the_backup_cannot_be_used_again() {
     network.run_admin("backup @backup.db").await.unwrap();
     let mut ada = network.enroll(&token, "ada").await.unwrap();
     network.restore_disk(Some("backup.db")).await;
+    network.run_admin("skip-catch-up").await.unwrap();
 
     assert_eq!(get_refusal(network.enroll(&token, "other").await), Refusal::TokenExpired);
     assert!(matches!(get_refusal(ada.renew_identity().await), Refusal::CatchingUp { .. }), "no relay has reported");
@@ -261,6 +262,7 @@ async fn database_with_another_rotation_does_not_overwrite_the_key_file() {
     fs::write(&key_path, first_file).unwrap();
     fs::copy(network.get_path("first-admin"), network.get_path("admin")).unwrap();
     network.restore_disk(Some("backup.db")).await;
+    network.run_admin("skip-catch-up").await.unwrap();
     network.run_admin("rotate-key").await.unwrap();
     network.stop_replica(0).await;
 
@@ -285,4 +287,22 @@ async fn retirement_that_only_the_key_file_has_reaches_the_nodes() {
         relay.admit_node(&ada) == Err(AdmissionError::RetiredKey)
     })
     .await;
+}
+
+#[tokio::test]
+async fn backup_that_lists_no_relay_waits_for_a_report() {
+    let mut network = Network::start().await;
+    network.add_node("ada").await;
+    network.run_admin("backup @backup").await.unwrap();
+    let mut relay = network.add_node("relay-0").await;
+    network.run_admin("revoke ada").await.unwrap();
+    relay.synchronize_directory().await;
+    network.restore_disk(Some("backup")).await;
+    for _ in 0..2 {
+        assert!(network.run_admin("list").await.unwrap_err().contains("skip-catch-up"));
+        network.stop_replica(0).await;
+        network.start_replica(0).await;
+    }
+    relay.synchronize_directory().await;
+    assert_eq!(network.get_state("ada").await, "revoked");
 }

@@ -155,8 +155,11 @@ impl Network {
         self.stop_replica(0).await;
         for entry in fs::read_dir(self.get_path("replica-0")).unwrap() {
             let path = entry.unwrap().path();
-            if !path.ends_with("network-key") {
-                fs::remove_file(path).unwrap();
+            if !path.ends_with("network-key")
+                && let Err(error) = fs::remove_file(path)
+            {
+                // The thread of a dropped SQLite connection may just have removed its journal files.
+                assert_eq!(error.kind(), std::io::ErrorKind::NotFound);
             }
         }
         if let Some(backup) = backup {
