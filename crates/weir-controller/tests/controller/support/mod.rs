@@ -4,7 +4,7 @@ pub mod postgresql;
 
 use std::{
     fs,
-    net::{Ipv4Addr, SocketAddr, TcpListener},
+    net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
     sync::atomic::{AtomicU8, Ordering},
     time::Duration,
@@ -13,7 +13,7 @@ use std::{
 use clap::Parser;
 use serde_json::Value;
 use tempfile::TempDir;
-use tokio::{sync::oneshot, task::JoinHandle};
+use tokio::{net::TcpSocket, sync::oneshot, task::JoinHandle};
 use weir_controller::{
     ControllerConfig, Metrics, Server,
     admin::{self, AdminArgs, AdminContext},
@@ -70,7 +70,11 @@ pub fn reserve_address() -> SocketAddr {
     static NEXT_HOST: AtomicU8 = AtomicU8::new(2);
     let [.., high, low] = std::process::id().to_be_bytes();
     let host = Ipv4Addr::new(127, high, low, NEXT_HOST.fetch_add(1, Ordering::Relaxed));
-    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
+    // Another test's child process can hold the socket until its `exec`, so it must not listen.
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind((host, 0).into()).unwrap();
+    socket.local_addr().unwrap()
 }
 
 pub async fn wait_until(description: &str, mut is_met: impl AsyncFnMut() -> bool) {
