@@ -8,12 +8,12 @@ A model tester of the clients gave the lead, by reading.
 
 **Cause.** `Connection` lists that header, so it was removed as hop-by-hop.
 
-**Fix.** It stays with a forwarded upgrade.
+**Fix.** The proxy removes both, so the service gets a valid request and answers in HTTP/1.1.
 
-**Failed attempts.** None.
+**Failed attempts.** Forwarding both caused [data-53](bug-data-53.md).
 
-**Test.** `http::head::tests::upgrade_to_h2c_keeps_its_settings`, which fails without the fix.
+**Test.** Those of data-53.
 
 **Rerun.** The lead has no script.
 
-**Cost.** None.
+**Cost.** That of data-53.

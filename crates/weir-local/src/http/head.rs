@@ -15,11 +15,13 @@ pub const HEAD_READ_SIZE: usize = 4 << 10;
 /// Only the proxy's own refusals have it.
 pub const REASON_HEADER: &str = "Weir-Reason";
 const CONTENT_LENGTH: &str = "content-length";
-const HTTP2_SETTINGS: &str = "http2-settings";
 const TRANSFER_ENCODING: &str = "transfer-encoding";
 /// `Transfer-Encoding` is not among them, because a body keeps its framing.
 const HOP_BY_HOP_HEADERS: [&str; 7] =
     ["connection", "keep-alive", "proxy-authenticate", "proxy-authorization", "proxy-connection", "te", "upgrade"];
+/// After an upgrade to one of these, the application keeps using the connection as its proxy's, so its requests for
+/// every host would reach the service that accepted the upgrade.
+const HTTP_CARRYING_PROTOCOLS: [&str; 4] = ["h2", "h2c", "http", "tls"];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum HeadError {
@@ -70,6 +72,14 @@ impl Headers {
         self.list_elements("connection").any(|element| element.eq_ignore_ascii_case(option.as_bytes()))
     }
 
+    /// Whether the request offers an upgrade, and none of [`HTTP_CARRYING_PROTOCOLS`] in any version.
+    fn has_forwardable_upgrade(&self) -> bool {
+        let mut names = self.list_elements("upgrade").filter_map(|it| it.split(|&byte| byte == b'/').next());
+        self.has_connection_option("upgrade")
+            && self.get_text("upgrade").is_some()
+            && !names.any(|name| HTTP_CARRYING_PROTOCOLS.iter().any(|it| name.eq_ignore_ascii_case(it.as_bytes())))
+    }
+
     fn is_persistent(&self, minor_version: u8) -> bool {
         !self.has_connection_option("close") && (minor_version > 0 || self.has_connection_option("keep-alive"))
     }
@@ -104,18 +114,15 @@ impl Headers {
     fn remove_hop_by_hop_headers(&mut self, keeps_upgrade: bool) {
         let keeps_upgrade = keeps_upgrade && self.has_connection_option("upgrade");
         let protocol = self.list_values("upgrade").next().filter(|_| keeps_upgrade).map(<[u8]>::to_vec);
-        // A server refuses an upgrade to h2c without it (RFC 7540, section 3.2.1).
-        let keeps_settings = protocol.is_some() && self.has_connection_option(HTTP2_SETTINGS);
         let options = self.list_elements("connection").map(|option| String::from_utf8_lossy(option).to_lowercase());
         let names: std::collections::HashSet<_> = options
             .filter(|name| name != TRANSFER_ENCODING && name != CONTENT_LENGTH)
-            .filter(|name| !keeps_settings || name != HTTP2_SETTINGS)
             .chain(HOP_BY_HOP_HEADERS.map(String::from))
             .chain(self.get_final_coding().map(|_| CONTENT_LENGTH.into()))
             .collect();
         self.0.retain(|(name, _)| !names.contains(&name.to_ascii_lowercase()));
         if let Some(protocol) = protocol {
-            self.add_header("Connection", if keeps_settings { "Upgrade, HTTP2-Settings" } else { "Upgrade" });
+            self.add_header("Connection", "Upgrade");
             self.add_header("Upgrade", protocol);
         }
     }
@@ -204,9 +211,7 @@ impl RequestHead {
         let options = ResponseOptions {
             minor_version,
             is_head_request: method == Method::HEAD,
-            allows_upgrade: minor_version > 0
-                && headers.has_connection_option("upgrade")
-                && headers.get_text("upgrade").is_some(),
+            allows_upgrade: minor_version > 0 && headers.has_forwardable_upgrade(),
             needs_origin: false,
             is_persistent: headers.is_persistent(minor_version),
         };
@@ -387,9 +392,18 @@ mod tests {
     }
 
     #[test]
-    fn upgrade_to_h2c_keeps_its_settings() {
-        let headers = "HTTP2-Settings: AAMA\r\nConnection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c";
-        assert_eq!(rewrite_head("http://app/", headers), format!("GET / HTTP/1.1\r\nHost: app\r\n{headers}\r\n\r\n"));
+    fn upgrade_is_removed_only_if_a_protocol_carries_http() {
+        let rewrite_upgrade = |protocols| {
+            let headers =
+                format!("HTTP2-Settings: AAMA\r\nConnection: Upgrade, HTTP2-Settings\r\nUpgrade: {protocols}");
+            rewrite_head("http://app/", &headers)
+        };
+        for protocols in ["h2c", "H2", "HTTP/2.0", "TLS/1.2,TLS/1.1", "websocket, h2c", "websocket\r\nUpgrade: h2c"] {
+            assert_eq!(rewrite_upgrade(protocols), "GET / HTTP/1.1\r\nHost: app\r\n\r\n", "{protocols}");
+        }
+        for protocol in ["tcp", "SPDY/3.1", "http-tunnel"] {
+            assert!(rewrite_upgrade(protocol).ends_with(&format!("\r\nUpgrade: {protocol}\r\n\r\n")), "{protocol}");
+        }
     }
 
     #[test]

@@ -257,6 +257,22 @@ fn upgraded_connection_carries_early_data_half_close_and_reset() {
     }
 }
 
+#[test]
+fn connection_is_not_upgraded_to_a_protocol_that_carries_requests_for_other_services() {
+    let fixture = Fixture::start(&[]);
+    for protocol in ["h2c", "TLS/1.2"] {
+        let headers = format!("Connection: Upgrade\r\nUpgrade: {protocol}\r\n");
+        let mut application = send_request(fixture.client.http, format!("GET http://app/ HTTP/1.1\r\n{headers}\r\n"));
+        let mut service = fixture.app.accept_connection();
+        assert_eq!(read_head(&mut service), "GET / HTTP/1.1\r\nHost: app\r\n\r\n");
+        // Even a service that switches without an offer gets no tunnel.
+        service.write_all(format!("HTTP/1.1 101 Switching Protocols\r\n{headers}\r\n").as_bytes()).unwrap();
+        assert_eq!(read_response(&mut application).0, 502);
+        application.write_all(format_request("other", "/").as_bytes()).unwrap();
+        assert_eq!(read_head(&mut fixture.other.accept_connection()), "GET / HTTP/1.1\r\nHost: other\r\n\r\n");
+    }
+}
+
 /// Returns the application's socket and the service's, after the heads of an exchange with endless bodies.
 fn start_endless_exchange(fixture: &Fixture, headers: &str) -> (TcpStream, TcpStream) {
     let status = if headers == UPGRADE_HEADERS { 101 } else { 200 };
