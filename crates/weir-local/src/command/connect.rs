@@ -6,10 +6,11 @@ use std::{
     net::Shutdown,
     pin::pin,
     sync::Arc,
+    time::Duration,
 };
 
 use futures_util::FutureExt;
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::timeout};
 use weir_directory::Destination;
 use weir_transport::platform;
 
@@ -26,6 +27,8 @@ use crate::{
 const BUFFER_SIZE: usize = 256 * 1024;
 /// A TCP peer that writes less than this to a reset stream is never blocked, so it may read the output at any pace.
 const MAX_DISCARD_SIZE: u64 = 1 << 20;
+/// How long an embedded client still delivers input after a write to a pipe or a file has failed.
+const CLOSED_OUTPUT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The connection to the client, which both threads use.
 struct TunnelSocket {
@@ -125,8 +128,9 @@ pub async fn copy_standard_streams(
             result = watch_upload => result,
             never = report.clone().then(|_| std::future::pending()) => never,
         };
-        // What a TCP peer wrote before its reset is still delivered.
-        if result.is_err() && output_socket.is_some() {
+        // What a socket's peer wrote before its reset is still delivered.
+        let is_output_closed = matches!(result, Err(CommandError::Output(_))) && output_socket.is_none() && !is_duplex;
+        if result.is_err() && !is_output_closed {
             let deliver_input = async {
                 if is_duplex {
                     let _ = upload_end.await;
@@ -140,13 +144,22 @@ pub async fn copy_standard_streams(
                     Err(_) => socket.socket.wait_for_stall().await,
                 }
             };
-            tokio::select! { () = deliver_input => {}, () = announce_reset => {} }
+            tokio::select! { () = deliver_input => {}, () = announce_reset => {}, _ = report.clone() => {} }
         }
         // The exit would discard the input that an embedded client has accepted and not yet delivered.
-        if result.is_err() && is_embedded && platform::disconnect_socket((&socket.socket.0).into()).is_ok() {
-            report.clone().await;
+        if result.is_ok() || !is_embedded || platform::disconnect_socket((&socket.socket.0).into()).is_err() {
+            return result;
         }
-        result
+        match result {
+            // No peer has reset the input, and the rest of a pipeline waits for the exit.
+            Err(CommandError::Output(error)) if is_output_closed => {
+                Err(match timeout(CLOSED_OUTPUT_TIMEOUT, report.clone()).await {
+                    Ok(_) => CommandError::Output(error),
+                    Err(_) => CommandError::InputDiscarded(error, format_offset("client_stopped", last_offset.get())),
+                })
+            }
+            result => report.clone().map(|_| result).await,
+        }
     };
     let is_complete = tokio::select! {
         result = transfer => result?,

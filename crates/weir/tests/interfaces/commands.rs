@@ -1,7 +1,7 @@
 //! `weir connect`, `status`, `ping` and `events`.
 
 use std::{
-    io::{BufRead, BufReader, Write},
+    io::{BufRead, BufReader, Read, Write},
     net::{Shutdown, TcpStream},
     os::{fd::OwnedFd, unix::net::UnixStream},
     process::{ChildStdin, ChildStdout, Command, Stdio},
@@ -160,6 +160,60 @@ fn connect_delivers_the_input_before_a_reset_to_a_paused_service() {
         let received = read_until_reset(&mut service);
         assert!(received == payload, "received {} bytes, is_embedded={is_embedded}", received.len());
         assert_eq!(process.wait_for_exit().code(), Some(1));
+    }
+}
+
+#[test]
+fn connect_delivers_the_input_before_the_reset_of_a_unix_socket() {
+    let (fixture, payload) = (Fixture::start(&[]), create_payload(64 << 20));
+    for (is_embedded, is_duplex) in [(false, true), (false, false), (true, true)] {
+        if is_embedded {
+            fixture.get_client_node().kill();
+        }
+        let (mut parent, mut child) = UnixStream::pair().unwrap();
+        // Closing a socket with unread data is a reset.
+        child.write_all(b"unread").unwrap();
+        let output = if is_duplex { OwnedFd::from(child.try_clone().unwrap()).into() } else { Stdio::null() };
+        let mut command = fixture.client.create_command(&["connect", "app"]);
+        let mut process = Process::spawn(command.stdin(OwnedFd::from(child)).stdout(output).stderr(Stdio::null()));
+        let (mut service, mut written_size) = (fixture.app.accept_connection(), 0);
+        parent.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
+        while let Ok(size @ 1..) = parent.write(&payload[written_size..]) {
+            written_size += size;
+        }
+        drop(parent);
+        // A slow reader keeps the command's connection to the client full until the input ends.
+        let mut received = Vec::new();
+        while (&service).take(16 << 10).read_to_end(&mut received).is_ok_and(|size| size > 0) {
+            thread::sleep(Duration::from_millis(5));
+        }
+        assert!(received == payload[..written_size], "received {} of {written_size} bytes", received.len());
+        assert!(service.write(b"a").is_err() && process.wait_for_exit().code() == Some(1));
+    }
+}
+
+#[test]
+fn embedded_client_exits_and_reports_its_offset_if_the_output_closes_with_input_unread() {
+    let (fixture, payload) = (Fixture::start(&[]), create_payload(16 << 20));
+    fixture.get_client_node().kill();
+    let input_path = fixture.client.config.with_file_name("input");
+    for input_size in [1 << 20, payload.len()] {
+        std::fs::write(&input_path, &payload[..input_size]).unwrap();
+        let mut command = fixture.client.create_command(&["connect", "app"]);
+        command.stdin(std::fs::File::open(&input_path).unwrap()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let (mut process, mut service) = (Process::spawn(&mut command), fixture.app.accept_connection());
+        drop(process.0.stdout.take());
+        // Each read restarts the connector's flush timeout, and together they take only a fraction of the input.
+        let mut received = Vec::new();
+        let status = wait_for_value("the command exits", || {
+            _ = (&service).take(1).read_to_end(&mut received).and_then(|_| (&service).write(b"a"));
+            process.0.try_wait().unwrap()
+        });
+        _ = service.read_to_end(&mut received);
+        assert!(status.code() == Some(1) && payload.starts_with(&received));
+        let error = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
+        let offset = error.rsplit_once(" confirmed_offset=").and_then(|(_, it)| it.strip_suffix("]\n")?.parse().ok());
+        assert!(offset.is_some_and(|offset: usize| offset <= received.len()), "{error}");
     }
 }
 
