@@ -12,7 +12,7 @@ Found by model testers of the connector, the client and streams.
 
 **Failed attempts.** None.
 
-**Test.** `networks::service_sockets::greeting_arrives_if_the_service_resets_before_the_connector_sees_the_handshake`, which fails with cdf109b.
+**Test.** `networks::service_sockets::greeting_arrives_if_the_service_resets_before_the_connector_sees_the_handshake`, which fails without the fix. It completes the handshake by a simultaneous open, so that the connector's pause does not last until a SYN's retransmission, which can exceed its links' timeout.
 
 **Rerun.** `connector/greeting_before_reset.py`, `streams/early_reset.py side=service connectors=2` and `client/greeting_lost_and_dialed_twice.py` hold, once each: 2,700 streams made 2,700 connections, and none lost its line.
 

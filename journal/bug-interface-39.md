@@ -12,7 +12,7 @@ Found by a model tester of the clients.
 
 **Failed attempts.** None.
 
-**Test.** `interfaces::commands::connect_fails_a_write_after_a_reset_and_keeps_the_unread_data` fails unless the lines are read during the download. No test fills the socket, which takes minutes.
+**Test.** `networks::service_sockets::connect_reads_its_progress_lines_during_an_upload`, which fails without the fix. It checks that no line stays unread, and does not fill the socket.
 
 **Rerun.** `killed_client_stale_offset.py` holds.
 

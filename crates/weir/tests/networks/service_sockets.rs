@@ -2,13 +2,13 @@
 
 use std::{
     io::{ErrorKind, Read, Write},
-    net::{Shutdown, TcpListener},
+    net::{Shutdown, SocketAddr, TcpListener, TcpStream},
     process::Stdio,
     thread,
     time::Duration,
 };
 
-use rustix::net::sockopt::set_socket_linger;
+use rustix::net::{self, AddressFamily, SocketType, sockopt::set_socket_linger};
 
 use crate::{
     fixture::*,
@@ -117,27 +117,62 @@ fn connect_fails_exactly_if_input_followed_the_close_of_the_service() {
     }
 }
 
+/// Unread progress lines would fill the report's connection, and the client's exit would discard the later ones.
+#[test]
+fn connect_reads_its_progress_lines_during_an_upload() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let (listener, client) = (bind_shell_port(&deployment), deployment.start_client("laptop"));
+    wait_until("the client is connected", || client.create_command(&["status"]).output().unwrap().status.success());
+    let mut command = client.create_command(&["connect", "shell"]);
+    let mut process = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()));
+    let (mut service, _) = listener.accept().unwrap();
+    for _ in 0..20 {
+        process.0.stdin.as_mut().unwrap().write_all(b"a").unwrap();
+        service.read_exact(&mut [0]).unwrap();
+        thread::sleep(Duration::from_millis(100));
+    }
+    // The last line follows within 0.15 s. The client has run its timers once it has answered again.
+    for _ in 0..4 {
+        thread::sleep(Duration::from_millis(200));
+        wait_until("the upload is confirmed", || client.read_json(&["status"])["streams"][0]["confirmed_offset"] == 20);
+    }
+    wait_until("no loopback socket has unread data", || {
+        let sockets = read_output(client.host.command("ss").args(["-Htn", "state", "established", "dst 127.0.0.1"]));
+        !sockets.is_empty() && sockets.lines().all(|line| line.starts_with("0 "))
+    });
+    client.kill();
+    let error = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
+    assert!(error.contains(" confirmed_offset=20]"), "{error}");
+}
+
 #[test]
 fn greeting_arrives_if_the_service_resets_before_the_connector_sees_the_handshake() {
     require_lab!();
     let deployment = start_deployment(3);
-    let (listener, client) = (bind_shell_port(&deployment), deployment.start_client("laptop"));
-    let connector = &deployment.connector;
-    connector.host.run_nftables(DROP_RULE).unwrap();
+    let (client, connector) = (deployment.start_client("laptop"), &deployment.connector);
+    connector.host.run_nftables(&DROP_RULE.replace("drop", "tcp flags & (syn | ack) == syn drop")).unwrap();
     thread::scope(|scope| {
         let application = scope.spawn(|| client.open_stream("shell", SHELL_PORT));
         connector.wait_for_metric("weir_connector_streams", 1.0);
-        wait_until("a SYN has left", || !list_sockets(&deployment, "syn-sent", "dport = :22").is_empty());
-        connector.pause();
-        connector.host.run_nftables("delete table ip fault").unwrap();
         // A health probe may be connecting too.
-        let is_connecting = |state| !list_sockets(&deployment, state, "dport = :22 or sport = :22").is_empty();
-        wait_until("the handshakes are complete", || !["syn-sent", "syn-recv"].into_iter().any(is_connecting));
-        listener.set_nonblocking(true).unwrap();
-        while let Ok((mut service, _)) = listener.accept() {
-            service.write_all(b"421 busy").unwrap();
-            set_socket_linger(&service, Some(Duration::ZERO)).unwrap();
-        }
+        let sockets = wait_for_value("a SYN has left", || {
+            Some(list_sockets(&deployment, "syn-sent", "dport = :22")).filter(|sockets| !sockets.is_empty())
+        });
+        let addresses = sockets.split_whitespace().filter_map(|word| word.parse::<SocketAddr>().ok());
+        // A simultaneous open completes each handshake at once. During a wait for the SYN's retransmission, the relays
+        // could time out their links to the paused connector.
+        connector.host.run(|| {
+            connector.pause();
+            for address in addresses.filter(|address| address.port() != SHELL_PORT) {
+                let mut service = TcpStream::from(net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap());
+                set_socket_linger(&service, Some(Duration::ZERO)).unwrap();
+                net::bind(&service, &SocketAddr::new(address.ip(), SHELL_PORT)).unwrap();
+                if net::connect(&service, &address).is_ok() {
+                    service.write_all(b"421 busy").unwrap();
+                }
+            }
+        });
         connector.resume();
         let mut received = Vec::new();
         let error = application.join().unwrap().unwrap().read_to_end(&mut received).unwrap_err();
