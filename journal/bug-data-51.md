@@ -8,7 +8,7 @@ Found by a model tester of the clients.
 
 **Cause.** The parser accepts lines that glibc ignores and drops those that are not UTF-8. The search list ignored the root and `no-tld-query`. The DNS library applied the hosts file and its own special-use zones to each search name.
 
-**Fix.** The lines that glibc ignores are left out, and the search list follows its rules. The library uses no hosts file. A search that includes `localhost`, `invalid` or `onion` goes to the system resolver.
+**Fix.** The lines that glibc ignores are left out, and the search list follows its rules. The library uses no hosts file. A search that included `localhost`, `invalid` or `onion` went to the system resolver, which [data-55](bug-data-55.md) replaced.
 
 **Failed attempts.** None.
 

@@ -10,11 +10,11 @@ use std::{
 
 use futures_util::{StreamExt, stream::FuturesOrdered};
 use hickory_resolver::{
-    Hosts, Resolver,
+    Hosts, NameServerPool, PoolContext, Resolver, TlsConfig,
     config::{NameServerConfig, ResolveHosts, ResolverConfig, ResolverOpts},
-    net::NetError,
+    net::{DnsError, DnsHandle, NetError, xfer::FirstAnswer},
     proto::{
-        op::Query,
+        op::{DnsRequestOptions, Query},
         rr::{Name, RecordType},
     },
 };
@@ -52,14 +52,26 @@ enum SearchResult {
     Failed(String, NetError),
 }
 
+/// The position of DNS among the `hosts` sources of nsswitch.conf(5).
+#[derive(Debug, PartialEq, Eq)]
+enum DnsPriority {
+    /// Apart from the hosts file and the sources for this machine and its link.
+    First,
+    /// After a source that may have any name, such as NIS or LDAP.
+    Later,
+    Unused,
+}
+
 /// Blocks. The system's files are read each time, so that edits need no restart.
 pub fn look_up_name(runtime: &Handle, name: &str) -> io::Result<Answer> {
     let (sender, receiver) = mpsc::channel();
+    let dns_priority = parse_dns_priority(&std::fs::read("/etc/nsswitch.conf").unwrap_or_default());
     if !is_in_hosts_file(name)
+        && dns_priority != DnsPriority::Unused
+        && name.parse::<Name>().is_ok_and(|name| !name.is_localhost())
         && let Ok(bytes) = std::fs::read("/etc/resolv.conf")
-        && let config = parse_config(&bytes)
+        && let config = parse_config(&[bytes, format_environment_lines().into()].concat())
         && let names = list_search_names(name, &config)
-        && !names.iter().any(|name| is_special_use_name(name))
         && (!config.nameservers.is_empty() || !is_default_server_absent())
     {
         // Unlike `block_on`, a task cannot outlive the runtime's timers.
@@ -68,17 +80,43 @@ pub fn look_up_name(runtime: &Handle, name: &str) -> io::Result<Answer> {
     }
     drop(sender);
     let answer = match receiver.recv().ok().flatten() {
-        Some(SearchResult::Found(answer)) => answer,
+        Some(SearchResult::Found(answer)) if dns_priority == DnsPriority::First => answer,
+        // A shared address shows that the system's answer is from DNS too.
+        Some(SearchResult::Found(answer)) => Answer::query_system(name)
+            .ok()
+            .filter(|system_answer| !system_answer.addresses.iter().any(|it| answer.addresses.contains(it)))
+            .unwrap_or(answer),
         // The system may have other sources, such as mDNS. It searches no domain for an absolute name.
         Some(SearchResult::Failed(absolute_name, NetError::Timeout)) => Answer::query_system(&absolute_name)
             .map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "no DNS server answers"))?,
         Some(SearchResult::Failed(absolute_name, _)) => Answer::query_system(&absolute_name)?,
-        Some(SearchResult::Denied) => {
+        None if dns_priority != DnsPriority::Unused => Answer::query_system(name)?,
+        Some(SearchResult::Denied) | None => {
             Answer::query_system(name).unwrap_or(Answer { addresses: Vec::new(), ttl: MIN_TTL })
         }
-        None => Answer::query_system(name)?,
     };
     Ok(Answer { ttl: answer.ttl.clamp(MIN_TTL, MAX_TTL), ..answer })
+}
+
+fn parse_dns_priority(bytes: &[u8]) -> DnsPriority {
+    const LOCAL_SOURCE_PREFIXES: [&str; 4] = ["files", "myhostname", "mymachines", "mdns"];
+    let text = String::from_utf8_lossy(bytes);
+    let mut entries = text.lines().filter_map(|line| line.split('#').next()?.split_once(':'));
+    let Some((_, entry)) = entries.rfind(|(database, _)| database.trim() == "hosts") else { return DnsPriority::First };
+    // Brackets enclose the actions.
+    let sources: Vec<_> = entry.split(['[', ']']).step_by(2).flat_map(str::split_whitespace).collect();
+    let is_local = |source: &&str| LOCAL_SOURCE_PREFIXES.iter().any(|prefix| source.starts_with(prefix));
+    match sources.iter().position(|source| ["dns", "resolve"].contains(source)) {
+        Some(index) if sources[..index].iter().all(is_local) => DnsPriority::First,
+        Some(_) => DnsPriority::Later,
+        None => DnsPriority::Unused,
+    }
+}
+
+/// Returns the lines that have the effect of `LOCALDOMAIN` and `RES_OPTIONS` at the end of resolv.conf.
+fn format_environment_lines() -> String {
+    let domains = std::env::var("LOCALDOMAIN").map(|it| if it.trim().is_empty() { ".".into() } else { it });
+    format!("\nsearch {}\noptions {}", domains.unwrap_or_default(), std::env::var("RES_OPTIONS").unwrap_or_default())
 }
 
 /// Omits the lines that glibc ignores and the parser would accept.
@@ -97,7 +135,7 @@ fn parse_config(bytes: &[u8]) -> resolv_conf::Config {
     .0
 }
 
-/// The library answers for these zones by itself (RFC 6761), whatever the system would say.
+/// The library's resolver answers for these zones by itself (RFC 6761), whereas glibc asks the server.
 fn is_special_use_name(absolute_name: &str) -> bool {
     let zone = absolute_name.rsplit('.').nth(1).unwrap_or_default();
     ["localhost", "invalid", "onion"].iter().any(|it| zone.eq_ignore_ascii_case(it))
@@ -189,9 +227,35 @@ async fn query_dns(names: Vec<String>, config: &resolv_conf::Config) -> Option<S
     Some(SearchResult::Denied)
 }
 
+#[derive(Clone)]
+struct ServerResolver {
+    resolver: Resolver<ScopedRuntime>,
+    /// For special-use names.
+    pool: NameServerPool<ScopedRuntime>,
+}
+
+impl ServerResolver {
+    async fn query_addresses(&self, absolute_name: &str, record_type: RecordType) -> Result<Answer, NetError> {
+        // The library's own conversion of a string refuses an underscore.
+        let name: Name = absolute_name.parse()?;
+        let (records, ttl) = if is_special_use_name(absolute_name) {
+            let mut options = DnsRequestOptions::default();
+            options.use_edns = self.resolver.options().edns0;
+            let response = self.pool.lookup(Query::query(name, record_type), options).first_answer().await?;
+            let records = DnsError::from_response(response)?.answers.clone();
+            let ttl_seconds = records.iter().map(|record| record.ttl).min().unwrap_or_default();
+            (records, Duration::from_secs(ttl_seconds.into()))
+        } else {
+            let lookup = self.resolver.lookup(name, record_type).await?;
+            (lookup.answers().to_vec(), lookup.valid_until().saturating_duration_since(Instant::now()))
+        };
+        Ok(Answer { addresses: records.iter().filter_map(|record| record.data.ip_addr()).collect(), ttl })
+    }
+}
+
 /// The library would race the servers, and a fallback may have another view of a zone.
 struct NameServers {
-    resolvers: Vec<Resolver<ScopedRuntime>>,
+    resolvers: Vec<ServerResolver>,
     attempt_count: usize,
 }
 
@@ -208,8 +272,11 @@ impl NameServers {
         let attempt_count = config.attempts.max(1) as usize;
         let resolvers = addresses.into_iter().map(|address| {
             let create_server = if config.use_vc { NameServerConfig::tcp } else { NameServerConfig::udp_and_tcp };
-            let config = ResolverConfig::from_parts(None, Vec::new(), vec![create_server((&address).into())]);
-            Resolver::builder_with_config(config, ScopedRuntime::new(&address)).with_options(options.clone()).build()
+            let (servers, runtime) = (vec![create_server((&address).into())], ScopedRuntime::new(&address));
+            let context = PoolContext::new(options.clone(), TlsConfig::new()?);
+            let pool = NameServerPool::from_config(servers.clone(), context.into(), runtime.clone());
+            let builder = Resolver::builder_with_config(ResolverConfig::from_parts(None, Vec::new(), servers), runtime);
+            builder.with_options(options.clone()).build().map(|resolver| ServerResolver { resolver, pool })
         });
         Ok(Self { resolvers: resolvers.collect::<Result<_, _>>()?, attempt_count })
     }
@@ -240,7 +307,7 @@ impl NameServers {
 }
 
 /// Returns the results for A and AAAA. A query that is too late goes on, and its answer serves the next lookup.
-async fn query_both_families(resolver: &Resolver<ScopedRuntime>, name: &str) -> Option<[Result<Answer, NetError>; 2]> {
+async fn query_both_families(resolver: &ServerResolver, name: &str) -> Option<[Result<Answer, NetError>; 2]> {
     let [mut ipv4, mut ipv6] = [RecordType::A, RecordType::AAAA]
         .map(|record_type| tokio::spawn(query_family(resolver.clone(), name.into(), record_type)));
     let (first, is_ipv4_first) = tokio::select! {
@@ -254,15 +321,8 @@ async fn query_both_families(resolver: &Resolver<ScopedRuntime>, name: &str) -> 
     Some(if is_ipv4_first { [first, second] } else { [second, first] })
 }
 
-async fn query_family(
-    resolver: Resolver<ScopedRuntime>,
-    name: String,
-    record_type: RecordType,
-) -> Result<Answer, NetError> {
-    let result = resolver.lookup(name.as_str(), record_type).await.map(|lookup| Answer {
-        addresses: lookup.answers().iter().filter_map(|record| record.data.ip_addr()).collect(),
-        ttl: lookup.valid_until().saturating_duration_since(Instant::now()),
-    });
+async fn query_family(resolver: ServerResolver, name: String, record_type: RecordType) -> Result<Answer, NetError> {
+    let result = resolver.query_addresses(&name, record_type).await;
     match &result {
         Ok(answer) => LAST_ADDRESSES.lock().insert((name, record_type), answer.addresses.clone()),
         Err(error) if error.is_no_records_found() => LAST_ADDRESSES.lock().remove(&(name, record_type)),
@@ -293,6 +353,19 @@ mod tests {
             (b"search a.test. # b\xfcro\n", "db.a.test. db."),
         ] {
             assert_eq!(list_search_names("db", &parse_config(text)).join(" "), expected, "{}", text.escape_ascii());
+        }
+    }
+
+    #[test]
+    fn dns_priority_follows_the_hosts_entry() {
+        for (text, expected) in [
+            ("passwd: files\n#hosts: files", DnsPriority::First),
+            ("hosts:\tfiles mdns4_minimal [ NOTFOUND=return ] dns nis", DnsPriority::First),
+            ("hosts: mymachines resolve [!UNAVAIL=return] files myhostname", DnsPriority::First),
+            ("hosts: files nis dns", DnsPriority::Later),
+            ("hosts: files # dns\nnetworks: dns", DnsPriority::Unused),
+        ] {
+            assert_eq!(parse_dns_priority(text.as_bytes()), expected, "{text}");
         }
     }
 

@@ -307,6 +307,59 @@ fn hosts_file_does_not_apply_to_search_names() {
     open_echo_stream(&deployment.start_client("laptop"));
 }
 
+/// Answers for `name`, in wire format, with the returned response code, and with 127.0.0.1 while that is 0. Other names
+/// under `other.test` have 127.0.0.2, where no service listens, and the rest do not exist.
+fn serve_one_name(connector: &HostedNode, name: &'static [u8], search_list: &str) -> Arc<Mutex<u8>> {
+    let response_code = Arc::new(Mutex::new(0));
+    let server_code = response_code.clone();
+    serve_dns(connector, "127.0.0.1", move |query_name, is_ipv4| {
+        let other_code = if query_name.ends_with(b"\x05other\x04test") { 0 } else { 3 };
+        let (code, last_byte) = if query_name == name { (*server_code.lock().unwrap(), 1) } else { (other_code, 2) };
+        Some((code, if is_ipv4 && code == 0 { vec![127, 0, 0, last_byte] } else { Vec::new() }))
+    });
+    connector
+        .host
+        .run(|| fs::write("/etc/resolv.conf", format!("nameserver 127.0.0.1\nsearch {search_list}\n")))
+        .unwrap();
+    response_code
+}
+
+#[test]
+fn search_passes_names_with_an_underscore() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    serve_one_name(&deployment.connector, b"\x06echo_1\x04site\x04test", "plant_7.test site.test");
+    set_echo_target(&mut deployment, &format!("echo_1:{ECHO_PORT}"));
+    open_echo_stream(&deployment.start_client("laptop"));
+}
+
+#[test]
+fn special_use_search_domain_keeps_an_address_through_a_failure_and_until_a_denial() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    let code = serve_one_name(&deployment.connector, b"\x04echo\x07invalid", "localhost invalid other.test");
+    set_echo_target(&mut deployment, &format!("echo:{ECHO_PORT}"));
+    let client = deployment.start_client("laptop");
+    open_echo_stream(&client);
+    *code.lock().unwrap() = 2;
+    thread::sleep(Duration::from_millis(1100));
+    open_echo_stream(&client);
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", "nameserver 127.0.0.1\nsearch invalid\n")).unwrap();
+    *code.lock().unwrap() = 3;
+    wait_until("the address is dropped", || client.open_stream("echo", ECHO_PORT).is_err());
+}
+
+#[test]
+fn resolver_variables_override_the_file() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    serve_one_name(&deployment.connector, b"\x04echo\x05other\x04test\x04site\x04test", "other.test");
+    let variables = [("LOCALDOMAIN", "site.test"), ("RES_OPTIONS", "ndots:3")];
+    deployment.connector.environment.extend(variables.map(|(name, value)| (name.into(), value.into())));
+    set_echo_target(&mut deployment, &format!("echo.other.test:{ECHO_PORT}"));
+    open_echo_stream(&deployment.start_client("laptop"));
+}
+
 #[test]
 fn option_use_vc_makes_queries_use_tcp() {
     require_lab!();
