@@ -79,6 +79,8 @@ struct Entry {
     answer: Option<(Vec<IpAddr>, Instant)>,
     /// The lookup in progress, and its start.
     refresh: Option<(watch::Receiver<Option<LookupResult>>, Instant)>,
+    /// Counts the calls of [`Resolver::expire_answers`]. The answer of a lookup from before one is not stored.
+    generation: u64,
 }
 
 impl Resolver {
@@ -101,7 +103,10 @@ impl Resolver {
     /// Makes every name be looked up again. The old answers still serve if that fails.
     pub fn expire_answers(&self) {
         let now = Instant::now();
-        self.lock_entries().values_mut().flat_map(|entry| &mut entry.answer).for_each(|(_, expiry)| *expiry = now);
+        for entry in self.lock_entries().values_mut() {
+            entry.answer.iter_mut().for_each(|(_, expiry)| *expiry = now);
+            (entry.refresh, entry.generation) = (None, entry.generation + 1);
+        }
     }
 
     async fn resolve_name(self: &Arc<Self>, name: String, lookup_timeout: Duration) -> io::Result<Vec<IpAddr>> {
@@ -114,7 +119,7 @@ impl Resolver {
                 answer => answer.map(|(addresses, _)| addresses).filter(|addresses| !addresses.is_empty()),
             };
             let running = entry.refresh.take().filter(|(_, at)| previous.is_some() || now < *at + RESTART_INTERVAL);
-            let refresh = running.map_or_else(|| self.start_lookup(name).map(|receiver| (receiver, now)), Ok)?;
+            let refresh = running.map_or_else(|| self.start_lookup(name, entry.generation).map(|it| (it, now)), Ok)?;
             (previous, entry.refresh.insert(refresh).clone())
         };
         let deadline = if previous.is_some() { started_at + REFRESH_TIMEOUT } else { now + lookup_timeout };
@@ -127,7 +132,11 @@ impl Resolver {
     }
 
     /// The thread stores the answer itself, so that one that comes after the timeout serves the next caller.
-    fn start_lookup(self: &Arc<Self>, name: String) -> io::Result<watch::Receiver<Option<LookupResult>>> {
+    fn start_lookup(
+        self: &Arc<Self>,
+        name: String,
+        generation: u64,
+    ) -> io::Result<watch::Receiver<Option<LookupResult>>> {
         let (resolver, (sender, receiver)) = (self.clone(), watch::channel(None));
         std::thread::Builder::new().name("lookup".into()).spawn(move || {
             let result =
@@ -135,8 +144,10 @@ impl Resolver {
             let mut entries = resolver.lock_entries();
             let entry = entries.entry(name).or_default();
             entry.refresh.take_if(|(running, _)| running.same_channel(&sender.subscribe()));
-            let result = result.map(|answer| entry.answer.insert(answer).0.clone());
-            sender.send_replace(Some(result.map_err(Arc::new)));
+            if let Some(answer) = result.as_ref().ok().filter(|_| entry.generation == generation) {
+                entry.answer = Some(answer.clone());
+            }
+            sender.send_replace(Some(result.map(|(addresses, _)| addresses).map_err(Arc::new)));
         })?;
         Ok(receiver)
     }

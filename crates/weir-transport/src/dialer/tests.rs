@@ -67,6 +67,30 @@ async fn callers_share_one_lookup_whose_answer_lasts_for_its_ttl_or_until_the_na
 }
 
 #[tokio::test]
+async fn lookup_from_before_an_expiry_neither_delays_nor_replaces_the_next_answer() {
+    let [old_address, new_address] = [1, 2].map(|last_byte| SocketAddr::from(([127, 0, 0, last_byte], 80)));
+    let (start_sender, mut starts) = tokio::sync::mpsc::unbounded_channel();
+    let resolver = Resolver::new(move |_| {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        start_sender.send(sender).unwrap();
+        Ok(Answer { addresses: receiver.recv().into_iter().collect(), ttl: Duration::from_secs(3600) })
+    });
+    let spawn_resolve = || {
+        let resolver = resolver.clone();
+        tokio::spawn(async move { resolver.resolve(&parse_address("a.test:80"), DEFAULT_STEP_TIMEOUT).await.unwrap() })
+    };
+    let (old_caller, old_lookup) = (spawn_resolve(), starts.recv().await.unwrap());
+    resolver.expire_answers();
+    let new_caller = spawn_resolve();
+    let new_lookup = tokio::time::timeout(DEFAULT_STEP_TIMEOUT, starts.recv()).await.expect("no second lookup started");
+    new_lookup.unwrap().send(new_address.ip()).unwrap();
+    assert_eq!(new_caller.await.unwrap(), [new_address]);
+    old_lookup.send(old_address.ip()).unwrap();
+    assert_eq!(old_caller.await.unwrap(), [old_address]);
+    assert_eq!(spawn_resolve().await.unwrap(), [new_address]);
+}
+
+#[tokio::test]
 async fn a_name_falls_back_to_its_other_family() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
