@@ -409,6 +409,9 @@ impl Client {
 
     /// Measures the round trip to each hop of the path to `service`. The service itself is not contacted.
     pub async fn ping(&self, service: &Name) -> PingResult {
+        if self.get_directory().contents().services.get(service.as_str()).is_none() {
+            self.fetch_directory().await?;
+        }
         let (service, (sender, receiver)) = (service.clone(), oneshot::channel());
         self.handle.send(move |worker| {
             worker.record_use();

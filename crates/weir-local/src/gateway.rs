@@ -41,9 +41,7 @@ impl Gateway {
 
     /// Like [`Self::resolve_service`], for a command that opens no stream whose destination a connector would check.
     pub async fn resolve_current_service(&self, destination: &Destination) -> Result<Name, Diagnosis> {
-        if destination.may_move() {
-            Observation::take(&self.client).await;
-        }
+        Observation::take(&self.client).await;
         self.resolve_service(destination).await
     }
 

@@ -117,7 +117,11 @@ pub async fn diagnose_client(client: &Client, service: Option<Name>, forwards: &
         (Some(service), _) => vec![service],
         (None, Some(forward)) => return Diagnosis::for_unknown_forward(forward),
         (None, None) if allowed.is_empty() => return Diagnosis::for_empty_policy(&credential.name),
-        (None, None) => select_probes(client, allowed).await,
+        (None, None) => {
+            let mut forwarded = forwards.iter().filter_map(|forward| directory.resolve_destination(forward));
+            let denied = forwarded.find(|service| !allowed.contains(service));
+            denied.into_iter().chain(select_probes(client, allowed).await).collect()
+        }
     };
     let hosts: Vec<_> = services.iter().map(|service| format!("{service}{DOMAIN_SUFFIX}")).collect();
     let results = join_all(hosts.iter().map(|host| probe_service(client, host))).await;

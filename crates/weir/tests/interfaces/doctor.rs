@@ -56,6 +56,21 @@ fn service_policy_site_and_revocation() {
 }
 
 #[test]
+fn forward_to_a_denied_service() {
+    let fixture = Fixture::start(&[]);
+    let path = &fixture.network.topology;
+    let mut topology: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+    let rule = topology["policy"][0].as_table_mut().unwrap();
+    rule.remove("sites");
+    rule.insert("services".into(), vec!["app"].into());
+    fs::write(path, topology.to_string()).unwrap();
+    fixture.network.run_admin(&["apply", path.to_str().unwrap(), "--yes"]);
+    wait_until("the connector denies access", || fixture.network.open_stream(0, "down").err() == Some(2));
+    wait_until("the client has one service", || fixture.client.get_status()["services"][1].is_null());
+    assert_diagnosis(fixture.client.create_command(&["doctor"]), "denied", "Access to down is denied");
+}
+
+#[test]
 fn expired_credential() {
     let fixture = Fixture::start(&["--set", "controller.credential_lifetime=10s"]);
     fixture.network.get_node("controller-0").kill();

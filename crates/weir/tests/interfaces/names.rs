@@ -13,6 +13,28 @@ fn edit_topology(fixture: &Fixture, edit: impl FnOnce(&mut Vec<toml::Value>)) {
     fixture.network.run_admin(&["apply", path.to_str().unwrap()]);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn ping_uses_the_newest_directory() {
+    let fixture = Fixture::start(&[]);
+    let library_client = fixture.start_library_client().await;
+    library_client.fetch_directory().await.unwrap();
+    fixture.get_client_node().kill();
+    let rename_service = |old_name: &str, new_name: &str| {
+        edit_topology(&fixture, |services| {
+            services.iter_mut().find(|it| it["name"].as_str() == Some(old_name)).unwrap()["name"] = new_name.into();
+        });
+        let version = fixture.network.get_node("controller-0").read_metric("weir_controller_directory_version");
+        for relay in fixture.network.select_nodes("relay") {
+            wait_until("the relay has the directory", || relay.read_metric("weir_relay_directory_version") >= version);
+        }
+    };
+    let run_ping = |host| fixture.client.create_command(&["ping", host]).output().unwrap().status.success();
+    rename_service("other", "added");
+    library_client.ping(&"added".parse().unwrap()).await.unwrap();
+    rename_service("added", "renamed");
+    assert_eq!(["added.weir", "renamed.weir"].map(run_ping), [false, true]);
+}
+
 #[test]
 fn every_interface_resolves_hosts_by_port() {
     let fixture = Fixture::start(&[]);
