@@ -158,6 +158,24 @@ fn stream_that_is_neither_http_nor_tls_outlives_its_host() {
 }
 
 #[test]
+fn stream_whose_greeting_only_starts_like_http2_survives_the_move_of_its_host() {
+    let fixture = Fixture::start(&[]);
+    assign_host(&fixture, "feed.example:80", "app");
+    let [(mut application, mut service), (mut unused_application, _unused_service)] = [(); 2]
+        .map(|()| (connect_socks(fixture.client.socks, "feed.example", 80).unwrap(), fixture.app.accept_connection()));
+    let mut send_samples = || {
+        for _ in 0..2 {
+            service.write_all(b"\0\0").unwrap();
+            assert_received(&mut application, b"\0\0");
+        }
+    };
+    send_samples();
+    assign_host(&fixture, "feed.example:80", "other");
+    assert_eq!(read_until_reset(&mut unused_application), b"");
+    send_samples();
+}
+
+#[test]
 fn http2_stream_whose_service_speaks_first_is_reset_when_its_host_moves() {
     let fixture = Fixture::start(&[]);
     assign_host(&fixture, "grpc.example:80", "app");

@@ -57,8 +57,11 @@ impl Engine {
             return stream.release_surplus();
         }
         assert!(size <= stream.send.credit(), "wrote {size} bytes, which exceeds the reserved capacity");
-        let is_greeting = stream.send.end() == 0 && stream.receive.delivered() == 0 && stream.receive.buffered() == 0;
-        if !self.is_client && is_greeting && !may_be_web_greeting(stream.send.get_free_space().iter().take(size)) {
+        let is_greeting = stream.receive.delivered() == 0 && stream.receive.buffered() == 0;
+        if !self.is_client
+            && is_greeting
+            && !may_be_web_greeting(stream.send.end(), stream.send.get_free_space().iter().take(size))
+        {
             stream.destination = None;
         }
         let cost = size.max(MIN_WRITE_COST);

@@ -18,9 +18,11 @@ pub(super) fn may_be_web_protocol(data: &[u8]) -> bool {
     }
 }
 
-/// Returns whether a stream on which the service has first sent `data` may carry HTTP. Only HTTP/2 lets it speak first.
-pub(super) fn may_be_web_greeting<'a>(data: impl Iterator<Item = &'a u8>) -> bool {
-    data.zip(HTTP2_SETTINGS_HEADER).all(|(&byte, expected)| expected.is_none_or(|expected| byte == expected))
+/// Returns whether a stream may carry HTTP if its service speaks first, as only HTTP/2 allows, and sends `data` at
+/// `offset`.
+pub(super) fn may_be_web_greeting<'a>(offset: u64, data: impl Iterator<Item = &'a u8>) -> bool {
+    let header = HTTP2_SETTINGS_HEADER.into_iter().skip(offset.try_into().unwrap_or(usize::MAX));
+    data.zip(header).all(|(&byte, expected)| expected.is_none_or(|expected| byte == expected))
 }
 
 #[cfg(test)]
