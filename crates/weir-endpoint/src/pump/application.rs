@@ -156,12 +156,14 @@ impl Application {
         if transfer.has_read_fin {
             engine.finish_stream(now, key);
         }
-        // A failure that follows a FIN waits for the far application to get that FIN, however slowly it reads.
+        // A failure that follows a FIN waits for the far application to get that FIN, however slowly it reads. The
+        // exception is a client application's own reset. A service's looks the same as a firewall's idle timeout.
+        let is_cancelled = transfer.has_unsolicited_reset && !self.owner.is_connector;
         let is_fin_confirmed = || self.connection.has_read_fin() && engine.is_stream_confirmed(key);
         if transfer.is_aborted || (transfer.has_failed_after_fin && is_fin_confirmed()) {
             self.is_aborted = true;
             engine.abort_stream(now, key);
-        } else if transfer.has_failed || self.owner.take_reset_announcement(&mut self.waker.context()) {
+        } else if transfer.has_failed || is_cancelled || self.owner.take_reset_announcement(&mut self.waker.context()) {
             engine.start_flush(now, key);
         } else if transfer.is_peer_closed && is_fin_confirmed() {
             engine.end_stream(now, key, Outcome::Complete);

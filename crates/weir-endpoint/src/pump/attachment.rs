@@ -66,6 +66,8 @@ pub(crate) struct Owner {
     pub peer_reset: Option<oneshot::Sender<()>>,
     pub reset_announcement: Option<oneshot::Receiver<()>>,
     pub is_open: bool,
+    /// The socket leads to a service, and not to a client's application.
+    pub is_connector: bool,
 }
 
 impl Owner {

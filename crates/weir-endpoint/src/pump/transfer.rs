@@ -42,6 +42,8 @@ pub(super) struct Transfer {
     pub has_failed: bool,
     /// `has_failed` is set, and nothing more can be read from the socket.
     pub is_aborted: bool,
+    /// This transfer has found a reset after the application's FIN that answered neither a keepalive probe nor a FIN.
+    pub has_unsolicited_reset: bool,
 }
 
 /// An application's socket, and how far each of its directions has come.
@@ -107,7 +109,10 @@ impl Connection {
             }
             match self.socket.check_connection(&mut self.unanswered_since) {
                 Ok(has_received_fin) => self.has_received_fin = has_received_fin,
-                Err(error) => self.record_failure(&error),
+                Err(error) => {
+                    transfer.has_unsolicited_reset = self.is_reset_after_fin(&error);
+                    self.record_failure(&error);
+                }
             }
         }
         if plan.is_open && self.failure.is_none() {
@@ -214,11 +219,14 @@ impl Connection {
 
     /// The kernel reports a reset once. After that a read returns EOF, which must not be taken for the application's.
     pub fn record_failure(&mut self, error: &io::Error) {
+        self.failure.get_or_insert(self.is_reset_after_fin(error) || self.has_received_fin || self.has_read_fin);
+    }
+
+    fn is_reset_after_fin(&self, error: &io::Error) -> bool {
         // Linux reports a broken pipe only if the peer's FIN came before its reset.
-        let is_eof_real = match &self.socket {
+        match &self.socket {
             ApplicationSocket::Pipe(pipe) => pipe.has_input_fin(),
             _ => cfg!(target_os = "linux") && error.kind() == io::ErrorKind::BrokenPipe,
-        };
-        self.failure.get_or_insert(is_eof_real || self.has_received_fin || self.has_read_fin);
+        }
     }
 }

@@ -109,7 +109,7 @@ impl Targets {
             let socket = ApplicationSocket::with_peer_address(socket, Some(address));
             Ok(Attachment {
                 socket_error: error,
-                ..Attachment::new(socket, Owner { is_open: true, ..Owner::default() })
+                ..Attachment::new(socket, Owner { is_open: true, is_connector: true, ..Owner::default() })
             })
         }))
     }

@@ -29,6 +29,8 @@ const BUFFER_SIZE: usize = 256 * 1024;
 const MAX_DISCARD_SIZE: u64 = 1 << 20;
 /// How long an embedded client still delivers input after a write to a pipe or a file has failed.
 const CLOSED_OUTPUT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The client notices a reset within 2 s. Its report then waits until the service has read the input.
+const HANGUP_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The connection to the client, which both threads use.
 struct TunnelSocket {
@@ -164,7 +166,8 @@ pub async fn copy_standard_streams(
     let is_complete = tokio::select! {
         result = transfer => result?,
         () = hangup => {
-            let report = if platform::disconnect_socket((&socket.socket.0).into()).is_ok() { report.clone().await } else { None };
+            let is_reset = platform::disconnect_socket((&socket.socket.0).into()).is_ok();
+            let report = if is_reset { timeout(HANGUP_REPORT_TIMEOUT, report.clone()).await.ok().flatten() } else { None };
             let message = report.filter(|report| !report.is_ok()).map(|report| report.message);
             return Err(CommandError::Hangup(message.unwrap_or_else(|| format_offset("hangup", last_offset.get()))));
         }

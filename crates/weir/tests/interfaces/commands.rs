@@ -30,6 +30,14 @@ impl ConnectProcess {
         Self::start_command(fixture, fixture.client.create_command(&["connect", "App.weir"]))
     }
 
+    /// `option` is for `env`. The test itself may run under `nohup`.
+    fn start_with_signal_option(fixture: &Fixture, option: &str) -> Self {
+        let (weir, mut command) = (fixture.client.create_command(&["connect", "app"]), Command::new("env"));
+        command.arg(option).arg(weir.get_program()).args(weir.get_args());
+        command.envs(weir.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        Self::start_command(fixture, command)
+    }
+
     fn start_command(fixture: &Fixture, mut command: Command) -> Self {
         let mut process = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()));
         let (input, output) = (process.0.stdin.take(), process.0.stdout.take().unwrap());
@@ -333,14 +341,8 @@ fn connect_buffers_the_data_before_a_reset_in_order() {
 #[test]
 fn connect_ignores_a_hangup_under_nohup_and_otherwise_reports_its_offset() {
     let fixture = Fixture::start(&[]);
-    let weir = fixture.client.create_command(&["connect", "app"]);
-    // The test itself may run under `nohup`.
-    let mut connects = ["--ignore-signal=HUP", "--default-signal=HUP"].map(|option| {
-        let mut command = Command::new("env");
-        command.arg(option).arg(weir.get_program()).args(weir.get_args());
-        command.envs(weir.get_envs().filter_map(|(name, value)| Some((name, value?))));
-        ConnectProcess::start_command(&fixture, command)
-    });
+    let mut connects = ["--ignore-signal=HUP", "--default-signal=HUP"]
+        .map(|option| ConnectProcess::start_with_signal_option(&fixture, option));
     for connect in &mut connects {
         connect.exchange_data();
         connect.process.send_signal(Signal::HUP);
@@ -351,6 +353,21 @@ fn connect_ignores_a_hangup_under_nohup_and_otherwise_reports_its_offset() {
     protected.upload_and_close(b"after");
     protected.download_and_close(b"after");
     assert_eq!(protected.wait_for_exit(), (Some(0), String::new()));
+}
+
+#[test]
+fn hangup_ends_connect_although_the_service_is_still_reading_its_input() {
+    let fixture = Fixture::start(&[]);
+    let mut connect = ConnectProcess::start_with_signal_option(&fixture, "--default-signal=HUP");
+    connect.input.take().unwrap().write_all(&[0; 300_000]).unwrap();
+    connect.process.send_signal(Signal::HUP);
+    // Each read restarts the connector's flush timeout.
+    wait_until("the command exits", || {
+        connect.service.read_exact(&mut [0]).unwrap();
+        connect.process.0.try_wait().unwrap().is_some()
+    });
+    let (code, error) = connect.wait_for_exit();
+    assert!(code == Some(1) && error.contains("SIGHUP") && error.contains(" confirmed_offset="), "{error}");
 }
 
 #[test]
@@ -374,7 +391,10 @@ fn connect_reports_a_break_and_a_killed_connect_is_a_reset() {
 #[test]
 fn connect_reports_offsets_if_its_data_left_with_an_unanswered_open() {
     let fixture = Fixture::start(&[]);
-    ConnectProcess::start(&fixture).exchange_data();
+    // Unanswered data would make the session suspect, and the client would then hold the open back and refuse it.
+    let mut idle_connect = ConnectProcess::start(&fixture);
+    idle_connect.exchange_data();
+    wait_until("the request is confirmed", || fixture.client.get_status()["streams"][0]["confirmed_offset"] == 7);
     fixture.network.get_node("connector-0").send_signal(Signal::STOP);
     let mut command = fixture.client.create_command(&["connect", "app"]);
     let mut connect = Process::spawn(command.stdin(Stdio::piped()).stderr(Stdio::piped()));

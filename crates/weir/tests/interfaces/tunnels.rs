@@ -9,6 +9,7 @@ use std::{
 };
 
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use weir_transport::platform;
 
 use super::fixture::*;
 use crate::support::*;
@@ -200,21 +201,42 @@ fn data_that_precedes_a_reset_waits_for_a_paused_reader_that_sends_heartbeats() 
     });
 }
 
+/// The application or the service is blocked in a write, or sends heartbeats.
 #[test]
 fn reset_reaches_a_writer_that_never_reads_after_the_flush_timeout() {
     let fixture = Fixture::start(&[]);
-    let (application, service) = fixture.open_tunnel(Interface::Forward);
-    let (other_application, other_service) = fixture.open_tunnel(Interface::Forward);
     thread::scope(|scope| {
-        for (sender, receiver) in [(service, application), (other_application, other_service)] {
+        for (is_service_writing, is_blocked) in [(false, false), (false, true), (true, false), (true, true)] {
+            let (application, service) = fixture.open_tunnel(Interface::Forward);
+            let (sender, mut writer) = if is_service_writing { (application, service) } else { (service, application) };
             scope.spawn(move || {
                 fill_and_reset_connection(sender);
-                let reset_at = Instant::now();
-                assert_eq!(write_until_error(&receiver), ErrorKind::ConnectionReset);
-                assert!(reset_at.elapsed() < Duration::from_secs(45), "the reset took {:?}", reset_at.elapsed());
+                let (reset_at, max_delay) = (Instant::now(), Duration::from_secs(if is_blocked { 45 } else { 35 }));
+                if is_blocked {
+                    assert_eq!(write_until_error(&writer), ErrorKind::ConnectionReset);
+                }
+                while writer.write_all(b"heartbeat").is_ok() && reset_at.elapsed() < TIMEOUT {
+                    thread::sleep(Duration::from_millis(100));
+                }
+                assert!(reset_at.elapsed() < max_delay, "the reset took {:?}", reset_at.elapsed());
             });
         }
     });
+}
+
+#[test]
+fn reset_after_a_half_close_reaches_a_service_that_never_reads_and_waits_for_one_that_pauses() {
+    let (fixture, payload) = (Fixture::start(&[]), create_payload(200_000));
+    let [stalled_service, mut paused_service] = [(); 2].map(|()| {
+        let (mut application, service) = fixture.open_tunnel(Interface::Forward);
+        application.write_all(&payload).and_then(|()| application.shutdown(Shutdown::Write)).unwrap();
+        wait_until("the FIN is acknowledged", || platform::get_unacknowledged_bytes(&application).unwrap() == 0);
+        reset_connection(application);
+        service
+    });
+    thread::sleep(Duration::from_secs(8));
+    assert_received(&mut paused_service, &payload);
+    wait_until("the service is reset", || stalled_service.take_error().unwrap().is_some());
 }
 
 mod known_issues {
