@@ -10,7 +10,7 @@ use super::{Connector, ConnectorShared, LinkCircuitKey, outages::RelayHistory};
 use crate::{
     Instant,
     endpoint::{
-        expiry::{PATH_RELAY_COUNT, RECONNECT_TIMEOUT, RESUME_TIMEOUT, SURVIVAL_EXTENSION},
+        expiry::{PATH_RELAY_COUNT, RECONNECT_TIMEOUT, RESUME_TIMEOUT, SURVIVAL_EXTENSION, get_roaming_hold},
         timeouts::UNKNOWN_RTT,
     },
     link::{Dial, Link, LinkId, LinkOptions, credit::CreditPolicy},
@@ -21,6 +21,8 @@ use crate::{
 
 /// A relay that has not answered by then is passed over, although its dial goes on.
 const SLOW_DIAL: Duration = Duration::from_secs(1);
+/// The longest backoff of a relay that is being probed.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const SETTLED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const LOAD_CHANGE_INTERVAL: Duration = Duration::from_secs(3);
 /// The status must fit in one gossip, so it lists this many unhealthy services at most.
@@ -49,6 +51,8 @@ struct RelayState {
     backoff: Backoff,
     /// When a link that this relay had admitted last failed.
     failed_at: Instant,
+    /// The last call of [`ConnectorShared::probe_relay`].
+    probed_at: Option<Instant>,
     /// The relay has closed its last link only because this connector's credential was outdated.
     needs_renewal: bool,
     is_draining: bool,
@@ -82,6 +86,10 @@ impl RelayState {
         self.links.iter().all(|link| link.as_ref().is_some_and(LinkState::is_usable))
     }
 
+    fn was_probed_since(&self, since: Instant) -> bool {
+        self.probed_at >= Some(since)
+    }
+
     fn has_usable_link(&self) -> bool {
         self.links.iter().flatten().any(LinkState::is_usable)
     }
@@ -113,6 +121,15 @@ impl ConnectorShared {
     pub fn get_attached_relays(&self) -> Vec<Name> {
         let attachments = self.attachments.lock();
         attachments.relays.iter().filter(|(_, relay)| relay.is_attached()).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Dials the relay `name` even if it is not selected, so that [`Attachments::get_history`] shows whether it works.
+    pub(super) fn probe_relay(&self, now: Instant, name: &Name) {
+        let mut attachments = self.attachments.lock();
+        attachments.relays.get_mut(name).into_iter().for_each(|relay| relay.probed_at = Some(now));
+        if attachments.assign_missing_links(now, name, self.config.worker_count) {
+            self.wake_workers();
+        }
     }
 
     /// Why a relay last refused this connector's credential.
@@ -167,7 +184,9 @@ impl Attachments {
             has_changed |= self.assign_missing_links(now, name, shared.config.worker_count);
         }
         self.relays.retain(|name, relay| {
-            let is_unused = relay.links.iter().flatten().all(|link| !link.has_circuits);
+            // The client of a held session may choose a probed relay by its status, and has no build to spare.
+            let is_unused = relay.links.iter().flatten().all(|link| !link.has_circuits)
+                && !relay.was_probed_since(now - get_roaming_hold(shared.config.roaming_timeout));
             let is_listed = directory.get_node(name.as_str()).is_some();
             if !is_listed || (is_settled && is_unused && !selected.contains(name) && relay.is_attached()) {
                 for link in relay.links.iter_mut().flatten() {
@@ -210,6 +229,7 @@ impl Attachments {
                 links: vec![None],
                 backoff: Backoff::default(),
                 failed_at: Instant::ZERO,
+                probed_at: None,
                 needs_renewal: false,
                 is_draining: false,
                 random_cost: Duration::from_micros(rng.random_range(0..1000)),
@@ -336,7 +356,11 @@ impl Connector {
             CloseReason::Idle if !is_remote => {}
             // The links to all of a relay's workers fail together, which counts once.
             _ if !relay.backoff.is_due(now) => {}
-            _ => relay.backoff.record_failure(now, Duration::from_millis(100), Duration::from_secs(4), &mut self.rng),
+            _ => {
+                let is_probed = relay.was_probed_since(now - MAX_PROBE_INTERVAL);
+                let longest = if is_probed { MAX_PROBE_INTERVAL } else { Duration::from_secs(4) };
+                relay.backoff.record_failure(now, Duration::from_millis(100), longest, &mut self.rng);
+            }
         }
         if let CloseReason::Refused(_) = reason {
             attachments.last_refusal = Some(reason);

@@ -1,6 +1,10 @@
 //! Ends the connector's circuits, and holds and expires the sessions that they carried.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use weir_directory::Name;
 
@@ -103,9 +107,11 @@ impl Connector {
             return;
         }
         let relays = if is_abandoned { RelayHistory::default() } else { self.shared.attachments.lock().get_history() };
+        let mut probed_relays = BTreeSet::new();
         for handle in handles {
-            self.dispatcher.use_session(&handle, |session| session.check_outage(now, &relays));
+            self.dispatcher.use_session(&handle, |session| session.check_outage(now, &relays, &mut probed_relays));
         }
+        probed_relays.iter().for_each(|name| self.shared.probe_relay(now, name));
     }
 }
 
@@ -153,6 +159,11 @@ impl FailedLinks {
     fn record_teardown(&mut self, now: Instant, teardown: &Teardown) {
         self.0.insert(0, (now, teardown.clone()));
         self.0.truncate(MAX_SUBFLOW_COUNT);
+    }
+
+    /// Iterates over the relays that have been reported lost from `since` on.
+    fn select_lost_relays(&self, since: Instant) -> impl Iterator<Item = &Name> {
+        self.0.iter().filter(move |(time, _)| *time >= since).filter_map(|(_, it)| it.neighbor.as_ref())
     }
 
     /// Whether one relay of `cause` is part of every link that has failed from `since` on, the connector's included.
@@ -220,7 +231,8 @@ impl Session {
         }
     }
 
-    fn check_outage(&mut self, now: Instant, relays: &RelayHistory) {
+    /// Adds the relays whose state decides the session's expiry to `probed_relays`.
+    fn check_outage(&mut self, now: Instant, relays: &RelayHistory, probed_relays: &mut BTreeSet<Name>) {
         let Some(session) = self.engine.sessions.get_mut(self.key) else { return };
         let Some(outage) = &mut session.outage else {
             self.shared.outages.lock().held_sessions.remove(&self.number);
@@ -235,8 +247,10 @@ impl Session {
         // A client has two entry relays, so one relay's failure cannot cut it off. If it does not return, it is asleep or
         // slow, and its last circuit has ended before an entry relay could report that.
         let has_single_cause = || self.failed_links.has_single_cause(&outage.cause, outage.failed_at, relays);
-        // A relay that is only degraded can take the client several builds to avoid.
-        let is_relay_up = relays.attached.iter().any(|(name, _)| outage.cause.neighbor.as_ref() == Some(name));
+        // The client was not cut off together with its relays if one of them answers. A relay that is only degraded can
+        // take the client several builds to avoid.
+        let is_attached = |relay: &Name| relays.attached.iter().any(|(name, _)| name == relay);
+        let is_relay_up = self.failed_links.select_lost_relays(outage.failed_at).any(is_attached);
         // The links of one failure, even those to one relay's workers, close at different times.
         let decides_at = now + 2 * super::TICK_INTERVAL;
         let has_all_reports = decides_at >= outage.failed_at + RESUME_TIMEOUT;
@@ -244,6 +258,8 @@ impl Session {
             || (is_relay_up && decides_at >= outage.return_deadline)
         {
             outage.return_deadline = Instant::NEVER;
+        } else if outage.return_deadline != Instant::NEVER && !has_single_cause() {
+            probed_relays.extend(self.failed_links.select_lost_relays(outage.failed_at).cloned());
         }
         let awaited_until =
             if session.streams.is_empty() { outage.failed_at + MAX_IDLE_HOLD } else { outage.return_deadline };

@@ -324,6 +324,8 @@ impl Relay {
         let circuit_reason = match (role, reason) {
             (Role::Client, CloseReason::Refused(error)) => Reason::Refused(error),
             (Role::Client, CloseReason::Silent) => Reason::ClientLinkSilent,
+            // The `Close` of an unused link can overtake the `Destroy` of its last circuit.
+            (Role::Client, CloseReason::Idle) if is_remote => Reason::Finished,
             (Role::Client, _) => Reason::ClientLinkLost,
             (Role::Connector, _) => Reason::ConnectorLinkLost,
             (Role::Relay, _) if link.is_welcomed() => Reason::RelayLinkLost,

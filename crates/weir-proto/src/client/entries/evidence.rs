@@ -124,8 +124,11 @@ impl Client {
             (body.extensions.contains_key(&SURVIVAL_EXTENSION) && now - age + DATING_ERROR >= outage.failed_at)
                 .then_some(now - age)
         });
+        // A report from before the outage concerns one link, since the session has worked after it.
         let is_evidence = |lost_at: Instant| {
-            now - lost_at < EVIDENCE_LIFETIME && survived_at.is_none_or(|time| lost_at > time + RESUME_TIMEOUT)
+            now - lost_at < EVIDENCE_LIFETIME
+                && lost_at + DATING_ERROR >= outage.failed_at
+                && survived_at.is_none_or(|time| lost_at > time + RESUME_TIMEOUT)
         };
         self.directory.get_node(connector.as_str()).is_none()
             || self.sessions[key].connector_lost_at.is_some_and(is_evidence)

@@ -59,8 +59,8 @@ pub(super) struct Entries {
     reports: RelayReports,
     /// The last evidence that this client's own network was at fault.
     pub offline_at: Instant,
-    /// The relay that last answered a new connection after one had failed, and when. That is such evidence too, unless
-    /// the relay turns out to lose its other links as well.
+    /// The relay that last answered a new connection after only its own had failed, and when. That is such evidence too,
+    /// unless the relay turns out to lose its other links as well.
     reconnection: Option<(Name, Instant)>,
     /// The relays whose connections have recently failed, and when.
     closed_links: Vec<(Name, Instant)>,
@@ -324,7 +324,10 @@ impl Client {
             && (now - link.created_at() > self.get_dial_time() + Duration::from_millis(500)
                 || late_links.clone().any(|it| it.get_ping_age(now) > RESUME_TIMEOUT)
                 || self.have_dials_failed());
-        if was_offline {
+        // One degraded relay does not explain the failure of a link to another.
+        let closed_relays = self.entries.closed_links.iter().map(|(relay, _)| relay);
+        let has_other_failure = late_links.map(|it| &it.peer().name).chain(closed_relays).any(|relay| relay != name);
+        if was_offline || (is_reconnection && has_other_failure) {
             self.entries.offline_at = now;
         } else if is_reconnection
             && let Some((other, time)) = self.entries.reconnection.replace((name.clone(), now))
@@ -391,6 +394,10 @@ impl Client {
         let name = &link.peer().name;
         self.entries.list.retain(|entry| entry.link != id);
         if reason == CloseReason::Idle && !is_remote {
+            // A stale dial has been canceled. Its replacement may connect too quickly to show the outage.
+            if !link.is_connected() && !self.is_online() {
+                self.entries.offline_at = now;
+            }
             return;
         }
         if link.is_connected() {

@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use weir_directory::{AdmissionError, Role};
-use weir_proto::wire::{CloseReason, Frame};
+use weir_proto::wire::{CloseReason, Frame, Item, Reason};
 use weir_sim::{
     AccessLink, Degradation, Direction, Expectation, Failure, Fault, HostId, LinkConfig, QueueLimit, Simulation,
     StreamHandle, StreamPlan, TcpAlgorithm, Topology,
 };
 
-use crate::support::*;
+use crate::{
+    endpoints::create_item_interceptor,
+    support::{raw_client::RawClient, *},
+};
 
 /// For each seed below `seed_count`, opens a stream of keystrokes, calls `inject_faults`, and asserts that the stream
 /// completes.
@@ -362,5 +365,96 @@ fn a_stream_resumes_on_the_last_three_relays_after_successive_failures() -> Test
         failures.extend((simulation.get_stream(handle).count_read_bytes() == read_bytes).then_some(seed));
     }
     assert!(failures.is_empty(), "{failures:?}");
+    Ok(())
+}
+
+/// Returns the hosts at `position` of the preferred and of the standby path.
+fn get_hop_pair(simulation: &Simulation, handle: StreamHandle, position: usize) -> [HostId; 2] {
+    [0, 1].map(|index| simulation.get_subflow_path(handle, index).unwrap()[position])
+}
+
+/// The connector is attached to few of the relays, and the one that returns may be the second to be reported.
+#[test]
+fn a_stream_survives_a_sleep_if_one_of_two_failed_relays_returns() -> TestResult {
+    for (position, returning_index) in (0..3).flat_map(|position| [(position, 0), (position, 1)]) {
+        for create_fault in [Fault::Pause, Fault::Crash] {
+            assert_stream_survives(create_topology(16), AccessLink::BROADBAND, 3, |simulation, client, handle| {
+                simulation.run_for(seconds(5))?;
+                let relays = get_hop_pair(simulation, handle, position);
+                relays.into_iter().try_for_each(|relay| simulation.inject_fault(create_fault(relay)))?;
+                simulation.schedule_fault(millis(3200), Fault::Recover(relays[returning_index]));
+                suspend_client(simulation, client, seconds(15))
+            })?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stream_survives_a_new_address_just_before_its_entries_lose_a_link() -> TestResult {
+    let mut failures = Vec::new();
+    for seed in 0..30 {
+        let mut topology = create_topology(4);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], create_access_link(300));
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(30), 3));
+        simulation.run_for(seconds(20) + millis(170 * seed))?;
+        let delay = millis(1000 + 10 * seed);
+        for [entry, middle, ..] in [0, 1].map(|index| simulation.get_subflow_path(handle, index).unwrap()) {
+            simulation.schedule_fault(delay, Fault::CutPair(entry, middle));
+            simulation.schedule_fault(delay + seconds(3), Fault::Recover(entry));
+        }
+        simulation.inject_fault(Fault::ChangeAddress(client))?;
+        simulation.run_until_closed(seconds(90))?;
+        failures.extend((!simulation.get_stream(handle).is_complete()).then_some(seed));
+    }
+    assert!(failures.is_empty(), "{failures:?}");
+    Ok(())
+}
+
+/// Among three relays, the report of a lost link rules out a path unless the client knows of its own outage.
+#[test]
+fn a_stream_survives_an_outage_that_ends_just_before_a_stale_dial_is_replaced() -> TestResult {
+    assert_stream_survives(create_topology(3), create_access_link(20), 40, |simulation, client, handle| {
+        simulation.run_for(seconds(15))?;
+        let [entry, middle, ..] = simulation.get_path(handle).unwrap();
+        simulation.schedule_fault(millis(1800), Fault::CutPair(entry, middle));
+        simulation.schedule_fault(millis(4800), Fault::Recover(entry));
+        simulation.schedule_fault(seconds(4), Fault::Recover(client));
+        simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+        simulation.inject_fault(Fault::ChangeAddress(client))
+    })
+}
+
+#[test]
+fn a_connector_link_that_was_lost_before_an_outage_resets_no_stream() -> TestResult {
+    assert_stream_survives(create_topology(12), create_access_link(700), 12, |simulation, _, handle| {
+        simulation.run_for(seconds(15))?;
+        let [.., last_relay, connector] = simulation.get_subflow_path(handle, 1).unwrap();
+        let entries = get_hop_pair(simulation, handle, 0);
+        simulation.inject_fault(Fault::CutPair(last_relay, connector))?;
+        simulation.run_for(millis(4200))?;
+        entries.into_iter().try_for_each(|entry| simulation.inject_fault(Fault::Pause(entry)))
+    })
+}
+
+/// `ClientLinkLost` would tell a connector that holds the circuit's session that its client is dead.
+#[test]
+fn a_circuit_on_a_link_that_its_client_closes_as_idle_ends_as_finished() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+    let connector = simulation.topology().select_hosts(Role::Connector)[0];
+    let mut raw_client = RawClient::connect_as_host(&mut simulation, client);
+    raw_client.build_full_circuit(&mut simulation).unwrap();
+    let (sender, reasons) = std::sync::mpsc::channel();
+    simulation.interceptor = Some(create_item_interceptor(move |route, item| {
+        if let (Item::Frame(Frame::Destroy { teardown, .. }), true) = (item, route.destination == connector) {
+            sender.send(teardown.reason).unwrap();
+        }
+        None
+    }));
+    raw_client.send_frame(&mut simulation, &Frame::Close(CloseReason::Idle));
+    simulation.run_for(seconds(1))?;
+    assert_eq!(reasons.try_iter().collect::<Vec<_>>(), [Reason::Finished]);
     Ok(())
 }
