@@ -295,11 +295,12 @@ impl Client {
 
     /// Spreads sessions over a site's replicas by spare capacity.
     fn select_connector(&mut self, now: Instant, session: SessionKey, entry: &Name) -> Option<Name> {
-        let mut candidates = Vec::new();
+        let (unreachable, mut candidates) = (self.isolation.list_unreachable(entry), Vec::new());
         for (rank, name) in self.rank_connectors(now, session) {
             let load_percent = self.statuses.get(name.as_str()).map_or(0, |status| status.load_percent);
-            let has_no_path = !self.statuses.iter().any(|it| it.name != *entry && has_connector(it, name));
-            candidates.push(((rank, has_no_path), load_percent, name.clone()));
+            let last_relays: Vec<_> = self.select_last_relays(name).filter(|it| !unreachable.contains(*it)).collect();
+            let has_no_path = last_relays.iter().all(|&relay| relay == entry);
+            candidates.push(((last_relays.is_empty(), rank, has_no_path), load_percent, name.clone()));
         }
         let best = candidates
             .into_iter()

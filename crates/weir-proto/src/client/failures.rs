@@ -229,7 +229,9 @@ impl Client {
         // A replica that is attached only to the entry relay has a path from another.
         let has_no_replica = teardown.reason == Reason::SiteOffline
             && !excluded_connectors.is_empty()
-            && self.get_attached_connectors(&route.site).all(|name| excluded_connectors.contains(name));
+            && self
+                .get_attached_connectors(&route.site)
+                .all(|name| excluded_connectors.contains(name) || self.select_last_relays(name).next().is_none());
         let is_full = teardown.reason == Reason::BufferLimit && self.sessions[key].token.is_none();
         let has_detour = is_full && self.avoid_full_node(now, key, teardown);
         let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);

@@ -61,6 +61,12 @@ impl Isolation {
 }
 
 impl Client {
+    /// Iterates over the relays that list `connector` and are not draining. A stopped relay's status lists it until the
+    /// status expires, even if the connector has stopped too.
+    pub(super) fn select_last_relays(&self, connector: &Name) -> impl Iterator<Item = &Name> {
+        self.statuses.iter().filter(|it| !it.is_draining && has_connector(it, connector)).map(|it| &it.name)
+    }
+
     /// Starts to replace `entry` if it reaches no last relay of the session's site, and returns
     /// whether it did. A later build may try it all the same, since its reports can be outdated.
     pub(super) fn leave_isolated_entry(&mut self, now: Instant, key: SessionKey, entry: &Name) -> bool {

@@ -633,6 +633,29 @@ fn a_refused_stream_reaches_a_replica_whose_only_relay_is_the_entry() -> TestRes
     Ok(())
 }
 
+/// The healthy replica has a penalty from its restart, and the stopped relay's last status lists the stopped one.
+#[test]
+fn the_status_of_a_stopped_relay_sends_no_stream_to_a_stopped_replica() -> TestResult {
+    for (is_drained, seed) in [false, true].into_iter().flat_map(|it| (0..12).map(move |seed| (it, seed))) {
+        let (mut simulation, client, healthy) = start_idle_session(create_replicated_topology(6), seed)?;
+        simulation.expectation = Expectation::Safety;
+        let stopped = simulation.topology().select_hosts(Role::Connector).into_iter().find(|&it| it != healthy);
+        let relay = simulation.topology().select_hosts(Role::Relay)[seed as usize % 6];
+        for (host, is_drained) in [(relay, is_drained), (healthy, true)] {
+            is_drained.then(|| simulation.inject_fault(Fault::Drain(host))).transpose()?;
+            simulation.run_for(seconds(2))?;
+            simulation.inject_fault(Fault::Crash(host))?;
+        }
+        simulation.inject_fault(Fault::Recover(healthy))?;
+        simulation.inject_fault(Fault::Crash(stopped.unwrap()))?;
+        simulation.run_for(seconds(3))?;
+        let handle = simulation.add_stream(create_request(client, 0));
+        simulation.run_for(seconds(2))?;
+        assert_eq!(get_outcome(&simulation, handle), Some(Outcome::Complete), "seed {seed}, is_drained {is_drained}");
+    }
+    Ok(())
+}
+
 #[test]
 fn an_idle_client_fetches_a_new_directory_within_15_minutes() -> TestResult {
     let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
