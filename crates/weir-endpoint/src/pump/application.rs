@@ -6,7 +6,7 @@ use weir_directory::Name;
 use weir_proto::{
     Instant,
     endpoint::{Engine, StreamKey},
-    wire::Outcome,
+    wire::{Outcome, Reason},
 };
 use weir_runtime::{TokenWaker, with_scratch};
 
@@ -16,7 +16,7 @@ use super::{
     receive_buffer::ReceiveBuffer,
     transfer::{Connection, Plan, Transfer},
 };
-use crate::events::Addresses;
+use crate::{StreamError, events::Addresses};
 
 /// A value for the direction from the application, and one for the direction to it.
 pub(super) type PerDirection<T> = [T; 2];
@@ -136,6 +136,13 @@ impl Application {
             engine.set_progress_coarse(key, transfer.is_write_blocked || !self.connection.socket.is_awaiting_output());
             if engine.is_peer_flushing(key) {
                 self.owner.notify_peer_reset();
+                // Unlike a socket, a pipe can fail its writes without discarding the data that precedes the reset.
+                if let ApplicationSocket::Pipe(pipe) = &self.connection.socket
+                    && let Some(mut report) = engine.describe_stream(now, key)
+                {
+                    super::mark_application_reset(&mut report);
+                    pipe.fail_input(StreamError { reason: Reason::ApplicationReset, report: Some(report) });
+                }
                 self.connection.socket.find_read_offset().into_iter().for_each(|it| engine.record_read_offset(key, it));
             }
         }

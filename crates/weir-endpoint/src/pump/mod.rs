@@ -91,6 +91,11 @@ impl PumpContext {
     }
 }
 
+fn mark_application_reset(report: &mut StreamReport) {
+    let cause = StreamReport::for_refusal(report.service.clone(), Reason::ApplicationReset).cause;
+    (report.kind, report.cause) = (ReportKind::Reset, cause);
+}
+
 #[derive(Default)]
 pub(crate) struct StreamPump {
     /// Not a `SecondaryMap`: the engine may reuse a stream's slot before its `Closed` event is handled. Boxed so that
@@ -196,8 +201,7 @@ impl StreamPump {
                     && let Some(ApplicationSocket::Pipe(pipe)) = application.as_ref().map(|it| &it.connection.socket)
                     && pipe.close_input() > 0
                 {
-                    let cause = StreamReport::for_refusal(report.service.clone(), Reason::ApplicationReset).cause;
-                    (report.kind, report.cause) = (ReportKind::Reset, cause);
+                    mark_application_reset(&mut report);
                 }
                 context.reporter.publish(&report, application.as_ref().and_then(|application| application.addresses));
                 let Some(Application { connection, owner, .. }) = application.map(|boxed| *boxed) else { return };

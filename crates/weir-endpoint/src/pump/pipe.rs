@@ -11,6 +11,8 @@ use std::{
 use parking_lot::Mutex;
 use weir_proto::budget::{Budget, Reservation};
 
+use crate::StreamError;
+
 /// Each direction may hold this much whatever the budget. An empty one holds no memory.
 const MIN_CAPACITY: usize = 4 << 10;
 const MAX_CAPACITY: usize = 256 << 10;
@@ -36,6 +38,7 @@ struct Direction {
     has_fin: bool,
     /// The writer has been dropped, and whether with a reset.
     writer_end: Option<bool>,
+    write_error: Option<StreamError>,
     reader_waker: Option<Waker>,
     writer_waker: Option<Waker>,
 }
@@ -95,6 +98,9 @@ impl Pipe {
         let mut directions = self.directions.lock();
         let is_reader_dropped = directions[self.input_index].writer_end.is_some();
         let output = &mut directions[1 - self.input_index];
+        if let Some(error) = &output.write_error {
+            return Poll::Ready(Err(error.clone().into()));
+        }
         if is_reader_dropped || output.has_fin {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
@@ -119,6 +125,13 @@ impl Pipe {
         let input = &mut self.directions.lock()[self.input_index];
         input.has_fin = true;
         input.data.len()
+    }
+
+    /// Makes the other end's further writes fail with `error`. It can still read.
+    pub fn fail_input(&self, error: StreamError) {
+        let input = &mut self.directions.lock()[self.input_index];
+        input.write_error = Some(error);
+        wake_task(&mut input.writer_waker);
     }
 
     pub fn count_input_bytes(&self) -> usize {
