@@ -30,7 +30,9 @@ pub(super) fn find_stray_quotes(text: &str, layout: &Layout) -> Vec<LineError> {
             continue;
         }
         let fields = split_source(source, checker.delimiter);
-        if let Some(message) = checker.check_syntax(&fields).or_else(|| checker.check_ambiguity(source, &fields)) {
+        let is_spaced = fields.iter().skip(1).any(|field| field.starts_with(' '));
+        let fields: Vec<_> = fields.into_iter().map(str::trim).collect();
+        if let Some(message) = checker.check_syntax(&fields).or_else(|| checker.check_ambiguity(&fields, is_spaced)) {
             errors.push(LineError { line: find_line(text, row.position()).unwrap_or_default(), message });
         }
     }
@@ -47,12 +49,12 @@ fn split_source(source: &str, delimiter: char) -> Vec<&str> {
         } else if !is_in_quotes {
             is_quote_significant = character == delimiter;
             if character == delimiter {
-                fields.push(source[start..offset].trim());
+                fields.push(&source[start..offset]);
                 start = offset + delimiter.len_utf8();
             }
         }
     }
-    fields.push(source[start..].trim());
+    fields.push(&source[start..]);
     fields
 }
 
@@ -143,10 +145,9 @@ impl<'a> QuoteChecker<'a> {
     }
 
     /// Returns an error message if `fields` give another row when some of their quotes count as ordinary characters.
-    fn check_ambiguity(&self, source: &str, fields: &[&str]) -> Option<String> {
-        // A space after the record's own delimiters makes its rows look like prose.
-        let is_regular =
-            fields.len() == self.layout.header.len() && !source.contains(&format!("\"{} ", self.delimiter));
+    /// `is_spaced` means that spaces follow the record's own delimiters, so that they are no sign of prose.
+    fn check_ambiguity(&self, fields: &[&str], is_spaced: bool) -> Option<String> {
+        let is_regular = fields.len() == self.layout.header.len() && !is_spaced;
         let may_split = |field: &str| self.is_compound(field) && !(is_regular && self.is_free_text(field));
         let compound_count = fields.iter().filter(|field| may_split(field)).count();
         let parsed_row = parse_row(&fields.iter().copied().map(get_value).collect(), self.layout).ok();
@@ -155,7 +156,7 @@ impl<'a> QuoteChecker<'a> {
             let first_line = field.lines().next().unwrap_or_default();
             first_line.split(self.delimiter).skip(1).all(|text| text.starts_with(' '))
         };
-        let starts_with_prose = fields.iter().all(is_prose);
+        let starts_with_prose = !is_spaced && fields.iter().all(is_prose);
         for split_mask in 1..1 << compound_count.min(MAX_INDEPENDENT_FIELD_COUNT) {
             for (line_index, row) in self.split_compound_fields(fields, may_split, split_mask).iter().enumerate() {
                 let Ok((name, groups)) = parse_row(row, self.layout) else { continue };
@@ -221,17 +222,22 @@ impl<'a> QuoteChecker<'a> {
         // The last line of a cell before the name shifts the later columns to the left, and so is a short row.
         let is_end_of_cell =
             row.len() < header.len() && row.iter().take(name_column).any(|it| it.ends_with('"') && it.len() > 1);
+        let has_listed_group = groups.iter().any(|group| self.listed_groups.contains(group));
+        // A listed group or a ditto mark shows a row even if it omits its empty group columns.
+        let group_count = if has_listed_group || row.iter().skip(1).any(|it| it == "\"") {
+            usize::from(has_listed_group)
+        } else {
+            self.layout.group_columns.len()
+        };
         // The line on which a stray quote ends has an ignored column, in addition to those that are read.
-        let min_field_count = (self.layout.group_columns.len() + 2).min(header.len());
+        let min_field_count = (group_count + 2).min(header.len());
         if !(min_field_count..=self.max_field_count).contains(&row.len()) {
             return false;
         }
-        let has_listed_group = groups.iter().any(|group| self.listed_groups.contains(group));
         if is_end_of_cell {
             return has_listed_group && !self.listed_groups.contains(name);
         }
-        let has_expected_name = !self.has_only_emails || name.as_str().contains('@');
-        has_listed_group || (has_expected_name && !is_prose)
+        has_listed_group || if self.has_only_emails { name.as_str().contains('@') } else { !is_prose }
     }
 }
 
@@ -332,6 +338,11 @@ mod tests {
     #[test]
     fn quote_that_may_move_a_boundary_is_refused() {
         for (text, expected) in [
+            ("ship, user, groups\n\", bo, it\n\", cy, ops\n", "line 2: a quote (\") joins the row of \"bo\""),
+            ("ship | user | groups\n\" | bo@x.org | \n\" | cy@x.org | it\n", "line 2: a quote (\") joins the row of"),
+            ("ship,user,groups\n\", bo@x.org, it\n\",cy@x.org,ops\n", "line 2: a quote (\") joins the row of"),
+            ("user;a;groups\nada;\"away\nbo;\"\n", "line 2: a quote (\") joins the row of \"bo\""),
+            ("user,group 1,a,group 2\nada,it,\"away\nbo,it,15\"\n", "line 2: a quote (\") joins the row of \"bo\""),
             ("user,groups,a\nbo,it,\"away\ncy, it, 15\"\n", "line 2: a quote (\") joins the row of \"cy\""),
             ("user,groups,a\nbo@x.org,it,\"away\ncy@x.org, ops, 15\"\n", "line 2: a quote (\") joins the row of"),
             ("a, user, groups\n\"away, ada, ops\nx, cy, ops\n15\", bo, it\n", "line 2: a quote (\") joins the row of"),
