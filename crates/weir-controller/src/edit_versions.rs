@@ -44,6 +44,8 @@ pub(crate) enum Field<'a> {
     Memberships(&'a Name),
     /// The groups that an admin gave with a token for a name that has a credential. Its version is the token's generation.
     TokenGroups(&'a Name),
+    /// The groups that `invite` gave to a name without a credential. Another branch may know one, which does not get them.
+    InvitedGroups(&'a Name),
     /// When this database recorded the use of the name's token.
     Enrollment(&'a Name),
     /// The name's latest revocation by this database.
@@ -71,6 +73,7 @@ impl Field<'_> {
             Self::Connector(name) => format!("connector {name}"),
             Self::Memberships(name) => format!("memberships {name}"),
             Self::TokenGroups(name) => format!("token-groups {name}"),
+            Self::InvitedGroups(name) => format!("invited-groups {name}"),
             Self::Enrollment(name) => format!("enrollment {name}"),
             Self::Revocation(name) => format!("revocation {name}"),
             Self::ListedGroup { name, group } => format!("listed-group {name} {group}"),
@@ -133,7 +136,8 @@ impl EditVersions {
             merges.insert(get_unsigned(&row, "version")?, get_unsigned(&row, "merged_version")?);
         }
         let statement = "SELECT * FROM edit_versions WHERE version >= $1 OR NOT (field LIKE 'memberships %' \
-                         OR field LIKE 'token-groups %' OR field LIKE 'enrollment %' OR field LIKE 'revocation %')";
+                         OR field LIKE 'token-groups %' OR field LIKE 'invited-groups %' \
+                         OR field LIKE 'enrollment %' OR field LIKE 'revocation %')";
         let versions =
             parse_versions(&sqlx::query(statement).bind(minimum_version as i64).fetch_all(connection).await?)?;
         Ok(Self { versions, merges, untracked_version: clock.untracked_version })

@@ -211,7 +211,7 @@ impl Transaction<'_> {
                 Kind::Technician if keeps_groups && subject.groups.is_empty() => {
                     subject.groups = find_groups(self.contents(), &invitee.name, Some(record)).unwrap_or_default();
                 }
-                Kind::Technician => self.record_invited_groups(&subject, record),
+                Kind::Technician => self.record_invited_groups(&subject, record, terms),
                 _ => {}
             }
             let seed = kept.and_then(|row| seeds.find_seed(row));
@@ -266,22 +266,33 @@ impl Transaction<'_> {
     }
 
     /// Records the groups that an admin gave with a technician's invitation. A name that has a credential keeps its
-    /// groups until the token is used.
-    fn record_invited_groups(&mut self, Subject { name, groups, generation, .. }: &Subject, record: &Record) {
+    /// groups until the token is used. Only a staff list also sets those of a credential that a restoration has lost.
+    fn record_invited_groups(&mut self, subject: &Subject, record: &Record, terms: &Terms) {
+        let Subject { name, groups, generation, .. } = subject;
         let published = self.contents().identities.get(name.as_str());
         if record.has_credential(published) {
             return self.record_merged_edit(Field::TokenGroups(name), *generation);
         }
-        let previous = [published.and_then(|it| it.groups.as_deref()), record.get_groups(published)];
-        let is_changed = previous.into_iter().flatten().any(|previous| previous != groups);
-        // An earlier release published no enrollments, so a restoration may have lost one with other groups.
-        let may_have_lost_enrollment = published.is_none()
-            && self.restoration.is_recent(self.now)
-            && self.restoration.find_pending_cutoff(self.contents()).is_some();
-        if is_changed || may_have_lost_enrollment {
-            self.publish_groups(name, Some(*generation), groups);
+        let (published_groups, stored_groups) =
+            (published.and_then(|it| it.groups.as_deref()), record.get_groups(published));
+        let is_changed = [published_groups, stored_groups].into_iter().flatten().any(|previous| previous != groups);
+        let is_from_staff_list = !terms.keeps_groups;
+        let may_have_credential = !is_from_staff_list && self.restoration.is_recent(self.now);
+        // `--re-enroll` says that the entry is that of a credential.
+        let keeps_entry = may_have_credential
+            && terms.reenrolled.contains(name)
+            && published.is_some_and(|it| it.minimum_generation == 0);
+        if is_changed && !keeps_entry {
+            let mut groups = groups.clone();
+            if may_have_credential {
+                // The entry also applies to a lost credential, so it only records which groups are removed.
+                let was_token_voided = record.invitation.as_ref().is_some_and(Invitation::is_void);
+                let held_groups = published_groups.or(stored_groups.filter(|_| was_token_voided)).unwrap_or_default();
+                groups.retain(|group| held_groups.contains(group));
+            }
+            self.publish_groups(name, Some(*generation), &groups);
         }
-        self.record_edit(Field::Memberships(name));
+        self.record_edit(if is_from_staff_list { Field::Memberships(name) } else { Field::InvitedGroups(name) });
     }
 
     fn has_enrolled_or_is_revoked(&self, subject: &Subject, record: &Record, terms: &Terms) -> bool {

@@ -1,5 +1,7 @@
 //! The network's secrets on a replica's disk.
 
+use std::path::Path;
+
 use aws_lc_rs::{
     aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey},
     hkdf, hmac,
@@ -35,8 +37,17 @@ impl KeyFile {
         state_directory.load_file(FILE_NAME)?.ok_or_else(|| Error::NoNetwork(state_directory.path().into()))
     }
 
+    /// A symbolic link is followed, because its target is the file that the operator keeps and backs up.
     pub fn save(&self, state_directory: &StateDirectory) -> Result<(), Error> {
-        Ok(state_directory.save_file(FILE_NAME, self)?)
+        let path = state_directory.path().join(FILE_NAME);
+        if !path.is_symlink() {
+            return Ok(state_directory.save_file(FILE_NAME, self)?);
+        }
+        let target = path.canonicalize().map_err(Error::from_io(format!("cannot access {}", path.display())))?;
+        let (directory, file_name) = split_path(&target)?;
+        // A command that root runs must not replace a file of another kind.
+        directory.load_file::<Self>(file_name)?;
+        Ok(directory.save_file(file_name, self)?)
     }
 
     pub fn seal_authority(&self, authority: &Authority) -> Vec<u8> {
@@ -87,4 +98,9 @@ impl KeyFile {
     fn create_cipher(&self) -> RandomizedNonceKey {
         RandomizedNonceKey::new(&AES_256_GCM, &self.storage_key).expect("an AES-256 key has 32 bytes")
     }
+}
+
+pub(crate) fn split_path(path: &Path) -> Result<(StateDirectory, &str), Error> {
+    let parts = path.parent().map(StateDirectory::new).zip(path.file_name().and_then(|name| name.to_str()));
+    parts.ok_or_else(|| Error::InvalidConfig(format!("{} is not a valid file name", path.display())))
 }

@@ -205,8 +205,12 @@ impl<'a> Merge<'a, '_> {
                 .as_ref()
                 .zip(record.enrollment.as_ref())
                 .is_some_and(|(token, enrollment)| token.subject.generation == enrollment.subject.generation);
-            let is_later =
-                !is_token_used && self.adopt_if_later(Field::Memberships(name), own.get_version(name), version);
+            // A later invitation replaces the groups of the other branch's token, but not those of its credential.
+            let is_credential = identity.groups.is_some()
+                && identity.minimum_generation >= self.own.contents.get_minimum_generation(name.as_str()).max(1);
+            let is_later = !is_token_used
+                && (is_credential || version > self.versions.get_version(Field::InvitedGroups(name), 0))
+                && self.adopt_if_later(Field::Memberships(name), own.get_version(name), version);
             let (entry, groups) = self.merge_identity(name, &record, identity, version, is_later);
             if let Some(generation) = record.find_unrecorded_generation(Some(&entry))
                 && generation > self.own.contents.get_minimum_generation(name.as_str())
@@ -235,7 +239,9 @@ impl<'a> Merge<'a, '_> {
         other_version: u64,
     ) -> Option<&'r Invitation> {
         let generation = self.versions.get_version(Field::TokenGroups(name), 0);
-        record.invitation.as_ref().filter(|row| row.subject.generation == generation && generation > other_version)
+        let is_invited_later = self.versions.get_version(Field::InvitedGroups(name), 0) > other_version;
+        let is_later = |row: &&Invitation| row.subject.generation == generation && generation > other_version;
+        record.invitation.as_ref().filter(|row| is_invited_later || is_later(row))
     }
 
     /// Returns the name's entry, and the groups that its rows must get. `other` has the version `other_version`, and
@@ -279,7 +285,15 @@ impl<'a> Merge<'a, '_> {
         // A name that a later staff list lacks loses its groups. Only `sync` revokes, since it limits the revocations.
         let staff_version = self.versions.get_version(Field::Staff, 0).max(1);
         let is_listed = |group| self.versions.get_version(Field::ListedGroup { name, group }, 0) == staff_version;
+        let memberships_version = self.versions.get_version(Field::Memberships(name), 0).max(staff_version);
+        let has_token_groups = !record.has_credential(own)
+            && self.versions.get_version(Field::InvitedGroups(name), 0) > memberships_version;
         let groups = match record.get_groups(own).filter(|_| is_active_technician(&self.own.contents, name, record)) {
+            // The entry applies to any earlier credential, to which an unused token adds no group.
+            Some(groups) if has_token_groups => {
+                let own_groups = own.and_then(|own| own.groups.as_deref()).unwrap_or(groups);
+                groups.iter().copied().filter(|id| other_groups.contains(id) && own_groups.contains(id)).collect()
+            }
             Some(groups) => groups.to_vec(),
             None => self.own.contents.groups.iter().filter(|(group, _)| is_listed(group)).map(|(_, id)| *id).collect(),
         };
@@ -381,7 +395,8 @@ impl<'a> Merge<'a, '_> {
             return Ok(());
         }
         let replace_ids = |name: &Name, groups: &mut Vec<GroupId>| {
-            let version = [Field::Memberships(name), Field::Staff].map(|field| self.versions.get_version(field, 0));
+            let fields = [Field::Memberships(name), Field::InvitedGroups(name), Field::Staff];
+            let version = fields.map(|field| self.versions.get_version(field, 0));
             let mut has_alias = false;
             for id in groups.iter_mut() {
                 if let Some(alias) = aliases.get(id).filter(|alias| alias.removal_version < version.into_iter().max()) {

@@ -197,6 +197,11 @@ impl Controller {
             let published = snapshot.contents.identities.get(invitee.name.as_str());
             let record = records.get(&invitee.name).unwrap_or(&empty_record);
             let token = tokens.get(&invitee.name);
+            // The entry of an invited name applies to a lost credential, and can differ from the token.
+            let published_groups =
+                published.filter(|it| it.minimum_generation == 0).and_then(|it| it.groups.as_deref());
+            let outdated_groups =
+                published_groups.map(|ids| group_names.get_names(ids)).filter(|it| *it != invitee.groups);
             let (list, before) = match identity.map(|it| it.state).or(published.map(|_| IdentityState::Revoked)) {
                 Some(IdentityState::Revoked) if !allow_reinstatement => {
                     plan.reply.revoked.push(invitee.name.clone());
@@ -219,6 +224,9 @@ impl Controller {
                     }
                     plan.reinstated.insert(invitee.name.clone());
                     (&mut plan.joiners, None)
+                }
+                _ if identity.is_some_and(|it| it.groups == invitee.groups) && outdated_groups.is_some() => {
+                    (&mut plan.regrouped, outdated_groups.and_then(|groups| describe_groups(&groups)))
                 }
                 _ if identity.is_some_and(|it| it.groups == invitee.groups) => {
                     let groups = token.map(|token| group_names.get_names(&token.groups));

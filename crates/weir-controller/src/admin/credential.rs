@@ -20,7 +20,11 @@ use super::{
     api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminRequest, AdminResponse},
     certificate::AdminCertificate,
 };
-use crate::{error::Error, key_file::KeyFile, transaction::create_serial_number};
+use crate::{
+    error::Error,
+    key_file::{KeyFile, split_path},
+    transaction::create_serial_number,
+};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -143,9 +147,4 @@ impl AdminCredential {
         }
         Ok(())
     }
-}
-
-fn split_path(path: &Path) -> Result<(StateDirectory, &str), Error> {
-    let parts = path.parent().map(StateDirectory::new).zip(path.file_name().and_then(|name| name.to_str()));
-    parts.ok_or_else(|| Error::InvalidConfig(format!("{} is not a valid file name", path.display())))
 }

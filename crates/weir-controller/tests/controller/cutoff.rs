@@ -178,3 +178,16 @@ async fn row_in_a_newer_backup_returns_no_access_that_was_cut_off() {
     let laptop = network.enroll(reply["tokens"][0]["token"].as_str().unwrap(), "new-laptop").await.unwrap();
     assert_eq!(relay.admit_node(&laptop), Ok(()));
 }
+
+#[tokio::test]
+async fn exempt_enrollment_follows_the_staff_list_and_not_an_unused_token() {
+    let (network, mut relay, [laptop]) = start_with_lost_enrollments(["bo"]).await;
+    sync_rows(&network, "ada,field\nbo,field", "--yes").await.unwrap();
+    network.invite("bo --re-enroll --group ops").await;
+    relay.synchronize_directory().await;
+    assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), [true, false]);
+    sync_rows(&network, "ada,field\nbo,ops", "--yes").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!((relay.admit_node(&laptop), relay.is_authorized(&laptop, "ssh")), (Ok(()), true));
+    assert_eq!(sync_rows(&network, "ada,field\nbo,ops", "--yes").await.unwrap()["changes"], json!([]));
+}

@@ -394,3 +394,56 @@ async fn record_lets_a_lost_enrollment_renew_after_a_retirement() {
     relay.synchronize_directory().await;
     assert_eq!((relay.admit_node(&bo), relay.is_authorized(&bo, "tickets")), (Ok(()), true));
 }
+
+#[tokio::test]
+async fn unused_token_gives_no_group_to_an_enrollment_that_is_merged_later() {
+    const INVITE: &str = "invite bo --re-enroll --group ops";
+    for (commands, keeps_access) in [
+        (&[INVITE][..], true),
+        (&["invite bo --group ops"], true),
+        (&["invite bo --group field", INVITE], true),
+        (&[INVITE, "set-groups bo --none", INVITE], false),
+        (&["sync @staff.csv --yes", INVITE], false),
+    ] {
+        let (mut network, mut relay, _) = start_with_backup().await;
+        let previous = network.add_node("bo --group field").await;
+        restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+        fs::write(network.get_path("staff.csv"), "name,groups\nada,field\nbo,\n").unwrap();
+        let mut reply = json!(null);
+        for command in commands {
+            reply = network.query_admin(command).await;
+        }
+        relay.synchronize_directory().await;
+        let access = ["tickets", "ssh"].map(|service| relay.is_authorized(&previous, service));
+        assert_eq!((relay.admit_node(&previous), access), (Ok(()), [keeps_access, false]), "{commands:?}");
+        let laptop = network.enroll(reply["tokens"][0]["token"].as_str().unwrap(), "new-laptop").await.unwrap();
+        relay.synchronize_directory().await;
+        assert!(relay.is_authorized(&laptop, "ssh"), "{commands:?}");
+        assert_eq!(relay.admit_node(&previous), Err(AdmissionError::Revoked));
+    }
+}
+
+#[tokio::test]
+async fn unused_token_gives_no_group_to_an_enrollment_that_left_no_trace() {
+    for is_invited_before_backup in [false, true] {
+        let (mut network, mut relay, _) = start_with_backup().await;
+        relay.synchronize_directory().await;
+        let token = network.invite("bo --group field").await;
+        network.run_admin("backup @second.db").await.unwrap();
+        let previous = network.enroll(&token, "bo").await.unwrap();
+        network.restore_disk(Some(if is_invited_before_backup { "second.db" } else { "backup.db" })).await;
+        relay.synchronize_directory().await;
+        network.invite("bo --re-enroll --group field,ops").await;
+        relay.synchronize_directory().await;
+        assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&previous, service)), [true, false]);
+        let token = network.invite("bo --re-enroll --group ops").await;
+        relay.synchronize_directory().await;
+        assert!(!relay.is_authorized(&previous, "ssh"));
+        let laptop = network.enroll(&token, "new-laptop").await.unwrap();
+        relay.synchronize_directory().await;
+        assert_eq!(
+            (relay.admit_node(&previous), relay.is_authorized(&laptop, "ssh")),
+            (Err(AdmissionError::Revoked), true)
+        );
+    }
+}

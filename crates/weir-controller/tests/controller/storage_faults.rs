@@ -64,3 +64,15 @@ async fn status_blames_an_unwritable_database_and_not_the_nodes_that_poll() {
         result = connector.poll_directory(Duration::from_secs(60)) => panic!("the poll ended: {result:?}"),
     }
 }
+
+#[tokio::test]
+async fn rotation_updates_the_target_of_a_linked_key_file() {
+    let network = Network::start().await;
+    let (link, target) = (network.get_path("replica-0/network-key"), network.get_path("secret"));
+    fs::rename(&link, &target).unwrap();
+    std::os::unix::fs::symlink("../secret", &link).unwrap();
+    let previous_contents = fs::read(&target).unwrap();
+    network.run_admin("rotate-key").await.unwrap();
+    assert!(link.is_symlink(), "the link is replaced");
+    assert!(fs::read(&target).unwrap() != previous_contents, "the target has the previous key");
+}

@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{ErrorKind, Read},
-    net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket},
+    net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket},
     path::Path,
     process::Command,
     time::{Duration, SystemTime},
@@ -32,7 +32,9 @@ pub fn reserve_address() -> (SocketAddr, UdpSocket) {
     wait_for_value("a port is free", || {
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(10_000..32_768)));
         let lock = UdpSocket::bind(address).ok()?;
-        TcpListener::bind(address).ok().map(|_| (address, lock))
+        // Another test's child process can hold the socket until its `exec`, so it must not listen.
+        let socket = tokio::net::TcpSocket::new_v4().ok()?;
+        socket.set_reuseaddr(true).and_then(|()| socket.bind(address)).ok().map(|()| (address, lock))
     })
 }
 

@@ -70,11 +70,15 @@ pub fn reserve_address() -> SocketAddr {
     static NEXT_HOST: AtomicU8 = AtomicU8::new(2);
     let [.., high, low] = std::process::id().to_be_bytes();
     let host = Ipv4Addr::new(127, high, low, NEXT_HOST.fetch_add(1, Ordering::Relaxed));
-    // Another test's child process can hold the socket until its `exec`, so it must not listen.
-    let socket = TcpSocket::new_v4().unwrap();
-    socket.set_reuseaddr(true).unwrap();
-    socket.bind((host, 0).into()).unwrap();
-    socket.local_addr().unwrap()
+    probe_address((host, 0).into()).unwrap()
+}
+
+/// Another test's child process can hold any socket until its `exec`, so this one does not listen.
+fn probe_address(address: SocketAddr) -> std::io::Result<SocketAddr> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.local_addr()
 }
 
 pub async fn wait_until(description: &str, mut is_met: impl AsyncFnMut() -> bool) {
@@ -152,6 +156,7 @@ impl Network {
         let (sender, task) = self.replicas[index].take().unwrap();
         drop(sender);
         task.await.unwrap();
+        wait_until("the port is free", async || probe_address(self.addresses[index]).is_ok()).await;
     }
 
     /// Restarts replica 0 on a disk that holds only its key file and, if given, a database backup.
