@@ -25,6 +25,8 @@ pub struct Path {
 pub struct Risk {
     /// Relays that the client itself cannot hear.
     pub unresponsive_count: u8,
+    /// How often the relays occur in a degraded session's late circuits, and in the last seconds' reports.
+    pub implication_count: u8,
     /// Relays that another node has reported as failed.
     pub failed_count: u8,
     /// How long those are still avoided. The one that failed first is the most likely to be back.
@@ -51,6 +53,7 @@ impl Add for Risk {
     fn add(self, other: Self) -> Self {
         Self {
             unresponsive_count: self.unresponsive_count + other.unresponsive_count,
+            implication_count: self.implication_count + other.implication_count,
             failed_count: self.failed_count + other.failed_count,
             remaining_penalty: self.remaining_penalty + other.remaining_penalty,
             common_relay_count: self.common_relay_count + other.common_relay_count,

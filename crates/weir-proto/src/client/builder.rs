@@ -38,9 +38,10 @@ pub(super) struct CircuitState {
     pub path: Option<Path>,
     stage: Stage,
     /// The build has stalled, and its relays have been penalized for that.
-    is_blamed: bool,
+    pub is_blamed: bool,
     /// See [`Client::start_partition_bypass`].
     pub bypasses_partition: bool,
+    started_at: Instant,
     /// When the current stage began.
     pub stage_started_at: Instant,
     /// The expected RTT of the whole path, as last estimated.
@@ -59,6 +60,8 @@ pub(super) struct CircuitState {
     pub masked_count: u8,
     /// Until when its last late reply counts as recent.
     pub lossy_until: Instant,
+    /// The same for its last stalled transfer.
+    pub stalled_until: Instant,
 }
 
 enum Stage {
@@ -102,6 +105,7 @@ impl Client {
             stage: Stage::Handshaking(initiator),
             is_blamed: false,
             bypasses_partition: false,
+            started_at: now,
             stage_started_at: now,
             delay: Duration::ZERO,
             replaces: None,
@@ -111,6 +115,7 @@ impl Client {
             avoided_until: now,
             masked_count: 0,
             lossy_until: now,
+            stalled_until: now,
         };
         self.circuits.insert(key, circuit);
         state.next_subflow_id = state.next_subflow_id.wrapping_add(1);
@@ -149,7 +154,7 @@ impl Client {
         let path_rtt = state.path.as_ref().map_or(Duration::ZERO, |path| 3 * path.estimated_rtt);
         let rtt = self.links.get(state.link).and_then(|link| link.min_rtt()).unwrap_or(UNKNOWN_RTT);
         // A bypass may have met the relay that it was to avoid, which says nothing about the others.
-        if !self.engine.sessions[state.session].subflows.iter().any(|subflow| subflow.is_suspect()) {
+        if !self.engine.sessions[state.session].subflows.iter().any(|it| it.is_suspect() || it.is_intermittent(now)) {
             self.overload.record_delay(now, now - (state.stage_started_at + 2 * rtt + path_rtt), &mut self.rng);
         }
         let Stage::Handshaking(initiator) = std::mem::replace(&mut state.stage, Stage::AwaitingPath) else {
@@ -332,9 +337,16 @@ impl Client {
     /// after theirs.
     pub(super) fn is_build_stalled(&self, now: Instant, key: CircuitKey) -> bool {
         let state = &self.circuits[key];
-        let (Some(path), Some(link)) = (&state.path, self.links.get(state.link)) else { return false };
         // A relay that has no link to the next hop needs two more round trips to dial.
-        let expected_time = link.rtt() + 3 * path.estimated_rtt + STALL_MARGIN.max(link.rtt());
+        let path_time = state.path.as_ref().map(|path| 3 * path.estimated_rtt);
+        // A degraded entry inflates its link's RTT, and a slow relay may delay each hop by less than the margin.
+        let hop_time = 2 * self.estimate_access_rtt(state.link) + path_time.unwrap_or_default();
+        let build_time = hop_time * (self.engine.circuits[key].layers.len() as u32 + 1) + STALL_MARGIN;
+        if now - state.started_at > build_time && self.is_session_degraded(now, state.session) {
+            return true;
+        }
+        let (Some(path_time), Some(link)) = (path_time, self.links.get(state.link)) else { return false };
+        let expected_time = link.rtt() + path_time + STALL_MARGIN.max(link.rtt());
         now - state.stage_started_at > expected_time * (1 << self.timeout_exponent) + 2 * self.overload.get_delay(now)
     }
 

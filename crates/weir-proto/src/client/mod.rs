@@ -4,6 +4,7 @@ mod blame;
 mod builder;
 mod copies;
 mod credentials;
+mod degradation;
 mod entries;
 mod failures;
 mod inspect;

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use weir_directory::path::{find_common_points, is_clearly_lower};
 
-use super::Client;
+use super::{Client, planning::MIN_BYPASS_DELAY};
 use crate::{
     Instant,
     endpoint::{CircuitKey, MAX_SUBFLOW_COUNT, SessionEvent, SessionKey, Subflow, SubflowState},
@@ -28,6 +28,10 @@ const LONG_QUEUE_DELAY: Duration = Duration::from_millis(100);
 const SHARED_LOSS_MEMORY: Duration = Duration::from_secs(20);
 /// A session that works moves only to a subflow that has answered this recently.
 const MAX_ANSWER_AGE: Duration = Duration::from_secs(1);
+/// How long a stall or a late reply counts as the subflow's present condition.
+const LATENESS_MEMORY: Duration = Duration::from_secs(2);
+/// Statuses take this long to show the degradation that has caused a move.
+const STATUS_DELAY: Duration = Duration::from_secs(10);
 const SHARED_LOSS_DAMPING: u32 = 4;
 const MAX_DAMPING_EXPONENT: u32 = 4;
 /// Damping postpones no move by more than this while a transfer waits for it, because a second fault needs time too.
@@ -170,8 +174,17 @@ impl Client {
                 }
             }
             SessionEvent::Stalled { circuit, lane, is_repeated } => {
-                if Some(circuit) == preferred && (is_repeated || !state.moves.is_loss_shared(now)) {
+                let has_timely_alternative = session.subflows.iter().skip(1).any(|it| {
+                    let was_late = now + (MOVE_MEMORY - LATENESS_MEMORY) < self.circuits[it.circuit].lossy_until;
+                    !was_late && !it.is_suspect() && it.answered_at != Instant::ZERO
+                });
+                if Some(circuit) == preferred
+                    && (is_repeated || has_timely_alternative || !state.moves.is_loss_shared(now))
+                {
                     state.moves.stalled_lane = Some(lane);
+                }
+                if let Some(state) = self.circuits.get_mut(circuit) {
+                    state.stalled_until = now + LATENESS_MEMORY;
                 }
             }
             SessionEvent::Recovered => {}
@@ -311,7 +324,12 @@ impl Client {
             };
             let timeout = preferred.get_timeout().max(MIN_SUSPECT_TIME);
             let move_at = since + (timeout * damping).min(MAX_DAMPED_WAIT).max(timeout);
-            if now < move_at && !preferred.is_reported() {
+            // Each suspicion of an intermittent subflow may end before `move_at`.
+            let is_intermittent =
+                preferred.is_intermittent(now) && preferred.get_overdue_time(now) > 2 * next.get_overdue_time(now);
+            let is_bypass = self.circuits[next.circuit].stage_started_at >= since + MIN_BYPASS_DELAY;
+            let is_outperformed = (is_intermittent || is_bypass) && !self.is_degraded(now, next);
+            if now < move_at && !preferred.is_reported() && !is_outperformed {
                 return (None, move_at);
             }
             if next.answered_at >= since {
@@ -328,9 +346,11 @@ impl Client {
         }
         let is_better = |subflow: &&Subflow| {
             let other = &self.circuits[subflow.circuit];
-            let is_proven = now >= other.avoided_until && subflow.answered_at != Instant::ZERO;
-            let is_shorter =
-                is_clearly_lower(other.delay, state.delay) && !is_clearly_lower(preferred.rtt(), subflow.rtt());
+            let is_proven =
+                now >= other.avoided_until && subflow.answered_at != Instant::ZERO && !subflow.is_intermittent(now);
+            let is_shorter = is_clearly_lower(other.delay, state.delay)
+                && !is_clearly_lower(preferred.rtt(), subflow.rtt())
+                && (now - moves.moved_at > STATUS_DELAY || is_clearly_lower(subflow.rtt(), preferred.rtt()));
             let avoids_relay = |relay| other.path.as_ref().is_some_and(|path| !path.relays.contains(relay));
             let is_relief = now < state.avoided_until
                 && state.shedding_relay.as_ref().is_some_and(avoids_relay)
@@ -358,7 +378,8 @@ impl Client {
             let state = &self.circuits[subflow.circuit];
             let shared_count = state.path.iter().flat_map(|path| &path.relays).filter(|it| relays.contains(it)).count();
             let is_leaving = self.is_draining(subflow.circuit) || self.is_link_silent(state.link);
-            (subflow.circuit != preferred, is_leaving, now < state.avoided_until, shared_count, state.delay, subflow.id)
+            let (is_degraded, is_avoided) = (self.is_degraded(now, subflow), now < state.avoided_until);
+            (subflow.circuit != preferred, is_leaving, is_degraded, is_avoided, shared_count, state.delay, subflow.id)
         });
         // A copy on a much longer path would arrive after the retransmission.
         let max_rtt = 2 * subflows[0].rtt() + Duration::from_millis(100);

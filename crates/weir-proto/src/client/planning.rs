@@ -9,7 +9,11 @@ use weir_directory::{
     path::{Path, PathCost, PathModel, Risk, find_common_points, is_clearly_lower},
 };
 
-use super::{Client, TIMEOUT_CHECK_INTERVAL, blame::FAILURE_PENALTY, builder::STATUS_MAX_AGE};
+use super::{
+    Client, TIMEOUT_CHECK_INTERVAL,
+    blame::{FAILURE_PENALTY, SHORT_PENALTY},
+    builder::STATUS_MAX_AGE,
+};
 use crate::{
     Instant,
     endpoint::{MAX_SUBFLOW_COUNT, SessionKey, Subflow, SubflowState, expiry::RESUME_TIMEOUT},
@@ -27,7 +31,7 @@ const REBUILD_HOLD: Duration = Duration::from_millis(500);
 /// How long a review waits for a link to a better entry relay, beyond the round trips of its dial.
 const ENTRY_WAIT: Duration = Duration::from_secs(2);
 /// All subflows must have been suspect for this long before a build is started to bypass them.
-const MIN_BYPASS_DELAY: Duration = Duration::from_millis(200);
+pub(super) const MIN_BYPASS_DELAY: Duration = Duration::from_millis(200);
 const IDLE_BYPASS_DELAY: Duration = Duration::from_secs(1);
 /// After a failure, this many reviews of an idle session, which take 30 to 60 s, only restore its hedge.
 const ESSENTIAL_REVIEW_COUNT: u32 = 5;
@@ -41,6 +45,10 @@ const DETOUR_REVIEW_COUNT: u32 = 64;
 const MAX_URGENT_BUILD_COUNT: usize = 4;
 /// After this many consecutive failed builds, unresponsive relays are no longer a session's last resort.
 const REPEATED_FAILURE_COUNT: u32 = 2;
+/// A report of the last `SHORT_PENALTY` counts as much against a relay as this many late circuits through it.
+const REPORT_WEIGHT: u8 = 2;
+/// How long an overload that does not delay a session in use leaves it without a standby.
+const MAX_STANDBY_DEFERRAL: Duration = Duration::from_secs(10);
 const ROLE_COUNT: usize = 3;
 
 /// A pass over the roles of a session's subflows, each of which may get a better circuit.
@@ -108,12 +116,14 @@ impl Client {
             let mut relays = self.get_path(subflow.circuit).into_iter().flat_map(|path| &path.relays);
             relays.any(|relay| self.is_penalized(time, relay))
         };
+        let is_degraded = self.sessions[key].degraded_period.allows_bypass(now) && self.is_session_degraded(now, key);
         let get_time = |subflow: &Subflow| match subflow.state {
             _ if self.is_draining(subflow.circuit) => self.circuits[subflow.circuit].move_at,
             _ if subflow.is_reported() || self.is_link_failing(now, self.circuits[subflow.circuit].link) => {
                 Instant::ZERO
             }
             _ if is_interrupted && crosses_failed_relay(subflow) => Instant::ZERO,
+            _ if is_degraded => overload_end,
             SubflowState::Suspect(since) => (since + subflow.rtt().max(delay)).max(overload_end),
             SubflowState::Ready => Instant::NEVER,
         };
@@ -122,6 +132,9 @@ impl Client {
 
     /// Starts the build that the session needs next, if any. Returns when to decide again.
     pub(super) fn plan_builds(&mut self, now: Instant, key: SessionKey) -> Instant {
+        if self.is_session_degraded(now, key) {
+            self.sessions[key].degraded_period.record_degradation(now);
+        }
         // For a further one, the connector would destroy a subflow that is only late, and that the session may move to.
         let may_work = |it: &&Subflow| !it.is_reported() && !self.is_link_failing(now, self.circuits[it.circuit].link);
         if self.engine.sessions[key].subflows.iter().filter(may_work).count() + self.sessions[key].builds.len()
@@ -139,7 +152,7 @@ impl Client {
             && state.builds.is_empty()
             && state.is_accepting | !self.engine.sessions[key].streams.is_empty()
         {
-            let due_at = state.review.due_at.max(state.backoff.retry_time()).max(self.overload.ends_at());
+            let due_at = state.review.due_at.max(state.backoff.retry_time()).max(self.get_review_deferral(now, key));
             if now < due_at {
                 return due_at.min(urgent_at);
             }
@@ -169,6 +182,18 @@ impl Client {
             }
         }
         urgent_at.min(now + TIMEOUT_CHECK_INTERVAL)
+    }
+
+    /// Returns until when an overload postpones the session's review. A busy node's marks may never end.
+    fn get_review_deferral(&self, now: Instant, key: SessionKey) -> Instant {
+        let session = &self.engine.sessions[key];
+        match session.subflows.as_slice() {
+            [only] if session.is_in_use(now) && !only.is_suspect() && !self.is_degraded(now, only) => {
+                let due_at = self.sessions[key].review.due_at.max(self.sessions[key].created_at);
+                self.overload.ends_at().min(due_at + MAX_STANDBY_DEFERRAL)
+            }
+            _ => self.overload.ends_at(),
+        }
     }
 
     /// An entry relay has sent its welcome or statuses.
@@ -213,11 +238,12 @@ impl Client {
 
     fn record_bypass(&mut self, now: Instant, key: SessionKey) {
         let session = &self.engine.sessions[key];
-        if !session.is_in_use(now) || !session.subflows.iter().any(Subflow::is_suspect) {
+        let is_degraded = self.is_session_degraded(now, key);
+        if !session.is_in_use(now) || !(is_degraded || session.subflows.iter().any(Subflow::is_suspect)) {
             return;
         }
         // An alternative that answers now and then must not displace the new circuit.
-        for subflow in session.subflows[1..].iter().filter(|it| it.is_suspect()) {
+        for subflow in session.subflows[1..].iter().filter(|it| is_degraded || it.is_suspect()) {
             let state = &mut self.circuits[subflow.circuit];
             state.avoided_until = state.avoided_until.max(now + BYPASS_MEMORY);
         }
@@ -233,7 +259,7 @@ impl Client {
         let session = &self.engine.sessions[key];
         let failing = session.subflows.iter().filter(|subflow| !self.is_draining(subflow.circuit));
         let others = failing.filter_map(|subflow| self.get_path(subflow.circuit)).collect();
-        let get_risk = self.create_risk_function(now, session.outage.is_some());
+        let get_risk = self.create_urgent_risk_function(now, key);
         if self.sessions[key].backoff.failure_count() < REPEATED_FAILURE_COUNT {
             return PathModel::new(&self.directory, &self.statuses, others, true, get_risk);
         }
@@ -275,6 +301,24 @@ impl Client {
                 suspect_count: self.suspects.get(name).is_some_and(|&until| now < until).into(),
                 ..Risk::default()
             }
+        }
+    }
+
+    /// The session's late circuits outweigh older suspicions. They also outweigh older penalties if a relay may be
+    /// degraded, because a build exposes a failed relay at once, and passes a degraded one.
+    fn create_urgent_risk_function(&self, now: Instant, key: SessionKey) -> impl Fn(&Name) -> Risk {
+        let (session, implicated) = (&self.engine.sessions[key], self.list_implicated_relays(now, key));
+        let get_risk = self.create_risk_function(now, session.outage.is_some());
+        let is_unexplained = session.outage.is_none() && session.is_in_use(now) && !implicated.is_empty();
+        let may_be_degraded = is_unexplained || self.is_session_degraded(now, key);
+        move |name: &Name| {
+            let (count, mut risk) = (implicated.iter().filter(|it| **it == name).count() as u8, get_risk(name));
+            risk.suspect_count += 2 * count;
+            if may_be_degraded {
+                let is_just_reported = risk.remaining_penalty > FAILURE_PENALTY - SHORT_PENALTY;
+                risk.implication_count = count + REPORT_WEIGHT * u8::from(is_just_reported);
+            }
+            risk
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use weir_directory::{AdmissionError, Name, path::Path};
 
-use super::{Client, Route, copies::CopyPolicy, moves::MoveHistory, planning::Review};
+use super::{Client, Route, copies::CopyPolicy, degradation::DegradedPeriod, moves::MoveHistory, planning::Review};
 use crate::{
     Instant,
     endpoint::{
@@ -34,6 +34,7 @@ pub(super) struct SessionState {
     pub backoff: Backoff,
     /// Until when the last build around suspect subflows counts as recent.
     pub bypass_expires_at: Instant,
+    pub degraded_period: DegradedPeriod,
     pub review: Review,
     pub moves: MoveHistory,
     pub copies: CopyPolicy,
@@ -67,6 +68,7 @@ impl Client {
             next_subflow_id: 0,
             backoff: Backoff::default(),
             bypass_expires_at: Instant::ZERO,
+            degraded_period: DegradedPeriod::default(),
             review: Review::default(),
             moves: MoveHistory::default(),
             copies: CopyPolicy::default(),

@@ -124,6 +124,19 @@ fn a_session_rarely_hedges_while_all_its_paths_are_overloaded() -> TestResult {
 }
 
 #[test]
+fn a_lasting_overload_defers_the_standby_of_a_session_in_use_for_10_seconds() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(9), 1)?;
+    let connector = simulation.topology().select_hosts(Role::Connector)[0];
+    simulation.cpu_loads.insert(connector, CpuLoad::Overloaded);
+    let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(50), 1 << 20));
+    simulation.run_for(seconds(3))?;
+    simulation.inject_fault(Fault::Crash(simulation.get_path(handle).unwrap()[1]))?;
+    simulation.run_for(seconds(9))?;
+    assert_eq!(simulation.get_subflow_path(handle, 1), None);
+    run_until(&mut simulation, seconds(5), |it| it.get_subflow_path(handle, 1).is_some())
+}
+
+#[test]
 fn a_short_request_does_not_wait_for_its_clients_long_turn() -> TestResult {
     let (mut simulation, _, client) = start_uploads(CpuLoad::Saturated, 1)?;
     for _ in 0..5 {

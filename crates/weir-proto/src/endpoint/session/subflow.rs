@@ -26,6 +26,10 @@ pub(super) const MAX_UNANSWERED_COUNT: usize = 512;
 /// `SUSPECT_INTERVAL`, so that an outage does not queue a cell for every keystroke.
 const SUSPECT_BURST: u8 = 6;
 const SUSPECT_INTERVAL: Duration = Duration::from_millis(500);
+/// The time that a subflow has been suspect decays by half in this much time without suspicion.
+const OVERDUE_HALF_LIFE: Duration = Duration::from_millis(1500);
+/// Bounds how long one outage counts.
+const MAX_OVERDUE_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum SubflowState {
@@ -78,6 +82,8 @@ pub(crate) struct Subflow {
     suspect_sent_count: u8,
     /// When the interactive lane of a suspect subflow is padded.
     pub(super) padding_at: Instant,
+    /// When the last suspicion ended, and the value of [`Self::get_overdue_time`] then.
+    last_recovery: (Instant, Duration),
 }
 
 impl Subflow {
@@ -103,6 +109,7 @@ impl Subflow {
             due_progress: None,
             suspect_sent_count: 0,
             padding_at: Instant::NEVER,
+            last_recovery: Default::default(),
         }
     }
 
@@ -129,6 +136,13 @@ impl Subflow {
     /// How long after a message its reply is overdue.
     pub fn get_timeout(&self) -> Duration {
         self.rtt.get_timeout()
+    }
+
+    /// Returns the decaying sum of the periods in which the subflow was suspect, without the present one.
+    pub fn get_overdue_time(&self, now: Instant) -> Duration {
+        let (recovered_at, overdue_time) = self.last_recovery;
+        let ready_until = if let SubflowState::Suspect(since) = self.state { since } else { now };
+        overdue_time.mul_f64((-(ready_until - recovered_at).div_duration_f64(OVERDUE_HALF_LIFE)).exp2())
     }
 
     pub(super) fn is_awaiting_reply(&self) -> bool {
@@ -207,6 +221,9 @@ impl Subflow {
         (self.answered_count, self.answered_at) = (self.answered_count + count, newest.sent_at);
         // An answer that has waited out the failure in a socket does not show that the circuit has survived it.
         self.is_reported &= matches!(self.state, SubflowState::Suspect(noticed_at) if newest.sent_at < noticed_at);
+        if let SubflowState::Suspect(since) = self.state {
+            self.last_recovery = (now, (self.get_overdue_time(now) + (now - since)).min(MAX_OVERDUE_TIME));
+        }
         (self.state, self.padding_at) = (SubflowState::Ready, Instant::NEVER);
         self.unreleased.take_if(|(left_at, _)| *left_at <= newest.sent_at);
         // If this process was suspended meanwhile, its clock has counted less time than the far end's.

@@ -234,6 +234,16 @@ fn a_session_leaves_a_slow_entry_and_one_that_drops_large_packets() -> TestResul
     Ok(())
 }
 
+/// A paused relay runs for the first 250 ms of each of 6 seconds, so that no heartbeat times out.
+fn inject_degradation(simulation: &mut Simulation, fault: Fault) -> TestResult {
+    let Fault::Pause(relay) = fault else { return simulation.inject_fault(fault) };
+    for index in 0..6 {
+        simulation.schedule_fault(seconds(index) + millis(250), Fault::Pause(relay));
+        simulation.schedule_fault(seconds(index + 1), Fault::Recover(relay));
+    }
+    Ok(())
+}
+
 /// Injects the faults that `create_faults` draws for the preferred and the standby path for 6 s, in each of eight rounds.
 /// Returns each round's description and its pause: the longest time in which a stream's end has read nothing, or the
 /// time from the faults to the end of the keystrokes' last pause of 500 ms.
@@ -254,8 +264,8 @@ fn measure_successive_pauses(
         let paths = [0, 1].map(|index| simulation.get_subflow_path(handles[0], index).unwrap());
         let (relays, faults): (Vec<_>, Vec<_>) =
             create_faults(&mut rng, paths).into_iter().map(|(relay, create)| (relay, create(relay))).unzip();
-        let description = format!("seed {seed}, round {round}: {faults:?} of {paths:?}");
-        faults.into_iter().try_for_each(|fault| simulation.inject_fault(fault))?;
+        let description = format!("seed {seed}, round {round} {:?}: {faults:?} of {paths:?}", simulation.get_elapsed());
+        faults.into_iter().try_for_each(|fault| inject_degradation(&mut simulation, fault))?;
         let (started_at, mut pause) = (simulation.now(), Duration::ZERO);
         let mut progress = [(0, started_at); 8];
         while simulation.now() - started_at < seconds(6) {
@@ -288,14 +298,26 @@ fn data_leaves_a_silent_connection_within_2_seconds_after_many_moves() -> TestRe
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "slow after the settling time")]
-    fn a_session_leaves_two_degraded_entries_within_3_seconds() {
-        for seed in (0..90).step_by(9) {
-            assert!(degrade_both_entries(seed).unwrap().settled < seconds(1), "slow after the settling time");
-        }
+/// Late replies keep ending the suspicion of both subflows, and earlier rounds have left penalties on healthy relays.
+#[test]
+fn data_leaves_two_intermittent_paths_within_5_seconds() -> TestResult {
+    for seed in 0..5 {
+        let pauses = measure_successive_pauses(seed, |rng, paths| {
+            let mut relays = paths.map(|path| path[rng.random_range(0..3)]).to_vec();
+            relays.dedup();
+            let mut indexes = [[1, 4][rng.random_range(0..2)], [1, 2, 3, 4, 5, 6, 8][rng.random_range(0..7)]];
+            indexes.rotate_left(rng.random_range(0..2));
+            relays.into_iter().zip(indexes.map(|index| FAULTS[index])).collect()
+        })?;
+        pauses.iter().for_each(|(pause, description)| assert!(*pause < seconds(5), "{pause:?}: {description}"));
     }
+    Ok(())
+}
+
+#[test]
+fn a_session_leaves_two_degraded_entries_within_3_seconds() -> TestResult {
+    for seed in (0..90).step_by(9) {
+        assert!(degrade_both_entries(seed)?.settled < seconds(1), "seed {seed}: slow after the settling time");
+    }
+    Ok(())
 }
