@@ -106,6 +106,9 @@ impl Controller {
             results.push(match result {
                 Err(Error::Refused(refusal)) => Err(refusal.into()),
                 result => {
+                    if let CredentialRequest::Renewal(signed) = request {
+                        transaction.record_late_renewal(signed, record).await?;
+                    }
                     let enrollment = record.enrollment.insert(result?);
                     enrollments.insert(name, enrollment.clone());
                     transaction.create_grant(enrollment)

@@ -55,6 +55,8 @@ pub(crate) struct Terms {
     pub keeps_groups: bool,
     /// A name that was invited after its revocation counts as new.
     pub includes_reinstated: bool,
+    /// The tokens also undo the earlier revocations that only a later merge brings.
+    pub allow_reinstatement: bool,
 }
 
 impl Controller {
@@ -88,6 +90,7 @@ impl Controller {
             reenrolled: HashSet::new(),
             keeps_groups: true,
             includes_reinstated: false,
+            allow_reinstatement: false,
         })
     }
 
@@ -228,6 +231,7 @@ impl Transaction<'_> {
 
             let (name, groups, kind) = (invitee.name.clone(), group_names.get_names(&subject.groups), subject.kind);
             let is_replacement = allow_reenrollment
+                || (terms.allow_reinstatement && self.restoration.is_recent(now))
                 || self.contents().get_minimum_generation(name.as_str()) > 0
                 || record.invitation.as_ref().is_some_and(|row| row.is_replacement);
             let token = Token {

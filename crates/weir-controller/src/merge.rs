@@ -284,7 +284,10 @@ impl<'a> Merge<'a, '_> {
         }
         // A name that a later staff list lacks loses its groups. Only `sync` revokes, since it limits the revocations.
         let staff_version = self.versions.get_version(Field::Staff, 0).max(1);
-        let is_listed = |group| self.versions.get_version(Field::ListedGroup { name, group }, 0) == staff_version;
+        let is_listed = |group| {
+            self.versions.get_version(Field::ListedGroup { name, group }, 0) == staff_version
+                && self.versions.get_version(Field::GroupCreation(group), 0) < staff_version
+        };
         let memberships_version = self.versions.get_version(Field::Memberships(name), 0).max(staff_version);
         let has_token_groups = !record.has_credential(own)
             && self.versions.get_version(Field::InvitedGroups(name), 0) > memberships_version;

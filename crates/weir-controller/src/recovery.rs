@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use weir_directory::{Credential, Directory, KeyChain, Name, Scope, Update};
+use sqlx::AnyConnection;
+use weir_directory::{Credential, Directory, KeyChain, Name, Role, Scope, SignedCredential, UnixSeconds, Update};
 use weir_enrollment::{api::Refusal, get_unix_seconds};
 
 use crate::{
@@ -11,7 +12,7 @@ use crate::{
     edit_versions::EditVersions,
     error::{Error, refuse_input},
     merge::{Merge, find_first_difference},
-    records::{has_unrecorded_restoration, load_record, record_restoration},
+    records::{Record, has_unrecorded_restoration, load_record, record_restoration},
     snapshot::Snapshot,
     transaction::Transaction,
 };
@@ -20,6 +21,8 @@ use crate::{
 const DIRECTORY_COPY_FILE: &str = "published-directory";
 /// Versions are stored as signed integers and must be able to rise.
 const MAX_VERSION: u64 = 1 << 62;
+/// The audit log's action for a node that renews a retired key's credential from before a restoration.
+const LATE_RENEWAL_ACTION: &str = "renew-retired";
 
 impl Controller {
     pub(crate) async fn wait_until_caught_up(&self, timeout: Duration) -> Result<(), Refusal> {
@@ -100,11 +103,12 @@ impl Controller {
         let enrollment = load_record(&mut connection, name).await?.enrollment;
         let has_renewed = enrollment.is_some_and(|row| row.key_index >= snapshot.authority.oldest_key_index);
         let since = get_unix_seconds().saturating_sub(self.config.credential_lifetime.as_secs());
-        let statement = "SELECT 1 FROM network WHERE restored_at > $1 \
-                         OR EXISTS (SELECT 1 FROM audit_log WHERE action = 'skip-catch-up' AND recorded_at > $1)";
+        let query = sqlx::query("SELECT 1 FROM audit_log WHERE subject = $1 AND action = $2 AND recorded_at > $3");
+        let query = query.bind(name.as_str()).bind(LATE_RENEWAL_ACTION).bind(since as i64);
         Ok(snapshot.directory.get_node(name.as_str()) == Some((*role, *keys))
             && (!has_renewed
-                || sqlx::query(statement).bind(since as i64).fetch_optional(&mut *connection).await?.is_some()))
+                || was_restored_after(&mut connection, since).await?
+                || query.fetch_optional(&mut *connection).await?.is_some()))
     }
 
     /// Accepts a whole directory that is signed by one of this controller's keys.
@@ -223,8 +227,29 @@ impl Transaction<'_> {
         Err(refuse_input(None, message).into())
     }
 
+    /// A node that has been down since a restoration may renew before it polls, and must still be able to upload.
+    /// Only the first renewal counts, so a replay of `signed` does not extend the trust in a retired key.
+    pub async fn record_late_renewal(&mut self, signed: &SignedCredential, record: &Record) -> Result<(), Error> {
+        let Credential { name, role, issued_at, .. } = &signed.credential;
+        if *role != Role::Client
+            && record.enrollment.as_ref().map_or(signed.key_index, |row| row.key_index)
+                < self.authority.oldest_key_index
+            && was_restored_after(self.connection(), issued_at.saturating_sub(1)).await?
+        {
+            self.record_audit(LATE_RENEWAL_ACTION, name.as_str(), format!("{role}, key {}", signed.key_index));
+        }
+        Ok(())
+    }
+
     async fn record_restoration(&mut self, generation: u64) -> Result<(), Error> {
         let now = self.now;
         record_restoration(self.connection(), generation, now).await
     }
+}
+
+/// `skip-catch-up` counts too, because it leaves the same directories unmerged.
+async fn was_restored_after(connection: &mut AnyConnection, time: UnixSeconds) -> Result<bool, Error> {
+    let statement = "SELECT 1 FROM network WHERE restored_at > $1 \
+                     OR EXISTS (SELECT 1 FROM audit_log WHERE action = 'skip-catch-up' AND recorded_at > $1)";
+    Ok(sqlx::query(statement).bind(time as i64).fetch_optional(connection).await?.is_some())
 }

@@ -74,7 +74,12 @@ impl Controller {
         is_approved: impl FnOnce(&Vec<Change>) -> bool,
     ) -> Result<AdminReply, Error> {
         let SyncRequest { roster, lifetime, allow_reinstatement, max_revocations } = request;
-        let terms = Terms { keeps_groups: false, includes_reinstated: true, ..self.create_terms(context, lifetime)? };
+        let terms = Terms {
+            keeps_groups: false,
+            includes_reinstated: true,
+            allow_reinstatement,
+            ..self.create_terms(context, lifetime)?
+        };
         let staff = self.validate_roster(roster, |invitee, kind| {
             let message = format!("{:?} is {}, not a technician", invitee.name, kind.get_noun_phrase());
             (kind != Kind::Technician).then_some(message)

@@ -447,3 +447,48 @@ async fn unused_token_gives_no_group_to_an_enrollment_that_left_no_trace() {
         );
     }
 }
+
+#[tokio::test]
+async fn node_that_renews_before_its_first_poll_brings_a_lost_revocation() {
+    let (mut network, mut relay, ada) = start_with_backup().await;
+    network.run_admin("revoke ada").await.unwrap();
+    network.config.credential_lifetime = Duration::from_secs(10);
+    restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+    for command in ["rotate-key", "retire-keys --force"] {
+        network.run_admin(command).await.unwrap();
+    }
+    tokio::time::sleep(network.config.credential_lifetime).await;
+    relay.renew_identity().await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!(network.get_state("ada").await, "revoked");
+    assert_eq!(relay.admit_node(&ada), Err(AdmissionError::Revoked));
+}
+
+#[tokio::test]
+async fn staff_list_gives_a_merged_reinstatement_no_group_that_was_removed_since() {
+    let (mut network, mut relay, _) = start_with_backup().await;
+    for command in ["revoke ada", "backup @second.db"] {
+        network.run_admin(command).await.unwrap();
+    }
+    let laptop = network.enroll(&network.invite("ada --re-enroll").await, "new-laptop").await.unwrap();
+    restore_and_fork(&mut network, &mut relay, Some("second.db")).await;
+    sync_rows(&network, "ada,field ops", "--yes").await.unwrap();
+    for topology in [&TOPOLOGY.replace("ops", "it"), TOPOLOGY] {
+        network.apply_topology(topology).await.unwrap();
+    }
+    relay.synchronize_directory().await;
+    assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), [true, false]);
+}
+
+#[tokio::test]
+async fn token_of_a_staff_list_outlasts_a_merged_revocation_only_with_reinstate() {
+    for (options, is_valid) in [("--yes --reinstate", true), ("--yes", false)] {
+        let (mut network, mut relay, _) = start_with_backup().await;
+        network.run_admin("revoke --force bo").await.unwrap();
+        restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+        let reply = sync_rows(&network, "ada,field\nbo,ops", options).await.unwrap();
+        relay.synchronize_directory().await;
+        let result = network.enroll(reply["tokens"][0]["token"].as_str().unwrap(), "bo").await;
+        assert_eq!(result.is_ok_and(|laptop| relay.is_authorized(&laptop, "ssh")), is_valid, "{options}");
+    }
+}
