@@ -8,7 +8,7 @@ Found by a model tester of the operator's tools.
 
 **Cause.** The database knew no credential for the name, so it recorded and published the token's groups as the name's.
 
-**Fix.** The groups of such an invitation have their own edit version. In a merge they replace those of a token, and not those of a credential. For one `credential_lifetime` after a restoration, an invitation publishes only the removal of groups, and `--re-enroll` leaves published groups unchanged. `sync` and `set-groups` still set the groups of both.
+**Fix.** The groups of such an invitation have their own edit version. In a merge they replace those of a token, and not those of a credential. For one `credential_lifetime` after a restoration, an invitation leaves the name's entry unchanged, and publishes a [mark](bug-access-46.md). `sync` and `set-groups` still set the groups of both.
 
 **Failed attempts.** Publishing every removal ended the access of a laptop that `sync` had exempted, before the token was used.
 
@@ -16,4 +16,4 @@ Found by a model tester of the operator's tools.
 
 **Rerun.** `token_groups_reach_previous_laptop.py` and `token_groups_reach_exempt_laptop.py` hold.
 
-**Cost.** Before the first `sync`, a previous laptop whose enrollment left no trace can lose groups at the invitation, before the token is used.
+**Cost.** One more row of `edit_versions` for each invited name.

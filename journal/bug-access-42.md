@@ -8,7 +8,7 @@ Found by a model developer.
 
 **Cause.** A merge ignored the other branch's cutoff, and nodes admit any credential that has a record.
 
-**Fix.** A merge applies each branch's cutoff to the other's enrollments. One with a record loses its groups, unless a later command has set them. A row without a record is deleted, so a later list issues a token.
+**Fix.** A merge applies each branch's cutoff to the other's enrollments. One with a record is [revoked](bug-access-45.md), unless a later command has set its groups. A row without a record is deleted, so a later list issues a token.
 
 **Failed attempts.** None.
 

@@ -126,6 +126,10 @@ impl Controller {
         let is_truncated =
             published_bounds.iter().find(|it| **it > bound).is_some_and(|it| *it > compute_bound(&current));
         let mut sets = self.load_seal_sets().await?;
+        if is_truncated && sets.last().is_some_and(Seals::is_empty) {
+            // This disk has sealed nothing, because the database that preceded the backup had seals.
+            sets.insert(0, current.clone());
+        }
         sets.retain(|seals| is_truncated || published_bounds.is_empty() || find_bound(seals) == compute_bound(seals));
         current.retain(|sequence, _| *sequence < bound);
         Ok(AuditSeals { key, seals: sets.into_iter().flatten().chain(current).collect() })

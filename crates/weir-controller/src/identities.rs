@@ -139,6 +139,11 @@ impl Transaction<'_> {
                 resolve_groups(self.contents(), group_names).map_err(|message| refuse_input(*line, message))?;
             let has_credential = record.has_credential(self.contents().identities.get(name.as_str()));
             let token = record.invitation.as_ref().filter(|_| !has_credential);
+            let published_groups = self.contents().identities.get(name.as_str()).and_then(|it| it.groups.as_ref());
+            if token.is_some_and(|row| row.subject.groups != groups) && published_groups == Some(&groups) {
+                let generation = self.create_generation(name, Some(&record));
+                self.contents_mut().mark_token_groups(name, generation);
+            }
             self.publish_groups(name, token.map(|row| row.subject.generation), &groups);
             if record.invitation.as_ref().is_some_and(|row| row.subject.groups != groups) {
                 // A new directory exposes an old disk, on which the token would have its previous groups.

@@ -277,24 +277,18 @@ impl Transaction<'_> {
         if record.has_credential(published) {
             return self.record_merged_edit(Field::TokenGroups(name), *generation);
         }
-        let (published_groups, stored_groups) =
-            (published.and_then(|it| it.groups.as_deref()), record.get_groups(published));
-        let is_changed = [published_groups, stored_groups].into_iter().flatten().any(|previous| previous != groups);
+        let previous = [published.and_then(|it| it.groups.as_deref()), record.get_groups(published)];
+        let is_changed = previous.into_iter().flatten().any(|previous| previous != groups);
         let is_from_staff_list = !terms.keeps_groups;
-        let may_have_credential = !is_from_staff_list && self.restoration.is_recent(self.now);
-        // `--re-enroll` says that the entry is that of a credential.
-        let keeps_entry = may_have_credential
-            && terms.reenrolled.contains(name)
-            && published.is_some_and(|it| it.minimum_generation == 0);
+        // The name's entry also applies to a lost credential.
+        let keeps_entry = !is_from_staff_list
+            && self.restoration.is_recent(self.now)
+            && published.is_none_or(|it| it.minimum_generation == 0);
         if is_changed && !keeps_entry {
-            let mut groups = groups.clone();
-            if may_have_credential {
-                // The entry also applies to a lost credential, so it only records which groups are removed.
-                let was_token_voided = record.invitation.as_ref().is_some_and(Invitation::is_void);
-                let held_groups = published_groups.or(stored_groups.filter(|_| was_token_voided)).unwrap_or_default();
-                groups.retain(|group| held_groups.contains(group));
-            }
-            self.publish_groups(name, Some(*generation), &groups);
+            self.publish_groups(name, Some(*generation), groups);
+        }
+        if (is_changed && keeps_entry) || self.contents().find_token_groups_mark(name).is_some() {
+            self.contents_mut().mark_token_groups(name, *generation);
         }
         self.record_edit(if is_from_staff_list { Field::Memberships(name) } else { Field::InvitedGroups(name) });
     }
@@ -325,5 +319,13 @@ impl Transaction<'_> {
 
 fn find_groups(contents: &Contents, name: &Name, record: Option<&Record>) -> Option<Vec<GroupId>> {
     let published = contents.identities.get(name.as_str());
-    record.unwrap_or(&Record::default()).get_groups(published).filter(|it| *it != UNKNOWN_GROUPS).map(<[_]>::to_vec)
+    let empty_record = Record::default();
+    let record = record.unwrap_or(&empty_record);
+    let groups = match contents.find_token_groups_mark(name).filter(|_| !record.has_credential(published)) {
+        Some(generation) => {
+            record.get_newest_subject().filter(|it| it.generation >= generation).map(|it| &it.groups[..])
+        }
+        None => record.get_groups(published),
+    };
+    groups.filter(|it| *it != UNKNOWN_GROUPS).map(<[_]>::to_vec)
 }

@@ -294,8 +294,9 @@ impl<'a> Merge<'a, '_> {
         let groups = match record.get_groups(own).filter(|_| is_active_technician(&self.own.contents, name, record)) {
             // The entry applies to any earlier credential, to which an unused token adds no group.
             Some(groups) if has_token_groups => {
-                let own_groups = own.and_then(|own| own.groups.as_deref()).unwrap_or(groups);
-                groups.iter().copied().filter(|id| other_groups.contains(id) && own_groups.contains(id)).collect()
+                let own_groups = own.and_then(|own| own.groups.as_deref()).unwrap_or_default();
+                let latest_groups = if memberships_version > other_version { own_groups } else { groups };
+                latest_groups.iter().copied().filter(|id| other_groups.contains(id) || !groups.contains(id)).collect()
             }
             Some(groups) => groups.to_vec(),
             None => self.own.contents.groups.iter().filter(|(group, _)| is_listed(group)).map(|(_, id)| *id).collect(),
@@ -363,12 +364,9 @@ impl<'a> Merge<'a, '_> {
             let has_later_groups = [Field::Memberships(&name), Field::Staff]
                 .into_iter()
                 .any(|field| self.versions.get_version(field, 0) >= cutoff);
-            if is_invited_again {
-                // The name's groups are those of a new credential, and the next staff list would give them to this one.
+            // Removing the groups is not enough, because a later staff list would give them to this credential.
+            if is_invited_again || !has_later_groups {
                 merged.identities.insert(name, IdentityOverride { minimum_generation: generation + 1, groups: None });
-            } else if !has_later_groups {
-                let groups = Some(Vec::new());
-                merged.identities.insert(name, IdentityOverride { minimum_generation: generation, groups });
             }
         }
         Ok(())

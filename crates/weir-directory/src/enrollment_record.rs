@@ -24,6 +24,8 @@ const NAME_CUTOFF_PREFIX: &str = "0+@-";
 const CHECKPOINT_PREFIX: &str = "0+@_";
 /// With a name's fingerprint, it holds the newest generation at which the name was an admin's.
 const ADMIN_PREFIX: &str = "0+@+";
+/// With a name's fingerprint, it holds the generation below which the name's tokens may have outdated groups.
+const TOKEN_GROUPS_PREFIX: &str = "0+@@";
 /// [`RESERVED_PREFIX`] and a fingerprint of 60 bits.
 const RECORD_ID_LENGTH: usize = 15;
 /// The ciphertext that fits in a name of 64 characters.
@@ -196,6 +198,17 @@ impl Contents {
                 && self.get_minimum_generation(&format_fingerprint(ADMIN_PREFIX, name)) == entry.minimum_generation
         };
         self.identities.iter().filter(is_admin).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Records that the groups of the name's token have changed at `generation`, although its entry has not.
+    pub fn mark_token_groups(&mut self, name: &Name, generation: u64) {
+        self.raise_reserved_entry(&format_fingerprint(TOKEN_GROUPS_PREFIX, name), generation);
+    }
+
+    /// Returns the generation of [`Self::mark_token_groups`], unless an enrollment or revocation has followed it.
+    pub fn find_token_groups_mark(&self, name: &Name) -> Option<u64> {
+        let generation = self.get_minimum_generation(&format_fingerprint(TOKEN_GROUPS_PREFIX, name));
+        (generation > self.get_minimum_generation(name.as_str())).then_some(generation)
     }
 
     fn list_generations(&self, prefix: &str) -> BTreeSet<u64> {

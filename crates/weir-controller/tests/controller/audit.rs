@@ -226,3 +226,15 @@ pub async fn restore_long_log(edit: &'static str) -> Network {
     restore_and_recover(&mut network, &mut relay, Some("older")).await;
     network
 }
+
+#[tokio::test]
+async fn old_backup_verifies_on_a_disk_that_was_replaced_before_its_restoration() {
+    let mut network = restore_long_log("SELECT 1").await;
+    restart_replica(&mut network, &["audit-seals", "published-directory"]).await;
+    network.run_admin("skip-catch-up").await.unwrap();
+    // This disk has relied on the database's seals, which a backup from before the upgrade lacks.
+    edit_database(&network, "DELETE FROM audit_seals").await;
+    network.run_admin("audit --verify").await.unwrap();
+    edit_database(&network, "UPDATE audit_log SET actor = 'ada' WHERE sequence = 2000").await;
+    assert_edited(&network).await;
+}

@@ -165,8 +165,11 @@ async fn restore_newer_backup(has_record: bool) -> (Network, Node, Node) {
 
 #[tokio::test]
 async fn record_in_a_newer_backup_returns_no_access_that_was_cut_off() {
-    let (_network, relay, leaver) = restore_newer_backup(true).await;
-    assert!(!relay.is_authorized(&leaver, "ssh"));
+    let (network, mut relay, leaver) = restore_newer_backup(true).await;
+    assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked));
+    sync_rows(&network, "ada,ops\nbo,ops", "--yes").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&leaver), Err(AdmissionError::Revoked));
 }
 
 #[tokio::test]

@@ -404,6 +404,7 @@ async fn unused_token_gives_no_group_to_an_enrollment_that_is_merged_later() {
         (&["invite bo --group field", INVITE], true),
         (&[INVITE, "set-groups bo --none", INVITE], false),
         (&["sync @staff.csv --yes", INVITE], false),
+        (&["sync @staff.csv --yes --group field", INVITE], true),
     ] {
         let (mut network, mut relay, _) = start_with_backup().await;
         let previous = network.add_node("bo --group field").await;
@@ -490,5 +491,27 @@ async fn token_of_a_staff_list_outlasts_a_merged_revocation_only_with_reinstate(
         relay.synchronize_directory().await;
         let result = network.enroll(reply["tokens"][0]["token"].as_str().unwrap(), "bo").await;
         assert_eq!(result.is_ok_and(|laptop| relay.is_authorized(&laptop, "ssh")), is_valid, "{options}");
+    }
+}
+
+#[tokio::test]
+async fn groups_of_an_invitation_between_two_restorations_are_kept_or_unknown() {
+    const BACKUP: &str = "backup @second.db";
+    const INVITE: &str = "invite bo --re-enroll --group field";
+    for (commands, expected) in [
+        (&[INVITE, BACKUP][..], json!(["field"])),
+        (&["invite bo --group field", BACKUP], json!(["field"])),
+        (&[INVITE, BACKUP, "set-groups bo field ops"], json!(["field", "ops"])),
+        (&[BACKUP, INVITE], json!([])),
+        (&[INVITE, BACKUP, "set-groups bo ops"], json!([])),
+    ] {
+        let (mut network, mut relay, _) = start_with_backup().await;
+        restore_and_recover(&mut network, &mut relay, Some("backup.db")).await;
+        sync_rows(&network, "ada,field\nbo,ops", "--yes").await.unwrap();
+        for command in commands {
+            network.run_admin(command).await.unwrap();
+        }
+        restore_and_recover(&mut network, &mut relay, Some("second.db")).await;
+        assert_eq!(network.query_admin("invite bo").await["tokens"][0]["groups"], expected, "{commands:?}");
     }
 }
