@@ -319,7 +319,7 @@ impl Relay {
         }
         if *role != Role::Client {
             self.infrastructure_links.retain(|&other| other != id);
-            self.replace_neighbor_link(now, id, name, reason);
+            self.replace_neighbor_link(now, id, link, reason);
         }
         let circuit_reason = match (role, reason) {
             (Role::Client, CloseReason::Refused(error)) => Reason::Refused(error),
@@ -334,9 +334,22 @@ impl Relay {
         link.create_teardown(now, circuit_reason, reason)
     }
 
-    fn replace_neighbor_link(&mut self, now: Instant, id: LinkId, name: &Name, reason: CloseReason) {
+    fn replace_neighbor_link(&mut self, now: Instant, id: LinkId, closed: &Link<CircuitSide>, reason: CloseReason) {
+        let name = &closed.peer().name;
+        // The cause of a silence may have cut idle links too, which their own heartbeats show seconds later.
+        let was_silent = closed.is_welcomed()
+            && closed.is_overdue(now)
+            && matches!(reason, CloseReason::Silent | CloseReason::ConnectionLost);
+        if was_silent {
+            self.infrastructure_links.iter().for_each(|&id| self.links.check_liveness(now, id));
+        }
         let Some(neighbor) = self.neighbors.get_mut(name).filter(|neighbor| neighbor.link == Some(id)) else { return };
-        let is_alternative = |link: &Link<_>| link.peer().name == *name && link.is_welcomed() && !link.is_overdue(now);
+        let is_alternative = |link: &Link<_>| {
+            link.peer().name == *name
+                && link.is_welcomed()
+                && !link.is_overdue(now)
+                && (!was_silent || link.last_received_at() > closed.overdue_at())
+        };
         neighbor.link =
             self.infrastructure_links.iter().copied().find(|&id| self.links.get(id).is_some_and(is_alternative));
         if neighbor.link.is_some() {
@@ -344,7 +357,11 @@ impl Relay {
             neighbor.is_down = false;
         } else if reason != CloseReason::Idle {
             neighbor.is_down = true;
-            neighbor.backoff.record_failure(now, Duration::from_millis(100), MAX_REDIAL_DELAY, &mut self.rng);
+            if was_silent {
+                self.connect_to_relay(now, name);
+            } else {
+                neighbor.backoff.record_failure(now, Duration::from_millis(100), MAX_REDIAL_DELAY, &mut self.rng);
+            }
         }
     }
 

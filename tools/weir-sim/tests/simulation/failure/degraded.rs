@@ -321,3 +321,20 @@ fn a_session_leaves_two_degraded_entries_within_3_seconds() -> TestResult {
     }
     Ok(())
 }
+
+/// Relays that have dialed each other at once keep a second link, which is idle and has failed with the first.
+#[test]
+fn a_stream_among_three_relays_survives_the_silent_loss_of_one_relays_connections() -> TestResult {
+    let mut lost_seeds = Vec::new();
+    for seed in 0..60 {
+        let (mut simulation, client) = start_simulation(create_topology(3), seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(250), 80));
+        simulation.run_for(seconds(8) + millis(37 * seed))?;
+        simulation.inject_fault(FAULTS[9](simulation.get_path(handle).unwrap()[seed as usize % 3]))?;
+        simulation.run_until_closed(seconds(90))?;
+        lost_seeds.extend((!simulation.get_stream(handle).is_complete()).then_some(seed));
+    }
+    assert!(lost_seeds.is_empty(), "{lost_seeds:?}");
+    Ok(())
+}
