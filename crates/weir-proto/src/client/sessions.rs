@@ -10,7 +10,7 @@ use crate::{
     Instant,
     endpoint::{
         CircuitKey, SessionKey,
-        expiry::{MAX_IDLE_HOLD, RECONNECT_TIMEOUT, RESUME_TIMEOUT},
+        expiry::{MAX_IDLE_HOLD, RECONNECT_TIMEOUT, RESUME_TIMEOUT, get_roaming_hold},
     },
     time::Backoff,
     wire::{HOP_COUNT, Outcome, Reason},
@@ -166,7 +166,8 @@ impl Client {
             return expired_at + RECONNECT_TIMEOUT;
         }
         self.poll_lost_connector(now, key);
-        let is_path_expected = self.is_path_expected(now, key);
+        let (is_path_expected, reconnects_until) =
+            (self.is_path_expected(now, key), self.get_reconnect_deadline(now, key));
         let (session, state) = (&mut self.engine.sessions[key], &mut self.sessions[key]);
         if session.is_awaited(now) {
             state.last_used_at = now;
@@ -182,7 +183,8 @@ impl Client {
         if is_path_expected {
             outage.path_expected_at = self.poll_timer.get_next_time(now);
         }
-        let (expires_at, reason) = (outage.get_expiry_time(self.config.roaming_timeout), outage.cause.reason);
+        let (expires_at, reason) =
+            (outage.get_expiry_time(self.config.roaming_timeout).max(reconnects_until), outage.cause.reason);
         let deadline = outage.failed_at + outage.hold;
         if session.subflows.is_empty() && self.refusal() == Some(AdmissionError::Revoked) {
             self.abandon_session(now, key, Reason::Refused(AdmissionError::Revoked));
@@ -205,20 +207,30 @@ impl Client {
         self.sessions[key].expired_at = Some(now);
     }
 
+    /// Returns until when no evidence resets the session, because this client has been offline during its outage.
+    fn get_reconnect_deadline(&self, now: Instant, key: SessionKey) -> Instant {
+        let Some(outage) = &self.engine.sessions[key].outage else { return Instant::ZERO };
+        let resumed_at = Some(self.resumed_at).filter(|&time| time > self.sessions[key].created_at);
+        let offline_at = self.get_offline_time(now).max(resumed_at.unwrap_or(Instant::ZERO));
+        if offline_at < outage.failed_at {
+            return Instant::ZERO;
+        }
+        (offline_at + RECONNECT_TIMEOUT).min(outage.failed_at + get_roaming_hold(self.config.roaming_timeout))
+    }
+
     /// Whether a path may exist. Evidence to the contrary waits for the subflows and the last hop that may yet answer,
-    /// and until a client that has been offline has had the time to replace its circuits.
+    /// and until a client that has been offline has had the time to replace its circuits. That time does not extend the
+    /// hold for a lost connector, which no new circuit reaches.
     fn is_path_expected(&self, now: Instant, key: SessionKey) -> bool {
         let session = &self.engine.sessions[key];
         let Some(outage) = &session.outage else { return true };
-        let resumed_at = Some(self.resumed_at).filter(|&time| time > self.sessions[key].created_at);
-        let offline_at = self.get_offline_time(now).max(resumed_at.unwrap_or(Instant::ZERO));
         let is_awaited =
             !session.streams.is_empty() || (session.is_awaited(now) && now < outage.failed_at + MAX_IDLE_HOLD);
         let awaits_connector = |&build: &CircuitKey| self.engine.circuits[build].layers.len() == HOP_COUNT - 1;
         session.subflows.iter().any(|subflow| !self.is_link_failing(now, self.circuits[subflow.circuit].link))
             || (now < outage.failed_at + outage.hold + REPLY_MARGIN
                 && self.sessions[key].builds.iter().any(awaits_connector))
-            || (offline_at >= outage.failed_at && now < offline_at + RECONNECT_TIMEOUT)
+            || (now < self.get_reconnect_deadline(now, key) && !self.is_connector_lost(now, key))
             || (is_awaited && !self.is_path_ruled_out(now, key))
     }
 }

@@ -116,7 +116,7 @@ impl Client {
     }
 
     /// Whether the session's connector is reported lost, and has not said since that it has lost only a link.
-    fn is_connector_lost(&self, now: Instant, key: SessionKey) -> bool {
+    pub(in crate::client) fn is_connector_lost(&self, now: Instant, key: SessionKey) -> bool {
         let session = &self.engine.sessions[key];
         let (Some(connector), Some(outage)) = (&session.peer, &session.outage) else { return false };
         let survived_at = self.statuses.get_signed(connector.as_str(), get_uptime(now)).and_then(|(signed, age)| {

@@ -160,6 +160,25 @@ fn a_restarted_connector_extends_no_hold() -> TestResult {
     Ok(())
 }
 
+/// The client gets 8 s after its return before evidence counts, and the reset is due 5 s later.
+#[test]
+fn a_stream_is_reset_within_13_seconds_of_an_outage_in_which_its_connector_died() -> TestResult {
+    for seed in 0..12 {
+        let (mut simulation, client) = start_simulation(create_topology(8), seed)?;
+        simulation.expectation = Expectation::Safety;
+        let interval = [millis(250), seconds(100)][seed as usize % 2];
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, interval, 400));
+        simulation.run_for(seconds(5))?;
+        simulation.schedule_fault(seconds(5), Fault::Crash(simulation.get_path(handle).unwrap()[3]));
+        simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+        simulation.run_for(seconds(8 + seed))?;
+        simulation.inject_fault(Fault::Recover(client))?;
+        simulation.run_for(seconds(13))?;
+        assert!(simulation.get_stream(handle).client.as_ref().unwrap().outcome.is_some(), "seed {seed}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_connector_that_was_suspended_does_not_hold_streams_that_its_client_has_reset() -> TestResult {
     for (pause_ms, access) in [3000, 4200, 4600, 8000, 30_000]
