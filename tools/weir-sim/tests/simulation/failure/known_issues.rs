@@ -1,7 +1,7 @@
 //! Promises that do not hold yet. A test that depends on one seed's timing prints its result instead of asserting it.
 
 use weir_directory::Role;
-use weir_sim::{LinkConfig, LinkLocation, StreamPlan, run_seed};
+use weir_sim::{Expectation, Fault, LinkConfig, LinkLocation, StreamPlan, run_seed};
 
 use crate::support::*;
 
@@ -46,4 +46,40 @@ fn a_degraded_relay_among_three_interrupts_for_at_most_5_seconds() {
 #[test]
 fn no_narrowband_download_waits_5_s_for_data() {
     println!("known issue: {:?}", super::narrowband::find_long_waits([124, 148, 153, 187]));
+}
+
+/// The connector cannot tell this from a partition around the client and its entries, which must reset within 5 s.
+#[test]
+#[should_panic(expected = "the stream was lost")]
+fn a_stream_survives_the_loss_of_both_entries_at_the_start_of_a_sleep() {
+    for seed in 0..6 {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed).unwrap();
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 400));
+        simulation.run_for(seconds(5)).unwrap();
+        let entries = [0, 1].map(|index| simulation.get_subflow_path(handle, index).unwrap()[0]);
+        entries.into_iter().chain([client]).for_each(|host| simulation.inject_fault(Fault::Pause(host)).unwrap());
+        simulation.schedule_fault(seconds(15), Fault::Recover(client));
+        simulation.run_until_closed(seconds(90)).unwrap();
+        assert!(simulation.get_stream(handle).is_complete(), "seed {seed}: the stream was lost");
+    }
+}
+
+/// The connector cannot tell this from a sleep, which the stream must survive.
+#[test]
+#[should_panic(expected = "the service's connection is open")]
+fn a_service_is_reset_within_5_seconds_if_its_client_dies_without_a_circuit() {
+    for seed in 0..6 {
+        let mut topology = create_topology(6);
+        topology.client_config.standby_circuits = false;
+        let (mut simulation, client) = start_simulation(topology, seed).unwrap();
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 400));
+        simulation.run_for(seconds(5)).unwrap();
+        let entry = simulation.get_path(handle).unwrap()[0];
+        [entry, client].into_iter().for_each(|host| simulation.inject_fault(Fault::Crash(host)).unwrap());
+        simulation.run_for(seconds(5)).unwrap();
+        let outcome = simulation.get_stream(handle).service.as_ref().unwrap().outcome;
+        assert!(outcome.is_some(), "seed {seed}: the service's connection is open");
+    }
 }
