@@ -163,6 +163,8 @@ impl Client {
         let (layer, payload) = initiator.finish(reply)?;
         circuit.layers.push(layer);
         if circuit.layers.len() < HOP_COUNT {
+            let (relay, sent_at) = (state.path.as_ref().map(|it| it.relays[hop_index].clone()), state.stage_started_at);
+            relay.into_iter().for_each(|relay| self.record_relay_answer(relay, sent_at));
             self.continue_build(now, key);
             return Ok(());
         }

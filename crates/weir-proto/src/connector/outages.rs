@@ -264,11 +264,14 @@ impl Session {
         let awaited_until =
             if session.streams.is_empty() { outage.failed_at + MAX_IDLE_HOLD } else { outage.return_deadline };
         let is_awaited = now + super::TICK_INTERVAL < awaited_until;
-        let (has_path, deadline) =
-            (relays.has_path(now, outage.failed_at, &outage.cause), outage.failed_at + outage.hold);
-        let is_at_deadline = (deadline..deadline + 2 * super::TICK_INTERVAL).contains(&now);
+        let has_path = relays.has_path(now, outage.failed_at, &outage.cause);
         // Then every subflow crosses the failed relay, which can also block the client's report of its reset.
         let lacks_third_relay = !has_path && relays.attached.len() == PATH_RELAY_COUNT;
+        if lacks_third_relay && !outage.is_abandoned {
+            outage.extend_hold_for_degraded_relay(decides_at);
+        }
+        let deadline = outage.failed_at + outage.hold;
+        let is_at_deadline = (deadline..deadline + 2 * super::TICK_INTERVAL).contains(&now);
         outage.is_abandoned |= is_at_deadline && lacks_third_relay;
         let may_return = is_awaited && !outage.is_abandoned && has_path;
         let may_answer = !lacks_third_relay && !session.subflows.iter().all(is_stale);

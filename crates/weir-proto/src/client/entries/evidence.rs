@@ -13,7 +13,10 @@ use crate::{
     client::Client,
     endpoint::{
         SessionKey,
-        expiry::{EVIDENCE_LIFETIME, MAX_DETECTION_DELAY, RESUME_TIMEOUT, SURVIVAL_EXTENSION, has_enough_relays},
+        expiry::{
+            EVIDENCE_LIFETIME, MAX_DETECTION_DELAY, PATH_RELAY_COUNT, RESUME_TIMEOUT, SURVIVAL_EXTENSION,
+            has_enough_relays,
+        },
     },
     link::{Link, LinkHealth, LinkId},
     relay::get_uptime,
@@ -31,6 +34,8 @@ pub(super) struct RelayReports {
     unreachable: (Vec<Name>, Instant),
     /// By the relay that was reported: the reporter, and when the report arrived.
     failed_links: BTreeMap<Name, (Option<Name>, Instant)>,
+    /// By relay: when the last handshake that it has answered was sent.
+    answered_at: BTreeMap<Name, Instant>,
 }
 
 impl Client {
@@ -98,7 +103,36 @@ impl Client {
 
     /// Whether reports of the last `EVIDENCE_LIFETIME` leave the session no path.
     pub(in crate::client) fn is_path_ruled_out(&self, now: Instant, key: SessionKey) -> bool {
-        let RelayReports { unreachable: (unreachable, listed_at), failed_links } = &self.entries.reports;
+        let failed_links = self.entries.reports.failed_links.iter();
+        let recent = failed_links.filter(|(_, (_, reported_at))| now - *reported_at < EVIDENCE_LIFETIME);
+        let recent = recent.map(|(relay, (reporter, _))| (reporter.as_ref(), relay));
+        self.is_connector_lost(now, key) || !has_enough_relays(&self.list_working_relays(now), recent)
+    }
+
+    /// `relay` has answered a handshake that was sent at `sent_at`.
+    pub(in crate::client) fn record_relay_answer(&mut self, relay: Name, sent_at: Instant) {
+        let time = self.entries.reports.answered_at.entry(relay).or_default();
+        *time = sent_at.max(*time);
+    }
+
+    /// Whether only a failed link leaves the session no path, and all three relays have answered since the report.
+    pub(in crate::client) fn is_only_path_degraded(&self, now: Instant, key: SessionKey) -> bool {
+        let Some(outage) = &self.engine.sessions[key].outage else { return false };
+        let has_answered = |name: &&Name| {
+            let links = self.links.iter().filter(|(_, link)| link.peer().name == **name);
+            let ping_times = links.filter_map(|(_, link)| link.get_answered_ping_time());
+            ping_times
+                .chain(self.entries.reports.answered_at.get(*name).copied())
+                .any(|time| time >= outage.reported_at)
+        };
+        now >= outage.failed_at + outage.hold
+            && self.is_path_ruled_out(now, key)
+            && !self.is_connector_lost(now, key)
+            && self.list_working_relays(now).into_iter().filter(has_answered).count() == PATH_RELAY_COUNT
+    }
+
+    fn list_working_relays(&self, now: Instant) -> Vec<&Name> {
+        let (unreachable, listed_at) = &self.entries.reports.unreachable;
         // An entry relay that cannot reach another of this client's entries may itself be the one that is cut off.
         let is_refuting =
             |link: &Link<_>| link.get_health(now) == LinkHealth::Responsive && unreachable.contains(&link.peer().name);
@@ -109,10 +143,7 @@ impl Client {
                 && self.statuses.get(name.as_str()).is_none_or(|status| !status.is_draining)
                 && !self.entries.list.iter().any(|entry| entry.name == **name && self.has_entry_failed(now, entry))
         };
-        let working: Vec<_> = self.directory.enrolled_relays().map(|(name, _)| name).filter(is_working).collect();
-        let recent = failed_links.iter().filter(|(_, (_, reported_at))| now - *reported_at < EVIDENCE_LIFETIME);
-        self.is_connector_lost(now, key)
-            || !has_enough_relays(&working, recent.map(|(relay, (reporter, _))| (reporter.as_ref(), relay)))
+        self.directory.enrolled_relays().map(|(name, _)| name).filter(is_working).collect()
     }
 
     /// Whether the session's connector is reported lost, and has not said since that it has lost only a link.

@@ -60,6 +60,7 @@ impl Engine {
                 cause,
                 failed_at,
                 noticed_at,
+                reported_at: now,
                 hold,
                 path_expected_at,
                 is_abandoned: false,

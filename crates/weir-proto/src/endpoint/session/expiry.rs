@@ -26,6 +26,10 @@ const LATE_TEARDOWN_DELAY: Duration = Duration::from_millis(1500);
 /// How long a report of a failure counts. It outlasts the deadline, and one that has waited for a client to return
 /// expires within the `RECONNECT_TIMEOUT` that follows. A failure that lasts is reported again to each build.
 pub(crate) const EVIDENCE_LIFETIME: Duration = Duration::from_secs(7);
+/// No heartbeat times out sooner, so a teardown with less silence reports a closed connection, as after a crash.
+const MIN_LINK_SILENCE: Duration = Duration::from_millis(1700);
+/// Ends early enough for the report of the failure to count as evidence then.
+const MAX_DEGRADED_HOLD: Duration = Duration::from_millis(6500);
 /// For a session without streams. Its client may have lost an `Open` or an `End`, and need a dial and two builds to
 /// repeat it.
 pub(crate) const MAX_IDLE_HOLD: Duration = Duration::from_secs(20);
@@ -41,6 +45,8 @@ pub(crate) struct Outage {
     pub failed_at: Instant,
     /// A reply to a message that was sent from this time on ends the outage.
     pub noticed_at: Instant,
+    /// When this end reported the streams as interrupted.
+    pub reported_at: Instant,
     /// How long the session is held even on evidence that no path exists.
     pub hold: Duration,
     /// The last time without such evidence.
@@ -92,6 +98,14 @@ impl Reason {
 }
 
 impl Outage {
+    /// Call this while only the failure of a link between relays that answer rules out a path. If that holds at the
+    /// deadline, none hangs or is cut off, so the hold counts from the report and leaves time for a build.
+    pub fn extend_hold_for_degraded_relay(&mut self, next_check_at: Instant) {
+        if next_check_at >= self.failed_at + self.hold && self.cause.silence() >= MIN_LINK_SILENCE {
+            self.hold = self.hold.max((self.reported_at - self.failed_at + RESUME_TIMEOUT).min(MAX_DEGRADED_HOLD));
+        }
+    }
+
     /// A session that has been held well beyond `hold` gets as long again, up to `RECONNECT_TIMEOUT`, once no path is
     /// expected any more. That lets a client whose network has returned replace all its circuits.
     pub fn get_expiry_time(&self, roaming_timeout: Duration) -> Instant {
@@ -122,6 +136,7 @@ mod tests {
                 cause,
                 failed_at: Instant::ZERO,
                 noticed_at: Instant::ZERO,
+                reported_at: Instant::ZERO,
                 hold: RESUME_TIMEOUT,
                 path_expected_at,
                 is_abandoned: false,

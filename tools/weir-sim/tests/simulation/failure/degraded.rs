@@ -322,19 +322,31 @@ fn a_session_leaves_two_degraded_entries_within_3_seconds() -> TestResult {
     Ok(())
 }
 
-/// Relays that have dialed each other at once keep a second link, which is idle and has failed with the first.
-#[test]
-fn a_stream_among_three_relays_survives_the_silent_loss_of_one_relays_connections() -> TestResult {
-    let mut lost_seeds = Vec::new();
+/// Returns the seeds of 60 on which a stream is lost when one of three relays has a fault for 8 s.
+fn find_losses_among_three_relays(create_fault: fn(HostId) -> Fault, access: AccessLink) -> Result<Vec<u64>, Failure> {
+    let (mut topology, mut lost_seeds) = (create_topology(3), Vec::new());
+    topology.set_access_link(topology.select_hosts(Role::Client)[0], access);
     for seed in 0..60 {
-        let (mut simulation, client) = start_simulation(create_topology(3), seed)?;
+        let (mut simulation, client) = start_simulation(topology.clone(), seed)?;
         simulation.expectation = Expectation::Safety;
         let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(250), 80));
         simulation.run_for(seconds(8) + millis(37 * seed))?;
-        simulation.inject_fault(FAULTS[9](simulation.get_path(handle).unwrap()[seed as usize % 3]))?;
+        let relay = simulation.get_path(handle).unwrap()[seed as usize % 3];
+        simulation.inject_fault(create_fault(relay))?;
+        simulation.schedule_fault(seconds(8), Fault::Recover(relay));
         simulation.run_until_closed(seconds(90))?;
         lost_seeds.extend((!simulation.get_stream(handle).is_complete()).then_some(seed));
     }
-    assert!(lost_seeds.is_empty(), "{lost_seeds:?}");
+    Ok(lost_seeds)
+}
+
+/// Relays that have dialed each other at once keep a second link, which is idle and has failed with the first. On a long
+/// path, the new circuit is ready more than 4.5 s after the failure.
+#[test]
+fn a_stream_among_three_relays_survives_the_silent_loss_of_one_relays_connections() -> TestResult {
+    for access in [AccessLink::BROADBAND, AccessLink::new(4_000_000, millis(500))] {
+        let lost_seeds = find_losses_among_three_relays(FAULTS[9], access)?;
+        assert!(lost_seeds.is_empty(), "{access:?}: {lost_seeds:?}");
+    }
     Ok(())
 }
