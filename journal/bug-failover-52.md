@@ -14,7 +14,7 @@ Found by a model tester that checked [the rule for resets](bug-failover-1.md), w
 - A client dies after one relay has taken all its circuits, and before it has built another. That needs a network of four relays, or a session without a standby.
   Resetting if the client had just answered was tried, and lost the streams of clients that went to sleep then ([failover-22](bug-failover-22.md)).
 
-`known_issues::a_service_is_reset_within_5_seconds_if_its_client_dies_without_a_circuit` shows the second.
+`failure::known_issues::a_service_is_reset_within_5_seconds_if_its_client_dies_without_a_circuit` shows the second.
 
 **Test.** `a_service_is_reset_within_5_seconds_if_its_client_is_lost_with_the_entry_relays` in the simulator. It failed before the fix. The deadline also exposed that one
 stalled build blamed its relays again at every attempt, which is fixed with it (seed 7228606).

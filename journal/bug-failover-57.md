@@ -11,8 +11,8 @@ A model found it together with failover-56. With `Topology::client_rng_offset` a
 
 **Fix.** None was tried.
 
-**Tests.** `failure::narrowband::known_issues` runs the first case, and prints its result.
+**Tests.** `failure::narrowband::known_issues` runs the first case on up to 200 seeds, and prints its result.
 
-**Reruns.** None.
+**Reruns.** Seed 123 passes now. Among the first 200, another waits 6.2 s, and with the default offset one waits 5.9 s, so this case is probably [failover-33](bug-failover-33.md). The other cases were not rerun.
 
 **Cost.** None.

@@ -6,8 +6,9 @@ Status: open
 
 **Symptom.** In 28 of 6,000 random seeds, data that was sent waits beyond 5 s while one relay is degraded, by up to 5.7 s. No report is late.
 
-**Cause.** Not traced seed by seed.
+**Cause.** Of 26 such seeds, 20 have a client at an RTT of 600 ms or more, and five others have only three relays. In those that were traced, a relay's
+idle connections were found dead one after another, and each cost a detection of over 2 s and a build of nearly 3 s.
 
-**Fix.** None was tried.
+**Fix.** None. The changes for [failover-73](bug-failover-73.md) left the count at 26. Streams that [failover-70](bug-failover-70.md) no longer loses are late instead, which raised it to 37.
 
 **Test.** `seeds::known_issues::data_flows_within_5_seconds_of_a_degradation`. A wait beyond 15 s, or an interruption beyond 5 s, fails every run.

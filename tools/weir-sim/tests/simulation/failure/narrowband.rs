@@ -58,7 +58,7 @@ mod known_issues {
     fn no_stream_waits_5_s_with_other_random_values() {
         let mut topology = super::create_topology(9);
         topology.client_rng_offset = 0;
-        let failures = super::find_long_waits_in(&topology, [123]).map_err(|failure| format!("{failure:?}"));
+        let failures = super::find_long_waits_in(&topology, 0..200).map_err(|failure| format!("{failure:?}"));
         let result = std::panic::catch_unwind(|| assert_eq!(failures, Ok(Vec::new())));
         println!("{}", if result.is_ok() { "passed" } else { "failed as expected" });
     }
