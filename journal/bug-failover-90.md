@@ -1,6 +1,6 @@
 # failover-90: a connector's death during a client's outage resets streams 16 to 25 s after it
 
-Status: fixed
+Status: partly fixed
 
 **Found by.** A model tester of the core, with `late_reset_after_outage.sh`.
 
@@ -10,6 +10,9 @@ Status: fixed
 
 **Test.** `failure::roaming::a_stream_is_reset_within_13_seconds_of_an_outage_in_which_its_connector_died`, which failed before the fix.
 
-**Rerun.** RERUN
+**Rerun.** The resets came 12.0 to 13.6 s after the return, against 20.5 to 21.6 s before. The script allows 13 s, and passed once in three runs.
+
+**Still open.** By reading, an old link that TCP revives seconds after the return delivers `ClientSilent`, which starts the 8 s again. Ignoring that notice was not tried, because a queue delays it too.
+`failure::known_issues::a_link_that_revives_late_postpones_no_reset_for_a_dead_connector` shows resets after 13 s.
 
 **Cost.** A connector that is unreachable for 8 to 16 s after its client's return now loses the session.

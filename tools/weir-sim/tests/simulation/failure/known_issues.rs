@@ -83,3 +83,9 @@ fn a_service_is_reset_within_5_seconds_if_its_client_dies_without_a_circuit() {
         assert!(outcome.is_some(), "seed {seed}: the service's connection is open");
     }
 }
+
+#[test]
+#[should_panic(expected = "no reset")]
+fn a_link_that_revives_late_postpones_no_reset_for_a_dead_connector() {
+    super::roaming::assert_reset_after_outage(12..46).unwrap();
+}

@@ -163,7 +163,12 @@ fn a_restarted_connector_extends_no_hold() -> TestResult {
 /// The client gets 8 s after its return before evidence counts, and the reset is due 5 s later.
 #[test]
 fn a_stream_is_reset_within_13_seconds_of_an_outage_in_which_its_connector_died() -> TestResult {
-    for seed in 0..12 {
+    assert_reset_after_outage(0..12)
+}
+
+/// The client's outage lasts 8 s more than each of `seeds`.
+pub(super) fn assert_reset_after_outage(seeds: std::ops::Range<u64>) -> TestResult {
+    for seed in seeds {
         let (mut simulation, client) = start_simulation(create_topology(8), seed)?;
         simulation.expectation = Expectation::Safety;
         let interval = [millis(250), seconds(100)][seed as usize % 2];
@@ -174,7 +179,7 @@ fn a_stream_is_reset_within_13_seconds_of_an_outage_in_which_its_connector_died(
         simulation.run_for(seconds(8 + seed))?;
         simulation.inject_fault(Fault::Recover(client))?;
         simulation.run_for(seconds(13))?;
-        assert!(simulation.get_stream(handle).client.as_ref().unwrap().outcome.is_some(), "seed {seed}");
+        assert!(simulation.get_stream(handle).client.as_ref().unwrap().outcome.is_some(), "seed {seed}: no reset");
     }
     Ok(())
 }
