@@ -12,6 +12,7 @@ use prometheus_client::registry::Registry;
 use tokio::{
     net::TcpStream,
     sync::{mpsc, oneshot, watch},
+    task::AbortHandle,
 };
 use weir_directory::{
     AccountLease, Credential, Destination, Directory, GroupId, Identity, Name, PortError, Role, StateDirectory,
@@ -30,7 +31,7 @@ use crate::{
     Event, InputFilter, SocketAdapter, Stream, StreamError,
     endpoint::{Endpoint, SHUTDOWN_POLL_INTERVAL, flush_resets},
     pump::{ApplicationSocket, Attachment, Owner, PumpContext},
-    regions::measure_regions,
+    regions::track_regions,
     stream::Reports,
 };
 
@@ -211,6 +212,7 @@ impl Client {
             is_draining: false,
             was_online: true,
             measured_at: Instant::ZERO,
+            measurement_task: None,
             renewal_requested_at: Instant::ZERO,
             unconnected_since: None,
             is_relay_needed: true,
@@ -503,6 +505,7 @@ struct ClientWorker {
     is_draining: bool,
     was_online: bool,
     measured_at: Instant,
+    measurement_task: Option<AbortHandle>,
     renewal_requested_at: Instant,
     /// Since when no relay has been heard.
     unconnected_since: Option<Instant>,
@@ -560,10 +563,11 @@ impl ClientWorker {
 
     fn start_measurement(&mut self) {
         self.measured_at = self.endpoint.context.clock.now();
-        let (dialer, directory) = (self.endpoint.dialer.clone(), self.endpoint.node.directory().clone());
+        let (dialer, directory) = (self.endpoint.dialer.clone(), self.endpoint.state.directory.subscribe());
         let report = self.endpoint.create_rtt_reporter();
         while self.endpoint.state.tasks.try_join_next().is_some() {}
-        self.endpoint.state.tasks.spawn(async move { measure_regions(&dialer, &directory, report).await });
+        let task = self.endpoint.state.tasks.spawn(track_regions(dialer, directory, report));
+        self.measurement_task.replace(task).inspect(AbortHandle::abort);
     }
 
     /// Passes on what the background tasks and the protocol have learned.

@@ -195,3 +195,24 @@ fn client_wakes_from_sleep_on_another_network() {
     deployment.lab.remove_black_hole(outage);
     open_echo_stream(&client);
 }
+
+#[test]
+fn client_links_to_a_nearer_region_that_appears_after_its_start() {
+    require_lab!();
+    let mut deployment = start_deployment(4);
+    let mut client = deployment.create_client("laptop", AddressFamilies::Ipv4);
+    let link = deployment.lab.add_link("far", LinkConfig::default().with_delay(Duration::from_millis(200))).unwrap();
+    deployment.relays[..3].iter().for_each(|relay| deployment.lab.add_route(&client.host, &relay.host, &link).unwrap());
+    deployment.relays[3].kill();
+    deployment.enroll_node(&client);
+    client.start();
+    let list_relays = || client.read_json(&["status"])["relays"].as_array().unwrap().clone();
+    wait_until("the client has a link", || !list_relays().is_empty());
+
+    let path = deployment.get_topology_path();
+    let topology = fs::read_to_string(&path).unwrap().replace("['main']", "['main', 'near']");
+    fs::write(&path, topology.replace("'relay-3'\nregion = 'main'", "'relay-3'\nregion = 'near'")).unwrap();
+    deployment.run_admin(&["apply", path.to_str().unwrap()]);
+    deployment.relays[3].start();
+    wait_until("the client has a link to relay-3", || list_relays().iter().any(|relay| relay["name"] == "relay-3"));
+}
