@@ -4,18 +4,18 @@ use std::{
     collections::BTreeMap,
     io,
     net::{IpAddr, Ipv4Addr, UdpSocket},
-    sync::mpsc,
-    time::{Duration, Instant},
+    sync::{Arc, mpsc},
+    time::Duration,
 };
 
 use futures_util::{StreamExt, stream::FuturesOrdered};
 use hickory_resolver::{
-    Hosts, NameServerPool, PoolContext, Resolver, TlsConfig,
-    config::{NameServerConfig, ResolveHosts, ResolverConfig, ResolverOpts},
-    net::{DnsError, DnsHandle, NetError, xfer::FirstAnswer},
+    ConnectionProvider, Hosts, PoolContext, TlsConfig,
+    config::{ConnectionConfig, ResolverOpts},
+    net::{DnsError, DnsHandle, NetError, NoRecords, xfer::FirstAnswer},
     proto::{
-        op::{DnsRequestOptions, Query},
-        rr::{Name, RecordType},
+        op::{DnsRequestOptions, DnsResponse, Query, ResponseCode},
+        rr::{Name, RData, RecordType},
     },
 };
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ use tokio::{
 };
 use weir_transport::Answer;
 
-use super::scoped_runtime::ScopedRuntime;
+use super::{ConnectError, scoped_runtime::ScopedRuntime};
 
 /// Also the TTL of an answer that has none.
 const MIN_TTL: Duration = Duration::from_secs(1);
@@ -35,6 +35,8 @@ const IPV4_WAIT: Duration = Duration::from_secs(3);
 const IPV6_WAIT: Duration = Duration::from_millis(500);
 /// The head start of each search name over the next. Their timeouts overlap, and their results count in order.
 const SEARCH_STAGGER: Duration = Duration::from_millis(25);
+/// The queries for one family, if the responses have an alias without its addresses.
+const MAX_ALIAS_QUERY_COUNT: usize = 8;
 /// The default of resolv.conf(5).
 const DEFAULT_SERVER: Ipv4Addr = Ipv4Addr::LOCALHOST;
 const DNS_PORT: u16 = 53;
@@ -43,9 +45,19 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// The last answer to each query, by absolute name. It stands in for a family whose query fails.
 static LAST_ADDRESSES: Mutex<BTreeMap<(String, RecordType), Vec<IpAddr>>> = Mutex::new(BTreeMap::new());
+/// The source of each target's last answer, unless only the system resolver knows it.
+static ANSWER_SOURCES: Mutex<BTreeMap<String, Option<AnswerSource>>> = Mutex::new(BTreeMap::new());
+
+#[derive(Clone, PartialEq, Eq)]
+enum AnswerSource {
+    HostsFile,
+    /// With the absolute name.
+    Dns(String),
+}
 
 enum SearchResult {
-    Found(Answer),
+    /// With the absolute name.
+    Found(String, Answer),
     /// DNS says that no name of the search list has an address.
     Denied,
     /// DNS has not said whether this absolute name exists.
@@ -63,26 +75,42 @@ enum DnsPriority {
 }
 
 /// Blocks. The system's files are read each time, so that edits need no restart.
-pub fn look_up_name(runtime: &Handle, name: &str) -> io::Result<Answer> {
+///
+/// Calls `discard_answer` if the source of the previous answer no longer has the name.
+pub fn look_up_name(
+    runtime: &Handle,
+    name: &str,
+    discard_answer: impl Fn() + Send + Sync + 'static,
+) -> io::Result<Answer> {
     let (sender, receiver) = mpsc::channel();
-    let dns_priority = parse_dns_priority(&std::fs::read("/etc/nsswitch.conf").unwrap_or_default());
-    if !is_in_hosts_file(name)
+    let dns_priority = parse_dns_priority(&read_system_file("/etc/nsswitch.conf")?.unwrap_or_default());
+    let (is_listed, previous_source) = (is_in_hosts_file(name)?, ANSWER_SOURCES.lock().get(name).cloned().flatten());
+    if !is_listed && previous_source == Some(AnswerSource::HostsFile) {
+        discard_answer();
+    }
+    if !is_listed
         && dns_priority != DnsPriority::Unused
         && name.parse::<Name>().is_ok_and(|name| !name.is_localhost())
-        && let Ok(bytes) = std::fs::read("/etc/resolv.conf")
+        && let Some(bytes) = read_system_file("/etc/resolv.conf")?
         && let config = parse_config(&[bytes, format_environment_lines().into()].concat())
-        && let names = list_search_names(name, &config)
         && (!config.nameservers.is_empty() || !is_default_server_absent())
     {
         // Unlike `block_on`, a task cannot outlive the runtime's timers.
-        let sender = sender.clone();
-        runtime.spawn(async move { sender.send(query_dns(names, &config).await).is_ok() });
+        let (name, sender) = (name.to_owned(), sender.clone());
+        runtime.spawn(
+            async move { sender.send(query_dns(&name, &config, previous_source, discard_answer).await).is_ok() },
+        );
     }
     drop(sender);
-    let answer = match receiver.recv().ok().flatten() {
-        Some(SearchResult::Found(answer)) if dns_priority == DnsPriority::First => answer,
+    let result = receiver.recv().ok().flatten();
+    let source = match &result {
+        Some(SearchResult::Found(name, _) | SearchResult::Failed(name, _)) => Some(AnswerSource::Dns(name.clone())),
+        _ => is_listed.then_some(AnswerSource::HostsFile),
+    };
+    let answer = match result {
+        Some(SearchResult::Found(_, answer)) if dns_priority == DnsPriority::First => answer,
         // A shared address shows that the system's answer is from DNS too.
-        Some(SearchResult::Found(answer)) => Answer::query_system(name)
+        Some(SearchResult::Found(_, answer)) => Answer::query_system(name)
             .ok()
             .filter(|system_answer| !system_answer.addresses.iter().any(|it| answer.addresses.contains(it)))
             .unwrap_or(answer),
@@ -95,7 +123,16 @@ pub fn look_up_name(runtime: &Handle, name: &str) -> io::Result<Answer> {
             Answer::query_system(name).unwrap_or(Answer { addresses: Vec::new(), ttl: MIN_TTL })
         }
     };
+    ANSWER_SOURCES.lock().insert(name.into(), source);
     Ok(Answer { ttl: answer.ttl.clamp(MIN_TTL, MAX_TTL), ..answer })
+}
+
+/// An unreadable file counts as absent, unless the cause is a shortage of descriptors or memory.
+fn read_system_file(path: &str) -> io::Result<Option<Vec<u8>>> {
+    match std::fs::read(path).map_err(ConnectError::from) {
+        Err(ConnectError::Shortage(error)) => Err(error),
+        result => Ok(result.ok()),
+    }
 }
 
 fn parse_dns_priority(bytes: &[u8]) -> DnsPriority {
@@ -135,12 +172,6 @@ fn parse_config(bytes: &[u8]) -> resolv_conf::Config {
     .0
 }
 
-/// The library's resolver answers for these zones by itself (RFC 6761), whereas glibc asks the server.
-fn is_special_use_name(absolute_name: &str) -> bool {
-    let zone = absolute_name.rsplit('.').nth(1).unwrap_or_default();
-    ["localhost", "invalid", "onion"].iter().any(|it| zone.eq_ignore_ascii_case(it))
-}
-
 /// The library would wait for its timeouts, because it does not notice a closed port.
 fn is_default_server_absent() -> bool {
     const ROOT_QUERY: &[u8] = b"\0\0\x01\0\0\x01\0\0\0\0\0\0\0\0\x01\0\x01";
@@ -155,15 +186,15 @@ fn is_default_server_absent() -> bool {
 }
 
 /// For such a name the library would still ask DNS about the family that the file lacks.
-fn is_in_hosts_file(name: &str) -> bool {
-    let (mut hosts, bytes) = (Hosts::default(), std::fs::read("/etc/hosts").unwrap_or_default());
+fn is_in_hosts_file(name: &str) -> io::Result<bool> {
+    let (mut hosts, bytes) = (Hosts::default(), read_system_file("/etc/hosts")?.unwrap_or_default());
     let Some(((), name)) =
         hosts.read_hosts_conf(String::from_utf8_lossy(&bytes).as_bytes()).ok().zip(name.parse::<Name>().ok())
     else {
-        return false;
+        return Ok(false);
     };
     let has_entry = |record_type| hosts.lookup_static_host(&Query::query(name.clone(), record_type)).is_some();
-    has_entry(RecordType::A) || has_entry(RecordType::AAAA)
+    Ok(has_entry(RecordType::A) || has_entry(RecordType::AAAA))
 }
 
 /// Returns the absolute names that `name` may mean, in the order of resolv.conf(5).
@@ -192,18 +223,29 @@ fn list_search_names(name: &str, config: &resolv_conf::Config) -> Vec<String> {
 }
 
 /// The next name is another host, and the library's own search goes on to it after any error. As with glibc, silence
-/// ends the search. So does a server's error, for a name that has had an address.
-async fn query_dns(names: Vec<String>, config: &resolv_conf::Config) -> Option<SearchResult> {
+/// ends the search. So does a server's error, for a name that has had an address. After a domain's error other than
+/// SERVFAIL, glibc accepts only `target_name` itself. The name of `previous_source` stays acceptable too.
+async fn query_dns(
+    target_name: &str,
+    config: &resolv_conf::Config,
+    previous_source: Option<AnswerSource>,
+    discard_answer: impl Fn(),
+) -> Option<SearchResult> {
     let (servers, has_ipv6) = (&NameServers::new(config).ok()?, !config.no_aaaa);
-    let queries = names.into_iter().zip(0..).map(|(name, index)| async move {
+    let queries = list_search_names(target_name, config).into_iter().zip(0..).map(|(name, index)| async move {
         sleep(SEARCH_STAGGER * index).await;
         (servers.query_name(&name, has_ipv6).await, name)
     });
     let mut queries: FuturesOrdered<_> = queries.collect();
+    let (unexpanded_name, mut is_domain_refused) = (format!("{target_name}."), false);
     while let Some((results, name)) = queries.next().await {
         let results = results?;
         let is_found = results.iter().any(has_addresses);
         let is_denied = results.iter().any(|result| result.as_ref().is_err_and(NetError::is_nx_domain));
+        let is_previous_source = previous_source == Some(AnswerSource::Dns(name.clone()));
+        let has_negative_reply = results.iter().any(|result| result.as_ref().is_err_and(NetError::is_no_records_found));
+        let is_acceptable = !is_domain_refused || name == unexpanded_name || is_previous_source;
+        is_domain_refused |= name != unexpanded_name && !has_negative_reply && is_refused(&results[0]);
         let is_ipv4_silent = is_unanswered(&results[0]);
         let (mut answer, mut failure) = (Answer { addresses: Vec::new(), ttl: MAX_TTL }, None);
         for (result, record_type) in results.into_iter().zip([RecordType::A, RecordType::AAAA]) {
@@ -216,8 +258,12 @@ async fn query_dns(names: Vec<String>, config: &resolv_conf::Config) -> Option<S
             }
             answer.addresses.extend(LAST_ADDRESSES.lock().get(&(name.clone(), record_type)).into_iter().flatten());
         }
+        if is_previous_source && has_negative_reply && answer.addresses.is_empty() {
+            discard_answer();
+        }
         match failure {
-            _ if is_found => return Some(SearchResult::Found(answer)),
+            _ if !is_acceptable => {}
+            _ if is_found => return Some(SearchResult::Found(name, answer)),
             Some(error) if is_ipv4_silent || !answer.addresses.is_empty() => {
                 return Some(SearchResult::Failed(name, error));
             }
@@ -227,29 +273,68 @@ async fn query_dns(names: Vec<String>, config: &resolv_conf::Config) -> Option<S
     Some(SearchResult::Denied)
 }
 
+/// Queries one server. The library's resolver would omit the flags of a response without records, and answer for
+/// special-use zones (RFC 6761) by itself, whereas glibc asks the server.
 #[derive(Clone)]
 struct ServerResolver {
-    resolver: Resolver<ScopedRuntime>,
-    /// For special-use names.
-    pool: NameServerPool<ScopedRuntime>,
+    address: IpAddr,
+    runtime: ScopedRuntime,
+    context: Arc<PoolContext>,
+    is_tcp_only: bool,
 }
 
 impl ServerResolver {
     async fn query_addresses(&self, absolute_name: &str, record_type: RecordType) -> Result<Answer, NetError> {
-        // The library's own conversion of a string refuses an underscore.
-        let name: Name = absolute_name.parse()?;
-        let (records, ttl) = if is_special_use_name(absolute_name) {
-            let mut options = DnsRequestOptions::default();
-            options.use_edns = self.resolver.options().edns0;
-            let response = self.pool.lookup(Query::query(name, record_type), options).first_answer().await?;
-            let records = DnsError::from_response(response)?.answers.clone();
-            let ttl_seconds = records.iter().map(|record| record.ttl).min().unwrap_or_default();
-            (records, Duration::from_secs(ttl_seconds.into()))
-        } else {
-            let lookup = self.resolver.lookup(name, record_type).await?;
-            (lookup.answers().to_vec(), lookup.valid_until().saturating_duration_since(Instant::now()))
-        };
-        Ok(Answer { addresses: records.iter().filter_map(|record| record.data.ip_addr()).collect(), ttl })
+        let (mut name, mut ttl) = (absolute_name.parse::<Name>()?, MAX_TTL);
+        for _ in 0..MAX_ALIAS_QUERY_COUNT {
+            let query = Query::query(name.clone(), record_type);
+            let response = timeout(self.context.options.timeout, self.send_query(&query)).await;
+            let records = check_response(response.unwrap_or(Err(NetError::Timeout))?)?.into_message().answers;
+            for record in &records {
+                ttl = ttl.min(Duration::from_secs(record.ttl.into()));
+                if let RData::CNAME(alias) = &record.data
+                    && record.name == name
+                {
+                    name = alias.0.clone();
+                }
+            }
+            let matches = records.iter().filter(|record| record.name == name && record.record_type() == record_type);
+            let addresses: Vec<_> = matches.filter_map(|record| record.data.ip_addr()).collect();
+            if !addresses.is_empty() {
+                return Ok(Answer { addresses, ttl });
+            } else if records.iter().all(|record| record.record_type() != RecordType::CNAME) {
+                return Err(NoRecords::new(query, ResponseCode::NoError).into());
+            }
+        }
+        // In glibc, an alias loop ends the search too.
+        Err(DnsError::ResponseCode(ResponseCode::Refused).into())
+    }
+
+    async fn send_query(&self, query: &Query) -> Result<DnsResponse, NetError> {
+        let mut options = DnsRequestOptions::default();
+        options.use_edns = self.context.options.edns0;
+        for config in (!self.is_tcp_only).then(ConnectionConfig::udp).into_iter().chain([ConnectionConfig::tcp()]) {
+            let connection = self.runtime.new_connection(self.address, &config, &self.context)?.await?;
+            let response = connection.lookup(query.clone(), options).first_answer().await?;
+            if !response.truncation {
+                return Ok(response);
+            }
+        }
+        Err(NetError::Truncated)
+    }
+}
+
+/// An empty response from a lame server, which is neither authoritative nor recursive, denies nothing. glibc treats it
+/// as a refusal, or continues the search if it has additional records.
+fn check_response(response: DnsResponse) -> Result<DnsResponse, DnsError> {
+    let is_empty = response.response_code == ResponseCode::NoError && response.answers.is_empty();
+    let is_lame = is_empty && !response.authoritative && !response.recursion_available;
+    if is_lame && response.additionals.is_empty() && response.edns.is_none() {
+        Err(DnsError::ResponseCode(ResponseCode::Refused))
+    } else if is_lame && response.soa().is_none() {
+        Err(DnsError::ResponseCode(ResponseCode::ServFail))
+    } else {
+        DnsError::from_response(response)
     }
 }
 
@@ -266,19 +351,15 @@ impl NameServers {
             addresses.push(IpAddr::from(DEFAULT_SERVER).into());
         }
         let mut options = ResolverOpts::default();
-        (options.timeout, options.attempts) = (Duration::from_secs(config.timeout.max(1).into()), 0);
-        // The hosts file applies only to the name as given, not to its search names.
-        (options.edns0, options.use_hosts_file) = (config.edns0, ResolveHosts::Never);
-        let attempt_count = config.attempts.max(1) as usize;
-        let resolvers = addresses.into_iter().map(|address| {
-            let create_server = if config.use_vc { NameServerConfig::tcp } else { NameServerConfig::udp_and_tcp };
-            let (servers, runtime) = (vec![create_server((&address).into())], ScopedRuntime::new(&address));
-            let context = PoolContext::new(options.clone(), TlsConfig::new()?);
-            let pool = NameServerPool::from_config(servers.clone(), context.into(), runtime.clone());
-            let builder = Resolver::builder_with_config(ResolverConfig::from_parts(None, Vec::new(), servers), runtime);
-            builder.with_options(options.clone()).build().map(|resolver| ServerResolver { resolver, pool })
+        (options.timeout, options.edns0) = (Duration::from_secs(config.timeout.max(1).into()), config.edns0);
+        let context = Arc::new(PoolContext::new(options, TlsConfig::new()?));
+        let resolvers = addresses.iter().map(|address| ServerResolver {
+            address: address.into(),
+            runtime: ScopedRuntime::new(address),
+            context: context.clone(),
+            is_tcp_only: config.use_vc,
         });
-        Ok(Self { resolvers: resolvers.collect::<Result<_, _>>()?, attempt_count })
+        Ok(Self { resolvers: resolvers.collect(), attempt_count: config.attempts.max(1) as usize })
     }
 
     /// Returns the results of the first server that knows, for both families.
@@ -333,6 +414,10 @@ async fn query_family(resolver: ServerResolver, name: String, record_type: Recor
 
 fn has_addresses(result: &Result<Answer, NetError>) -> bool {
     result.as_ref().is_ok_and(|answer| !answer.addresses.is_empty())
+}
+
+fn is_refused(result: &Result<Answer, NetError>) -> bool {
+    matches!(result, Err(NetError::Dns(DnsError::ResponseCode(code))) if *code != ResponseCode::ServFail)
 }
 
 fn is_unanswered(result: &Result<Answer, NetError>) -> bool {

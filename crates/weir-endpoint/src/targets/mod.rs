@@ -83,7 +83,7 @@ impl Targets {
     pub fn new(connector: Arc<ConnectorShared>) -> io::Result<Self> {
         let runtime = BackgroundRuntime::start("targets")?;
         let (handle, table) = (runtime.handle().clone(), RwLock::new(TargetTable::new(&runtime, BTreeMap::new())));
-        let resolver = Resolver::new(move |name| lookup::look_up_name(&handle, name));
+        let resolver = Resolver::with_discard(move |name, discard| lookup::look_up_name(&handle, name, discard));
         Ok(Self { connector, table, resolver, unconfigured_services: Mutex::default(), runtime })
     }
 

@@ -61,7 +61,8 @@ impl Answer {
     }
 }
 
-type Lookup = dyn Fn(&str) -> io::Result<Answer> + Send + Sync;
+type DiscardAnswer = Box<dyn Fn() + Send + Sync>;
+type Lookup = dyn Fn(&str, DiscardAnswer) -> io::Result<Answer> + Send + Sync;
 type LookupResult = Result<Vec<IpAddr>, Arc<io::Error>>;
 
 /// Keeps each name's answer for its TTL, and beyond that while lookups fail or hang.
@@ -85,6 +86,14 @@ struct Entry {
 
 impl Resolver {
     pub fn new(lookup: impl Fn(&str) -> io::Result<Answer> + Send + Sync + 'static) -> Arc<Self> {
+        Self::with_discard(move |name, _| lookup(name))
+    }
+
+    /// `lookup` calls its second argument as soon as it knows that the previous answer is invalid. That answer then
+    /// serves no caller, even if the lookup goes on to fail or hang.
+    pub fn with_discard(
+        lookup: impl Fn(&str, DiscardAnswer) -> io::Result<Answer> + Send + Sync + 'static,
+    ) -> Arc<Self> {
         Arc::new(Self { lookup: Box::new(lookup), entries: Mutex::default() })
     }
 
@@ -111,7 +120,7 @@ impl Resolver {
 
     async fn resolve_name(self: &Arc<Self>, name: String, lookup_timeout: Duration) -> io::Result<Vec<IpAddr>> {
         let now = Instant::now();
-        let (previous, (mut receiver, started_at)) = {
+        let (mut receiver, started_at) = {
             let mut entries = self.lock_entries();
             let entry = entries.entry(name.clone()).or_default();
             let previous = match entry.answer.clone() {
@@ -119,12 +128,23 @@ impl Resolver {
                 answer => answer.map(|(addresses, _)| addresses).filter(|addresses| !addresses.is_empty()),
             };
             let running = entry.refresh.take().filter(|(_, at)| previous.is_some() || now < *at + RESTART_INTERVAL);
-            let refresh = running.map_or_else(|| self.start_lookup(name, entry.generation).map(|it| (it, now)), Ok)?;
-            (previous, entry.refresh.insert(refresh).clone())
+            let refresh =
+                running.map_or_else(|| self.start_lookup(name.clone(), entry.generation).map(|it| (it, now)), Ok)?;
+            entry.refresh.insert(refresh).clone()
         };
-        let deadline = if previous.is_some() { started_at + REFRESH_TIMEOUT } else { now + lookup_timeout };
-        let result = timeout_at(deadline, receiver.wait_for(Option::is_some)).await;
-        match result.ok().and_then(|result| result.ok()?.clone()) {
+        let get_previous = || {
+            let answer = self.lock_entries().get(&name)?.answer.clone();
+            answer.map(|(addresses, _)| addresses).filter(|addresses| !addresses.is_empty())
+        };
+        if get_previous().is_some() {
+            let _ = timeout_at(started_at + REFRESH_TIMEOUT, receiver.wait_for(Option::is_some)).await;
+        }
+        // The lookup may have discarded the previous answer meanwhile.
+        let previous = get_previous();
+        if previous.is_none() {
+            let _ = timeout_at(now + lookup_timeout, receiver.wait_for(Option::is_some)).await;
+        }
+        match receiver.borrow().clone() {
             Some(Ok(addresses)) => Ok(addresses),
             Some(Err(error)) => previous.ok_or_else(|| io::Error::new(error.kind(), error)),
             None => previous.ok_or(io::ErrorKind::TimedOut.into()),
@@ -138,9 +158,15 @@ impl Resolver {
         generation: u64,
     ) -> io::Result<watch::Receiver<Option<LookupResult>>> {
         let (resolver, (sender, receiver)) = (self.clone(), watch::channel(None));
+        let (owner, key) = (self.clone(), name.clone());
+        let discard_answer = Box::new(move || {
+            if let Some(entry) = owner.lock_entries().get_mut(&key).filter(|entry| entry.generation == generation) {
+                entry.answer = None;
+            }
+        });
         std::thread::Builder::new().name("lookup".into()).spawn(move || {
-            let result =
-                (resolver.lookup)(&name).map(|it| (alternate_families(&it.addresses), Instant::now() + it.ttl));
+            let result = (resolver.lookup)(&name, discard_answer)
+                .map(|it| (alternate_families(&it.addresses), Instant::now() + it.ttl));
             let mut entries = resolver.lock_entries();
             let entry = entries.entry(name).or_default();
             entry.refresh.take_if(|(running, _)| running.same_channel(&sender.subscribe()));

@@ -15,6 +15,7 @@ use crate::{
 };
 
 const SERVICE_DOWN_CODE: u8 = 5;
+const RECURSION_AVAILABLE: u16 = 0x80;
 const LOOPBACK_ADDRESSES: [IpAddr; 2] = [IpAddr::V4(Ipv4Addr::LOCALHOST), IpAddr::V6(Ipv6Addr::LOCALHOST)];
 
 /// Gives `echo` another target, and restarts the connector.
@@ -99,6 +100,17 @@ fn serve_dns(
     ip: &str,
     get_reply: impl Fn(&[u8], bool) -> Option<(u8, Vec<u8>)> + Send + Sync + 'static,
 ) {
+    serve_dns_with_flags(connector, ip, move |name, is_ipv4| {
+        get_reply(name, is_ipv4).map(|(code, address)| (RECURSION_AVAILABLE | u16::from(code), address))
+    });
+}
+
+/// Like [`serve_dns`], but `get_reply` gives the header's flags together with the response code.
+fn serve_dns_with_flags(
+    connector: &HostedNode,
+    ip: &str,
+    get_reply: impl Fn(&[u8], bool) -> Option<(u16, Vec<u8>)> + Send + Sync + 'static,
+) {
     let (socket, mut query) = (connector.host.run(|| UdpSocket::bind((ip, 53)).unwrap()), [0; 512]);
     let get_reply = Arc::new(get_reply);
     thread::spawn(move || {
@@ -106,8 +118,8 @@ fn serve_dns(
             let (socket, get_reply) = (socket.try_clone().unwrap(), get_reply.clone());
             thread::spawn(move || {
                 let end = 12 + query[12..].iter().position(|&byte| byte == 0).unwrap();
-                let Some((code, address)) = get_reply(&query[12..end], query[end + 2] == 1) else { return };
-                let header = [0x81, 0x80 | code, 0, 1, 0, u8::from(!address.is_empty()), 0, 0, 0, 0];
+                let Some((flags, address)) = get_reply(&query[12..end], query[end + 2] == 1) else { return };
+                let header = [0x8100 | flags, 1, (!address.is_empty()).into(), 0, 0].map(u16::to_be_bytes).concat();
                 let mut reply = [&query[..2], &header, &query[12..end + 5]].concat();
                 if !address.is_empty() {
                     reply.extend(
@@ -361,6 +373,73 @@ fn resolver_variables_override_the_file() {
 }
 
 #[test]
+fn removed_hosts_entry_ends_its_address_without_dns() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", "")).unwrap();
+    add_dual_stack_name(&deployment);
+    set_echo_target(&mut deployment, &format!("dual.example:{ECHO_PORT}"));
+    let client = deployment.start_client("laptop");
+    open_echo_stream(&client);
+    deployment.publish_names(&deployment.connector.host);
+    wait_until("the address is dropped", || client.open_stream("echo", ECHO_PORT).is_err());
+}
+
+#[test]
+fn deleted_record_ends_its_address_while_the_next_search_name_is_unanswered() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    let is_deleted = Arc::new(Mutex::new(false));
+    let is_denied = is_deleted.clone();
+    serve_dns(&deployment.connector, "127.0.0.1", move |name, is_ipv4| {
+        name.ends_with(b"\x04site\x04test").then(|| match *is_denied.lock().unwrap() {
+            true => (3, Vec::new()),
+            false => (0, if is_ipv4 { vec![127, 0, 0, 1] } else { Vec::new() }),
+        })
+    });
+    let settings = "nameserver 127.0.0.1\nsearch site.test other.test\n";
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
+    set_echo_target(&mut deployment, &format!("echo:{ECHO_PORT}"));
+    let client = deployment.start_client("laptop");
+    open_echo_stream(&client);
+    *is_deleted.lock().unwrap() = true;
+    wait_until("the address is dropped", || client.open_stream("echo", ECHO_PORT).is_err());
+}
+
+#[test]
+fn lame_reply_leads_to_the_next_server_and_drops_no_address() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    let code = serve_one_name(&deployment.connector, b"\x04echo\x04site\x04test", "");
+    serve_dns_with_flags(&deployment.connector, "127.0.0.9", |_, _| Some((0, Vec::new())));
+    let settings = "nameserver 127.0.0.9\nnameserver 127.0.0.1\nsearch site.test other.test\n";
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
+    set_echo_target(&mut deployment, &format!("echo:{ECHO_PORT}"));
+    let client = deployment.start_client("laptop");
+    open_echo_stream(&client);
+    *code.lock().unwrap() = 2;
+    thread::sleep(Duration::from_millis(1100));
+    open_echo_stream(&client);
+}
+
+#[test]
+fn refused_search_domain_leads_to_no_other_domain_and_drops_no_address() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    let code = serve_one_name(&deployment.connector, b"\x04echo\x04site\x04test", "site.test other.test");
+    let _other_host = deployment.connector.host.run(|| std::net::TcpListener::bind("127.0.0.2:8").unwrap());
+    *code.lock().unwrap() = 5;
+    set_echo_target(&mut deployment, "echo:8");
+    let client = deployment.start_client("laptop");
+    assert_eq!(client.open_stream("echo", ECHO_PORT).err(), Some(SERVICE_DOWN_CODE));
+    *code.lock().unwrap() = 3;
+    wait_until("the next domain is used after a denial", || client.open_stream("echo", ECHO_PORT).is_ok());
+    *code.lock().unwrap() = 5;
+    thread::sleep(Duration::from_millis(1100));
+    client.open_stream("echo", ECHO_PORT).unwrap();
+}
+
+#[test]
 fn option_use_vc_makes_queries_use_tcp() {
     require_lab!();
     let mut deployment = start_deployment(3);
@@ -379,6 +458,37 @@ fn option_use_vc_makes_queries_use_tcp() {
     let settings = "nameserver 127.0.0.1\noptions use-vc no-aaaa timeout:30\n";
     deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
     set_echo_target(&mut deployment, &format!("echo.site.test:{ECHO_PORT}"));
+    open_echo_stream(&deployment.start_client("laptop"));
+}
+
+#[test]
+fn truncated_reply_is_repeated_over_tcp_and_its_aliases_are_followed() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    let truncated_flags = 0x200 | RECURSION_AVAILABLE;
+    serve_dns_with_flags(&deployment.connector, "127.0.0.1", move |_, _| Some((truncated_flags, Vec::new())));
+    let listener = deployment.connector.host.run(|| std::net::TcpListener::bind("127.0.0.1:53").unwrap());
+    let encode_record = |name: &[u8], record_type: u8, data: &[u8]| {
+        [name, &[0, record_type, 0, 1, 0, 0, 0, 1, 0, data.len() as u8], data].concat()
+    };
+    thread::spawn(move || {
+        let [first, second, third] = [b"\x01a\x04test\0", b"\x01b\x04test\0", b"\x01c\x04test\0"];
+        for mut stream in listener.incoming().flatten() {
+            let (mut size, mut query) = ([0; 2], [0; 512]);
+            while stream.read_exact(&mut size).and_then(|()| stream.read_exact(&mut query[..size[1].into()])).is_ok() {
+                let question = &query[12..size[1].into()];
+                let records = match question.starts_with(first) {
+                    true => vec![encode_record(first, 5, second)],
+                    false => vec![encode_record(second, 5, third), encode_record(third, 1, &[127, 0, 0, 1])],
+                };
+                let header = [0x81, 0x80, 0, 1, 0, records.len() as u8, 0, 0, 0, 0];
+                let reply = [&query[..2], &header, question, &records.concat()].concat();
+                _ = stream.write_all(&[&[0, reply.len() as u8], &reply[..]].concat());
+            }
+        }
+    });
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", "nameserver 127.0.0.1\noptions no-aaaa\n")).unwrap();
+    set_echo_target(&mut deployment, &format!("a.test:{ECHO_PORT}"));
     open_echo_stream(&deployment.start_client("laptop"));
 }
 
