@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     io,
     net::{IpAddr, Ipv4Addr, UdpSocket},
+    process::Command,
     sync::{Arc, mpsc},
     time::Duration,
 };
@@ -50,7 +51,8 @@ static ANSWER_SOURCES: Mutex<BTreeMap<String, Option<AnswerSource>>> = Mutex::ne
 
 #[derive(Clone, PartialEq, Eq)]
 enum AnswerSource {
-    HostsFile,
+    /// The hosts file, or another source that precedes DNS.
+    BeforeDns,
     /// With the absolute name.
     Dns(String),
 }
@@ -69,8 +71,8 @@ enum SearchResult {
 enum DnsPriority {
     /// Apart from the hosts file and the sources for this machine and its link.
     First,
-    /// After a source that may have any name, such as NIS or LDAP.
-    Later,
+    /// After these space-separated sources, which may have any name, such as NIS or LDAP.
+    Later(String),
     Unused,
 }
 
@@ -84,8 +86,9 @@ pub fn look_up_name(
 ) -> io::Result<Answer> {
     let (sender, receiver) = mpsc::channel();
     let dns_priority = parse_dns_priority(&read_system_file("/etc/nsswitch.conf")?.unwrap_or_default());
-    let (is_listed, previous_source) = (is_in_hosts_file(name)?, ANSWER_SOURCES.lock().get(name).cloned().flatten());
-    if !is_listed && previous_source == Some(AnswerSource::HostsFile) {
+    let is_listed = is_in_hosts_file(name)? || is_in_earlier_source(name, &dns_priority)?;
+    let previous_source = ANSWER_SOURCES.lock().get(name).cloned().flatten();
+    if !is_listed && previous_source == Some(AnswerSource::BeforeDns) {
         discard_answer();
     }
     if !is_listed
@@ -105,15 +108,10 @@ pub fn look_up_name(
     let result = receiver.recv().ok().flatten();
     let source = match &result {
         Some(SearchResult::Found(name, _) | SearchResult::Failed(name, _)) => Some(AnswerSource::Dns(name.clone())),
-        _ => is_listed.then_some(AnswerSource::HostsFile),
+        _ => is_listed.then_some(AnswerSource::BeforeDns),
     };
     let answer = match result {
-        Some(SearchResult::Found(_, answer)) if dns_priority == DnsPriority::First => answer,
-        // A shared address shows that the system's answer is from DNS too.
-        Some(SearchResult::Found(_, answer)) => Answer::query_system(name)
-            .ok()
-            .filter(|system_answer| !system_answer.addresses.iter().any(|it| answer.addresses.contains(it)))
-            .unwrap_or(answer),
+        Some(SearchResult::Found(_, answer)) => answer,
         // The system may have other sources, such as mDNS. It searches no domain for an absolute name.
         Some(SearchResult::Failed(absolute_name, NetError::Timeout)) => Answer::query_system(&absolute_name)
             .map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "no DNS server answers"))?,
@@ -127,9 +125,20 @@ pub fn look_up_name(
     Ok(Answer { ttl: answer.ttl.clamp(MIN_TTL, MAX_TTL), ..answer })
 }
 
-/// An unreadable file counts as absent, unless the cause is a shortage of descriptors or memory.
+/// `getaddrinfo` cannot select sources. It would continue with DNS, and wait for the timeouts of unanswered queries.
+fn is_in_earlier_source(name: &str, dns_priority: &DnsPriority) -> io::Result<bool> {
+    let DnsPriority::Later(sources) = dns_priority else { return Ok(false) };
+    let output = Command::new("getent").args(["-s", &format!("hosts:{sources}"), "--", "ahosts", name]).output();
+    Ok(check_shortage(output)?.is_some_and(|output| output.status.success()))
+}
+
 fn read_system_file(path: &str) -> io::Result<Option<Vec<u8>>> {
-    match std::fs::read(path).map_err(ConnectError::from) {
+    check_shortage(std::fs::read(path))
+}
+
+/// An error means that the file or program is unavailable, unless it is a shortage of descriptors or memory.
+fn check_shortage<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result.map_err(ConnectError::from) {
         Err(ConnectError::Shortage(error)) => Err(error),
         result => Ok(result.ok()),
     }
@@ -143,11 +152,11 @@ fn parse_dns_priority(bytes: &[u8]) -> DnsPriority {
     // Brackets enclose the actions.
     let sources: Vec<_> = entry.split(['[', ']']).step_by(2).flat_map(str::split_whitespace).collect();
     let is_local = |source: &&str| LOCAL_SOURCE_PREFIXES.iter().any(|prefix| source.starts_with(prefix));
-    match sources.iter().position(|source| ["dns", "resolve"].contains(source)) {
-        Some(index) if sources[..index].iter().all(is_local) => DnsPriority::First,
-        Some(_) => DnsPriority::Later,
-        None => DnsPriority::Unused,
-    }
+    let Some(index) = sources.iter().position(|source| ["dns", "resolve"].contains(source)) else {
+        return DnsPriority::Unused;
+    };
+    let earlier_sources: Vec<_> = sources[..index].iter().copied().filter(|source| !is_local(source)).collect();
+    if earlier_sources.is_empty() { DnsPriority::First } else { DnsPriority::Later(earlier_sources.join(" ")) }
 }
 
 /// Returns the lines that have the effect of `LOCALDOMAIN` and `RES_OPTIONS` at the end of resolv.conf.
@@ -447,7 +456,7 @@ mod tests {
             ("passwd: files\n#hosts: files", DnsPriority::First),
             ("hosts:\tfiles mdns4_minimal [ NOTFOUND=return ] dns nis", DnsPriority::First),
             ("hosts: mymachines resolve [!UNAVAIL=return] files myhostname", DnsPriority::First),
-            ("hosts: files nis dns", DnsPriority::Later),
+            ("hosts: files nis dns", DnsPriority::Later("nis".into())),
             ("hosts: files # dns\nnetworks: dns", DnsPriority::Unused),
         ] {
             assert_eq!(parse_dns_priority(text.as_bytes()), expected, "{text}");

@@ -439,6 +439,44 @@ fn refused_search_domain_leads_to_no_other_domain_and_drops_no_address() {
     client.open_stream("echo", ECHO_PORT).unwrap();
 }
 
+/// An NSS module that resolves only `listed`, to 127.0.0.1.
+const NSS_MODULE_SOURCE: &str = r#"
+#include <netdb.h>
+#include <nss.h>
+#include <string.h>
+
+enum nss_status _nss_mock_gethostbyname2_r(const char *name, int family, struct hostent *result, char *buffer,
+                                           size_t size, int *error, int *host_error) {
+    static char address[] = {127, 0, 0, 1}, *addresses[] = {address, NULL};
+    if (strcmp(name, "listed") != 0 || family != AF_INET) {
+        *host_error = HOST_NOT_FOUND;
+        return NSS_STATUS_NOTFOUND;
+    }
+    *result = (struct hostent){"listed", &addresses[1], AF_INET, sizeof address, addresses};
+    return NSS_STATUS_SUCCESS;
+}
+"#;
+
+#[test]
+fn earlier_nss_source_overrides_dns_and_adds_no_dns_timeout() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    serve_dns(&deployment.connector, "127.0.0.1", |name, is_ipv4| {
+        is_ipv4.then(|| (0, vec![127, 0, 0, if name.starts_with(b"\x04echo") { 1 } else { 2 }]))
+    });
+    let directory = deployment.directory().to_owned();
+    fs::write(directory.join("mock.c"), NSS_MODULE_SOURCE).unwrap();
+    let script = "cd \"$0\"; cc -shared -fPIC -o libnss_mock.so.2 mock.c
+        echo 'hosts: files mock dns' >nsswitch.conf; mount --bind nsswitch.conf /etc/nsswitch.conf
+        echo 'options timeout:30' >>/etc/resolv.conf";
+    read_output(deployment.connector.host.command("sh").args(["-ec", script]).arg(&directory));
+    deployment.connector.environment.push(("LD_LIBRARY_PATH".into(), directory.to_str().unwrap().into()));
+    for host in ["listed", "echo"] {
+        set_echo_target(&mut deployment, &format!("{host}:{ECHO_PORT}"));
+        open_echo_stream(&deployment.start_client(&format!("{host}-client")));
+    }
+}
+
 #[test]
 fn option_use_vc_makes_queries_use_tcp() {
     require_lab!();
