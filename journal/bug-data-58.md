@@ -8,7 +8,7 @@ Found by a model tester of the clients and connectors. cdf109b has it too.
 
 **Cause.** The lookup read only resolv.conf and the hosts file.
 
-**Fix.** The two variables override resolv.conf. If the `hosts` entry of nsswitch.conf has neither `dns` nor `resolve`, the system resolver takes the lookup. If a source such as NIS or LDAP precedes them, the system's answer replaces that of DNS unless they share an address. mDNS, `myhostname` and `mymachines` still count only after DNS: distributions list them by default, and mDNS would delay each lookup in a `.local` zone.
+**Fix.** The two variables override resolv.conf. If the `hosts` entry of nsswitch.conf has neither `dns` nor `resolve`, the system resolver takes the lookup. If a source such as NIS or LDAP precedes them, it is asked first, by the method of [failover-91](bug-failover-91.md). mDNS, `myhostname` and `mymachines` still count only after DNS: distributions list them by default, and mDNS would delay each lookup in a `.local` zone.
 
 **Failed attempts.** None.
 
@@ -16,4 +16,4 @@ Found by a model tester of the clients and connectors. cdf109b has it too.
 
 **Rerun.** `dns_system_settings.py` holds. 17 more cases agree with `getent`, 4 of them with a mock NSS module.
 
-**Cost.** A host whose nsswitch.conf omits DNS no longer resolves targets through it. With an earlier source, each lookup also asks the system, whose search can pass a zone that fails between the two queries.
+**Cost.** A host whose nsswitch.conf omits DNS no longer resolves targets through it.

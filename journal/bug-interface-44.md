@@ -14,6 +14,6 @@ Found by a model tester of the clients and connectors. cdf109b has it too.
 
 **Test.** `interfaces::names::ping_uses_the_newest_directory`, which fails without the fix.
 
-**Rerun.** `ping_new_service.py`: 6 of 6 pings succeed.
+**Rerun.** `ping_new_service.py`: 6 of 6 pings succeed. For the same cause, a running and an embedded client measured a moved service's previous site, and no longer do.
 
 **Cost.** One more round trip for `NAME.weir`, or up to 3 s without a network.
