@@ -181,13 +181,15 @@ impl<'a> QuoteChecker<'a> {
         None
     }
 
-    /// Whether `field` has white space after each delimiter, and no word that is a listed group or an email address.
+    /// Whether `field` has white space after each delimiter and no sign of a row: an email address, a ditto mark at its
+    /// start, or a listed group beside a delimiter.
     fn is_free_text(&self, field: &str) -> bool {
-        let text = get_value(field);
+        let text = strip_quotes(field).unwrap_or(field);
         let is_listed_group = |word: &str| word.parse().is_ok_and(|name: Name| self.listed_groups.contains(&name));
-        text.split(self.delimiter).skip(1).all(|part| part.starts_with([' ', '\n']))
-            && !text.contains('@')
-            && !split_groups(text).any(is_listed_group)
+        let has_row_sign = text.contains('@')
+            || text.starts_with([self.delimiter, '\n'])
+            || (text.contains(self.delimiter) && split_groups(text).any(is_listed_group));
+        !has_row_sign && text.split(self.delimiter).skip(1).all(|part| part.starts_with([' ', '\n']))
     }
 
     /// Returns the rows that `fields` form if some have stray quotes. `split_mask` has a bit for each that `may_split`.
@@ -224,7 +226,7 @@ impl<'a> QuoteChecker<'a> {
             row.len() < header.len() && row.iter().take(name_column).any(|it| it.ends_with('"') && it.len() > 1);
         let has_listed_group = groups.iter().any(|group| self.listed_groups.contains(group));
         // A listed group or a ditto mark shows a row even if it omits its empty group columns.
-        let group_count = if has_listed_group || row.iter().skip(1).any(|it| it == "\"") {
+        let group_count = if has_listed_group || row.iter().any(|it| it == "\"") {
             usize::from(has_listed_group)
         } else {
             self.layout.group_columns.len()
@@ -329,6 +331,7 @@ mod tests {
             "user,groups,address\nbo,it,\"5 Main St\nAustin, TX, USA\"\n",
             "groups,address,phone,user,site\nit,\"12 Dock Road\nHull, HU1 2AB\",123,bo,York\n",
             "user,address,person,groups\nbo,\"1 High St\nYork, UK\",\"Berg, Bo\",it\n",
+            "site,user,groups,id,department\nYork,bo,\"it\n\",1001,IT\n",
             "user,note,groups\nbo,\"on leave,\nback in May\",it\n",
         ] {
             assert_eq!(summarize_rows(text).unwrap(), ["bo: it"], "{text:?}");
@@ -341,6 +344,9 @@ mod tests {
             ("ship, user, groups\n\", bo, it\n\", cy, ops\n", "line 2: a quote (\") joins the row of \"bo\""),
             ("ship | user | groups\n\" | bo@x.org | \n\" | cy@x.org | it\n", "line 2: a quote (\") joins the row of"),
             ("ship,user,groups\n\", bo@x.org, it\n\",cy@x.org,ops\n", "line 2: a quote (\") joins the row of"),
+            ("user\ta\tgroups\nbo\t\"\ncy\t\"\n", "line 2: a quote (\") joins the row of \"cy\""),
+            ("user\ta\tgroups\nbo\t\"\t\ncy\t\"\tit\n", "line 2: a quote (\") joins"),
+            ("a, user, groups\n\", bo\n\", cy, it\n", "line 2: a quote (\") joins the row of \"bo\""),
             ("user;a;groups\nada;\"away\nbo;\"\n", "line 2: a quote (\") joins the row of \"bo\""),
             ("user,group 1,a,group 2\nada,it,\"away\nbo,it,15\"\n", "line 2: a quote (\") joins the row of \"bo\""),
             ("user,groups,a\nbo,it,\"away\ncy, it, 15\"\n", "line 2: a quote (\") joins the row of \"cy\""),
