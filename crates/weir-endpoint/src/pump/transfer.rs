@@ -102,7 +102,9 @@ impl Connection {
     pub fn transfer(&mut self, plan: Plan, output: [&[u8]; 2], buffer: &mut [u8]) -> Transfer {
         let mut transfer = Transfer::default();
         let mut is_disconnected = false;
-        if plan.is_check_due && self.failure.is_none() {
+        // Sending a FIN would take the error of an earlier reset, which only the check can classify.
+        let is_fin_due = plan.has_fin && !self.has_sent_fin;
+        if (plan.is_check_due || is_fin_due) && self.failure.is_none() {
             // This precedes the check, which therefore finds any error that ended the connection.
             if cfg!(target_os = "linux") && self.has_read_fin {
                 self.socket.visit_socket(|socket| is_disconnected = socket.peer_addr().is_err());

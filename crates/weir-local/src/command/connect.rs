@@ -17,7 +17,7 @@ use weir_transport::platform;
 use super::{
     CommandError,
     read_ahead::ReadAhead,
-    stdio::{OutputSocket, ResetFlag, StandardStream},
+    stdio::{OutputSocket, ResetFlag, StandardStream, wait_for_error},
 };
 use crate::{
     control::{ControlClient, ControlError, OpenTunnel},
@@ -75,7 +75,7 @@ pub async fn copy_standard_streams(
     // The socket must outlive both threads: closing it is a reset, which discards the unsent end of the upload.
     let socket = Arc::new(TunnelSocket { socket: OutputSocket(socket.into()), reset_flag: ResetFlag::default() });
     let (upload_socket, download_socket) = (socket.clone(), socket.clone());
-    let is_duplex = input.is_duplex;
+    let (is_duplex, exclusive_socket) = (input.is_duplex, output.duplicate_exclusive_socket());
     let discard_size = if output_socket.is_some() { MAX_DISCARD_SIZE } else { 0 };
     let (upload_guard, upload_end) = oneshot::channel::<()>();
     let upload = spawn_thread(move || {
@@ -116,10 +116,10 @@ pub async fn copy_standard_streams(
     let watch_upload = async {
         let input_size = upload.await.expect("the upload thread does not panic")?;
         let _ = upload_sender.send(input_size);
-        match (input_size, &output_socket) {
+        match (input_size, &output_socket, &exclusive_socket) {
             // Only the exit resets a TCP peer that is blocked in a write, and that therefore does not read.
-            (None, Some(output_socket)) => output_socket.wait_for_stall().await,
-            (Some(_), Some(output_socket)) => return Err(CommandError::Output(output_socket.wait_for_error().await)),
+            (None, Some(output_socket), _) => output_socket.wait_for_stall().await,
+            (Some(_), _, Some(socket)) => return Err(CommandError::Output(wait_for_error(socket).await)),
             _ => std::future::pending().await,
         }
         Ok(false)
@@ -164,7 +164,13 @@ pub async fn copy_standard_streams(
         }
     };
     let is_complete = tokio::select! {
-        result = transfer => result?,
+        result = transfer => result.map_err(|error| match error {
+            CommandError::Output(error) => {
+                let final_offset = report.peek().and_then(|report| report.as_ref()?.confirmed_offset);
+                CommandError::OutputClosed(error, format_offset("application_reset", final_offset.or(last_offset.get())))
+            }
+            error => error,
+        })?,
         () = hangup => {
             let is_reset = platform::disconnect_socket((&socket.socket.0).into()).is_ok();
             let report = if is_reset { timeout(HANGUP_REPORT_TIMEOUT, report.clone()).await.ok().flatten() } else { None };

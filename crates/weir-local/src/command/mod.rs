@@ -86,6 +86,8 @@ enum CommandError {
     Input(io::Error),
     #[error("cannot write standard output: {0}")]
     Output(io::Error),
+    #[error("cannot write standard output: {0} {1}")]
+    OutputClosed(io::Error, String),
     #[error("cannot write standard output: {0}. The stream was reset with input undelivered {1}")]
     InputDiscarded(io::Error, String),
     #[error("The stream to {0} was reset: the client stopped {1}")]

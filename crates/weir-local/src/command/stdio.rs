@@ -34,6 +34,33 @@ fn is_tcp_socket(socket: &Socket) -> bool {
     socket.local_addr().is_ok_and(|address| address.as_socket().is_some())
 }
 
+/// A TCP connection that has ended has no peer address, but a Unix socket keeps it.
+fn has_ended(socket: &Socket) -> bool {
+    socket.peer_addr().is_err() || is_closed_unix_socket(socket)
+}
+
+#[cfg(target_os = "linux")]
+fn is_closed_unix_socket(socket: &Socket) -> bool {
+    socket.local_addr().is_ok_and(|address| address.is_unix()) && system::poll_events(socket, 0, 0) & libc::POLLHUP != 0
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_closed_unix_socket(_: &Socket) -> bool {
+    false
+}
+
+/// Takes the error of `socket`, so no thread may still read it.
+pub async fn wait_for_error(socket: &Socket) -> io::Error {
+    loop {
+        sleep(ERROR_POLL_INTERVAL).await;
+        if has_ended(socket)
+            && let Ok(Some(error)) = socket.take_error()
+        {
+            return error;
+        }
+    }
+}
+
 /// The kernel reports a reset once. If one thread's write takes it, another's read returns EOF.
 #[derive(Default)]
 pub struct ResetFlag(Mutex<bool>);
@@ -50,7 +77,7 @@ impl ResetFlag {
     /// Fails if the EOF that `socket` has returned is not its peer's.
     pub fn check_eof(&self, socket: &Socket) -> io::Result<()> {
         // No write blocks on a connection that has ended.
-        if socket.peer_addr().is_err() && *self.0.lock() { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(()) }
+        if has_ended(socket) && *self.0.lock() { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(()) }
     }
 }
 
@@ -72,18 +99,6 @@ impl OutputSocket {
     /// A connection that the peer has reset has no peer address.
     fn count_undelivered(&self) -> usize {
         self.0.peer_addr().and_then(|_| platform::get_unacknowledged_bytes(&self.0)).unwrap_or(0)
-    }
-
-    /// Takes the socket's error, so no thread may still read it.
-    pub async fn wait_for_error(&self) -> io::Error {
-        loop {
-            sleep(ERROR_POLL_INTERVAL).await;
-            if self.0.peer_addr().is_err()
-                && let Ok(Some(error)) = self.0.take_error()
-            {
-                return error;
-            }
-        }
     }
 
     /// Waits until a reset would discard nothing.
@@ -148,10 +163,13 @@ impl StandardStream {
         system::close_input()
     }
 
-    /// Any other socket, such as a journal's, is closed like a pipe, because other processes may still use it.
+    /// Any other socket, such as a journal's, is treated like a pipe, because other processes may still use it.
+    pub fn duplicate_exclusive_socket(&self) -> Option<Socket> {
+        system::duplicate_socket(&self.file).filter(|socket| self.is_duplex || is_tcp_socket(socket))
+    }
+
     fn shut_down_socket(&self, direction: Shutdown) {
-        let socket = system::duplicate_socket(&self.file).filter(|socket| self.is_duplex || is_tcp_socket(socket));
-        socket.into_iter().for_each(|socket| _ = socket.shutdown(direction));
+        self.duplicate_exclusive_socket().into_iter().for_each(|socket| _ = socket.shutdown(direction));
     }
 
     fn transfer_bytes(
@@ -201,7 +219,13 @@ impl Read for StandardStream {
 
 impl Write for StandardStream {
     fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        self.reset_flag.clone().guard_write(|| self.transfer_bytes(true, |mut file| file.write(buffer)))
+        self.reset_flag.clone().guard_write(|| {
+            let size = self.transfer_bytes(true, |mut file| file.write(buffer))?;
+            // A Unix socket's write that a reset interrupts takes the error, and returns only its count.
+            let is_reset = size < buffer.len()
+                && system::duplicate_socket(&self.file).is_some_and(|it| is_closed_unix_socket(&it));
+            if is_reset { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(size) }
+        })
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -257,10 +281,15 @@ mod system {
     }
 
     pub fn wait_until_ready(file: &File, is_write: bool) {
-        let events = if is_write { libc::POLLOUT } else { libc::POLLIN };
+        // After an error the caller repeats its call, which reports it.
+        poll_events(file, if is_write { libc::POLLOUT } else { libc::POLLIN }, -1);
+    }
+
+    pub fn poll_events(file: &impl AsRawFd, events: libc::c_short, timeout_ms: libc::c_int) -> libc::c_short {
         let mut entry = libc::pollfd { fd: file.as_raw_fd(), events, revents: 0 };
-        // SAFETY: `entry` is one valid `pollfd`. After an error the caller repeats its call, which reports it.
-        unsafe { libc::poll(&raw mut entry, 1, -1) };
+        // SAFETY: `entry` is one valid `pollfd`.
+        unsafe { libc::poll(&raw mut entry, 1, timeout_ms) };
+        entry.revents
     }
 }
 

@@ -201,6 +201,67 @@ fn connect_delivers_the_input_before_the_reset_of_a_unix_socket() {
 }
 
 #[test]
+fn connect_sends_no_eof_if_a_blocked_write_takes_the_reset_of_a_unix_socket() {
+    let (fixture, payload) = (Fixture::start(&[]), create_payload(1 << 20));
+    // Linux gives the error to a write that has sent nothing, and discards it if the write returns a count.
+    for is_full in [true, false] {
+        let (mut parent, mut child) = UnixStream::pair().unwrap();
+        rustix::net::sockopt::set_socket_send_buffer_size(&child, 4096).unwrap();
+        if is_full {
+            child.set_nonblocking(true).unwrap();
+            while child.write(&payload).is_ok() {}
+            child.set_nonblocking(false).unwrap();
+        }
+        let mut process = spawn_on_unix_socket(&fixture, child);
+        let mut service = fixture.app.accept_connection();
+        service.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
+        parent.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
+        while service.write(&payload).is_ok() {}
+        while parent.write(&payload).is_ok() {}
+        drop(parent);
+        let result = std::io::copy(&mut service, &mut std::io::sink()).map_err(|error| error.kind());
+        assert_eq!(result, Err(std::io::ErrorKind::ConnectionReset), "is_full={is_full}");
+        assert_eq!(process.wait_for_exit().code(), Some(1));
+    }
+}
+
+#[test]
+fn connect_ends_at_the_reset_that_follows_the_eof_of_a_unix_socket() {
+    let fixture = Fixture::start(&[]);
+    let (parent, mut child) = UnixStream::pair().unwrap();
+    child.write_all(b"unread").unwrap();
+    parent.shutdown(Shutdown::Write).unwrap();
+    let mut process = spawn_on_unix_socket(&fixture, child);
+    let mut service = fixture.app.accept_connection();
+    assert_eq!(service.read(&mut [0]).unwrap(), 0);
+    drop(parent);
+    assert_eq!(process.wait_for_exit().code(), Some(1));
+}
+
+#[test]
+fn connect_reports_its_offset_if_the_output_closes_before_the_input_ends() {
+    let fixture = Fixture::start(&[]);
+    for is_embedded in [false, true] {
+        if is_embedded {
+            fixture.get_client_node().kill();
+        }
+        let mut command = fixture.client.create_command(&["connect", "app"]);
+        let mut process = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()));
+        let mut service = fixture.app.accept_connection();
+        drop(process.0.stdout.take());
+        service.write_all(b"progress").unwrap();
+        let error = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
+        assert!(error.contains("cannot write standard output") && error.contains("confirmed_offset=0]"), "{error}");
+        assert_eq!(process.wait_for_exit().code(), Some(1));
+    }
+}
+
+fn spawn_on_unix_socket(fixture: &Fixture, socket: UnixStream) -> Process {
+    let (input, output) = (OwnedFd::from(socket.try_clone().unwrap()), OwnedFd::from(socket));
+    Process::spawn(fixture.client.create_command(&["connect", "app"]).stdin(input).stdout(output).stderr(Stdio::null()))
+}
+
+#[test]
 fn embedded_client_exits_and_reports_its_offset_if_the_output_closes_with_input_unread() {
     let (fixture, payload) = (Fixture::start(&[]), create_payload(16 << 20));
     fixture.get_client_node().kill();

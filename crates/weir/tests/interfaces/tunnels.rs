@@ -227,16 +227,18 @@ fn reset_reaches_a_writer_that_never_reads_after_the_flush_timeout() {
 #[test]
 fn reset_after_a_half_close_reaches_a_service_that_never_reads_and_waits_for_one_that_pauses() {
     let (fixture, payload) = (Fixture::start(&[]), create_payload(200_000));
-    let [stalled_service, mut paused_service] = [(); 2].map(|()| {
+    let [stalled_service, mut paused_service, half_closed_service] = [(); 3].map(|()| {
         let (mut application, service) = fixture.open_tunnel(Interface::Forward);
         application.write_all(&payload).and_then(|()| application.shutdown(Shutdown::Write)).unwrap();
         wait_until("the FIN is acknowledged", || platform::get_unacknowledged_bytes(&application).unwrap() == 0);
         reset_connection(application);
         service
     });
+    half_closed_service.shutdown(Shutdown::Write).unwrap();
     thread::sleep(Duration::from_secs(8));
     assert_received(&mut paused_service, &payload);
     wait_until("the service is reset", || stalled_service.take_error().unwrap().is_some());
+    wait_until("the half-closed service is reset", || half_closed_service.take_error().unwrap().is_some());
 }
 
 mod known_issues {
