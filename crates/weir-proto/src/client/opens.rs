@@ -3,6 +3,8 @@
 //! Once it has left, the service may have accepted it. So it waits while its session is in doubt, and afterwards only the
 //! connector can say that it never arrived.
 
+use std::time::Duration;
+
 use super::Client;
 use crate::{
     Instant,
@@ -10,17 +12,26 @@ use crate::{
     wire::EndedSession,
 };
 
+/// How long an answer shows that the connector lives, beyond two round trips. The absence of a teardown does not, since a
+/// hung connector is reported only after 3 s, and a client with a new address misses the report.
+const ANSWER_LIFETIME: Duration = Duration::from_secs(5);
+
 impl Client {
-    /// Attaches the stream, and holds its `Open` unless a subflow is known to work.
-    pub(super) fn attach_stream(&mut self, now: Instant, stream: StreamKey, key: SessionKey) {
+    /// Attaches the stream, and holds its `Open` unless a subflow is known to work. Returns whether the session is
+    /// interrupted or in doubt for another reason than having been idle.
+    pub(super) fn attach_stream(&mut self, now: Instant, stream: StreamKey, key: SessionKey) -> bool {
         let session = &self.engine.sessions[key];
-        let is_doubtful = |subflow: &Subflow| {
-            subflow.is_suspect()
-                || subflow.answered_at.max(self.circuits[subflow.circuit].stage_started_at) < self.resumed_at
+        let is_unproven = |since: Instant| {
+            let is_doubtful = |subflow: &Subflow| {
+                subflow.is_suspect() || subflow.answered_at.max(self.circuits[subflow.circuit].stage_started_at) < since
+            };
+            // Without subflows nothing leaves before a handshake.
+            !session.subflows.is_empty() && (session.outage.is_some() || session.subflows.iter().all(is_doubtful))
         };
-        // Without subflows nothing leaves before a handshake. `Open`s must leave in the order of their indexes.
-        let is_held = self.has_held_opens(key)
-            || (!session.subflows.is_empty() && (session.outage.is_some() || session.subflows.iter().all(is_doubtful)));
+        let is_doubtful = is_unproven(self.resumed_at);
+        // `Open`s must leave in the order of their indexes.
+        let is_held =
+            self.has_held_opens(key) || is_doubtful || is_unproven(now - (ANSWER_LIFETIME + 2 * session.rtt()));
         let probed: Vec<_> = session.subflows.iter().filter(|_| is_held).map(|subflow| subflow.circuit).collect();
         self.engine.streams[stream].is_open_held = is_held;
         self.engine.attach_stream(now, stream, key, session.next_stream_index);
@@ -29,6 +40,7 @@ impl Client {
             self.links.check_liveness(now, self.circuits[circuit].link);
             self.wake_session(key, now);
         }
+        is_doubtful
     }
 
     pub(super) fn has_held_opens(&self, key: SessionKey) -> bool {

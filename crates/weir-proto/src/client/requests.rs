@@ -41,6 +41,8 @@ pub(super) struct Request {
     lookup_at: Instant,
     /// The refusal that stands if that answer takes too long.
     pending_refusal: Option<Reason>,
+    /// The stream joined its session before any sign of an outage.
+    precedes_outage: bool,
 }
 
 /// The refusals of a stream by the connectors of its current target.
@@ -79,7 +81,15 @@ impl Client {
         let (target, attempts) = Default::default();
         self.requests.insert(
             key,
-            Request { isolation_key, created_at: now, target, attempts, lookup_at: now, pending_refusal: None },
+            Request {
+                isolation_key,
+                created_at: now,
+                target,
+                attempts,
+                lookup_at: now,
+                pending_refusal: None,
+                precedes_outage: false,
+            },
         );
         if !self.is_online() {
             self.shorten_backoffs(now);
@@ -122,7 +132,7 @@ impl Client {
             Ok(session) => session,
             Err(reason) => return self.engine.end_stream(now, key, Outcome::Refused(reason)),
         };
-        self.attach_stream(now, key, session);
+        self.requests[key].precedes_outage = !self.attach_stream(now, key, session);
         if let Some(subflow) = self.engine.sessions[session].preferred() {
             self.watch_link(now, self.circuits[subflow.circuit].link);
         }
@@ -238,7 +248,9 @@ impl Client {
             };
             let session = stream.session.and_then(|session| self.engine.sessions.get(session));
             // The service may have accepted the stream, which then lasts as long as its session, like an open one.
-            let is_interrupted = stream.phase == Phase::Opening && session.is_some_and(|it| it.outage.is_some());
+            // So does one whose probe of an idle session has met the outage.
+            let has_started = stream.phase == Phase::Opening || (stream.is_open_held && request.precedes_outage);
+            let is_interrupted = has_started && session.is_some_and(|it| it.outage.is_some());
             request.created_at = request.created_at.max(if is_interrupted { now } else { self.resumed_at });
             let may_resume =
                 |reason| reason == Reason::NetworkUnavailable && session.is_some_and(|it| !it.subflows.is_empty());

@@ -657,6 +657,30 @@ fn the_status_of_a_stopped_relay_sends_no_stream_to_a_stopped_replica() -> TestR
 }
 
 #[test]
+fn an_open_on_an_idle_session_reaches_a_replica_just_after_its_connector_fails() -> TestResult {
+    for (seed, create_fault) in (0..6).flat_map(|seed| [(seed, Fault::Crash as fn(_) -> _), (seed, Fault::Pause)]) {
+        let (mut simulation, client, connector) = start_idle_session(create_replicated_topology(6), seed)?;
+        simulation.inject_fault(create_fault(connector))?;
+        assert_ne!(complete_request(&mut simulation, client, 0)?, connector);
+    }
+    Ok(())
+}
+
+/// The teardowns go to the client's old address, and its next heartbeat is up to 25 s away.
+#[test]
+fn an_idle_client_with_a_new_address_reaches_a_connector_that_has_restarted() -> TestResult {
+    for seed in 0..6 {
+        let (mut simulation, client, connector) = start_idle_session(create_replicated_topology(6), seed)?;
+        simulation.inject_fault(Fault::ChangeAddress(client))?;
+        simulation.inject_fault(Fault::Crash(connector))?;
+        simulation.inject_fault(Fault::Recover(connector))?;
+        simulation.run_for(seconds(3))?;
+        complete_request(&mut simulation, client, 0)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn an_idle_client_fetches_a_new_directory_within_15_minutes() -> TestResult {
     let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
     simulation.edit_directory(|contents| contents.sites.insert(get_site_name(1), ()))?;
@@ -788,6 +812,7 @@ mod known_issues {
     #[should_panic(expected = "Reset(")]
     fn an_open_that_leaves_just_after_its_connector_hangs_reaches_a_replica() {
         let (mut simulation, client, connector) = start_idle_session(create_replicated_topology(6), 1).unwrap();
+        assert_eq!(complete_request(&mut simulation, client, 0).unwrap(), connector);
         simulation.inject_fault(Fault::Pause(connector)).unwrap();
         complete_request(&mut simulation, client, 0).unwrap();
     }
