@@ -15,12 +15,12 @@ use tokio::{
     sync::{Semaphore, watch},
     time::timeout,
 };
-use weir_directory::{AdmissionError, Role, SignedCredential, StateDirectory, VerifyingKey};
+use weir_directory::{AdmissionError, Role, Scope, SignedCredential, StateDirectory, VerifyingKey};
 use weir_enrollment::{
     accept_caller,
     api::{
-        ENROLL_PATH, EnrollRequest, Grant, MAX_POLL_WAIT, POLL_PATH, PollReply, PollRequest, RENEW_PATH,
-        REPORT_INTERVAL, REPORT_PATH, Refusal, decode_authorization,
+        ENROLL_PATH, EnrollRequest, FETCH_PATH, FetchReply, FetchRequest, Grant, MAX_POLL_WAIT, POLL_PATH, PollReply,
+        PollRequest, RENEW_PATH, REPORT_INTERVAL, REPORT_PATH, Refusal, decode_authorization,
     },
     get_unix_seconds,
 };
@@ -152,6 +152,7 @@ impl Caller<'_> {
             ENROLL_PATH => self.respond("enroll", NODE_REQUEST_TIMEOUT, self.handle_enroll(request)).await,
             RENEW_PATH => self.respond("renew", NODE_REQUEST_TIMEOUT, self.handle_renew(request)).await,
             POLL_PATH => self.respond("poll", MAX_POLL_WAIT + NODE_REQUEST_TIMEOUT, self.handle_poll(request)).await,
+            FETCH_PATH => self.respond("fetch", NODE_REQUEST_TIMEOUT, self.handle_fetch(request)).await,
             REPORT_PATH => self.respond("report", REPORT_INTERVAL, self.handle_report(request)).await,
             ADMIN_PATH => self.respond("admin", ADMIN_TIMEOUT, self.handle_admin(request)).await,
             _ => {
@@ -208,6 +209,19 @@ impl Caller<'_> {
         let held_version = read_body(request, MAX_ENROLL_REQUEST_SIZE).await?;
         self.controller.check_caught_up()?;
         self.shared.renewals.renew_node(self.controller, signed, held_version).await
+    }
+
+    async fn handle_fetch(&self, request: Request) -> Result<FetchReply, Error> {
+        self.authenticate_node(&request)?;
+        let FetchRequest { held_version, max_size } = read_body(request, MAX_ENROLL_REQUEST_SIZE).await?;
+        self.controller.check_caught_up()?;
+        let directory = &self.controller.get_snapshot().directory;
+        if held_version >= directory.version() {
+            return Ok(FetchReply::Unchanged);
+        }
+        let update = directory.create_update(held_version, Scope::Public);
+        let is_too_large = max_size.is_some_and(|size| weir_directory::encode(&update).len() > size as usize);
+        Ok(if is_too_large { FetchReply::TooLarge } else { FetchReply::Changed(Box::new(update)) })
     }
 
     async fn handle_poll(&self, request: Request) -> Result<PollReply, Error> {

@@ -517,6 +517,7 @@ impl ClientWorker {
     /// A user is waiting, and may have just enrolled again because the network refused this client.
     fn record_use(&mut self) {
         self.is_relay_needed = true;
+        self.endpoint.state.fetch_request.notify_one();
         if !self.endpoint.node.is_admitted() {
             self.reload_identity();
         }
@@ -572,7 +573,7 @@ impl ClientWorker {
 
     /// Passes on what the background tasks and the protocol have learned.
     fn synchronize_state(&mut self) {
-        let Endpoint { node, state, context: PumpContext { clock, .. }, dialer, .. } = &mut self.endpoint;
+        let Endpoint { node, state, pump, context: PumpContext { clock, .. }, dialer, .. } = &mut self.endpoint;
         if clock.detect_sleep() {
             node.check_all_links(clock.now());
         }
@@ -583,6 +584,11 @@ impl ClientWorker {
             let saved =
                 self.state_directory.as_ref().and_then(|it| it.load_directory(&state.identity.borrow()).ok()?);
             saved.into_iter().for_each(|directory| node.set_directory(Arc::new(directory)));
+        }
+        let fetched = state.directory.borrow().as_ref().filter(|it| it.version() > node.directory().version()).cloned();
+        fetched.into_iter().for_each(|directory| node.set_directory(directory));
+        if !pump.is_empty() {
+            state.fetch_request.notify_one();
         }
         weir_runtime::publish_directory(&state.directory, node.directory());
         if *self.groups.borrow() != node.groups() {

@@ -19,6 +19,8 @@ pub const ENROLL_PATH: &str = "/v1/enroll";
 pub const RENEW_PATH: &str = "/v1/renew";
 /// [`PollRequest`] to [`PollReply`].
 pub const POLL_PATH: &str = "/v1/directory";
+/// [`FetchRequest`] to [`FetchReply`].
+pub const FETCH_PATH: &str = "/v1/public-directory";
 /// [`ReportRequest`] to `()`.
 pub const REPORT_PATH: &str = "/v1/report";
 
@@ -61,6 +63,22 @@ pub enum PollReply {
     Changed(Box<Update>),
     /// The controller has no record of the caller's directory.
     UploadRequired,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FetchRequest {
+    pub held_version: u64,
+    /// Of the encoded update, in bytes.
+    pub max_size: Option<u32>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum FetchReply {
+    Unchanged,
+    /// The public part of a newer directory.
+    Changed(Box<Update>),
+    /// The update exceeds `max_size`.
+    TooLarge,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

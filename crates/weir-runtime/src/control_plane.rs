@@ -12,7 +12,7 @@ use weir_directory::{
     StoreError, Update,
 };
 use weir_enrollment::{
-    Error, RenewalState,
+    DirectoryFetcher, Error, RenewalState,
     api::{REPORT_INTERVAL, Refusal, ReportRequest, ReportedState},
     get_unix_seconds, poll_directory, send_report,
 };
@@ -56,6 +56,8 @@ pub struct NodeState {
     pub directory: watch::Sender<Option<Arc<Directory>>>,
     /// Notified when the network refuses the credential as outdated.
     pub renew_now: Arc<Notify>,
+    /// Notified while a client is in use, which makes it compare its directory with a controller's.
+    pub fetch_request: Arc<Notify>,
     pub renewal: Arc<RenewalState>,
     pub tasks: JoinSet<()>,
     identities: watch::Sender<Arc<Identity>>,
@@ -85,7 +87,10 @@ impl NodeState {
             state.renewal.clone(),
         ));
         state.tasks.spawn(cache.save_changes(state.directory.subscribe()));
-        if role != Role::Client {
+        if role == Role::Client {
+            let (identity, directories) = (state.identity.clone(), state.directory.clone());
+            state.tasks.spawn(fetch_directories(dialer.clone(), identity, directories, state.fetch_request.clone()));
+        } else {
             let (identity, directories) = (state.identity.clone(), state.directory.subscribe());
             state.tasks.spawn(renew_after_rotations(identity, directories, state.renew_now.clone()));
         }
@@ -110,6 +115,7 @@ impl NodeState {
             renewal: Arc::default(),
             directory: watch::Sender::new(directory),
             renew_now: Arc::default(),
+            fetch_request: Arc::default(),
             tasks: JoinSet::new(),
             cache,
         }
@@ -118,8 +124,29 @@ impl NodeState {
 
 /// Sends `directory` to [`NodeState::directory`] if it is newer.
 pub fn publish_directory(sender: &watch::Sender<Option<Arc<Directory>>>, directory: &Arc<Directory>) {
-    if sender.borrow().as_ref().is_none_or(|held| held.version() < directory.version()) {
-        sender.send_replace(Some(directory.clone()));
+    let is_older = |held: &Option<Arc<Directory>>| held.as_ref().is_none_or(|it| it.version() < directory.version());
+    // The first check avoids the write lock, and the second covers a concurrent publisher.
+    if is_older(&sender.borrow()) {
+        sender.send_if_modified(|held| is_older(held).then(|| *held = Some(directory.clone())).is_some());
+    }
+}
+
+/// Publishes the controller's directory after each notification of `request`, at most once per fetch interval.
+async fn fetch_directories(
+    dialer: Dialer,
+    identities: watch::Receiver<Arc<Identity>>,
+    directories: watch::Sender<Option<Arc<Directory>>>,
+    request: Arc<Notify>,
+) {
+    let mut fetcher = DirectoryFetcher::default();
+    loop {
+        request.notified().await;
+        let (identity, Some(current)) = (identities.borrow().clone(), directories.borrow().clone()) else { continue };
+        match fetcher.fetch_directory(&dialer, &identity, &current).await {
+            Ok(newer) => newer.into_iter().for_each(|it| publish_directory(&directories, &Arc::new(it))),
+            Err(error) => tracing::debug!(event = "controller_unreachable", %error),
+        }
+        tokio::time::sleep(DirectoryFetcher::draw_interval()).await;
     }
 }
 

@@ -112,6 +112,27 @@ async fn client_whose_directory_has_expired_gets_one_from_a_controller() {
 }
 
 #[tokio::test]
+async fn client_fetches_a_small_update_at_once_and_a_large_one_at_its_next_request() {
+    let network = Network::start().await;
+    let (_, ada) = (network.add_node("york-0").await, network.add_node("ada").await);
+    let (dialer, mut fetcher) = (create_dialer(), weir_enrollment::DirectoryFetcher::default());
+    network.run_admin("revoke york-0").await.unwrap();
+    let revoked = fetcher.fetch_directory(&dialer, &ada.identity, &ada.directory).await.unwrap().unwrap();
+    assert!(revoked.get_node("york-0").is_none());
+    assert_eq!(dialer.get_mode(), None, "the fetch has changed the dial mode for relays");
+
+    let format_service = |index| format!("[[service]]\nname = \"service-{index:030}\"\nsite = \"york\"\nport = 80\n");
+    network.apply_topology(&format!("{TOPOLOGY}{}", (0..400).map(format_service).collect::<String>())).await.unwrap();
+    assert!(fetcher.fetch_directory(&dialer, &ada.identity, &revoked).await.unwrap().is_none());
+    let newest = fetcher.fetch_directory(&dialer, &ada.identity, &revoked).await.unwrap().unwrap();
+    assert!(newest.contents().services.get(format!("service-{:030}", 399).as_str()).is_some());
+
+    network.run_admin("revoke ada").await.unwrap();
+    let result = fetcher.fetch_directory(&dialer, &ada.identity, &revoked).await;
+    assert_eq!(get_refusal(result.map(drop)), weir_directory::AdmissionError::Revoked.into());
+}
+
+#[tokio::test]
 async fn simultaneous_renewals_share_their_writes() {
     let network = Network::start().await;
     let mut nodes = Vec::new();

@@ -99,6 +99,11 @@ impl Dialer {
         Self { step_timeout, ..self }
     }
 
+    /// Returns a dialer that starts with this one's history, and whose dials do not change it.
+    pub fn fork_history(&self) -> Self {
+        Self { history: Arc::new(Mutex::new(*self.lock_history())), ..self.clone() }
+    }
+
     /// Returns the mode that worked last.
     pub fn get_mode(&self) -> Option<Mode> {
         self.lock_history().mode.map(|(mode, _)| mode)

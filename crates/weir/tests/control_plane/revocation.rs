@@ -1,6 +1,6 @@
 //! A revocation or a policy change cuts live streams and refuses new ones within 5 s.
 
-use std::{sync::Mutex, time::SystemTime};
+use std::{net::UdpSocket, sync::Mutex, time::SystemTime};
 
 use toml::toml;
 
@@ -8,6 +8,8 @@ use crate::fixture::*;
 
 /// Keeps the start of one test's 60 relays off the cores on which the other test is being timed.
 static LARGE_NETWORK_LOCK: Mutex<()> = Mutex::new(());
+/// The SOCKS5 reply code.
+const SITE_OFFLINE: u8 = 3;
 
 /// Changes the access of two clients and one service, and checks each change's deadline at every node.
 fn check_enforcement(network: &DevNetwork, label: &str) {
@@ -50,6 +52,23 @@ fn start_large_network() -> DevNetwork {
     start_network(&["--relays=60", "--regions=12", "--clients=3", &EchoService::start().format_argument("withdrawn")])
 }
 
+/// Moves the controller to an address that only the admin and `node` are given. Returns the lock of its port.
+fn move_controller(network: &mut DevNetwork, node: &Node) -> UdpSocket {
+    let (address, lock) = reserve_address();
+    let addresses = vec![address.to_string()];
+    network.get_node(CONTROLLER).kill();
+    edit_table(&network.admin_config, |config| {
+        config.extend(toml! { controller.listen = (addresses[0].clone()) admin.controllers = (addresses.clone()) });
+    });
+    network.restart_node(CONTROLLER);
+    network.run_admin(&["skip-catch-up"]);
+    node.kill();
+    let identity = weir_directory::Identity { controllers: addresses, ..node.load_identity() };
+    node.get_state_directory().save_identity(&identity).unwrap();
+    network.restart_node(&node.name);
+    lock
+}
+
 #[test]
 fn changes_are_enforced_within_five_seconds_on_60_relays() {
     let _guard = LARGE_NETWORK_LOCK.lock();
@@ -60,24 +79,12 @@ fn changes_are_enforced_within_five_seconds_on_60_relays() {
 fn changes_are_enforced_within_five_seconds_when_one_relay_of_60_reaches_the_controller() {
     let _guard = LARGE_NETWORK_LOCK.lock();
     let mut network = start_large_network();
-    // The controller moves to an address that only the admin and one unused relay are given.
-    let (address, _lock) = reserve_address();
-    let addresses = vec![address.to_string()];
     let attached = network.get_node(CONNECTOR).read_events("relay_attached");
     let is_unused = |relay: &&Node| {
         relay.read_role_metric("circuits") == 0 && attached.iter().all(|line| line["relay"] != relay.name)
     };
     let relay = network.select_nodes("relay").into_iter().find(is_unused).unwrap().clone();
-    network.get_node(CONTROLLER).kill();
-    edit_table(&network.admin_config, |config| {
-        config.extend(toml! { controller.listen = (addresses[0].clone()) admin.controllers = (addresses.clone()) });
-    });
-    network.restart_node(CONTROLLER);
-    network.run_admin(&["skip-catch-up"]);
-    relay.kill();
-    let identity = weir_directory::Identity { controllers: addresses, ..relay.load_identity() };
-    relay.get_state_directory().save_identity(&identity).unwrap();
-    network.restart_node(&relay.name);
+    let _lock = move_controller(&mut network, &relay);
     relay.wait_for_events("synchronized", 2);
 
     check_enforcement(&network, "gossip");
@@ -118,4 +125,43 @@ fn revocation_is_enforced_although_the_open_polls_have_gone_silent() {
     let isolated_at = SystemTime::now();
     wait_until("the connector reports its isolation", || connector.read_metric("weir_connector_synchronized") == 0.0);
     assert!(isolated_at.elapsed().unwrap() < 3 * ENFORCEMENT_DEADLINE);
+}
+
+/// Returns a network whose relays and connector hear of no change, as if they withheld it, and the client does reach
+/// the controller.
+fn start_withholding_network() -> (DevNetwork, UdpSocket) {
+    let mut network = start_network(&["--relays=3"]);
+    let client = network.get_node("client-0").clone();
+    let lock = move_controller(&mut network, &client);
+    (network, lock)
+}
+
+#[test]
+fn a_client_in_use_learns_from_a_controller_that_its_connector_is_revoked() {
+    let (network, _lock) = start_withholding_network();
+    let version = network.change_directory(&["revoke", CONNECTOR]);
+    wait_until("streams are refused as offline", || network.open_stream(0, "echo").err() == Some(SITE_OFFLINE));
+    network.get_node("client-0").wait_for_saved_directory(version);
+    assert!(network.get_node(CONNECTOR).read_role_metric("directory_version") < version);
+}
+
+mod known_issues {
+    use std::io::Read;
+
+    use super::*;
+
+    /// X24: the client asks a controller only every 5 minutes.
+    #[test]
+    #[should_panic(expected = "the stream outlasts the revocation")]
+    fn a_connector_is_cut_off_within_five_seconds_although_relays_withhold_its_revocation() {
+        let (network, _lock) = start_withholding_network();
+        let mut stream = network.wait_for_echo_stream(0);
+        wait_until("the client has asked the controller", || {
+            network.get_node(CONTROLLER).read_metrics().keys().any(|series| series.contains(r#"endpoint="fetch""#))
+        });
+        network.change_directory(&["revoke", CONNECTOR]);
+        stream.set_read_timeout(Some(ENFORCEMENT_DEADLINE)).unwrap();
+        let error_kind = stream.read(&mut [0]).map_err(|error| error.kind());
+        assert_eq!(error_kind, Err(std::io::ErrorKind::ConnectionReset), "the stream outlasts the revocation");
+    }
 }
