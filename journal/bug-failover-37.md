@@ -16,7 +16,7 @@ Status: partly fixed
 
 **A whole region.** A second model tester killed a region and the site's connector. At an RTT of 600 ms the refusal took up to 28 s, and 1 of 18 streams timed out (`open_cases.py case=offline relays=9 regions=3 dead=3 rtt=0.6`).
 
-The client left a cut-off entry only when it first recorded that. If the other region's record expired first, it kept building there, without an agreement, until this record expired too. It now renews the record with each build, and leaves the entry whenever the agreement is missing. `routing::every_stream_to_a_site_behind_a_dead_region_is_refused_beside_a_working_site` takes 22 s without that, and allows 10 s. In two reruns all 36 streams were refused, the slowest after 11.4 s.
+The client left a cut-off entry only when it first recorded that. If the other region's record expired first, it kept building there, without an agreement, until this record expired too. It now renews the record with each build, and leaves the entry whenever the agreement is missing. `routing::every_stream_to_a_site_behind_a_dead_region_is_refused_beside_a_working_site` takes 22 s without that, and allows 10 s. In two reruns all 36 streams were refused, the slowest after 11.4 s. In two later ones it took 10.0 s.
 
 **Failed attempts.** Making the agreement final without four further failed builds changed nothing.
 

@@ -2,10 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use weir_directory::{Directory, Name};
+use weir_directory::{Directory, Name, StatusBody};
 
 use super::{Client, requests::OPEN_TIMEOUT};
-use crate::{Instant, endpoint::SessionKey, link::LinkId, wire::Reason};
+use crate::{
+    Instant,
+    endpoint::SessionKey,
+    link::LinkId,
+    wire::{Gossip, Reason},
+};
 
 /// An idle client fetches the directory this often, and ten times in its credential's lifetime, so that it learns of new
 /// relays, controllers and signing keys while the old ones still work.
@@ -27,6 +32,8 @@ pub(super) struct Lookups {
     applied: Option<Arc<Directory>>,
     /// The links whose last answer has left out an update, with their relay's version.
     newer_versions: BTreeMap<LinkId, u64>,
+    /// By site: when the last answer arrived, if it named only connectors that this client knows there.
+    confirmed_sites: BTreeMap<Name, Instant>,
 }
 
 impl Lookups {
@@ -67,6 +74,25 @@ impl Client {
     /// Whether an entry relay has announced a newer version.
     pub(super) fn is_directory_outdated(&self) -> bool {
         self.lookups.newer_versions.values().any(|&version| version > self.directory.version())
+    }
+
+    /// An answer has the status of each connector that the relay's directory gives to `sites`. That shows whether a
+    /// pending update adds a replica.
+    pub(super) fn record_replicas(&mut self, now: Instant, sites: Vec<Name>, answer: &Gossip) {
+        for site in sites {
+            let (known, statuses) = (self.directory.mesh().get_connectors(&site), answer.statuses.iter());
+            let mut connectors = statuses.filter(|(it, _)| matches!(it.status.body, StatusBody::Connector(_)));
+            if connectors.all(|(it, _)| known.contains(&it.status.name) && it.verify(&self.directory)) {
+                self.lookups.confirmed_sites.insert(site, now);
+            } else {
+                self.lookups.confirmed_sites.remove(&site);
+            }
+        }
+    }
+
+    /// Whether an answer from `since` on has shown that the pending update adds no replica to `site`.
+    pub(super) fn are_replicas_known(&self, site: &Name, since: Instant) -> bool {
+        self.lookups.confirmed_sites.get(site).is_some_and(|&time| time >= since)
     }
 
     fn get_answer_time(&self, index: usize) -> Instant {

@@ -45,6 +45,15 @@ pub(super) struct Request {
     precedes_outage: bool,
 }
 
+impl Request {
+    /// Returns the site if one of its connectors has accepted the name and failed to reach the service. Only another
+    /// replica can change that result.
+    fn get_refusing_site(&self) -> Option<&Name> {
+        let has_failed = matches!(self.attempts.last_refusal, Some((Reason::ServiceDown | Reason::Timeout, _)));
+        self.target.as_ref().filter(|_| has_failed && self.attempts.retry_period.is_none()).map(|(_, site)| site)
+    }
+}
+
 /// The refusals of a stream by the connectors of its current target.
 #[derive(Default)]
 struct Attempts {
@@ -196,9 +205,14 @@ impl Client {
                 && self.has_untried_replica(key);
             if target.is_some() && (target != request.target || may_retry) {
                 self.route_stream(now, key);
-            } else if !self.is_directory_current(request.lookup_at)
+            } else if !(self.is_directory_current(request.lookup_at) || self.is_update_irrelevant(key))
                 || (target.is_none() && !self.is_directory_confirmed(now, request.lookup_at))
             {
+                if let Some(site) = request.get_refusing_site().filter(|_| self.is_directory_outdated())
+                    && let Some(link) = self.select_any_entry(now)
+                {
+                    self.entries.request_statuses(now, link, site, now - request.created_at);
+                }
                 self.unresolved_streams.push(key);
             } else if target.is_none() {
                 self.engine.end_stream(now, key, Outcome::Refused(Reason::UnknownService));
@@ -208,6 +222,12 @@ impl Client {
                 self.finish_round(now, key);
             }
         }
+    }
+
+    /// Whether the pending update of the directory cannot change the stream's refusal.
+    fn is_update_irrelevant(&self, key: StreamKey) -> bool {
+        let request = &self.requests[key];
+        request.get_refusing_site().is_some_and(|site| self.are_replicas_known(site, request.created_at))
     }
 
     /// Moves the streams whose `Open` has not left, and whose name has another target in a new directory.
@@ -275,7 +295,9 @@ impl Client {
         let awaits_directory = reason == Reason::SiteOffline && self.is_directory_outdated();
         let awaits_renewal = self.is_renewing && matches!(reason, Reason::Refused(error) if is_outdated(error));
         for key in self.engine.get_stream_keys(session) {
-            if (awaits_renewal || awaits_directory) && self.requests.contains_key(key) {
+            if self.requests.contains_key(key)
+                && (awaits_renewal || (awaits_directory && !self.is_update_irrelevant(key)))
+            {
                 self.engine.restart_stream(now, key);
                 self.requests[key].pending_refusal = Some(reason);
                 self.defer_stream(key, now + MIN_RETRY_DELAY);

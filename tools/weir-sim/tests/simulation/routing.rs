@@ -787,6 +787,50 @@ fn a_refusal_keeps_its_reason_if_a_directory_update_outlasts_the_open() -> TestR
     Ok(())
 }
 
+/// Returns a network in which an update of 200 kB is on its way to the client, which has a session to site 1.
+fn start_slow_update(has_new_replica: bool) -> Result<(Simulation, HostId), Failure> {
+    let mut topology = create_replicated_topology(4);
+    topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(128_000, millis(40)));
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    complete_request(&mut simulation, client, 1)?;
+    add_sites(&mut simulation, 4000)?;
+    if has_new_replica {
+        let replica = simulation.topology().select_hosts(Role::Connector)[0];
+        simulation.get_connector(replica).unwrap().set_services([(get_service_name(1), Default::default())].into());
+        edit_connector(&mut simulation, replica, |it| it.site = get_site_name(1))?;
+    }
+    simulation.run_for(seconds(1))?;
+    Ok((simulation, client))
+}
+
+#[test]
+fn a_refusal_does_not_wait_for_an_update_that_adds_no_replica() -> TestResult {
+    for (site, is_replica_stopped) in [(1, false), (0, false), (0, true)] {
+        let (mut simulation, client) = start_slow_update(false)?;
+        if is_replica_stopped {
+            simulation.inject_fault(Fault::Crash(simulation.topology().select_hosts(Role::Connector)[0]))?;
+        }
+        let handle = simulation.add_stream(StreamPlan { refusal_count: 9, ..create_request(client, site) });
+        assert_eq!(wait_for_outcome(&mut simulation, handle)?, Outcome::Refused(Reason::ServiceDown));
+        let version = simulation.get_client(client).unwrap().directory().version();
+        assert_eq!(version, 1, "site {site}, is_replica_stopped {is_replica_stopped}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_refusal_waits_for_an_update_that_adds_a_replica() -> TestResult {
+    for (extra_site_count, expected) in [(0, Outcome::Complete), (20_000, Outcome::Refused(Reason::ServiceDown))] {
+        let (mut simulation, client) = start_slow_update(true)?;
+        add_sites(&mut simulation, extra_site_count)?;
+        simulation.run_for(seconds(1))?;
+        let handle = simulation.add_stream(StreamPlan { refusal_count: 1, ..create_request(client, 1) });
+        simulation.run_for(seconds(31))?;
+        assert_eq!(get_outcome(&simulation, handle), Some(expected));
+    }
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 

@@ -129,6 +129,8 @@ impl Client {
         let is_behind = !has_update && gossip.directory_version > self.directory.version();
         self.lookups.record_version(id, is_behind.then_some(gossip.directory_version));
         if is_behind {
+            let query = self.entries.find(id).and_then(|entry| entry.sent_query.clone());
+            query.into_iter().for_each(|(sites, _)| self.record_replicas(now, sites, &gossip));
             self.request_tick();
         } else {
             self.links.expect_update(now, id, false);
