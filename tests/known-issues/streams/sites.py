@@ -5,7 +5,7 @@ import tomllib
 
 from harness import *
 
-OLD_BINARY = "/work/team/bin/cdf109b/weir"
+OLD_BINARY = get_option("old_binary", "")
 
 
 def load_topology(network):
@@ -34,7 +34,7 @@ def append_config(network, name, text):
 
 
 def select_old_nodes(network):
-    """old=REGEX runs the matching nodes with cdf109b."""
+    """old=REGEX runs the matching nodes with old_binary=PATH."""
     for name, node in network.nodes.items():
         if re.match(get_option("old", "$^"), name):
             node["command"][0] = OLD_BINARY
