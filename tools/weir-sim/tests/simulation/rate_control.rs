@@ -6,7 +6,8 @@ use std::{ops::Range, time::Duration};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use weir_proto::link::Connection;
 use weir_sim::{
-    Bottleneck, DrawnLink, Expectation, LinkConfig, LinkLocation, LoadResult, LoadTrial, StreamPlan, TcpAlgorithm,
+    Bottleneck, DrawnLink, Expectation, Fault, HostId, LinkConfig, LinkLocation, LoadResult, LoadTrial, Simulation,
+    StreamPlan, TcpAlgorithm,
 };
 
 use crate::support::{TestResult, create_topology, millis, run_until, seconds, start_simulation};
@@ -166,6 +167,46 @@ fn a_longer_route_becomes_the_base_delay() -> TestResult {
             Ok(())
         })?;
         assert!(p99 < millis(90 + added_ms) && goodput_share > 0.8, "{added_ms} ms: {p99:?}, {goodput_share}");
+    }
+    Ok(())
+}
+
+fn measure_download_time(simulation: &mut Simulation, client: HostId) -> Result<Duration, weir_sim::Failure> {
+    simulation.steps_per_conservation_check = 10_000;
+    let (start, handle) = (simulation.now(), simulation.add_stream(StreamPlan::download(client, 0, 48 << 20)));
+    simulation.run_until_streams_closed(&[handle], seconds(200))?;
+    assert!(simulation.get_stream(handle).is_complete());
+    Ok(simulation.now() - start)
+}
+
+#[test]
+fn a_handover_to_a_long_path_is_not_taken_for_a_queue() -> TestResult {
+    for (seed, (idle_seconds, has_earlier_transfer)) in (0..).zip([(0, false), (3, false), (0, true), (3, true)]) {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        simulation.expectation = Expectation::Safety;
+        if has_earlier_transfer {
+            simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(100), 2));
+            simulation.add_stream(StreamPlan::download(client, 0, 1 << 20));
+            simulation.run_for(seconds(3))?;
+        }
+        simulation.update_port(client, |_| "rate=50 delay=350".parse().unwrap());
+        simulation.run_for(seconds(idle_seconds))?;
+        let time = measure_download_time(&mut simulation, client)?;
+        assert!(time < seconds(30), "seed {seed}: {time:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn jitter_does_not_end_the_growth_on_a_long_path() -> TestResult {
+    for seed in 0..2 {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.update_port(client, |_| "rate=50 delay=350 jitter=20".parse().unwrap());
+        [Fault::Crash(client), Fault::Recover(client)].into_iter().try_for_each(|it| simulation.inject_fault(it))?;
+        simulation.run_for(seconds(10))?;
+        let time = measure_download_time(&mut simulation, client)?;
+        assert!(time < seconds(55), "seed {seed}: {time:?}");
     }
     Ok(())
 }

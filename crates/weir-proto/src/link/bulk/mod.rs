@@ -224,7 +224,7 @@ impl BulkTransport {
 
     /// Returns whether the bulk connections have stalled. A report has preceded the pong.
     pub fn handle_pong(&mut self, now: Instant, ping_sent_at: Instant, received_at: u64, rtt: Duration) -> bool {
-        self.ping_baseline.record_delay(received_at.wrapping_sub(ping_sent_at.as_micros()) as u32);
+        self.ping_baseline.record_delay(received_at.wrapping_sub(ping_sent_at.as_micros()) as u32, now - ping_sent_at);
         self.outbound.as_mut().is_some_and(|outbound| outbound.handle_pong(now, ping_sent_at, rtt))
     }
 

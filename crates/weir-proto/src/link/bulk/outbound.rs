@@ -189,7 +189,10 @@ impl Outbound {
         let mut has_loss = false;
         // A saturated node serves its connections late and in turn, which looks like reordering or a retransmission.
         let margin = if report.is_cpu_saturated { MIN_RETRANSMISSION_TIMEOUT } else { REORDERING_MARGIN };
-        for record in sender.detect_losses(now, newest.sent_at - (rtt / 4 + margin)) {
+        // So does one that has been descheduled. The connection that it reads first shows that pause as a rise in delay.
+        let margin = margin + Duration::from_micros(report.delays.map_or(0, |delays| delays.max_rise).into());
+        let max_hold_time = if controller.is_path_long() { rtt / 2 } else { Duration::ZERO };
+        for record in sender.detect_losses(now, newest.sent_at - (rtt / 4 + margin), max_hold_time) {
             controller.record_loss(now, &record);
             has_loss = true;
         }
@@ -266,6 +269,33 @@ mod tests {
             outbound.handle_report(now, report, PingBaseline::default(), &mut BulkConnections::new(true)).unwrap();
             outbound.handle_pong(now, now - RTT, RTT)
         })
+    }
+
+    /// Returns whether a record counts as lost once one that was sent `interval_ms` later has arrived.
+    fn is_overtaken_record_lost(rtt_ms: u64, interval_ms: u64, max_rise_ms: u32) -> bool {
+        let [rtt, interval] = [rtt_ms, interval_ms].map(Duration::from_millis);
+        let (mut outbound, sent_at) = (Outbound::new(rtt), Instant::ZERO + Duration::from_secs(100));
+        for (index, sent_at) in [(0, sent_at), (1, sent_at + interval)] {
+            let header = RecordHeader { sequence: index.into(), sent_at: 0, is_report_requested: false };
+            outbound.record_sent(sent_at, Connection::Bulk(index), header, PACKET_SIZE, true);
+        }
+        let (now, mut connections) = (sent_at + interval + rtt, BulkConnections::new(true));
+        let delays = Some(Delays { min: 0, latest_above_min: 0, max_rise: max_rise_ms * 1000 });
+        let report = Report { record_counts: &[0, 0, 1], delays, is_cpu_saturated: false };
+        outbound.handle_report(now, report, PingBaseline::default(), &mut connections).unwrap();
+        outbound.sender.has_lost_record(Connection::Bulk(0))
+    }
+
+    #[test]
+    fn a_record_that_a_kernel_in_slow_start_holds_for_half_a_long_rtt_is_not_lost() {
+        assert!(!is_overtaken_record_lost(700, 350, 0));
+        assert!(is_overtaken_record_lost(700, 600, 0));
+    }
+
+    #[test]
+    fn a_record_that_is_overtaken_during_a_pause_of_the_receiver_is_not_lost() {
+        assert!(!is_overtaken_record_lost(40, 30, 30));
+        assert!(is_overtaken_record_lost(40, 30, 0) && is_overtaken_record_lost(40, 60, 30));
     }
 
     #[test]

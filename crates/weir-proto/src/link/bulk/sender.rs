@@ -189,8 +189,15 @@ impl BulkSender {
     }
 
     /// Declares lost what was sent before `deadline` and has not arrived, once per recovery of each connection.
-    pub fn detect_losses(&mut self, now: Instant, deadline: Instant) -> impl Iterator<Item = SentRecord> {
+    /// A kernel in slow start holds records back, so a connection without an earlier loss gets `max_hold_time` more.
+    pub fn detect_losses(
+        &mut self,
+        now: Instant,
+        deadline: Instant,
+        max_hold_time: Duration,
+    ) -> impl Iterator<Item = SentRecord> {
         self.ledgers.iter_mut().filter_map(move |ledger| {
+            let deadline = if ledger.threshold.is_infinite() { deadline - max_hold_time } else { deadline };
             let record = *ledger.records.front().filter(|record| record.sent_at < deadline)?;
             ledger.record_loss(now, record.sent_at, ledger.packet_count).then_some(record)
         })
@@ -285,7 +292,8 @@ mod tests {
     fn a_loss_halves_the_window_once_per_recovery_and_it_then_grows_by_a_packet_per_round() {
         let mut sender = BulkSender::default();
         send_packets(&mut sender, FIRST, 1..10);
-        let mut count_losses = |deadline| sender.detect_losses(get_time(100), get_time(deadline)).count();
+        let mut count_losses =
+            |deadline| sender.detect_losses(get_time(100), get_time(deadline), Duration::ZERO).count();
         assert_eq!([1, 2, 9].map(&mut count_losses), [0, 1, 0]);
         sender.apply_counts(&[0, 9], &mut 0).unwrap();
         assert!(sender.has_lost_record(FIRST) && count_window_packets(&sender) == 4.5);

@@ -35,13 +35,19 @@ const COMPETITION_TIMEOUT: f64 = 12.0;
 pub(in crate::link) struct PingBaseline {
     /// With the newest delay. Both are in microseconds, include the offset between the clocks, and wrap.
     min: Option<(u32, u32)>,
+    /// The RTT of the ping with the lowest delay.
+    rtt: Duration,
 }
 
 impl PingBaseline {
-    pub fn record_delay(&mut self, delay: u32) {
+    pub fn record_delay(&mut self, delay: u32, rtt: Duration) {
         let (min, previous) = self.min.unwrap_or((delay, delay));
         let is_new_path = subtract_delays(delay, previous).abs() < FLAT_RANGE / 6.0;
-        self.min = Some((if is_new_path || subtract_delays(delay, min) < 0.0 { delay } else { min }, delay));
+        *self = if is_new_path || subtract_delays(delay, min) < 0.0 {
+            Self { min: Some((delay, delay)), rtt }
+        } else {
+            Self { min: Some((min, delay)), ..*self }
+        };
     }
 }
 
@@ -78,6 +84,8 @@ pub(super) struct Baseline {
     next_drain_at: Instant,
     drain_end: Instant,
     is_drain_result_due: bool,
+    /// The path's RTT before the link's last pause, until the first report after that pause.
+    rtt_before_pause: Option<f64>,
 }
 
 impl Baseline {
@@ -103,8 +111,27 @@ impl Baseline {
     pub fn seed(&mut self, pings: PingBaseline, delays: Delays) {
         let min = pings.min.map(|(min, _)| min).filter(|&min| subtract_delays(delays.min, min) > MAX_ROUTE_CHANGE);
         if let (None, Some(min)) = (self.reference, min) {
-            self.reference = Some((min, 0.0));
+            (self.reference, self.rtt_before_pause) = (Some((min, 0.0)), Some(pings.rtt.as_secs_f64()));
         }
+    }
+
+    pub fn record_pause(&mut self, path_rtt: f64) {
+        self.rtt_before_pause = Some(path_rtt);
+    }
+
+    /// Called before [`Self::record_report`]. Returns whether the path has become much longer during a pause, and then
+    /// takes `delays` as the base. A competitor fills the queue of one direction, while a handover lengthens both.
+    pub fn detect_longer_path(&mut self, rtt: f64, delays: Delays) -> bool {
+        let (Some(old_rtt), Some((sample, old_delay))) = (self.rtt_before_pause.take(), self.reference) else {
+            return false;
+        };
+        let rise = subtract_delays(delays.min, sample);
+        let reverse_rise = rtt - old_rtt - (old_delay + rise) - f64::from(delays.latest_above_min) * 1e-6;
+        let is_longer = rise > MAX_ROUTE_CHANGE.max(old_rtt) && reverse_rise > rise / 2.0;
+        if is_longer {
+            (self.reference, self.foreign_delay, self.observation) = (None, 0.0, None);
+        }
+        is_longer
     }
 
     pub fn drain_end(&self) -> Instant {

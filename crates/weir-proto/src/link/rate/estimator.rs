@@ -15,6 +15,8 @@ const MAX_LEAD: f64 = 3.0;
 const MIN_GROWTH: f64 = 0.01;
 /// Fast growth stops at this part of the rate that trains show.
 const TRAIN_MARGIN: f64 = 0.92;
+/// The growth per round on a long path whose trains show less than it delivers, because jitter has delayed them.
+const MAX_UNCHECKED_GROWTH: f64 = 0.125;
 
 /// The target is the sum of three delays. The first covers the noise of the hosts.
 const MIN_TARGET: f64 = 0.0004;
@@ -223,7 +225,17 @@ impl Estimator {
 
     /// As in TCP, growth follows the bytes that arrive, so it stops when they do.
     fn grow_rate(&mut self, reported_rate: f64, round_fraction: f64) {
-        let headroom = if self.is_probing() && self.train_rate > 0.0 { self.train_rate - self.rate } else { MAX_RATE };
+        let headroom = if !self.is_probing() || self.train_rate == 0.0 {
+            MAX_RATE
+        } else if self.path_rtt > LONG_RTT
+            && self.rate * MAX_JITTER_TARGET > 2.0 * PACKET
+            && self.train_rate < TRAIN_MARGIN * self.delivered_rate
+        {
+            self.growth = self.growth.min(MAX_UNCHECKED_GROWTH);
+            MAX_RATE
+        } else {
+            self.train_rate - self.rate
+        };
         self.growth = self.get_min_growth().max(if headroom > 0.0 { self.growth } else { 0.0 });
         self.rate += (self.growth * reported_rate).min(headroom.max(MIN_GROWTH * reported_rate));
         self.growth = (self.growth * round_fraction.exp2()).min(1.0);

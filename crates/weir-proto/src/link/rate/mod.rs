@@ -211,6 +211,7 @@ impl RateController {
             self.pacer.resume(FIRST_BURST_PACKETS * PACKET, f64::INFINITY);
         }
         self.estimator.resume();
+        self.baseline.record_pause(self.estimator.path_rtt);
         // After a long pause the path may have changed, and the kernel starts from its initial window too.
         if self.is_idle(now) {
             self.baseline.restart(now);
@@ -303,6 +304,11 @@ impl RateController {
         let (rtt, in_flight_bytes) = ((now - record.sent_at).as_secs_f64(), self.count_in_flight_bytes());
         let delay = match delays {
             Some(delays) => {
+                // On a narrow link, the session's own traffic can queue that much in both directions.
+                if self.estimator.get_capacity() > 6.0 * MIN_RATE && self.baseline.detect_longer_path(rtt, delays) {
+                    self.estimator.path_rtt = rtt;
+                    self.estimator.restart();
+                }
                 self.baseline.record_report(now, record, delays, in_flight_bytes, &self.estimator)
                     - self.pacer.coarse_burst.get_slack()
             }
