@@ -95,6 +95,13 @@ impl<K: Copy> Scheduler<K> {
         }
     }
 
+    /// The same for flows that may be created at any rate. All sparse ones together take at most every other quantum.
+    pub fn charge_current_with_sparse_limit(&mut self, cell_count: usize) {
+        let sparse_count = if self.is_sparse_turn() { cell_count.min(QUANTUM.into()) as u8 } else { 0 };
+        self.charge_current(cell_count, false);
+        self.burst_spent = self.burst_spent.saturating_add(sparse_count);
+    }
+
     /// Handles a current flow that has nothing to send, and returns whether it left the scheduler. Outside a burst, a
     /// sparse flow first passes through the backlogged list, so that pausing between cells cannot starve the others.
     pub fn retire_current(&mut self, is_in_burst: bool) -> bool {
@@ -111,7 +118,9 @@ impl<K: Copy> Scheduler<K> {
             self.sparse_spent = 0;
             self.sparse.pop_front()
         } else {
-            (self.backlogged_spent, self.burst_spent, self.extra_spent) = (0, 0, 0);
+            // A flow that has sent nothing does not use up the turn of the backlogged ones.
+            self.burst_spent = self.burst_spent.min(QUANTUM).saturating_sub(self.backlogged_spent);
+            (self.backlogged_spent, self.extra_spent) = (0, 0);
             self.backlogged.pop_front()
         }
     }

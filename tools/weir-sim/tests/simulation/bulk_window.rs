@@ -87,3 +87,25 @@ fn a_long_transfer_advances_while_short_ones_fill_the_link() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn a_reply_advances_while_new_streams_fill_the_link() -> TestResult {
+    for (create_plan, file_size) in [StreamPlan::download, StreamPlan::upload].into_iter().zip([6000, 3000]) {
+        let mut topology = create_topology(3);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(2_000_000, millis(40)));
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        simulation.steps_per_conservation_check = 1000;
+        let mut files = [(); 100].map(|()| simulation.add_stream(create_plan(client, 0, file_size)));
+        let reply = simulation.add_stream(StreamPlan { start_delay: seconds(5), ..create_plan(client, 0, 100_000) });
+        for _ in 0..1200 {
+            simulation.run_for(millis(10))?;
+            for file in &mut files {
+                if simulation.get_stream(*file).is_complete() {
+                    *file = simulation.add_stream(create_plan(client, 0, file_size));
+                }
+            }
+        }
+        assert_eq!(count_read_bytes(&simulation, &[reply]), 100_000, "file_size = {file_size}");
+    }
+    Ok(())
+}

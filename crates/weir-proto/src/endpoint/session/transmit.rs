@@ -226,7 +226,7 @@ impl Engine {
                 return;
             }
             let cell_count = ((sender.end() - start) as usize).div_ceil(CELL_SIZE);
-            scheduler.charge_current(cell_count * window.get_turn_divisor(), false);
+            scheduler.charge_current_with_sparse_limit(cell_count * window.get_turn_divisor());
             self.finish_stream_turn(now, stream_key);
         }
     }
