@@ -51,8 +51,8 @@ static ANSWER_SOURCES: Mutex<BTreeMap<String, Option<AnswerSource>>> = Mutex::ne
 
 #[derive(Clone, PartialEq, Eq)]
 enum AnswerSource {
-    /// The hosts file, or another source that precedes DNS.
-    BeforeDns,
+    /// The other sources that precede DNS have no variant, because `getent` reports their outage like a removal.
+    HostsFile,
     /// With the absolute name.
     Dns(String),
 }
@@ -86,9 +86,10 @@ pub fn look_up_name(
 ) -> io::Result<Answer> {
     let (sender, receiver) = mpsc::channel();
     let dns_priority = parse_dns_priority(&read_system_file("/etc/nsswitch.conf")?.unwrap_or_default());
-    let is_listed = is_in_hosts_file(name)? || is_in_earlier_source(name, &dns_priority)?;
+    let has_hosts_entry = is_in_hosts_file(name)?;
+    let is_listed = has_hosts_entry || is_in_earlier_source(name, &dns_priority)?;
     let previous_source = ANSWER_SOURCES.lock().get(name).cloned().flatten();
-    if !is_listed && previous_source == Some(AnswerSource::BeforeDns) {
+    if !has_hosts_entry && previous_source == Some(AnswerSource::HostsFile) {
         discard_answer();
     }
     if !is_listed
@@ -108,7 +109,7 @@ pub fn look_up_name(
     let result = receiver.recv().ok().flatten();
     let source = match &result {
         Some(SearchResult::Found(name, _) | SearchResult::Failed(name, _)) => Some(AnswerSource::Dns(name.clone())),
-        _ => is_listed.then_some(AnswerSource::BeforeDns),
+        _ => has_hosts_entry.then_some(AnswerSource::HostsFile),
     };
     let answer = match result {
         Some(SearchResult::Found(_, answer)) => answer,

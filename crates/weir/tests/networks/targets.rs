@@ -439,15 +439,21 @@ fn refused_search_domain_leads_to_no_other_domain_and_drops_no_address() {
     client.open_stream("echo", ECHO_PORT).unwrap();
 }
 
-/// An NSS module that resolves only `listed`, to 127.0.0.1.
+/// An NSS module that resolves only `listed`, to 127.0.0.1, and is unavailable while `$OUTAGE_PATH` exists.
 const NSS_MODULE_SOURCE: &str = r#"
 #include <netdb.h>
 #include <nss.h>
+#include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 enum nss_status _nss_mock_gethostbyname2_r(const char *name, int family, struct hostent *result, char *buffer,
                                            size_t size, int *error, int *host_error) {
     static char address[] = {127, 0, 0, 1}, *addresses[] = {address, NULL};
+    if (access(getenv("OUTAGE_PATH"), F_OK) == 0) {
+        *host_error = TRY_AGAIN;
+        return NSS_STATUS_UNAVAIL;
+    }
     if (strcmp(name, "listed") != 0 || family != AF_INET) {
         *host_error = HOST_NOT_FOUND;
         return NSS_STATUS_NOTFOUND;
@@ -457,13 +463,8 @@ enum nss_status _nss_mock_gethostbyname2_r(const char *name, int family, struct 
 }
 "#;
 
-#[test]
-fn earlier_nss_source_overrides_dns_and_adds_no_dns_timeout() {
-    require_lab!();
-    let mut deployment = start_deployment(3);
-    serve_dns(&deployment.connector, "127.0.0.1", |name, is_ipv4| {
-        is_ipv4.then(|| (0, vec![127, 0, 0, if name.starts_with(b"\x04echo") { 1 } else { 2 }]))
-    });
+/// Returns the module's `OUTAGE_PATH`.
+fn install_nss_module(deployment: &mut Deployment) -> std::path::PathBuf {
     let directory = deployment.directory().to_owned();
     fs::write(directory.join("mock.c"), NSS_MODULE_SOURCE).unwrap();
     let script = "cd \"$0\"; cc -shared -fPIC -o libnss_mock.so.2 mock.c
@@ -471,6 +472,35 @@ fn earlier_nss_source_overrides_dns_and_adds_no_dns_timeout() {
         echo 'options timeout:30' >>/etc/resolv.conf";
     read_output(deployment.connector.host.command("sh").args(["-ec", script]).arg(&directory));
     deployment.connector.environment.push(("LD_LIBRARY_PATH".into(), directory.to_str().unwrap().into()));
+    let outage_path = directory.join("outage");
+    deployment.connector.environment.push(("OUTAGE_PATH".into(), outage_path.to_str().unwrap().into()));
+    outage_path
+}
+
+#[test]
+fn address_outlasts_an_outage_of_both_its_nss_source_and_dns() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    serve_dns(&deployment.connector, "127.0.0.1", |_, _| None);
+    let outage_path = install_nss_module(&mut deployment);
+    set_echo_target(&mut deployment, &format!("listed:{ECHO_PORT}"));
+    let client = deployment.start_client("laptop");
+    open_echo_stream(&client);
+    fs::write(outage_path, "").unwrap();
+    for _ in 0..3 {
+        thread::sleep(Duration::from_millis(1100));
+        open_echo_stream(&client);
+    }
+}
+
+#[test]
+fn earlier_nss_source_overrides_dns_and_adds_no_dns_timeout() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    serve_dns(&deployment.connector, "127.0.0.1", |name, is_ipv4| {
+        is_ipv4.then(|| (0, vec![127, 0, 0, if name.starts_with(b"\x04echo") { 1 } else { 2 }]))
+    });
+    install_nss_module(&mut deployment);
     for host in ["listed", "echo"] {
         set_echo_target(&mut deployment, &format!("{host}:{ECHO_PORT}"));
         open_echo_stream(&deployment.start_client(&format!("{host}-client")));
