@@ -21,3 +21,5 @@ The client left a cut-off entry only when it first recorded that. If the other r
 **Failed attempts.** Making the agreement final without four further failed builds changed nothing.
 
 **Still open.** The refusal should take 2 s. A relay knows only of its own failed links, so the client tries each dead last relay from a second region, at three round trips each. `routing::known_issues` has that as an expected failure.
+
+With two regions of which one is down, no second region can agree, and a stream waits for the open timeout of 30 s ([failover-92](bug-failover-92.md)).

@@ -28,8 +28,8 @@ pub(super) struct Isolation {
     listed: BTreeMap<Name, (Vec<Name>, Instant)>,
     /// The entry relay of a failed build, and the relay that the build could not reach.
     failed: BTreeMap<(Name, Name), Instant>,
-    /// A site, and an entry relay that reaches none of its last relays.
-    cut_off: BTreeMap<(Name, Name), Instant>,
+    /// A site, the connectors that a session excludes, and an entry relay that reaches no last relay of the others.
+    cut_off: BTreeMap<(Name, Vec<Name>, Name), Instant>,
     pub failed_hops: FailedHops,
 }
 
@@ -44,7 +44,7 @@ impl Isolation {
 
     pub fn record_success(&mut self, entry: &Name, site: &Name) {
         self.failed.retain(|(other, _), _| other != entry);
-        self.cut_off.retain(|(other, _), _| other != site);
+        self.cut_off.retain(|(other, ..), _| other != site);
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
@@ -71,7 +71,9 @@ impl Client {
     /// whether it did. A later build may try it all the same, since its reports can be outdated.
     pub(super) fn leave_isolated_entry(&mut self, now: Instant, key: SessionKey, entry: &Name) -> bool {
         let (site, unreachable) = (&self.sessions[key].route.site, self.isolation.list_unreachable(entry));
-        let connectors = self.directory.mesh().get_connectors(site);
+        let excluded = self.get_excluded_connectors(key).to_vec();
+        let connectors: Vec<_> =
+            self.directory.mesh().get_connectors(site).iter().filter(|it| !excluded.contains(it)).collect();
         let lasts: Vec<_> =
             self.statuses.iter().filter(|it| connectors.iter().any(|name| has_connector(it, name))).collect();
         let partition_size = MIN_PARTITION_SIZE.min(self.directory.mesh().relay_count().div_ceil(3));
@@ -80,12 +82,13 @@ impl Client {
         if !is_cut_off {
             return false;
         }
-        let is_known = self.isolation.cut_off.insert((site.clone(), entry.clone()), now + FAILURE_PENALTY).is_some();
+        let is_known =
+            self.isolation.cut_off.insert((site.clone(), excluded, entry.clone()), now + FAILURE_PENALTY).is_some();
         // The entry stays while others agree with it, and is left when their reports have expired.
         if self.is_site_unreachable(key) || (is_known && self.is_penalized(now, entry)) {
             return false;
         }
-        let is_cut_off = |name: &Name| self.isolation.cut_off.keys().any(|(_, other)| other == name);
+        let is_cut_off = |name: &Name| self.isolation.cut_off.keys().any(|(.., other)| other == name);
         self.penalties.retain(|name, _| !unreachable.contains(name) || is_cut_off(name));
         let region = self.directory.get_relay_region(entry);
         let neighbors = self
@@ -98,11 +101,18 @@ impl Client {
         true
     }
 
+    /// The connectors that have refused the session's streams, until the session has one of its own.
+    fn get_excluded_connectors(&self, key: SessionKey) -> &[Name] {
+        if self.engine.sessions[key].peer.is_none() { &self.sessions[key].excluded_connectors } else { &[] }
+    }
+
     /// Whether enough entry relays agree that the last relays of the session's site are unreachable.
     pub(super) fn is_site_unreachable(&self, key: SessionKey) -> bool {
-        let entries = self.isolation.cut_off.keys().filter(|(site, _)| *site == self.sessions[key].route.site);
+        let entries = self.isolation.cut_off.keys().filter(|(site, excluded, _)| {
+            *site == self.sessions[key].route.site && excluded == self.get_excluded_connectors(key)
+        });
         match self.directory.mesh().regions().nth(1) {
-            Some(_) => entries.map(|(_, entry)| self.get_region(entry)).collect::<BTreeSet<_>>().len() > 1,
+            Some(_) => entries.map(|(.., entry)| self.get_region(entry)).collect::<BTreeSet<_>>().len() > 1,
             None => entries.count() >= ENTRY_QUORUM,
         }
     }

@@ -279,7 +279,7 @@ impl Client {
                     self.engine.end_stream(now, key, Outcome::Refused(reason));
                 }
                 _ if now - request.created_at >= OPEN_TIMEOUT => {
-                    let refusal = request.pending_refusal.filter(|_| session.is_none());
+                    let refusal = request.pending_refusal.filter(|_| stream.phase == Phase::Unsent);
                     self.engine.end_stream(now, key, refusal.map_or(Outcome::Reset(Reason::Timeout), Outcome::Refused));
                 }
                 _ => check_at = check_at.min(request.created_at + OPEN_TIMEOUT),

@@ -831,6 +831,56 @@ fn a_refusal_waits_for_an_update_that_adds_a_replica() -> TestResult {
     Ok(())
 }
 
+/// Partitions the client's region from two others for `duration`, and returns the outcome of a stream that the replica
+/// in that region then refuses.
+fn open_behind_partition(seed: u64, duration: Duration) -> Result<Option<Outcome>, Failure> {
+    let mut topology = Topology::default();
+    let relays: Vec<_> = (0..9).map(|index| topology.add_relay(index / 3)).collect();
+    let connectors = [0, 1].map(|region| topology.add_connector(region, 0));
+    topology.add_client(0, AccessLink::BROADBAND);
+    let (mut simulation, client) = start_simulation(topology, seed)?;
+    simulation.expectation = Expectation::Safety;
+    simulation.run_for(seconds(10))?;
+    for &inner in relays[..3].iter().chain(&connectors[..1]) {
+        for &outer in relays[3..].iter().chain(&connectors[1..]) {
+            simulation.inject_fault(Fault::CutPair(inner, outer))?;
+            simulation.inject_fault(Fault::CutPair(outer, inner))?;
+        }
+    }
+    simulation.run_for(duration)?;
+    let handle = simulation.add_stream(StreamPlan { refusal_count: 1, ..create_request(client, 0) });
+    simulation.run_for(seconds(5))?;
+    Ok(get_outcome(&simulation, handle))
+}
+
+#[test]
+fn a_refused_stream_reaches_a_replica_behind_a_partition() -> TestResult {
+    for (seed, duration) in (0..6).flat_map(|seed| [(seed, seconds(10)), (seed, seconds(300))]) {
+        assert_eq!(open_behind_partition(seed, duration)?, Some(Outcome::Complete), "seed {seed}, {duration:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_refusal_keeps_its_reason_beside_a_replica_in_a_dead_region() -> TestResult {
+    for (region_count, delay) in [2, 3].into_iter().flat_map(|it| [(it, seconds(10)), (it, seconds(300))]) {
+        let mut topology = Topology::default();
+        let relays: Vec<_> = (0..5 * region_count).map(|index| topology.add_relay(index / 5)).collect();
+        let connectors = [0, 1].map(|region| topology.add_connector(region, 0));
+        topology.add_client(0, AccessLink::BROADBAND);
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.run_for(seconds(10))?;
+        relays[5..10].iter().chain(&connectors[1..]).try_for_each(|&it| simulation.inject_fault(Fault::Crash(it)))?;
+        simulation.run_for(delay)?;
+        let handle = simulation.add_stream(StreamPlan { refusal_count: 9, ..create_request(client, 0) });
+        simulation.run_for(seconds(31))?;
+        let expected = Some(Outcome::Refused(Reason::ServiceDown));
+        assert_eq!(get_outcome(&simulation, handle), expected, "{region_count} regions, {delay:?}");
+    }
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 
