@@ -181,13 +181,14 @@ impl<'a> QuoteChecker<'a> {
         None
     }
 
-    /// Whether `field` has white space after each delimiter and no sign of a row: an email address, a ditto mark at its
-    /// start, or a listed group beside a delimiter.
+    /// Whether `field` has white space after each delimiter and no sign of a row: an email address, ditto marks, or
+    /// a listed group beside a delimiter.
     fn is_free_text(&self, field: &str) -> bool {
         let text = strip_quotes(field).unwrap_or(field);
         let is_listed_group = |word: &str| word.parse().is_ok_and(|name: Name| self.listed_groups.contains(&name));
         let has_row_sign = text.contains('@')
-            || text.starts_with([self.delimiter, '\n'])
+            || text.starts_with(self.delimiter)
+            || (text.starts_with('\n') && text.trim_end_matches(' ').ends_with([self.delimiter, '\n']))
             || (text.contains(self.delimiter) && split_groups(text).any(is_listed_group));
         !has_row_sign && text.split(self.delimiter).skip(1).all(|part| part.starts_with([' ', '\n']))
     }
@@ -332,6 +333,7 @@ mod tests {
             "groups,address,phone,user,site\nit,\"12 Dock Road\nHull, HU1 2AB\",123,bo,York\n",
             "user,address,person,groups\nbo,\"1 High St\nYork, UK\",\"Berg, Bo\",it\n",
             "site,user,groups,id,department\nYork,bo,\"it\n\",1001,IT\n",
+            "user,address,groups\nbo,\"\n1 High St\nYork, UK\",it\n",
             "user,note,groups\nbo,\"on leave,\nback in May\",it\n",
         ] {
             assert_eq!(summarize_rows(text).unwrap(), ["bo: it"], "{text:?}");
