@@ -36,6 +36,7 @@ const IPV4_WAIT: Duration = Duration::from_secs(3);
 const IPV6_WAIT: Duration = Duration::from_millis(500);
 /// The head start of each search name over the next. Their timeouts overlap, and their results count in order.
 const SEARCH_STAGGER: Duration = Duration::from_millis(25);
+const HOSTS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The queries for one family, if the responses have an alias without its addresses.
 const MAX_ALIAS_QUERY_COUNT: usize = 8;
 /// The default of resolv.conf(5).
@@ -86,10 +87,11 @@ pub fn look_up_name(
 ) -> io::Result<Answer> {
     let (sender, receiver) = mpsc::channel();
     let dns_priority = parse_dns_priority(&read_system_file("/etc/nsswitch.conf")?.unwrap_or_default());
-    let has_hosts_entry = is_in_hosts_file(name)?;
+    let mut has_hosts_entry = is_in_hosts_file(name)?;
     let is_listed = has_hosts_entry || is_in_earlier_source(name, &dns_priority)?;
     let previous_source = ANSWER_SOURCES.lock().get(name).cloned().flatten();
-    if !has_hosts_entry && previous_source == Some(AnswerSource::HostsFile) {
+    let is_entry_removed = !has_hosts_entry && previous_source == Some(AnswerSource::HostsFile);
+    if is_entry_removed {
         discard_answer();
     }
     if !is_listed
@@ -106,7 +108,17 @@ pub fn look_up_name(
         );
     }
     drop(sender);
-    let result = receiver.recv().ok().flatten();
+    let result = loop {
+        match receiver.recv_timeout(HOSTS_POLL_INTERVAL) {
+            // A file that is being rewritten lacks its entries for a moment.
+            Err(mpsc::RecvTimeoutError::Timeout) if is_entry_removed && is_in_hosts_file(name)? => {
+                has_hosts_entry = true;
+                break None;
+            }
+            Err(mpsc::RecvTimeoutError::Timeout) => {}
+            result => break result.ok().flatten(),
+        }
+    };
     let source = match &result {
         Some(SearchResult::Found(name, _) | SearchResult::Failed(name, _)) => Some(AnswerSource::Dns(name.clone())),
         _ => has_hosts_entry.then_some(AnswerSource::HostsFile),

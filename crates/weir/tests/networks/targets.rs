@@ -386,6 +386,31 @@ fn removed_hosts_entry_ends_its_address_without_dns() {
 }
 
 #[test]
+fn hosts_entry_that_returns_ends_the_wait_for_dns() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    let is_queried = Arc::new(Mutex::new(false));
+    let query_flag = is_queried.clone();
+    serve_dns(&deployment.connector, "127.0.0.1", move |name, _| {
+        *query_flag.lock().unwrap() |= name.starts_with(b"\x04dual");
+        None
+    });
+    let settings = "nameserver 127.0.0.1\noptions timeout:30\n";
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
+    add_dual_stack_name(&deployment);
+    set_echo_target(&mut deployment, &format!("dual.example:{ECHO_PORT}"));
+    let client = deployment.start_client("laptop");
+    open_echo_stream(&client);
+    deployment.publish_names(&deployment.connector.host);
+    thread::sleep(Duration::from_millis(1100));
+    thread::scope(|scope| {
+        scope.spawn(|| open_echo_stream(&client));
+        wait_until("the connector asks DNS", || *is_queried.lock().unwrap());
+        add_dual_stack_name(&deployment);
+    });
+}
+
+#[test]
 fn deleted_record_ends_its_address_while_the_next_search_name_is_unanswered() {
     require_lab!();
     let mut deployment = start_deployment(3);
