@@ -14,6 +14,6 @@ Found by a model tester of core, with no fault.
 
 **Test.** `bulk_window::a_reply_advances_while_new_streams_fill_the_link`, whose reply stopped at 4,938 bytes without the fix.
 
-**Rerun.** `small_requests_starve_reply.py reply_size=50000`: the reply arrived in 1.6 s, in one run.
+**Rerun.** The tester's script was lost, so it was written again: 100 loops fetch 6 KB each over 2 Mbit/s. In one run each, a reply of 50 KB had not arrived after 25 s without the fix, and took 6.1 s with it.
 
 **Cost.** When new streams fill the link, they get half of it beside longer replies instead of all.

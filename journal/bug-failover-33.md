@@ -13,3 +13,5 @@ In the two that were traced, a second subflow's queue kept the link busy for sec
 **Test.** `failure::narrowband::no_stream_waits_5_s_for_data` now also runs 14, 37, 39 and 123. Seeds 14 and 123 failed just before the fix.
 
 **Cost.** About 5% more bytes on such paths, by calculation.
+
+**Other faults.** With phases 0 to 99, the scenario of `streams_on_a_busy_narrowband_link_resume_within_5_seconds` fails in 7 of 200 runs: phases 40, 60, 72, 81, 89 (twice) and 98. They were not traced.

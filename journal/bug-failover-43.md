@@ -7,10 +7,12 @@ Found by a model tester of core: 40 clients download through a site link of 2 Mb
 **Cause.** Nothing limits the sum of the links' minimum rates, so the queue overflows. The connector then counted every relay that had lost one link as failed.
 
 **Fix.** A relay with any admitted link works, and failures at several relays that are back count as the site's own. The overload and its interruptions remain,
-and need a limit across links, which was not tried. One lead is that links take each other's queue for other TCP traffic (link/rate/baseline.rs).
+and need a limit across links, which is not implemented. One lead is that links take each other's queue for other TCP traffic (link/rate/baseline.rs).
 
 **Tests.** `a_stream_survives_the_loss_of_a_link_from_its_connector_to_every_relay` failed before the fix. `known_issues::many_links_that_share_one_slow_port_interrupt_no_stream` shows the rest.
 
 **Rerun.** `core/busy_site_link.py`: 0 resets and 228 interruptions in one run, after 16 and 180 in one just before the fix.
 
 **Cost.** None known.
+
+**Failed attempt.** A limit on the sum of a connector's links, set by the delay of their pings, passed the expected-failure test and that of [limits-22](bug-limits-22.md). Its first version slowed fast ports, and its last one was not checked on real processes, so it was left out. No rule within one link was enough.

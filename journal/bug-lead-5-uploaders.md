@@ -13,4 +13,6 @@ A model tester saw it once, and did not isolate it.
 **Reruns.** `relay/full_relay_directory_update.py limit_mib=4 idle_clients=300 uploads=300 ramp=5 services=8000`: no link closed, and 0 of
 603 streams interrupted. The binary of cdf109b also passes that load with `services=2`, so the tester's own case was not reproduced.
 
+**Still open.** In the simulator, 300 uploaders on 4 MiB relays make a link of a 10 Mbit/s site go silent, which interrupts streams. `slow_ports::known_issues::many_uploaders_on_small_relays_interrupt_no_stream` shows it. Whether the cause is the relays' memory or the shared port of [failover-45](bug-failover-45.md) was not isolated.
+
 **Cost.** See bug-limits-1.md.

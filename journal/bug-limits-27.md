@@ -16,12 +16,12 @@ Found by CI: on a loaded machine, `windows_grow_on_a_satellite_link` and `downlo
 
 **Fix.** The reordering margin includes the report's largest rise in delay, which shows the pause. If the first report after an idle period shows both directions much slower, that is the new base. On a long path, a connection without an earlier loss gets half an RTT more before a record counts as lost. Where trains show less than is delivered, the rate grows by up to 12.5% in a round.
 
-**Still open.** The last cause: at an RTT of 700 ms, each move costs about 12 s.
+**Still open.** The last cause: at an RTT of 700 ms, each move costs 9 to 12 s, which `rate_control::known_issues::a_move_on_a_long_path_keeps_the_rate` shows. Under load, a new link's rate also sometimes falls from 40 to between 5 and 13 kB/s, probably after a delayed first train, which costs 5 to 10 s.
 
 **Failed attempts.** Requiring a planned move to gain against the measured RTT changed nothing that a test could show: a degraded relay also asks its circuits to leave. Ignoring a spike of 200 ms on a path with a much longer RTT made `streams_on_a_busy_narrowband_link_resume_within_5_seconds` fail, and was removed.
 
 **Tests.** `rate_control::a_handover_to_a_long_path_is_not_taken_for_a_queue`, `rate_control::jitter_does_not_end_the_growth_on_a_long_path`, and two tests of losses in link/bulk/outbound.rs. All fail without the fix.
 
-**Rerun.** These runs still had that rule for spikes. Beside 15 busy loops, 30 of 30 runs of the first test passed, on a machine that was less loaded than before. With random stops, 24 of 24 runs of the second passed, and the slowest download took 12 s instead of over 29 s.
+**Rerun.** The first test passed 19 of 20 runs beside a full CI run and other scenarios on the same five CPUs. That failure was not traced. The second passed 20 of 20 there, with random stops. With the removed rule for spikes, the first passed 24 of 24 runs beside 12 busy loops, in 41 to 50 s, while the old code failed 1 of 16. With random stops at a load average of 119 on 32 CPUs, both failed 6 of 6.
 
 **Cost.** A loss can be noticed one report later, and on a long path a connection's first one half an RTT later. Growth there can overshoot by an eighth of the rate. With 60 ms of jitter after a handover, an earlier version's simulated download took 80 s instead of 55 s, because the link no longer competes by mistake.

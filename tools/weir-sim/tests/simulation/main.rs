@@ -21,4 +21,5 @@ mod routing;
 mod saturation;
 mod seeds;
 mod shares;
+mod slow_ports;
 mod support;

@@ -293,3 +293,25 @@ fn connections_that_loss_has_added_retire_and_return() -> TestResult {
     }
     Ok(())
 }
+
+/// Open bugs. Each test is expected to fail.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the move delayed the download")]
+    fn a_move_on_a_long_path_keeps_the_rate() {
+        let [expected_time, time] = [false, true].map(|has_move| {
+            let (mut simulation, client) = start_simulation(create_topology(6), 0).unwrap();
+            simulation.expectation = Expectation::Safety;
+            simulation.update_port(client, |_| "rate=50 delay=350".parse().unwrap());
+            let keystrokes = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(100), 2));
+            simulation.run_for(seconds(20)).unwrap();
+            if has_move {
+                simulation.schedule_fault(seconds(14), Fault::Drain(simulation.get_path(keystrokes).unwrap()[0]));
+            }
+            measure_download_time(&mut simulation, client).unwrap()
+        });
+        assert!(time < expected_time + seconds(3), "the move delayed the download from {expected_time:?} to {time:?}");
+    }
+}

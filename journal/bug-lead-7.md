@@ -1,0 +1,11 @@
+# lead-7: busy narrow links delay keystrokes and interrupt streams
+
+Status: open
+
+Found by a model tester of streams: data sent with 64 opens delayed keystrokes by 18 s at 128 kbit/s.
+
+**Cause.** Each open takes its first data along on the interactive lane, which nothing paces. Four downloads at that rate can also interrupt streams, because the link takes its own queue for other traffic's.
+
+**Failed attempts.** Moving writes above 256 bytes to the paced lanes, while 10 KiB of the interactive lane are unacknowledged, passed the test of the opens. It was not checked on real processes, so it was left out. For the downloads, requiring a short spacing of record pairs changed nothing.
+
+**Tests.** `data_that_is_sent_with_many_opens_is_paced` and `downloads_at_128_kbit_s_interrupt_no_stream` in `slow_ports::known_issues` are expected to fail.

@@ -1,0 +1,55 @@
+//! Transfers that start together on a slow port should neither interrupt streams nor delay keystrokes for long.
+
+/// Open bugs. A test that depends on one seed's timing prints its result instead of asserting it.
+mod known_issues {
+    use std::time::Duration;
+
+    use weir_directory::Role;
+    use weir_sim::{AccessLink, Expectation, StreamPlan};
+
+    use crate::support::*;
+
+    const NARROW_LINK: &str = "rate=0.128 delay=50 queue=500";
+
+    #[test]
+    #[should_panic(expected = "latency = ")]
+    fn data_that_is_sent_with_many_opens_is_paced() {
+        let (mut simulation, client) = start_simulation(create_topology(6), 1).unwrap();
+        simulation.expectation = Expectation::Safety;
+        simulation.update_port(client, |_| NARROW_LINK.parse().unwrap());
+        let keystrokes = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(500), 1000));
+        simulation.run_for(seconds(10)).unwrap();
+        (0..64).for_each(|_| _ = simulation.add_stream(StreamPlan::upload(client, 0, 10_000)));
+        simulation.run_for(seconds(90)).unwrap();
+        let latency = Duration::from_micros(simulation.get_stream(keystrokes).latency_micros.max());
+        assert!(latency < seconds(3), "latency = {latency:?}");
+    }
+
+    #[test]
+    fn downloads_at_128_kbit_s_interrupt_no_stream() {
+        let result = (1..=24).try_for_each(|seed| {
+            let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+            simulation.update_port(client, |_| NARROW_LINK.parse().unwrap());
+            simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(500), 1000));
+            simulation.run_for(seconds(10))?;
+            (0..4).for_each(|_| _ = simulation.add_stream(StreamPlan::download(client, 0, 1_000_000)));
+            simulation.run_for(seconds(60))
+        });
+        println!("known issue: {result:?}");
+    }
+
+    #[test]
+    fn many_uploaders_on_small_relays_interrupt_no_stream() {
+        let mut topology = create_topology(3);
+        topology.relay_config.total_buffer_limit = 4 << 20;
+        let clients = [(); 300].map(|()| topology.add_client(0, AccessLink::BROADBAND));
+        let connector = topology.select_hosts(Role::Connector)[0];
+        let result = start_simulation(topology, 1).and_then(|(mut simulation, _)| {
+            simulation.steps_per_conservation_check = 10_000;
+            simulation.update_port(connector, |link| link.with_rate_mbit(10.0).with_queue_time(millis(20)));
+            clients.iter().for_each(|&client| _ = simulation.add_stream(StreamPlan::upload(client, 0, 1 << 30)));
+            simulation.run_for(seconds(30))
+        });
+        println!("known issue: {result:?}");
+    }
+}
