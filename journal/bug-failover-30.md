@@ -8,6 +8,7 @@ Found by a model tester with `scenarios/restart-storm.toml --variant seventh`.
 
 **Change.** [The rule for resets](bug-failover-1.md) removes both limits. The losses remain, and their cause is not known.
 
-**Rerun.** The scenario lost 30 and 2 streams in two runs. The 30 were reset as `client_link_lost`.
+**Rerun.** The scenario lost 30 and 2 streams in two runs. The 30 were reset as `client_link_lost`. One later run each before and after the changes for
+[failover-70](bug-failover-70.md) lost none. Those changes concern silent links, not crashes, so this is no fix.
 
 **Test.** `failover-30` of `tests/known-issues`, which is expected to fail.

@@ -24,4 +24,8 @@ lost streams after successive crashes. Dialing a third entry at the first bypass
 **Test.** `failure::degraded::data_leaves_two_intermittent_paths_within_5_seconds`. Of its rounds, 12 of 240 took about 5 s or longer before the fix, and none of 1,200 after it; the longest took 3.9 s.
 Paths are still chosen by inference, so this is no bound.
 
+**Rerun.** 14 of 16 runs of `double_degradations` passed, as did 4 of 4 of `cut_connections` and 2 of 4 of `degraded_relays`. One failure is [failover-95](bug-failover-95.md).
+The other three came while up to four networks and five simulator threads shared five CPUs, and new streams took 0.14 to 0.41 s without any fault. They were `slow_path`,
+and in one run also a pause of 0.5 s that ended 5.4 s after the fault, and a late reset between two faults.
+
 **Cost.** More builds on a lossy access link. In 10 simulated minutes: 33 against 35 at 2% loss, 47 against 26 at 5%, and 239 against 91 at 20%. Keystroke p99 stayed within 10%.

@@ -9,12 +9,14 @@ use super::{
 use crate::{
     Instant,
     endpoint::{CircuitKey, Engine, SessionKey},
-    wire::{Break, Signal, Teardown},
+    wire::{Break, Reason, Signal, Teardown},
 };
 
 /// Idle sessions exchange their `Break`s within this time. All at once, those of a failed relay would queue ahead of
 /// other sessions' keystrokes. See `journal/failover-storm.md`.
 pub(crate) const IDLE_SPREAD: Duration = Duration::from_millis(900);
+/// A failure that made a session leave a subflow must be reported within this time.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Session {
     /// Both ends have left the subflow of `circuit` while it worked, so its loss no longer interrupts a stream.
@@ -33,7 +35,13 @@ impl Engine {
         let Some(index) = session.find_index(circuit) else { return };
         let is_carrier = session.subflows[..index].iter().all(Subflow::is_reported);
         let subflow = &mut session.subflows[index];
-        let (id, left) = (subflow.id, subflow.unreleased.take());
+        // A degraded link can fail long after the streams have moved off it. Withheld or altered cells are always reported.
+        let is_link_failure = matches!(
+            cause.reason,
+            Reason::RelayLinkLost | Reason::ConnectorLinkLost | Reason::ClientLinkLost | Reason::ClientLinkSilent
+        );
+        let is_break = |&(left_at, _): &(Instant, u64)| !is_link_failure || now - left_at <= REPORT_TIMEOUT;
+        let (id, left) = (subflow.id, subflow.unreleased.take().filter(is_break));
         if !subflow.is_suspect() {
             subflow.mark_suspect(now);
         }

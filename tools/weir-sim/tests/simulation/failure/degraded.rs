@@ -350,3 +350,22 @@ fn a_stream_among_three_relays_survives_the_silent_loss_of_one_relays_connection
     }
     Ok(())
 }
+
+/// The old subflow does not answer, so the session has not released it.
+#[test]
+fn the_loss_of_a_subflow_that_was_left_over_5_seconds_ago_interrupts_no_stream() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(9), 1)?;
+    simulation.expectation = Expectation::Safety;
+    let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, KEYSTROKE_INTERVAL, 400));
+    simulation.run_for(seconds(5))?;
+    let [_, _, last, connector] = simulation.get_path(handle).unwrap();
+    simulation.interceptor = Some(create_cell_interceptor(move |route, _, cell| {
+        if (route.source, route.destination) == (last, connector) { Vec::new() } else { cell }
+    }));
+    run_until(&mut simulation, seconds(2), |it| !it.get_path(handle).unwrap().contains(&last))?;
+    simulation.run_for(seconds(6))?;
+    simulation.inject_fault(Fault::Crash(last))?;
+    simulation.run_until_closed(seconds(30))?;
+    assert_eq!(count_interruptions(&simulation), 0);
+    Ok(())
+}
