@@ -120,7 +120,7 @@ impl Maintenance {
     /// Brings the replica's own files up to date. A failure must not delay the refreshes, which carry revocations.
     async fn save_files(&mut self) -> Result<(), Error> {
         let controller = self.controller.clone();
-        controller.flush_key_file().await?;
+        let key_file_result = controller.flush_key_file().await;
         let snapshot = controller.get_snapshot();
         let version = snapshot.directory.version();
         if version > self.copied_version {
@@ -132,7 +132,7 @@ impl Maintenance {
             task.await.map_err(|_| Refusal::Unavailable)??;
             self.copied_version = version;
         }
-        Ok(())
+        key_file_result
     }
 
     /// Signing after a tenth of the lifetime leaves the other nine tenths for an outage of every controller.

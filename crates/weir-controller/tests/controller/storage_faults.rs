@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use weir_directory::Authority;
+use weir_directory::{Authority, Update};
 
 use crate::support::*;
 
@@ -75,4 +75,19 @@ async fn rotation_updates_the_target_of_a_linked_key_file() {
     network.run_admin("rotate-key").await.unwrap();
     assert!(link.is_symlink(), "the link is replaced");
     assert!(fs::read(&target).unwrap() != previous_contents, "the target has the previous key");
+}
+
+#[tokio::test]
+async fn directory_copy_is_saved_while_the_key_file_is_unwritable() {
+    let network = Network::start().await;
+    let key_path = network.get_path("replica-0/network-key");
+    fs::remove_file(&key_path).and_then(|()| fs::create_dir(&key_path)).unwrap();
+    network.run_admin("rotate-key").await.unwrap_err();
+    network.run_admin("revoke --force bo").await.unwrap();
+    let (version, state_directory) = (network.get_version().await, network.get_state_directory("replica-0"));
+    wait_until("`published-directory` has the revocation", async || {
+        let copy = state_directory.load_file::<Update>("published-directory").unwrap();
+        copy.is_some_and(|copy| copy.head.version >= version)
+    })
+    .await;
 }
