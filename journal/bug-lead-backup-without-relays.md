@@ -20,4 +20,4 @@ Three tests of `audit` and two of `recovery` restore a network without relays. T
 
 **Rerun.** On real processes, `list` showed a revoked technician as enrolled before the fix. It is now refused until the relays return.
 
-**Cost.** A network without an enrolled relay needs `skip-catch-up` after a restoration onto a new disk.
+**Cost.** A network without an enrolled relay needs `skip-catch-up` after a restoration onto a new disk. A further replica's first start has the same files, so it also waits while no other replica runs. On real processes, starting the first replica and `skip-catch-up` each end that wait.
