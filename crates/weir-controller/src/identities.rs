@@ -16,7 +16,7 @@ use crate::{
     controller::Controller,
     edit_versions::Field,
     error::{Error, refuse_input},
-    records::{Kind, Record, Restoration, Subject, load_records, save_records},
+    records::{Invitation, Kind, Record, Restoration, Subject, load_records, save_records},
     transaction::{Transaction, create_serial_number},
 };
 
@@ -139,10 +139,10 @@ impl Transaction<'_> {
                 resolve_groups(self.contents(), group_names).map_err(|message| refuse_input(*line, message))?;
             let has_credential = record.has_credential(self.contents().identities.get(name.as_str()));
             let token = record.invitation.as_ref().filter(|_| !has_credential);
-            let published_groups = self.contents().identities.get(name.as_str()).and_then(|it| it.groups.as_ref());
-            if token.is_some_and(|row| row.subject.groups != groups) && published_groups == Some(&groups) {
+            if token.is_some_and(Invitation::is_void) {
+                // A branch that is not merged yet may have marked a newer token.
                 let generation = self.create_generation(name, Some(&record));
-                self.contents_mut().mark_token_groups(name, generation);
+                self.contents_mut().clear_token_groups_mark(name, generation);
             }
             self.publish_groups(name, token.map(|row| row.subject.generation), &groups);
             if record.invitation.as_ref().is_some_and(|row| row.subject.groups != groups) {
@@ -169,6 +169,9 @@ impl Transaction<'_> {
             }
             _ => IdentityOverride { minimum_generation, groups: Some(groups.to_vec()) },
         };
+        if let Some(generation) = self.contents().find_token_groups_mark(name) {
+            self.contents_mut().clear_token_groups_mark(name, generation);
+        }
         self.contents_mut().identities.insert(name.clone(), identity);
     }
 
@@ -188,7 +191,7 @@ impl Transaction<'_> {
             let minimum_generation = self.create_generation(name, records.get(name));
             // The directory forgets the groups, so the rows must have them for a later `invite --re-enroll`.
             if let Some(record) = records.get(name)
-                && let Some(groups) = record.get_groups(self.contents().identities.get(name.as_str()))
+                && let Some(groups) = record.get_reissue_groups(self.contents(), name)
                 && record.get_newest_subject().is_some_and(|subject| subject.groups != groups)
             {
                 outdated.push(record.clone().with_groups(groups));

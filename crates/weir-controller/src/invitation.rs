@@ -278,17 +278,17 @@ impl Transaction<'_> {
             return self.record_merged_edit(Field::TokenGroups(name), *generation);
         }
         let previous = [published.and_then(|it| it.groups.as_deref()), record.get_groups(published)];
-        let is_changed = previous.into_iter().flatten().any(|previous| previous != groups);
+        let is_changed = previous.into_iter().flatten().any(|previous| previous != groups)
+            || self.contents().find_token_groups_mark(name).is_some();
         let is_from_staff_list = !terms.keeps_groups;
         // The name's entry also applies to a lost credential.
         let keeps_entry = !is_from_staff_list
             && self.restoration.is_recent(self.now)
             && published.is_none_or(|it| it.minimum_generation == 0);
-        if is_changed && !keeps_entry {
-            self.publish_groups(name, Some(*generation), groups);
-        }
-        if (is_changed && keeps_entry) || self.contents().find_token_groups_mark(name).is_some() {
+        if is_changed && keeps_entry {
             self.contents_mut().mark_token_groups(name, *generation);
+        } else if is_changed {
+            self.publish_groups(name, Some(*generation), groups);
         }
         self.record_edit(if is_from_staff_list { Field::Memberships(name) } else { Field::InvitedGroups(name) });
     }
@@ -318,14 +318,7 @@ impl Transaction<'_> {
 }
 
 fn find_groups(contents: &Contents, name: &Name, record: Option<&Record>) -> Option<Vec<GroupId>> {
-    let published = contents.identities.get(name.as_str());
     let empty_record = Record::default();
-    let record = record.unwrap_or(&empty_record);
-    let groups = match contents.find_token_groups_mark(name).filter(|_| !record.has_credential(published)) {
-        Some(generation) => {
-            record.get_newest_subject().filter(|it| it.generation >= generation).map(|it| &it.groups[..])
-        }
-        None => record.get_groups(published),
-    };
+    let groups = record.unwrap_or(&empty_record).get_reissue_groups(contents, name);
     groups.filter(|it| *it != UNKNOWN_GROUPS).map(<[_]>::to_vec)
 }

@@ -147,6 +147,20 @@ impl Record {
         published.and_then(|it| it.groups.as_deref()).filter(|groups| *groups != ADMIN_GROUPS).or(stored)
     }
 
+    /// Returns the groups that a new token for `name` keeps. They are those of [`Self::get_groups`], unless `contents`
+    /// mark an invitation that left the name's entry unchanged. They are then unknown if a restoration has lost its row.
+    pub fn get_reissue_groups<'a>(&'a self, contents: &'a Contents, name: &Name) -> Option<&'a [GroupId]> {
+        let published = contents.identities.get(name.as_str());
+        let has_current_token = self.invitation.as_ref().is_some_and(|row| !row.is_void());
+        match contents.find_token_groups_mark(name).filter(|_| !self.has_credential(published)) {
+            Some(generation) => {
+                let subject = self.get_newest_subject().filter(|it| has_current_token || it.generation >= generation);
+                Some(subject.map_or(UNKNOWN_GROUPS, |it| &it.groups))
+            }
+            None => self.get_groups(published),
+        }
+    }
+
     /// Returns whether the name has an unrevoked credential, which after a restoration only `published` may show.
     pub fn has_credential(&self, published: Option<&IdentityOverride>) -> bool {
         let minimum_generation = published.map_or(0, |it| it.minimum_generation);

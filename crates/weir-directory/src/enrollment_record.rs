@@ -26,6 +26,8 @@ const CHECKPOINT_PREFIX: &str = "0+@_";
 const ADMIN_PREFIX: &str = "0+@+";
 /// With a name's fingerprint, it holds the generation below which the name's tokens may have outdated groups.
 const TOKEN_GROUPS_PREFIX: &str = "0+@@";
+/// Follows the name in the fingerprint of the entry that holds the generation up to which such a mark is cleared.
+const CLEARED_MARK_LABEL: &str = "cleared";
 /// [`RESERVED_PREFIX`] and a fingerprint of 60 bits.
 const RECORD_ID_LENGTH: usize = 15;
 /// The ciphertext that fits in a name of 64 characters.
@@ -92,6 +94,10 @@ fn format_fingerprint(prefix: &str, value: &impl Serialize) -> String {
     BASE32_DNSSEC.encode_append(&compute_hash(value), &mut text);
     text.truncate(RECORD_ID_LENGTH);
     text
+}
+
+fn format_cleared_mark(name: &Name) -> String {
+    format_fingerprint(TOKEN_GROUPS_PREFIX, &(name, CLEARED_MARK_LABEL))
 }
 
 impl Contents {
@@ -202,13 +208,23 @@ impl Contents {
 
     /// Records that the groups of the name's token have changed at `generation`, although its entry has not.
     pub fn mark_token_groups(&mut self, name: &Name, generation: u64) {
+        let generation = generation.max(self.get_minimum_generation(&format_cleared_mark(name)) + 1);
         self.raise_reserved_entry(&format_fingerprint(TOKEN_GROUPS_PREFIX, name), generation);
     }
 
-    /// Returns the generation of [`Self::mark_token_groups`], unless an enrollment or revocation has followed it.
+    /// Records that the name's entry has the groups of its token again. It also clears another branch's mark up to
+    /// `generation`.
+    pub fn clear_token_groups_mark(&mut self, name: &Name, generation: u64) {
+        let generation = generation.max(self.find_token_groups_mark(name).unwrap_or(0));
+        self.raise_reserved_entry(&format_cleared_mark(name), generation);
+    }
+
+    /// Returns the generation of [`Self::mark_token_groups`], unless it is cleared, or precedes an enrollment or revocation.
     pub fn find_token_groups_mark(&self, name: &Name) -> Option<u64> {
         let generation = self.get_minimum_generation(&format_fingerprint(TOKEN_GROUPS_PREFIX, name));
-        (generation > self.get_minimum_generation(name.as_str())).then_some(generation)
+        let is_current = generation > self.get_minimum_generation(name.as_str())
+            && generation > self.get_minimum_generation(&format_cleared_mark(name));
+        is_current.then_some(generation)
     }
 
     fn list_generations(&self, prefix: &str) -> BTreeSet<u64> {

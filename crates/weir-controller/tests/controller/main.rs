@@ -21,4 +21,5 @@ mod replicas;
 mod staff;
 mod storage_faults;
 mod support;
+mod token_groups;
 mod upgrade;

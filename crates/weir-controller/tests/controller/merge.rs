@@ -503,7 +503,7 @@ async fn groups_of_an_invitation_between_two_restorations_are_kept_or_unknown() 
         (&["invite bo --group field", BACKUP], json!(["field"])),
         (&[INVITE, BACKUP, "set-groups bo field ops"], json!(["field", "ops"])),
         (&[BACKUP, INVITE], json!([])),
-        (&[INVITE, BACKUP, "set-groups bo ops"], json!([])),
+        (&[INVITE, BACKUP, "set-groups bo ops"], json!(["ops"])),
     ] {
         let (mut network, mut relay, _) = start_with_backup().await;
         restore_and_recover(&mut network, &mut relay, Some("backup.db")).await;

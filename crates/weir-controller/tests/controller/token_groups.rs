@@ -1,0 +1,143 @@
+//! The groups that `invite` without `--group` gives to a name that has not enrolled.
+//!
+//! They are those of the name's last `sync`, `set-groups` or `invite --group`. If a restoration has lost an
+//! `invite --group` that no later command has replaced, they may be unknown, but are never those of an earlier command.
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use serde_json::json;
+
+use crate::{
+    merge::{restore_and_fork, restore_and_recover},
+    staff::sync_rows,
+    support::*,
+};
+
+const GROUP_SETS: [&[&str]; 3] = [&["field"], &["ops"], &["field", "ops"]];
+const NAME_COUNT: usize = 12;
+const STEP_COUNT: usize = 60;
+
+#[derive(Default)]
+struct InviteeModel {
+    name: String,
+    groups: &'static [&'static str],
+    /// The step of the `invite --group` that set `groups`, if no other command has set them since.
+    invitation_step: Option<usize>,
+    may_be_unknown: bool,
+    history: Vec<String>,
+}
+
+impl InviteeModel {
+    fn set_groups(&mut self, groups: &'static [&'static str], invitation_step: Option<usize>) {
+        (self.groups, self.invitation_step, self.may_be_unknown) = (groups, invitation_step, false);
+    }
+}
+
+async fn run_sequence(seed: u64) {
+    let (mut network, mut rng) = (Network::start().await, StdRng::seed_from_u64(seed));
+    let mut relay = network.add_node("relay-0").await;
+    let create_invitee = |index| InviteeModel { name: format!("user-{index}"), ..InviteeModel::default() };
+    let mut invitees: Vec<_> = (0..NAME_COUNT).map(create_invitee).collect();
+    for invitee in &invitees {
+        network.invite(&invitee.name).await;
+    }
+    network.run_admin("backup @backup-0").await.unwrap();
+    let mut backup_step = 0;
+    for step in 1..=STEP_COUNT {
+        match rng.random_range(0..6) {
+            0 => {
+                backup_step = step;
+                network.run_admin(&format!("backup @backup-{step}")).await.unwrap();
+                invitees.iter_mut().for_each(|invitee| invitee.history.push("backup".into()));
+            }
+            1 => {
+                restore_and_recover(&mut network, &mut relay, Some(&format!("backup-{backup_step}"))).await;
+                for invitee in &mut invitees {
+                    invitee.may_be_unknown |= invitee.invitation_step > Some(backup_step);
+                    invitee.history.push("restore".into());
+                }
+            }
+            2 => {
+                let mut rows = Vec::new();
+                for invitee in &mut invitees {
+                    let groups = GROUP_SETS[rng.random_range(0..GROUP_SETS.len())];
+                    rows.push(format!("{},{}", invitee.name, groups.join(" ")));
+                    if groups != invitee.groups || invitee.may_be_unknown {
+                        invitee.set_groups(groups, None);
+                    }
+                    invitee.history.push(format!("sync {}", groups.join(" ")));
+                }
+                sync_rows(&network, &rows.join("\n"), "--yes").await.unwrap();
+            }
+            _ => {
+                for invitee in &mut invitees {
+                    run_name_command(&network, &mut rng, invitee, step).await;
+                }
+            }
+        }
+    }
+}
+
+async fn run_name_command(network: &Network, rng: &mut StdRng, invitee: &mut InviteeModel, step: usize) {
+    let (name, groups) = (invitee.name.clone(), GROUP_SETS[rng.random_range(0..GROUP_SETS.len())]);
+    let command = match rng.random_range(0..5) {
+        0 => {
+            invitee.set_groups(groups, None);
+            format!("set-groups {name} {}", groups.join(" "))
+        }
+        choice @ (1 | 2) => {
+            invitee.set_groups(groups, Some(step));
+            format!("invite {name} --group {}{}", groups.join(","), if choice == 1 { "" } else { " --re-enroll" })
+        }
+        _ => format!("invite {name}"),
+    };
+    invitee.history.push(command.clone());
+    let reply = network.query_admin(&command).await;
+    if command.starts_with("invite") {
+        let actual = &reply["tokens"][0]["groups"];
+        if invitee.may_be_unknown && *actual == json!([]) {
+            invitee.set_groups(&[], None);
+        }
+        assert_eq!(*actual, json!(invitee.groups), "{:?}", invitee.history);
+    }
+}
+
+#[tokio::test]
+async fn reissued_token_has_the_groups_of_the_last_command() {
+    tokio::join!(run_sequence(0), run_sequence(1), run_sequence(2));
+}
+
+/// Returns a restored network and its relay. `bo` is listed with `ops` in `second.db`, and then invited with `field`.
+async fn start_with_regrouped_token() -> (Network, Node) {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    network.run_admin("backup @first.db").await.unwrap();
+    restore_and_recover(&mut network, &mut relay, Some("first.db")).await;
+    sync_rows(&network, "bo,ops", "--yes").await.unwrap();
+    network.run_admin("backup @second.db").await.unwrap();
+    network.invite("bo --group field").await;
+    (network, relay)
+}
+
+#[tokio::test]
+async fn revocation_keeps_the_groups_of_a_void_token() {
+    for (backup, expected) in [("third.db", Some(json!(["field"]))), ("second.db", None)] {
+        let (mut network, mut relay) = start_with_regrouped_token().await;
+        network.run_admin("backup @third.db").await.unwrap();
+        restore_and_recover(&mut network, &mut relay, Some(backup)).await;
+        network.run_admin("revoke bo").await.unwrap();
+        let command = "invite bo --re-enroll";
+        match expected {
+            Some(expected) => assert_eq!(network.query_admin(command).await["tokens"][0]["groups"], expected),
+            None => assert!(network.run_admin(command).await.unwrap_err().contains("needs --group")),
+        }
+    }
+}
+
+#[tokio::test]
+async fn groups_set_before_a_merge_replace_those_of_a_lost_invitation() {
+    let (mut network, mut relay) = start_with_regrouped_token().await;
+    restore_and_fork(&mut network, &mut relay, Some("second.db")).await;
+    network.run_admin("set-groups bo field ops").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!(network.query_admin("invite bo").await["tokens"][0]["groups"], json!(["field", "ops"]));
+}
