@@ -13,6 +13,6 @@ The failing run did not log moves. In three others, such reports came 4.6 to 6 s
 
 **Test.** `failure::degraded::the_loss_of_a_subflow_that_was_left_over_5_seconds_ago_interrupts_no_stream`, which failed before the fix.
 
-**Rerun.** Two runs each of `degraded_relays` and `double_degradations` passed, which is too few to show that the failure is gone.
+**Rerun.** Four runs each of `degraded_relays` and `double_degradations` passed, which is too few to show that the failure is gone.
 
 **Cost.** Such a loss no longer appears in the streams' logs.
