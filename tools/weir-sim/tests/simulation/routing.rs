@@ -901,6 +901,29 @@ mod known_issues {
         }
     }
 
+    /// The dead region looks like a partition with a replica behind it.
+    #[test]
+    #[should_panic(expected = "not refused within 2 s")]
+    fn a_refusal_beside_a_dead_region_is_prompt_over_a_satellite_link() {
+        for seed in 0..5 {
+            let mut topology = Topology::default();
+            let relays: Vec<_> = (0..8).map(|index| topology.add_relay(index / 4)).collect();
+            let connectors = [0, 0].map(|region| topology.add_connector(region, 0));
+            topology.add_client(0, AccessLink::SATELLITE);
+            let (mut simulation, client) = start_simulation(topology, seed).unwrap();
+            simulation.expectation = Expectation::Safety;
+            let failed_hosts = relays[4..].iter().chain(&connectors[1..]);
+            failed_hosts.for_each(|&host| simulation.inject_fault(Fault::Crash(host)).unwrap());
+            simulation.run_for(seconds(5)).unwrap();
+            simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(200), 200));
+            simulation.run_for(seconds(25)).unwrap();
+            let handle = simulation.add_stream(StreamPlan { refusal_count: 9, ..create_request(client, 0) });
+            simulation.run_for(seconds(2)).unwrap();
+            let expected = Some(Outcome::Refused(Reason::ServiceDown));
+            assert_eq!(get_outcome(&simulation, handle), expected, "not refused within 2 s");
+        }
+    }
+
     /// The client cannot know that the service has not accepted the stream.
     #[test]
     #[should_panic(expected = "Reset(")]
