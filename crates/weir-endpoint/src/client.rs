@@ -468,8 +468,8 @@ impl Client {
     pub async fn shutdown(&self) {
         let reset_streams = |worker: &mut ClientWorker| {
             let Endpoint { node, context, .. } = &mut worker.endpoint;
-            node.engine().reset_all_streams(context.clock.now(), Reason::Draining);
-            node.engine().stream_count() + node.engine().count_unacknowledged_sessions()
+            let reset_count = node.engine().reset_all_streams(context.clock.now(), Reason::Draining);
+            reset_count + node.engine().count_unacknowledged_sessions()
         };
         flush_resets(|| async { self.handle.call(reset_streams).await.unwrap_or(0) }).await;
         // Lets the tasks that follow the last streams pass their reports on.

@@ -70,7 +70,7 @@ impl ConnectorWorker {
     /// Covers the streams of all workers. Returns how many have not told the far end yet.
     pub fn reset_all_streams(&mut self) -> usize {
         let now = self.context.clock.now();
-        self.node.use_all_sessions(|session| session.engine().reset_all_streams(now, Reason::Draining));
+        self.node.use_all_sessions(|session| _ = session.engine().reset_all_streams(now, Reason::Draining));
         self.node.shared().count_streams()
     }
 

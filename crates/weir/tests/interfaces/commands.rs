@@ -520,6 +520,20 @@ fn embedded_client_tells_the_connector_that_its_stream_is_complete() {
     fixture.network.get_node("connector-0").wait_for_events("stream_closed", STREAM_COUNT);
 }
 
+/// The exit is the application's reset, and the shutdown's timeout of 1 s would put it beyond the promised 5 s.
+#[test]
+fn embedded_client_does_not_wait_for_a_lost_connector_before_it_exits() {
+    let fixture = Fixture::start(&[]);
+    fixture.get_client_node().kill();
+    let mut connect = ConnectProcess::start(&fixture);
+    connect.exchange_data();
+    fixture.network.get_node("connector-0").kill();
+    fixture.get_client_node().wait_for_events("stream_reset", 1);
+    let reset_at = std::time::Instant::now();
+    assert_eq!(connect.wait_for_exit().0, Some(1));
+    assert!(reset_at.elapsed() < Duration::from_millis(900), "exited {:?} after the reset", reset_at.elapsed());
+}
+
 #[test]
 fn embedded_client_reports_a_break_in_its_log_or_on_standard_error() {
     let fixture = Fixture::start(&[]);

@@ -440,10 +440,13 @@ impl Engine {
     }
 
     /// Resets every stream and tells the far ends, as when this endpoint shuts down.
-    pub fn reset_all_streams(&mut self, now: Instant, reason: Reason) {
-        for key in self.streams.keys().collect::<Vec<_>>() {
+    /// Returns the number of streams that were live.
+    pub fn reset_all_streams(&mut self, now: Instant, reason: Reason) -> usize {
+        let keys: Vec<_> = self.streams.keys().filter(|&key| self.streams[key].is_live()).collect();
+        for &key in &keys {
             self.end_stream(now, key, Outcome::Reset(reason));
         }
+        keys.len()
     }
 }
 
