@@ -23,5 +23,5 @@ and 5 of 60 at 500 ms without the second. `seeds::known_issues::a_degraded_relay
 
 **Rerun.** On real processes, six cuts of all of a relay's connections lost no stream, either before or after the first fix.
 
-**Cost.** A reset behind a degraded relay comes up to 2 s later. A cut that ends just before the deadline now resumes the stream late instead of resetting it: seed 83000610 waits 5.8 s, and fails the simulator's check.
+**Cost.** A reset behind a degraded relay comes up to 2 s later. After a cut that ends just before the deadline, seed 83000610 waits 5.8 s for data and fails, with or without the second fix.
 A silent link costs one ping on each of the worker's links to relays and connectors.

@@ -86,6 +86,17 @@ def start_busy_and_idle_clients(harness: Harness) -> None:
     harness.wait_for_recovery()
 
 
+def count_interruptions(harness: Harness, client: str) -> int:
+    return harness.network.nodes[client].log.read_bytes().count(b'"stream_interrupted"')
+
+
+def wait_for_reports(harness: Harness, fault: Fault, initial_counts: dict[str, int]) -> None:
+    """Waits until each client has reported `fault`, or its deadline. A pause below a heartbeat timeout is no break."""
+    for client, count in initial_counts.items():
+        while count_interruptions(harness, client) == count and time.time() < fault.started_at + DEADLINE_SECONDS:
+            time.sleep(0.1)
+
+
 def run_successive_failures(harness: Harness, relay_count: int) -> None:
     """The new path fails while the first relay is still down, and usually before a standby has been rebuilt."""
     generator = harness.generator
@@ -98,8 +109,10 @@ def run_successive_failures(harness: Harness, relay_count: int) -> None:
             # A silent entry is the hardest case, because the client is the last to notice it.
             relay = harness.get_hop(client, generator.choice([0, 0, 1, 2]))
             failed.append((relay, action))
-            with harness.record_fault(action, relay.name, Outcome.RESUMED, harness.select_clients(relay)):
+            counts = {name: count_interruptions(harness, name) for name in harness.select_clients(relay)}
+            with harness.record_fault(action, relay.name, Outcome.RESUMED, list(counts)) as fault:
                 relay.send_signal(SIGNALS[action])
+        wait_for_reports(harness, fault, counts)
         for relay, action in failed:
             repair_node(relay, action)
             relay.wait_until_ready()
