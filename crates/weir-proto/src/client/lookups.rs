@@ -77,12 +77,13 @@ impl Client {
     }
 
     /// An answer has the status of each connector that the relay's directory gives to `sites`. That shows whether a
-    /// pending update adds a replica.
+    /// pending update adds a replica. The status of an unknown relay may mean a new path to one.
     pub(super) fn record_replicas(&mut self, now: Instant, sites: Vec<Name>, answer: &Gossip) {
+        let are_nodes_known = answer.statuses.iter().all(|(it, _)| it.verify(&self.directory));
         for site in sites {
             let (known, statuses) = (self.directory.mesh().get_connectors(&site), answer.statuses.iter());
             let mut connectors = statuses.filter(|(it, _)| matches!(it.status.body, StatusBody::Connector(_)));
-            if connectors.all(|(it, _)| known.contains(&it.status.name) && it.verify(&self.directory)) {
+            if are_nodes_known && connectors.all(|(it, _)| known.contains(&it.status.name)) {
                 self.lookups.confirmed_sites.insert(site, now);
             } else {
                 self.lookups.confirmed_sites.remove(&site);

@@ -818,6 +818,29 @@ fn a_refusal_does_not_wait_for_an_update_that_adds_no_replica() -> TestResult {
     Ok(())
 }
 
+/// That relay may be the only way to a replica.
+#[test]
+fn a_refusal_waits_for_an_update_that_adds_a_relay() -> TestResult {
+    let mut topology = create_replicated_topology(5);
+    topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(128_000, millis(40)));
+    let (mut simulation, client) = start_simulation(topology, 1)?;
+    let name: Name = "relay-4".parse().unwrap();
+    let relay = simulation.get_client(client).unwrap().directory().contents().relays.get(name.as_str()).cloned();
+    simulation.edit_directory(|contents| revoke_relay(contents, name.clone()))?;
+    simulation.add_stream(StreamPlan::keystrokes(client, 1, millis(200), 1000));
+    simulation.run_for(seconds(40))?;
+    let get_version = |simulation: &Simulation| simulation.get_client(client).unwrap().directory().version();
+    assert_eq!(get_version(&simulation), 2);
+    add_sites(&mut simulation, 4000)?;
+    simulation.edit_directory(|contents| contents.relays.insert(name, relay.unwrap()))?;
+    simulation.run_for(seconds(12))?;
+    let handle = simulation.add_stream(StreamPlan { refusal_count: 9, ..create_request(client, 1) });
+    assert_eq!(get_version(&simulation), 2);
+    run_until(&mut simulation, seconds(31), |it| get_outcome(it, handle).is_some())?;
+    assert_eq!(get_version(&simulation), 4, "refused at {:?}", simulation.get_elapsed());
+    Ok(())
+}
+
 #[test]
 fn a_refusal_waits_for_an_update_that_adds_a_replica() -> TestResult {
     for (extra_site_count, expected) in [(0, Outcome::Complete), (20_000, Outcome::Refused(Reason::ServiceDown))] {
