@@ -1,6 +1,6 @@
 # interface-27: a refusal becomes a timeout during a large directory update
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a model tester of the routing fixes. A stream to a service that was down got SOCKS5 code 5 after 12 s at 128 kbit/s, and code 6 after 30 s at 48 kbit/s. The fix of [data-5](bug-data-5.md) had caused it.
 
@@ -13,3 +13,5 @@ Status: fixed
 **Rerun.** `tests/known-issues/streams/open_cases.py case=large_update`: the slowest refusal took 12.5 s before and 2.1 s after. With `rate=48000` it took 30.0 s and 5.3 s, which still exceeds the script's 5 s.
 
 **Cost.** One status query for each such refusal during an update.
+
+**Still open.** With later changes merged, the first refusal took 6.2 to 7.8 s at 128 kbit/s, in 13 of 13 runs. The cause was not traced. That case is an expected failure in tests/known-issues.

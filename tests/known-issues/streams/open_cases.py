@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Prints the SOCKS5 code and the delay of new streams after one fault, for a comparison of two releases.
 
-It fails only if a reply takes over max_delay=5 seconds.
+It fails only if a reply takes over max_delay=5 seconds, or with case=re_enrollment if a stream is refused.
 
-case=unhealthy (replica=kill|pause|drop), offline, last_relays, large_update or restart. Harness: bugs/streams/harness.py, unchanged, and sites.py.
+case=unhealthy (replica=kill|pause|drop), offline, last_relays, large_update, re_enrollment or restart. Harness: bugs/streams/harness.py, unchanged, and sites.py.
 """
 
 import sys
@@ -17,7 +17,7 @@ async def run_scenario():
     network = Network(
         relays=get_option("relays", 6),
         clients=3,
-        connectors=1 if case in ("restart", "last_relays") else 2,
+        connectors=1 if case in ("restart", "last_relays", "re_enrollment") else 2,
         regions=get_option("regions", 1),
         settings=[f"connector.relay_count={get_option('relay_count', 6)}"],
     )
@@ -43,7 +43,7 @@ async def run_scenario():
     await apply_topology(network, topology)
     await asyncio.sleep(2)
 
-    delays = []
+    delays, codes = [], []
 
     async def print_opens(label, count=1, interval=0.5, clients=network.clients):
         tasks = []
@@ -52,6 +52,7 @@ async def run_scenario():
             await asyncio.sleep(interval)
         for row in zip(*await asyncio.gather(*tasks)):
             delays.extend(delay for _, delay in row)
+            codes.extend(code for code, _ in row)
             print(label, " ".join("%s/%s" % it for it in row))
 
     await asyncio.gather(*[time_open(network, it, "app") for it in network.clients])
@@ -96,8 +97,9 @@ async def run_scenario():
         for name in names:
             network.signal_node(name, getattr(signal, get_option("signal", "SIGKILL")))
         await print_opens("opens", 12, 1)
-    elif case == "large_update":
-        network.set_link("slow", network.relays, ["client-0"], rate=get_option("rate", 128000), queue_time=0.5)
+    elif case in ("large_update", "re_enrollment"):
+        for index, name in enumerate(network.clients):
+            network.set_link(f"slow_{index}", network.relays, [name], rate=get_option("rate", 128000), queue_time=0.5)
         topology["service"] += [
             dict(
                 name=f"app-{index:04}",
@@ -105,9 +107,20 @@ async def run_scenario():
                 site="site-0",
                 hosts=[f"app-{index:04}-{it}.corp.jorvik.test" for it in range(3)],
             )
-            for index in range(1200)
+            for index in range(get_option("service_count", 1200))
         ]
         await apply_topology(network, topology)
+        if case == "re_enrollment":
+            network.signal_node("connector-0", signal.SIGKILL)
+            await asyncio.to_thread(network.processes["connector-0"].wait)
+            output = json.loads(await run_admin(network, "invite", "connector-0", "--re-enroll", "--json"))
+            (invitation,) = output["tokens"]
+            result = await asyncio.to_thread(network.run_command, "connector-0", "enroll", invitation["token"])
+            assert result.returncode == 0, result.stderr
+            network.start_node("connector-0")
+            await asyncio.sleep(get_option("delay", 0.5))
+            await print_opens("opens", 3, 2)
+            return not any(codes)
         for listener in listeners.values():
             stop_listener(listener)
         await asyncio.sleep(1)
