@@ -3,7 +3,8 @@
 
 It fails only if a reply takes over max_delay=5 seconds, or with case=re_enrollment if a stream is refused.
 
-case=unhealthy (replica=kill|pause|drop), offline, last_relays, large_update, re_enrollment or restart. Harness: bugs/streams/harness.py, unchanged, and sites.py.
+case=unhealthy (replica=kill|pause|drop), offline, last_relays, large_update, re_enrollment or restart.
+case=client_stop times the service's resets instead. Harness: bugs/streams/harness.py, unchanged, and sites.py.
 """
 
 import sys
@@ -125,6 +126,29 @@ async def run_scenario():
             stop_listener(listener)
         await asyncio.sleep(1)
         await print_opens("down", 4, 2, ["client-0"])
+    elif case == "client_stop":
+
+        async def time_reset(sock):
+            with contextlib.suppress(OSError):
+                await echo_bytes(sock)
+            delays.append(round(now() - started_at, 1))
+
+        for name, port in ports.items():
+            stop_listener(listeners[name])
+            start_listener(port, time_reset)
+        streams = [await open_socks(network, it, "app") for it in network.clients]
+        assert not any(code for _, code in streams)
+        await asyncio.sleep(6)
+        started_at = now()
+        for name in network.clients:
+            network.signal_node(name, signal.SIGTERM)
+        await asyncio.sleep(2.8)
+        for name in network.relays[: get_option("dead", 2)]:
+            network.signal_node(name, signal.SIGKILL)
+        await asyncio.sleep(5)
+        print(f"delays of the resets of {len(streams)} streams: {delays}")
+        if len(delays) < len(streams):
+            return False
     elif case == "restart":
         if get_option("sleep", 0.0):
             network.signal_node("client-2", signal.SIGSTOP)

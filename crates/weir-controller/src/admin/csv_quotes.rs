@@ -366,4 +366,15 @@ mod tests {
             assert!(error.starts_with(expected), "{text:?}: {error}");
         }
     }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "a row is hidden")]
+        fn stray_quotes_hide_no_row_that_omits_all_its_group_columns() {
+            let text = "a\tb\tuser\tgroup 1\tgroup 2\n\"away\tYork\tada\n\"\tNew York\tbo\tfield\tit\n";
+            summarize_rows(text).into_iter().for_each(|rows| assert_eq!(rows.len(), 2, "a row is hidden"));
+        }
+    }
 }
