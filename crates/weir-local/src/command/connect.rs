@@ -17,7 +17,7 @@ use weir_transport::platform;
 use super::{
     CommandError,
     read_ahead::ReadAhead,
-    stdio::{OutputSocket, ResetFlag, StandardStream, wait_for_error},
+    stdio::{OutputSocket, ResetFlag, StandardStream, wait_for_error, wait_for_lost_reader},
 };
 use crate::{
     control::{ControlClient, ControlError, OpenTunnel},
@@ -119,7 +119,16 @@ pub async fn copy_standard_streams(
         match (input_size, &output_socket, &exclusive_socket) {
             // Only the exit resets a TCP peer that is blocked in a write, and that therefore does not read.
             (None, Some(output_socket), _) => output_socket.wait_for_stall().await,
-            (Some(_), _, Some(socket)) => return Err(CommandError::Output(wait_for_error(socket).await)),
+            (Some(size), _, socket) => {
+                // A silent service causes no write that could fail.
+                let lost_reader = wait_for_lost_reader(size, || last_offset.get().unwrap_or(0) == size);
+                return Err(CommandError::Output(match socket {
+                    Some(socket) => {
+                        tokio::select! { error = wait_for_error(socket) => error, error = lost_reader => error }
+                    }
+                    None => lost_reader.await,
+                }));
+            }
             _ => std::future::pending().await,
         }
         Ok(false)

@@ -61,6 +61,18 @@ pub async fn wait_for_error(socket: &Socket) -> io::Error {
     }
 }
 
+/// Returns once standard output has had no reader for as long as the service may need to read `input_size` bytes. Only
+/// the time during which the input `is_confirmed` counts. It never returns after this process has closed the output.
+pub async fn wait_for_lost_reader(input_size: u64, is_confirmed: impl Fn() -> bool) -> io::Error {
+    let mut closed_duration = Duration::ZERO;
+    while closed_duration <= get_reader_timeout(input_size) {
+        sleep(ERROR_POLL_INTERVAL).await;
+        let is_closed = is_confirmed() && system::has_output_lost_its_reader();
+        closed_duration = if is_closed { closed_duration + ERROR_POLL_INTERVAL } else { Duration::ZERO };
+    }
+    io::ErrorKind::BrokenPipe.into()
+}
+
 /// The kernel reports a reset once. If one thread's write takes it, another's read returns EOF.
 #[derive(Default)]
 pub struct ResetFlag(Mutex<bool>);
@@ -263,6 +275,10 @@ mod system {
         redirect_to_null(libc::STDIN_FILENO)
     }
 
+    pub fn has_output_lost_its_reader() -> bool {
+        poll_events(&io::stdout(), libc::POLLOUT, 0) & (libc::POLLERR | libc::POLLHUP) != 0
+    }
+
     /// Discards standard error if it is the socket `output`.
     pub fn separate_error_stream(output: &File) -> io::Result<()> {
         if is_same_socket(output, &duplicate_stream(io::stderr())?)? {
@@ -325,6 +341,11 @@ mod system {
 
     pub fn separate_error_stream(_: &File) -> io::Result<()> {
         Ok(())
+    }
+
+    /// Only a write shows it on Windows.
+    pub fn has_output_lost_its_reader() -> bool {
+        false
     }
 
     /// Standard handles always block on Windows.

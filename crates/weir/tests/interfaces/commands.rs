@@ -256,6 +256,32 @@ fn connect_reports_its_offset_if_the_output_closes_before_the_input_ends() {
     }
 }
 
+#[test]
+fn connect_resets_a_silent_stream_whose_parent_has_closed_both_directions() {
+    let fixture = Fixture::start(&[]);
+    let mut half_closed = ConnectProcess::start(&fixture);
+    half_closed.upload_and_close(b"request");
+    let mut uploader = ConnectProcess::start(&fixture);
+    drop(uploader.output);
+
+    let mut closed = ConnectProcess::start(&fixture);
+    closed.upload_and_close(b"request");
+    drop(closed.output);
+    let (parent, child) = UnixStream::pair().unwrap();
+    let (mut process, _service) = (spawn_on_unix_socket(&fixture, child), fixture.app.accept_connection());
+    drop(parent);
+    thread::sleep(weir_proto::endpoint::get_reader_timeout(0));
+    assert_eq!([closed.process.wait_for_exit().code(), process.wait_for_exit().code()], [Some(1); 2]);
+    let error = std::io::read_to_string(closed.process.0.stderr.take().unwrap()).unwrap();
+    assert!(error.contains("confirmed_offset=7]"), "{error}");
+    wait_until("two streams remain", || fixture.client.get_status()["streams"].as_array().unwrap().len() == 2);
+
+    uploader.input.unwrap().write_all(b"late input").unwrap();
+    assert_eq!(read_until_eof(&mut uploader.service), b"late input");
+    half_closed.download_and_close(b"late reply");
+    assert_eq!(half_closed.wait_for_exit(), (Some(0), String::new()));
+}
+
 fn spawn_on_unix_socket(fixture: &Fixture, socket: UnixStream) -> Process {
     let (input, output) = (OwnedFd::from(socket.try_clone().unwrap()), OwnedFd::from(socket));
     Process::spawn(fixture.client.create_command(&["connect", "app"]).stdin(input).stdout(output).stderr(Stdio::null()))
