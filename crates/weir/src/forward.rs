@@ -45,6 +45,11 @@ pub async fn run_command(command: ForwardCommand, config: Config) -> Result<()> 
             Config::parse(&edit_forwards(&file.text, &service, Some(address))?)?.check_client_addresses()?;
             if let Some(control) = &control {
                 address = control.add_forward(&service, address).await?;
+            } else {
+                ensure!(
+                    find_bind_error(address) != Some(io::ErrorKind::PermissionDenied),
+                    "this user may not listen on {address}; choose another port, from 1024 up"
+                );
             }
             let previous = saved.forwards.get(&service).copied();
             save_or_restore(&file, control.as_ref(), &service, Some(address), previous).await?;
@@ -63,7 +68,7 @@ pub async fn run_command(command: ForwardCommand, config: Config) -> Result<()> 
             let address = previous.or(saved.forwards.get(&service).copied());
             let address =
                 address.with_context(|| format!("there is no forward named {service}; `weir status` lists them"))?;
-            let is_in_use = || TcpListener::bind(address).is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse);
+            let is_in_use = || find_bind_error(address) == Some(io::ErrorKind::AddrInUse);
             ensure!(
                 control.is_some() || saved.control.is_some() || !is_in_use(),
                 "cannot close {address}, because client.control is off; stop the client first, or edit {} and send it SIGHUP",
@@ -73,6 +78,10 @@ pub async fn run_command(command: ForwardCommand, config: Config) -> Result<()> 
         }
     }
     Ok(())
+}
+
+fn find_bind_error(address: SocketAddr) -> Option<io::ErrorKind> {
+    TcpListener::bind(address).err().map(|error| error.kind())
 }
 
 /// If the file cannot take the change, the running client goes back to `previous_address`.

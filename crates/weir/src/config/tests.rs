@@ -145,11 +145,22 @@ fn connector_has_a_worker_for_each_cpu_unless_a_setting_says_otherwise() {
 }
 
 #[test]
+fn unusual_targets_are_accepted() {
+    for target in ["[fe80::1%2]:22", "[::1]:22", "plc_1.3com.example.:502", "10.0.0.5.example:80"] {
+        assert_eq!(target.parse::<super::value::HostPort>().unwrap().to_string(), target);
+    }
+}
+
+#[test]
 fn ambiguous_targets_are_refused() {
     for (entries, expected) in [
         ("plc = '127.000.000.010:80'", "without leading zeros"),
         ("plc = '127.0.8:80'", "four decimal numbers"),
         ("plc = { target = '0x7f.0.0.1:80' }", "four decimal numbers"),
+        ("plc = '10.0.0.256:22'", "a valid host name or IP address"),
+        ("plc = '10.0.0.09:22'", "a valid host name or IP address"),
+        ("plc = '10.0..5:22'", "a valid host name or IP address"),
+        ("plc = '10.0.0.5.5:22'", "a valid host name or IP address"),
         ("plc = 'a:1'\nPLC = 'b:1'", "listed twice"),
     ] {
         let error = Config::parse(&format!("[connector.services]\n{entries}")).unwrap_err().to_string();

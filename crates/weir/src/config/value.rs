@@ -79,15 +79,20 @@ impl FromStr for HostPort {
         let is_name = |host: &str| {
             !host.is_empty() && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
         };
+        let address = weir_transport::Address::parse(text);
         // The dialer would read `10.0.0.010` as octal, and `10.0.8` as `10.0.0.8`.
-        let is_ip_address = weir_transport::Address::parse(text).is_some_and(|address| address.ip().is_some());
+        let is_ip_address = address.as_ref().is_some_and(|address| address.ip().is_some());
         if is_ip_address && text.parse::<std::net::SocketAddr>().is_err() {
             return Err("expected an IPv4 address of four decimal numbers without leading zeros");
         }
-        text.rsplit_once(':')
+        let target = text
+            .rsplit_once(':')
             .filter(|(host, _)| is_name(host) || text.parse::<std::net::SocketAddr>().is_ok())
             .and_then(|(host, port)| Some(Self { host: host.into(), port: port.parse().ok()? }))
-            .ok_or("expected HOST:PORT, with a port from 1 to 65535 and an IPv6 address in brackets")
+            .ok_or("expected HOST:PORT, with a port from 1 to 65535 and an IPv6 address in brackets")?;
+        // A scoped IPv6 address is a socket address, but no `Address`.
+        let is_usable = address.is_some() || text.parse::<std::net::SocketAddr>().is_ok();
+        is_usable.then_some(target).ok_or("expected a valid host name or IP address before the port")
     }
 }
 

@@ -1,6 +1,6 @@
 //! Changing forwards while the client runs, and installing it as a service.
 
-use std::{fs, io::Write, net::SocketAddr, os::unix::fs::PermissionsExt};
+use std::{fs, io::Write, net::SocketAddr, os::unix::fs::PermissionsExt, path::Path};
 
 use super::fixture::*;
 use crate::support::*;
@@ -166,25 +166,39 @@ fn metrics_on_a_proxy_port_are_refused() {
     assert!(read_error(&mut client.create_command(&["check-config"])).contains("client.socks has the port"));
 }
 
-#[test]
-fn owner_who_is_not_in_the_group_of_the_file_adds_a_forward() {
+/// Returns `forward add` for `port`, run by a user who owns `directory` and its file, and is not in their group.
+fn create_unprivileged_command(directory: &Path, port: u16) -> std::process::Command {
     use std::os::unix::{fs::chown, process::CommandExt};
 
     const USER_ID: u32 = 33;
+    let [path, binary] = ["weir.toml", "weir"].map(|name| directory.join(name));
+    read_output(std::process::Command::new("cp").arg(env!("CARGO_BIN_EXE_weir")).arg(&binary));
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+    [directory, &path].iter().for_each(|path| chown(path, Some(USER_ID), Some(0)).unwrap());
+    let mut command = std::process::Command::new(binary);
+    command.uid(USER_ID).gid(USER_ID).args(["forward", "add", "a", &port.to_string(), "--config"]).arg(&path);
+    command
+}
+
+#[test]
+fn owner_who_is_not_in_the_group_of_the_file_adds_a_forward() {
     if !rustix::process::geteuid().is_root() {
         return eprintln!("Not root: no other user is available.");
     }
     let (directory, _) = create_config("");
-    let [path, binary] = ["weir.toml", "weir"].map(|name| directory.path().join(name));
-    read_output(std::process::Command::new("cp").arg(env!("CARGO_BIN_EXE_weir")).arg(&binary));
-    fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
-    [directory.path(), &path].iter().for_each(|path| chown(path, Some(USER_ID), Some(0)).unwrap());
-    read_output(
-        std::process::Command::new(binary)
-            .uid(USER_ID)
-            .gid(USER_ID)
-            .args(["forward", "add", "a", "4000", "--config"])
-            .arg(&path),
-    );
-    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+    read_output(&mut create_unprivileged_command(directory.path(), 4000));
+    assert_eq!(fs::metadata(directory.path().join("weir.toml")).unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn forward_on_a_port_that_the_user_may_not_bind_is_not_saved() {
+    let first_port: u16 =
+        fs::read_to_string("/proc/sys/net/ipv4/ip_unprivileged_port_start").unwrap().trim().parse().unwrap();
+    if !rustix::process::geteuid().is_root() || first_port < 2 {
+        return eprintln!("No other user or no privileged port is available.");
+    }
+    let (directory, _) = create_config("");
+    let error = read_error(&mut create_unprivileged_command(directory.path(), first_port - 1));
+    assert!(error.contains("may not listen on 127.0.0.1:"), "{error}");
+    assert!(!fs::read_to_string(directory.path().join("weir.toml")).unwrap().contains("forwards"));
 }
