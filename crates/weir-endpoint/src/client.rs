@@ -469,7 +469,7 @@ impl Client {
         let reset_streams = |worker: &mut ClientWorker| {
             let Endpoint { node, context, .. } = &mut worker.endpoint;
             let reset_count = node.engine().reset_all_streams(context.clock.now(), Reason::Draining);
-            reset_count + node.engine().count_unacknowledged_sessions()
+            reset_count + node.count_unacknowledged_sessions()
         };
         flush_resets(|| async { self.handle.call(reset_streams).await.unwrap_or(0) }).await;
         // Lets the tasks that follow the last streams pass their reports on.

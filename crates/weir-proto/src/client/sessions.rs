@@ -127,6 +127,14 @@ impl Client {
         idle.into_iter().for_each(|(_, key)| self.remove_session(now, key, Reason::Finished));
     }
 
+    /// Counts the sessions whose connector may not have a stream's last signal, such as its `End`. An expired session is
+    /// left out, because its connector has been unreachable for the whole hold.
+    pub fn count_unacknowledged_sessions(&self) -> usize {
+        let unexpired = self.sessions.iter().filter(|(_, state)| state.expired_at.is_none());
+        let sessions = unexpired.map(|(key, _)| &self.engine.sessions[key]);
+        sessions.filter(|session| !session.streams.is_empty() || session.has_unacknowledged_stream_signals()).count()
+    }
+
     pub(super) fn record_session_use(&mut self, now: Instant) {
         let used = self.sessions.iter_mut().filter(|(key, _)| !self.engine.sessions[*key].streams.is_empty());
         used.for_each(|(_, state)| state.last_used_at = now);

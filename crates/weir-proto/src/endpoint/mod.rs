@@ -109,12 +109,6 @@ impl Engine {
         self.streams.len()
     }
 
-    /// Counts the sessions whose far end is reachable and may not have a stream's last signal, such as its `End`.
-    pub fn count_unacknowledged_sessions(&self) -> usize {
-        let sessions = self.sessions.values().filter(|session| session.outage.is_none());
-        sessions.filter(|session| !session.streams.is_empty() || session.has_unacknowledged_stream_signals()).count()
-    }
-
     /// Visits every stream, so it is for a metrics scrape and not for the event loop.
     pub fn collect_statistics(&self) -> EngineStatistics {
         self.add_statistics(EngineStatistics::default())

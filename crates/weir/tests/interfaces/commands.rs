@@ -560,6 +560,23 @@ fn embedded_client_does_not_wait_for_a_lost_connector_before_it_exits() {
     assert!(reset_at.elapsed() < Duration::from_millis(900), "exited {:?} after the reset", reset_at.elapsed());
 }
 
+/// Without the stream's `End`, the connector would hold the service's connection for the roaming timeout.
+#[test]
+fn stopping_client_waits_for_a_circuit_to_report_the_reset_of_an_interrupted_stream() {
+    let fixture = Fixture::start(&[]);
+    let (mut application, _service) = fixture.open_tunnel(Interface::Socks);
+    let (client, relays) = (fixture.get_client_node(), fixture.network.select_nodes("relay"));
+    relays.iter().for_each(|relay| relay.pause());
+    client.wait_for_events("stream_interrupted", 1);
+    let signaled_at = std::time::Instant::now();
+    client.send_signal(Signal::TERM);
+    read_until_reset(&mut application);
+    client.wait_for_exit();
+    // The drain takes 3 s, and the wait for a circuit 1 s.
+    assert!(signaled_at.elapsed() >= Duration::from_secs(4), "exited {:?} after SIGTERM", signaled_at.elapsed());
+    relays.iter().for_each(|relay| relay.resume());
+}
+
 #[test]
 fn embedded_client_reports_a_break_in_its_log_or_on_standard_error() {
     let fixture = Fixture::start(&[]);

@@ -187,7 +187,7 @@ impl Session {
             || !self.is_acknowledged((Lane::Interactive, self.stream_end))
     }
 
-    pub(super) fn has_unacknowledged_stream_signals(&self) -> bool {
+    pub(crate) fn has_unacknowledged_stream_signals(&self) -> bool {
         !self.is_acknowledged((Lane::Interactive, self.stream_end.max(self.answer_end)))
     }
 
