@@ -67,6 +67,21 @@ impl Enrollment {
         self.edit_directory(|it| it.identities.insert(name, IdentityOverride { minimum_generation: 2, groups: None }));
     }
 
+    pub(crate) fn replace_keys(&mut self, host: HostId, rng: &mut StdRng) {
+        let (keys, previous) = (NodeKeys::generate(rng), &self.identities[host.0]);
+        let (name, public_keys, chain) = (previous.name().clone(), keys.public_keys(), previous.chain.clone());
+        let signed_credential =
+            self.authority.sign_credential(Credential { keys: public_keys, ..previous.credential().clone() });
+        self.identities[host.0] = Arc::new(Identity { keys, signed_credential, chain, controllers: Vec::new() });
+        self.edit_directory(|contents| {
+            if let Some(relay) = contents.relays.get(name.as_str()).cloned() {
+                contents.relays.insert(name, Relay { keys: Some(public_keys), ..relay });
+            } else if let Some(connector) = contents.connectors.get(name.as_str()).cloned() {
+                contents.connectors.insert(name, Connector { keys: Some(public_keys), ..connector });
+            }
+        });
+    }
+
     pub(crate) fn edit_directory(&mut self, edit: impl FnOnce(&mut Contents)) {
         let (mut contents, head) = (self.directory.contents().clone(), self.directory.head());
         edit(&mut contents);

@@ -103,6 +103,14 @@ impl Simulation {
         self.publish_directory()
     }
 
+    /// Restarts a relay or a connector with new keys, and publishes a directory that has them.
+    pub fn re_enroll_node(&mut self, host: HostId) -> Result<(), Failure> {
+        self.inject_fault(Fault::Crash(host))?;
+        self.enrollment.replace_keys(host, &mut self.rng);
+        self.publish_directory()?;
+        self.inject_fault(Fault::Recover(host))
+    }
+
     fn publish_directory(&self) -> Result<(), Failure> {
         let relays = self.topology.select_hosts(Role::Relay);
         if let Some(relay) = relays.into_iter().find_map(|relay| self.get_relay_workers(relay).next()) {

@@ -7,7 +7,7 @@ use weir_directory::{Name, path::Path};
 use super::{Client, requests::OPEN_TIMEOUT};
 use crate::{
     Instant,
-    wire::{Reason, Teardown},
+    wire::{Reason, Teardown, Violation},
 };
 
 pub(super) const FAILURE_PENALTY: Duration = Duration::from_secs(20);
@@ -90,6 +90,12 @@ impl Client {
                 (teardown.reporter.iter().collect(), SHORT_PENALTY)
             }
             Reason::Timeout if teardown.neighbor.is_some() => (teardown.neighbor.iter().collect(), SHORT_PENALTY),
+            // The pending update may have the reporter's new keys. Leaving the entry relay would start it again.
+            Reason::Protocol(Violation::HandshakeFailed)
+                if teardown.reporter.is_some() && self.is_directory_outdated() =>
+            {
+                (teardown.reporter.iter().collect(), FAILURE_PENALTY)
+            }
             // Any relay on the path may be at fault.
             Reason::IntegrityFailure | Reason::Protocol(_) => {
                 (path.into_iter().flat_map(|path| &path.relays).collect(), FAILURE_PENALTY)

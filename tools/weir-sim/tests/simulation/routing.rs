@@ -854,6 +854,27 @@ fn a_refusal_waits_for_an_update_that_adds_a_replica() -> TestResult {
     Ok(())
 }
 
+/// The update takes 18 s of the link's time, so a client that starts it again misses the open timeout.
+#[test]
+fn a_stream_reaches_a_connector_whose_new_keys_are_in_a_large_update() -> TestResult {
+    for seed in 0..12 {
+        let mut topology = create_topology(8);
+        topology.client_config.idle_circuit_timeout = seconds(900);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(128_000, millis(100)));
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.expectation = Expectation::Safety;
+        let connector = complete_request(&mut simulation, client, 0)?;
+        simulation.run_for(seconds(5))?;
+        add_sites(&mut simulation, 5700)?;
+        simulation.re_enroll_node(connector)?;
+        simulation.run_for(millis(500 + 700 * seed))?;
+        let handle = simulation.add_stream(create_request(client, 0));
+        run_until(&mut simulation, seconds(35), |it| get_outcome(it, handle).is_some())?;
+        assert_eq!(get_outcome(&simulation, handle), Some(Outcome::Complete), "seed {seed}");
+    }
+    Ok(())
+}
+
 /// Partitions the client's region from two others for `duration`, and returns the outcome of a stream that the replica
 /// in that region then refuses.
 fn open_behind_partition(seed: u64, duration: Duration) -> Result<Option<Outcome>, Failure> {
