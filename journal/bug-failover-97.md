@@ -16,4 +16,4 @@ Found by the `endpoint_failures` scenario of `scripts/check-promises`, in a run 
 
 **Rerun.** That test repeats the case on real processes.
 
-**Cost.** A client that stops during an interruption no longer uses a path that returns within that second. The connector then resets those streams itself, after up to 68 s ([failover-100](bug-failover-100.md)).
+**Cost.** It caused [failover-100](bug-failover-100.md). Since that fix, the shutdown skips only a session whose outage has already reset its streams.
