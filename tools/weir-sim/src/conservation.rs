@@ -6,6 +6,7 @@ use weir_proto::{
         Connection, LinkId,
         credit::{CELL_COST, CreditBalance},
     },
+    wire::Lane,
 };
 
 use crate::{
@@ -72,7 +73,7 @@ impl Simulation {
                 ensure!(committed <= reserved, "a link promises {committed} bytes against {reserved} reserved");
                 (committed_bytes, reserved_bytes) = (committed_bytes + committed, reserved_bytes + reserved);
                 held_count += link.get_credit_balance().held as usize;
-                floor_count += 2 * link.circuit_count();
+                floor_count += Lane::ALL.len() * link.circuit_count();
             }
             reserved_bytes += relay.count_link_overhead_bytes();
             budget_bytes = relay.shared().budget().reserved();
