@@ -70,3 +70,9 @@ The resets marked * are from after the change to 4.5 s below; everything else is
 
 The pauses that these runs showed, the rise in RTT and the 8.1 s after a client's death are taken up in
 [failure-detection.md](failure-detection.md). Current figures are in `docs/performance/failure.md`.
+
+## One end closes and the other resets
+
+A model tester's history check once flagged a connector's `stream_closed` for a stream that the client had reset during the connector's pause. A model developer reproduced that outcome on real processes: the service sends its FIN, the connector is paused or its output cut for 8 s, and the application sends its last bytes and FIN. In all 21 such streams, both applications had every byte, and each `confirmed_offset` was true. The tester's own record is lost, and a run of its seed with only connector pauses raised no alarm.
+
+This is no wrong answer. The stream had ended at the connector, and the client reports what it knows. A further confirmation would only move the doubt to the other end. `endpoints::resets::only_the_end_that_lacks_the_last_confirmation_reports_a_reset` shows the case.

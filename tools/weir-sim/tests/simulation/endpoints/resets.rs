@@ -27,6 +27,26 @@ fn data_arrives_although_the_reset_precedes_the_open() -> TestResult {
     Ok(())
 }
 
+/// The connector has every byte and both FINs confirmed. The client cannot learn that.
+#[test]
+fn only_the_end_that_lacks_the_last_confirmation_reports_a_reset() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+    let request = Source::Periodic { size: 100, interval: seconds(2), count: 2 };
+    let handle = simulation.add_stream(StreamPlan::new(client, 0, request, Source::Bytes(100)));
+    run_until(&mut simulation, seconds(9), |it| it.get_stream(handle).ends().any(|end| end.sent_bytes == 200))?;
+    simulation.inject_fault(Fault::Cut(simulation.get_path(handle).unwrap()[3], Direction::Outbound))?;
+    simulation.run_until_closed(seconds(10))?;
+    let [client, service] =
+        [Side::Client, Side::Service].map(|side| simulation.get_stream(handle).get_end(side).unwrap());
+    assert_eq!((client.delivered_bytes, service.delivered_bytes), (100, 200));
+    assert_eq!(
+        [client.outcome, service.outcome],
+        [Outcome::Reset(Reason::ConnectorLinkLost), Outcome::Complete].map(Some)
+    );
+    assert_eq!(client.reports.last().unwrap().1.confirmed_offset, 100);
+    Ok(())
+}
+
 #[test]
 fn an_outage_does_not_count_against_a_steady_reader() -> TestResult {
     for is_paused in [false, true] {
