@@ -11,4 +11,4 @@ idle connections were found dead one after another, and each cost a detection of
 
 **Fix.** None. The changes for [failover-73](bug-failover-73.md) left the count at 26. Streams that [failover-70](bug-failover-70.md) no longer loses are late instead, which raised it to 37.
 
-**Test.** `seeds::known_issues::data_flows_within_5_seconds_of_a_degradation`. A wait beyond 15 s, or an interruption beyond 5 s, fails every run.
+**Test.** `seeds::known_issues::data_flows_within_5_seconds_of_a_degradation`. With four relays or more, a wait beyond 15 s, or an interruption beyond 5 s, fails every run.

@@ -10,18 +10,26 @@ Status: partly fixed
 
 - After a silent link, a relay used its second, idle link to the same peer, which had failed too. Then it waited up to 1 s before it dialed.
   It now pings its other links, uses only one that it has heard since, and otherwise dials at once.
-- The hold counted from the link's failure, which left a build about 2 s. If all three relays answer at the deadline, it now counts from the report.
+- The hold counted from the link's failure, even if the relay had answered since. Each end now counts it from the last time at which three relays answered, up to 20 s.
+  A relay that hangs or is cut off answers nothing, so those resets keep their 5 s. The client pings or dials the reported relays, and a finished dial counts as an answer.
+- A client took the connector for dead if all its last relays had been reported, even those that had answered since. Among three relays, the connector did not announce that it had survived.
+- The late teardown of a subflow that the session had already replaced started a second outage, dated up to 3.2 s back and reported to nobody (seed 8100512).
+- A client held streams for 8 s when an entry answered a new dial, although other relays had lost it too and the connector had reset (530030900).
 
-**Failed attempts.** Holding for as long as three relays work saved 12 of 13 seeds, but interrupted two for over 5 s and failed a recorded seed ([failover-32](bug-failover-32.md)).
-A client that extended the hold without an answer from each relay reset late after a cut.
+**Failed attempt.** A client that extended the hold without an answer from each reported relay reset late after a cut.
 
-**Still open.** 9 of those 6,000 seeds. With 30% loss for 8 s, 13 of 60 streams are lost at an RTT of 20 ms, against 24 without the second fix, and 43 at 700 ms.
-A relay that is silent at the deadline looks like one that hangs, and a stream that cannot resume within 5 s must be reset. A fourth relay avoids it.
+**Still open.** Of about 5,700 seeds with three relays, 26 lose a stream, against 152 with a hold of 4.5 s from the report. Most have an RTT of 600 ms or more.
+With 30% loss for 8 s, 1 of 60 streams is lost at an RTT of 10 ms and 25 at 700 ms, against 9 and 43. A relay that answers nothing between the report and the deadline
+looks like one that hangs, whose streams must be reset within 5 s. At 700 ms a dial alone takes longer than that period. A fourth relay avoids it.
 
-**Tests.** `failure::degraded::a_stream_among_three_relays_survives_the_silent_loss_of_one_relays_connections` lost 15 of 60 streams without either fix,
-and 5 of 60 at 500 ms without the second. `seeds::known_issues::a_degraded_relay_among_three_resets_no_stream` shows the rest.
+**Tests.** In `failure::degraded`, `a_stream_among_three_relays_survives_the_silent_loss_of_one_relays_connections` lost 45 of 60 streams at 700 ms with the earlier hold,
+and `transfers_among_three_relays_survive_12_seconds_without_large_packets` lost one in each of its 30 runs. The two seeds above are in `seeds`, and fail without their fixes.
+`seeds::known_issues::a_degraded_relay_among_three_resets_no_stream` shows the rest.
 
-**Rerun.** On real processes, six cuts of all of a relay's connections lost no stream, either before or after the first fix.
+**Changed checks.** The recorded seeds 3650, 110272 and 7206252 are now interrupted for more than 5 s, which is [failover-32](bug-failover-32.md), and must lose no stream.
+The last two lost one before. The far end's `StreamUnknown` or `Finished` after a loss of this class counts with that loss.
 
-**Cost.** A reset behind a degraded relay comes up to 2 s later. After a cut that ends just before the deadline, seed 83000610 waits 5.8 s for data and fails, with or without the second fix.
-A silent link costs one ping on each of the worker's links to relays and connectors.
+**Rerun.** On real processes, with large packets of one of three relays dropped for 12 s: 16 of 40 streams lost before, and none after. A kill, a pause and three kinds of cut reset both ends within 4.5 s.
+
+**Cost.** About 40 of those seeds are interrupted for more than 5 s instead. If a relay answers both ends and reaches no other relay, the client resets after up to 10 s
+and the connector after 20 s, instead of 6.5 s. A silent link costs one ping on each of the worker's links to relays and connectors.

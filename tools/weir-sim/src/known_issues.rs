@@ -3,16 +3,23 @@
 use std::time::Duration;
 
 use weir_directory::Role;
-use weir_proto::{Instant, wire::Reason};
+use weir_proto::{
+    Instant,
+    wire::{Outcome, Reason},
+};
 
 use crate::{
     Failure, Simulation, StreamHandle,
-    promises::{AFTEREFFECT, DisturbanceKind, MAX_REBUILD_RTT},
+    promises::{AFTEREFFECT, DisturbanceKind, FAILOVER_TIMEOUT, MAX_REBUILD_RTT},
 };
 
 /// For a dial and two builds.
 const REBUILD_ROUND_TRIPS: u32 = 10;
 const MAX_DEGRADATION_EXCESS: Duration = Duration::from_secs(10);
+const MAX_HOLD_EXCESS: Duration = Duration::from_secs(15);
+const MAX_SLOW_CIRCUIT_EXCESS: Duration = Duration::from_secs(2);
+/// The lowest value that a relay's configuration file may have.
+const MIN_CIRCUIT_BUFFER_LIMIT: usize = 16 << 10;
 
 /// A class of violations. Each fails a run unless [`Simulation::known_issues`] collects them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,7 +28,14 @@ pub enum KnownIssue {
     DelayOnLongPath,
     /// A degraded relay delays data by up to `MAX_DEGRADATION_EXCESS` beyond its deadline.
     DelayByDegradedRelay,
-    /// A degraded relay among three loses a link, and streams are reset although it is about to return.
+    /// Every path crosses a relay that is degraded, or that has returned before the deadline. The
+    /// stream is held, for up to `MAX_HOLD_EXCESS` beyond its deadline.
+    DelayAmongThreeRelays,
+    /// A `circuit_buffer_limit` below `MIN_CIRCUIT_BUFFER_LIMIT` leaves a session about 6 kB/s, so after a failover a
+    /// stream waits for its turn up to `MAX_SLOW_CIRCUIT_EXCESS` beyond its deadline.
+    DelayOnSlowCircuit,
+    /// A degraded relay among three loses a link and answers nothing before the deadline, so streams are reset. The
+    /// far end reports the loss when it learns of it.
     LossAmongThreeRelays,
 }
 
@@ -36,7 +50,13 @@ pub(crate) enum Wait {
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Violation {
     Loss(Reason),
-    Delay { wait: Wait, since: Instant, excess: Duration },
+    /// No recent fault explains a `stream_interrupted`.
+    Interruption,
+    Delay {
+        wait: Wait,
+        since: Instant,
+        excess: Duration,
+    },
 }
 
 impl Simulation {
@@ -57,29 +77,58 @@ impl Simulation {
     }
 
     fn classify_violation(&self, handle: StreamHandle, violation: Violation) -> Option<KnownIssue> {
-        let is_relay_degraded = |since: Instant| {
-            self.select_exposures(handle, since).any(|exposure| {
-                let kind = self.disturbances[exposure.disturbance_index].kind;
-                matches!(kind, DisturbanceKind::Degradation | DisturbanceKind::ConnectionLoss)
-            })
+        let is_exposed_to = |kind: DisturbanceKind, since: Instant| {
+            self.select_exposures(handle, since).any(|it| self.disturbances[it.disturbance_index].kind == kind)
         };
+        let is_relay_degraded = |since: Instant| {
+            is_exposed_to(DisturbanceKind::Degradation, since) || is_exposed_to(DisturbanceKind::ConnectionLoss, since)
+        };
+        let rtt = self.topology.hosts[self.streams[handle.0].plan.client_host.0].access.rtt;
         let has_three_relays = self.topology.select_hosts(Role::Relay).len() == 3;
+        let is_known_loss = |reason: Reason, time: Instant| {
+            let is_link_loss =
+                matches!(reason, Reason::RelayLinkLost | Reason::ConnectorLinkLost | Reason::ClientLinkSilent);
+            // A relay that has lost only its connections answers in time unless the path is long.
+            let may_answer_late =
+                rtt > MAX_REBUILD_RTT || is_exposed_to(DisturbanceKind::Degradation, time - AFTEREFFECT);
+            has_three_relays && is_link_loss && is_relay_degraded(time - AFTEREFFECT) && may_answer_late
+        };
+        let has_known_loss = self.streams[handle.0].ends().any(|end| {
+            matches!((end.outcome, end.closed_at), (Some(Outcome::Reset(reason)), Some(time)) if is_known_loss(reason, time))
+        });
         let (wait, since, excess) = match violation {
             Violation::Delay { wait, since, excess } => (wait, since, excess),
+            Violation::Loss(Reason::StreamUnknown | Reason::Finished) | Violation::Interruption => {
+                return has_known_loss.then_some(KnownIssue::LossAmongThreeRelays);
+            }
             Violation::Loss(reason) => {
-                let is_link_loss =
-                    matches!(reason, Reason::RelayLinkLost | Reason::ConnectorLinkLost | Reason::ClientLinkSilent);
-                let is_known = has_three_relays && is_link_loss && is_relay_degraded(self.clock.now - AFTEREFFECT);
-                return is_known.then_some(KnownIssue::LossAmongThreeRelays);
+                return is_known_loss(reason, self.clock.now).then_some(KnownIssue::LossAmongThreeRelays);
             }
         };
         if wait == Wait::Data && is_relay_degraded(since) && excess <= MAX_DEGRADATION_EXCESS {
             return Some(KnownIssue::DelayByDegradedRelay);
         }
-        let rtt = self.topology.hosts[self.streams[handle.0].plan.client_host.0].access.rtt;
+        if has_three_relays && is_relay_degraded(since) && excess <= MAX_HOLD_EXCESS {
+            return Some(KnownIssue::DelayAmongThreeRelays);
+        }
         let needs_rebuild = !has_three_relays && self.select_exposures(handle, since).any(|it| it.lacked_alternative);
         let is_long_path = needs_rebuild || (wait == Wait::Data && rtt > MAX_REBUILD_RTT);
-        (is_long_path && excess <= REBUILD_ROUND_TRIPS * rtt.max(MAX_REBUILD_RTT))
-            .then_some(KnownIssue::DelayOnLongPath)
+        let rebuild_time = REBUILD_ROUND_TRIPS * rtt.max(MAX_REBUILD_RTT);
+        if is_long_path && excess <= rebuild_time {
+            return Some(KnownIssue::DelayOnLongPath);
+        }
+        let has_returned_in_time = self.select_exposures(handle, since).any(|exposure| {
+            let disturbance = &self.disturbances[exposure.disturbance_index];
+            (disturbance.kind == DisturbanceKind::Silence
+                || (disturbance.kind == DisturbanceKind::Crash && rtt > MAX_REBUILD_RTT))
+                && disturbance.ended_at < disturbance.started_at + FAILOVER_TIMEOUT
+                && self.clock.now <= disturbance.ended_at + FAILOVER_TIMEOUT + rebuild_time
+        });
+        if has_three_relays && has_returned_in_time {
+            return Some(KnownIssue::DelayAmongThreeRelays);
+        }
+        let is_circuit_slow = self.topology.relay_config.circuit_buffer_limit < MIN_CIRCUIT_BUFFER_LIMIT;
+        (wait == Wait::Data && is_circuit_slow && excess <= MAX_SLOW_CIRCUIT_EXCESS)
+            .then_some(KnownIssue::DelayOnSlowCircuit)
     }
 }

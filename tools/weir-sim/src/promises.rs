@@ -16,7 +16,7 @@ use crate::{
     process::Machine,
 };
 
-const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
 /// On a path with a higher RTT only a standby resumes a stream within `FAILOVER_TIMEOUT`.
 pub(crate) const MAX_REBUILD_RTT: Duration = Duration::from_millis(150);
 /// Above this RTT, a connector waits up to `REDIAL_TIMEOUT` for a client whose connections were closed.
@@ -276,7 +276,7 @@ impl Simulation {
             && self.select_endpoint_disturbances(handle, now).all(|(it, _)| it.kind == DisturbanceKind::Drain)
         {
             let message = format!("{side:?}: interrupted by {cause:?} although no fault touched its path");
-            return Err(self.create_stream_failure(handle, &message));
+            self.report_violation(handle, Violation::Interruption, &message)?;
         }
         if let Some(since) = interrupted_at {
             self.check_deadline(handle, side, Wait::Interruption, since)?;

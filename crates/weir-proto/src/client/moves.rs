@@ -432,10 +432,12 @@ impl Client {
         if let Some((index, subflow)) = session.subflows.iter().enumerate().skip(1).find(is_surplus) {
             let circuit = subflow.circuit;
             // The teardown cannot cross a silent link, and the connector would count on the subflow in its next outage.
-            if self.is_link_silent(self.circuits[circuit].link) {
+            let is_silent = self.is_link_silent(self.circuits[circuit].link);
+            if is_silent {
                 self.engine.schedule_flush(now, key, now);
             }
-            self.remove_circuit(now, circuit, Reason::Finished);
+            // If that link revives, `Finished` could overtake the `Routing`, and say that the client has given up.
+            self.remove_circuit(now, circuit, if is_silent { Reason::ClientLinkSilent } else { Reason::Finished });
             if index == 1 {
                 self.defer_review(now, key);
             }

@@ -174,9 +174,9 @@ impl Client {
             return expired_at + RECONNECT_TIMEOUT;
         }
         self.poll_lost_connector(now, key);
+        self.check_degraded_relays(now, key);
         let (is_path_expected, reconnects_until) =
             (self.is_path_expected(now, key), self.get_reconnect_deadline(now, key));
-        let is_degraded = self.is_only_path_degraded(now, key);
         let (session, state) = (&mut self.engine.sessions[key], &mut self.sessions[key]);
         if session.is_awaited(now) {
             state.last_used_at = now;
@@ -189,9 +189,6 @@ impl Client {
             return Instant::NEVER;
         }
         let Some(outage) = &mut session.outage else { return idle_at };
-        if is_degraded {
-            outage.extend_hold_for_degraded_relay(now);
-        }
         if is_path_expected {
             outage.path_expected_at = self.poll_timer.get_next_time(now);
         }

@@ -51,6 +51,8 @@ struct RelayState {
     backoff: Backoff,
     /// When a link that this relay had admitted last failed.
     failed_at: Instant,
+    /// When the last ping that this relay has answered was sent.
+    answered_at: Instant,
     /// The last call of [`ConnectorShared::probe_relay`].
     probed_at: Option<Instant>,
     /// The relay has closed its last link only because this connector's credential was outdated.
@@ -154,9 +156,13 @@ impl Attachments {
             let relays = self.relays.iter().filter(|(_, it)| (is_working(it) && !it.is_draining) == is_attached);
             relays.map(|(name, relay)| (name.clone(), relay.failed_at)).collect()
         };
+        let mut answer_times: Vec<_> =
+            self.relays.values().filter(|it| !it.is_draining).map(|it| it.answered_at).collect();
+        answer_times.sort_unstable();
         RelayHistory {
             attached: select_relays(true),
             detached: select_relays(false),
+            worked_at: answer_times.into_iter().nth_back(PATH_RELAY_COUNT - 1).unwrap_or_default(),
             disconnected_at: self.disconnected_at,
         }
     }
@@ -229,6 +235,7 @@ impl Attachments {
                 links: vec![None],
                 backoff: Backoff::default(),
                 failed_at: Instant::ZERO,
+                answered_at: Instant::ZERO,
                 probed_at: None,
                 needs_renewal: false,
                 is_draining: false,
@@ -274,6 +281,8 @@ impl Connector {
             for (relay_worker_index, slot) in relay.links.iter_mut().enumerate() {
                 let Some(link) = slot.as_mut().filter(|link| link.worker_index == self.worker_index) else { continue };
                 link.id = link.id.or_else(|| self.dial_link(now, name, relay_worker_index as u8));
+                let answered_at = link.id.and_then(|id| self.links.get(id)?.get_answered_ping_time());
+                relay.answered_at = relay.answered_at.max(answered_at.unwrap_or_default());
                 match link.id {
                     Some(id) if link.must_close => self.links.close(id, CloseReason::Idle),
                     Some(id) => link.has_circuits = self.links.get(id).is_some_and(|it| it.circuit_count() > 0),
@@ -406,11 +415,9 @@ impl Connector {
         let unhealthy_services = shared.services.lock().unhealthy.iter().take(MAX_LISTED_SERVICES).cloned().collect();
         let answered_at = self.links.iter().filter_map(|(_, link)| link.get_answered_ping_time()).max();
         if let Some(lost_at) = attachments.circuits_lost_at.filter(|&lost_at| answered_at >= Some(lost_at))
-            && attachments.get_history().has_path(
-                now,
-                lost_at - RESUME_TIMEOUT,
-                &Teardown::new(Reason::ConnectorLinkLost),
-            )
+            && let history = attachments.get_history()
+            && (history.has_path(now, lost_at - RESUME_TIMEOUT, &Teardown::new(Reason::ConnectorLinkLost))
+                || history.worked_at >= lost_at)
         {
             attachments.circuits_lost_at = None;
             attachments.survived_at = Some(now);

@@ -122,6 +122,8 @@ pub(super) struct RelayHistory {
     pub attached: Vec<(Name, Instant)>,
     /// The same for the other relays.
     pub detached: Vec<(Name, Instant)>,
+    /// Three relays that are not draining have answered pings that were sent at this time or later.
+    pub worked_at: Instant,
     /// When the connector last lost all its links.
     pub disconnected_at: Instant,
 }
@@ -264,11 +266,15 @@ impl Session {
         let awaited_until =
             if session.streams.is_empty() { outage.failed_at + MAX_IDLE_HOLD } else { outage.return_deadline };
         let is_awaited = now + super::TICK_INTERVAL < awaited_until;
-        let has_path = relays.has_path(now, outage.failed_at, &outage.cause);
+        // No build repeats the report here, so it counts for as long as it has extended the hold.
+        let is_still_degraded = outage.is_relay_degraded
+            && relays.attached.len() <= PATH_RELAY_COUNT
+            && !relays.is_own_fault(now, outage.failed_at);
+        let has_path = relays.has_path(now, outage.failed_at, &outage.cause) && !is_still_degraded;
         // Then every subflow crosses the failed relay, which can also block the client's report of its reset.
         let lacks_third_relay = !has_path && relays.attached.len() == PATH_RELAY_COUNT;
-        if lacks_third_relay && !outage.is_abandoned {
-            outage.extend_hold_for_degraded_relay(decides_at);
+        if !has_path && !outage.is_abandoned {
+            outage.extend_hold_for_degraded_relay(relays.worked_at);
         }
         let deadline = outage.failed_at + outage.hold;
         let is_at_deadline = (deadline..deadline + 2 * super::TICK_INTERVAL).contains(&now);

@@ -1,7 +1,7 @@
 //! Random scenarios, and proof that the simulator's checks can fail.
 
 use weir_proto::wire::Frame;
-use weir_sim::{Fault, StreamPlan, explore_seeds, run_seed};
+use weir_sim::{Fault, KnownIssue, StreamPlan, explore_seeds, run_seed};
 
 use crate::support::*;
 
@@ -19,9 +19,31 @@ fn scenarios_that_once_failed_keep_every_promise() -> TestResult {
     let seeds = [
         8937, 15884, 16928, 19477, 19610, 33677, 34228, 38178, 41949, 42675, 49387, 54542, 56010, 59200, 70397, 74164,
         80858, 187382, 229898, 473218, 2304, 3650, 6486, 43916, 110272, 112344, 124014, 128442, 7206252, 7210188,
-        7228606, 7245056, 7245678, 7247124, 7276798, 9000924, 9002669, 50045340, 50085310, 50093760,
+        7228606, 7245056, 7245678, 7247124, 7276798, 9000924, 9002669, 50045340, 50085310, 50093760, 510018452,
+        510048865, 530030900,
     ];
-    seeds.into_iter().try_for_each(|seed| run_seed(seed).map(drop))
+    // A relay that every path crosses passes no data for more than 5 s in these, so a stream is either held or lost.
+    let held_seeds = [3650, 110272, 7206252];
+    for seed in seeds {
+        let issue = if held_seeds.contains(&seed) {
+            KnownIssue::LossAmongThreeRelays
+        } else {
+            KnownIssue::DelayAmongThreeRelays
+        };
+        assert!(!run_seed(seed)?.known_issue_counts.contains_key(&issue), "seed {seed} shows {issue:?}");
+    }
+    Ok(())
+}
+
+fn assert_absent(issue: KnownIssue, seeds: impl IntoIterator<Item = u64>) {
+    for seed in seeds {
+        assert!(!run_seed(seed).unwrap().known_issue_counts.contains_key(&issue), "seed {seed} shows {issue:?}");
+    }
+}
+
+#[test]
+fn scenarios_that_once_lost_a_stream_among_three_relays_lose_none() {
+    assert_absent(KnownIssue::LossAmongThreeRelays, [8100512, 8301698, 82000332, 530016808, 530027708, 530034322]);
 }
 
 #[test]
@@ -59,13 +81,7 @@ fn the_checks_find_a_stuck_stream() -> TestResult {
 }
 
 mod known_issues {
-    use weir_sim::{KnownIssue, run_seed};
-
-    fn assert_absent(issue: KnownIssue, seeds: [u64; 6]) {
-        for seed in seeds {
-            assert!(!run_seed(seed).unwrap().known_issue_counts.contains_key(&issue), "seed {seed} shows {issue:?}");
-        }
-    }
+    use super::{KnownIssue, assert_absent};
 
     #[test]
     #[should_panic(expected = "shows DelayOnLongPath")]
@@ -82,6 +98,24 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "shows LossAmongThreeRelays")]
     fn a_degraded_relay_among_three_resets_no_stream() {
-        assert_absent(KnownIssue::LossAmongThreeRelays, [70000220, 70000304, 70001344, 70001470, 70001996, 70002650]);
+        assert_absent(
+            KnownIssue::LossAmongThreeRelays,
+            [530010130, 530016754, 530045640, 530034378, 530051028, 530073606],
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "shows DelayAmongThreeRelays")]
+    fn a_stream_among_three_relays_resumes_within_5_seconds() {
+        assert_absent(
+            KnownIssue::DelayAmongThreeRelays,
+            [83000610, 110272, 520012030, 530050874, 530065058, 530077836],
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "shows DelayOnSlowCircuit")]
+    fn each_stream_of_a_slow_circuit_gets_data_within_5_seconds_of_a_crash() {
+        assert_absent(KnownIssue::DelayOnSlowCircuit, [510044076, 520003428]);
     }
 }

@@ -188,7 +188,7 @@ impl Client {
         links.any(|link| !link.is_welcomed())
     }
 
-    fn may_dial(&self, now: Instant, name: &Name) -> bool {
+    pub(super) fn may_dial(&self, now: Instant, name: &Name) -> bool {
         self.entries
             .list
             .iter()

@@ -25,6 +25,8 @@ use crate::{
 
 /// How often a client asks for the status of a connector that has lost a link.
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(300);
+/// A relay whose state decides a reset is probed when its last answer is this old.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The client and the connector date one failure up to this far apart.
 const DATING_ERROR: Duration = Duration::from_secs(1);
 
@@ -103,35 +105,79 @@ impl Client {
 
     /// Whether reports of the last `EVIDENCE_LIFETIME` leave the session no path.
     pub(in crate::client) fn is_path_ruled_out(&self, now: Instant, key: SessionKey) -> bool {
-        let failed_links = self.entries.reports.failed_links.iter();
-        let recent = failed_links.filter(|(_, (_, reported_at))| now - *reported_at < EVIDENCE_LIFETIME);
-        let recent = recent.map(|(relay, (reporter, _))| (reporter.as_ref(), relay));
-        self.is_connector_lost(now, key) || !has_enough_relays(&self.list_working_relays(now), recent)
+        self.is_connector_lost(now, key)
+            || !has_enough_relays(&self.list_working_relays(now), self.select_failed_links(now))
     }
 
-    /// `relay` has answered a handshake that was sent at `sent_at`.
+    /// Iterates over the reporter and the reported relay of each link that has failed within `EVIDENCE_LIFETIME`.
+    pub(super) fn select_failed_links(&self, now: Instant) -> impl Iterator<Item = (Option<&Name>, &Name)> {
+        let failed_links = self.entries.reports.failed_links.iter();
+        let recent = failed_links.filter(move |(_, (_, reported_at))| now - *reported_at < EVIDENCE_LIFETIME);
+        recent.map(|(relay, (reporter, _))| (reporter.as_ref(), relay))
+    }
+
+    /// `relay` has answered a handshake or a dial that was sent at `sent_at`.
     pub(in crate::client) fn record_relay_answer(&mut self, relay: Name, sent_at: Instant) {
         let time = self.entries.reports.answered_at.entry(relay).or_default();
         *time = sent_at.max(*time);
     }
 
-    /// Whether only a failed link leaves the session no path, and all three relays have answered since the report.
-    pub(in crate::client) fn is_only_path_degraded(&self, now: Instant, key: SessionKey) -> bool {
-        let Some(outage) = &self.engine.sessions[key].outage else { return false };
-        let has_answered = |name: &&Name| {
-            let links = self.links.iter().filter(|(_, link)| link.peer().name == **name);
-            let ping_times = links.filter_map(|(_, link)| link.get_answered_ping_time());
-            ping_times
-                .chain(self.entries.reports.answered_at.get(*name).copied())
-                .any(|time| time >= outage.reported_at)
+    /// Asks the relays for signs of life while too few seem to work, and holds the session for as long as three answer.
+    pub(in crate::client) fn check_degraded_relays(&mut self, now: Instant, key: SessionKey) {
+        let Some(outage) = &self.engine.sessions[key].outage else { return };
+        let relays = self.list_reachable_relays(now);
+        if relays.len() != PATH_RELAY_COUNT || !self.is_online() {
+            return;
+        }
+        let is_implicated = |name: &&Name| {
+            outage.cause.neighbor.as_ref() == Some(name)
+                || !self.list_working_relays(now).contains(name)
+                || self.select_failed_links(now).any(|(reporter, relay)| reporter == Some(name) || relay == *name)
         };
-        now >= outage.failed_at + outage.hold
+        let implicated: Vec<_> = relays.into_iter().filter(is_implicated).cloned().collect();
+        // A relay that answers this client and no other relay gets the time for one build.
+        let get_work_time = |name: &Name| {
+            let is_unreachable = self.entries.reports.unreachable.0.contains(name);
+            self.get_relay_answer_time(name).min(if is_unreachable { outage.reported_at } else { now })
+        };
+        let worked_at = implicated.iter().map(get_work_time).min();
+        implicated.iter().for_each(|name| self.probe_relay(now, name));
+        if let Some(worked_at) = worked_at
             && self.is_path_ruled_out(now, key)
             && !self.is_connector_lost(now, key)
-            && self.list_working_relays(now).into_iter().filter(has_answered).count() == PATH_RELAY_COUNT
+            && let Some(outage) = &mut self.engine.sessions[key].outage
+        {
+            outage.extend_hold_for_degraded_relay(worked_at);
+        }
+    }
+
+    /// Returns when the last ping, handshake or dial that `relay` has answered was sent.
+    fn get_relay_answer_time(&self, relay: &Name) -> Instant {
+        let links = self.links.iter().filter(|(_, link)| link.peer().name == *relay);
+        let ping_times = links.filter_map(|(_, link)| link.get_answered_ping_time());
+        ping_times.chain(self.entries.reports.answered_at.get(relay).copied()).max().unwrap_or_default()
+    }
+
+    fn probe_relay(&mut self, now: Instant, relay: &Name) {
+        if now - self.get_relay_answer_time(relay) < PROBE_INTERVAL {
+            return;
+        }
+        for entry in self.entries.list.iter().filter(|entry| entry.name == *relay) {
+            self.links.check_liveness(now, entry.link);
+        }
+        if self.may_dial(now, relay) || self.is_dialing_relay(relay) {
+            self.request_entry(now, relay);
+        }
     }
 
     fn list_working_relays(&self, now: Instant) -> Vec<&Name> {
+        let mut relays = self.list_reachable_relays(now);
+        relays.retain(|name| !self.entries.list.iter().any(|it| it.name == **name && self.has_entry_failed(now, it)));
+        relays
+    }
+
+    /// Returns the relays that neither drain nor are unreachable for other relays.
+    fn list_reachable_relays(&self, now: Instant) -> Vec<&Name> {
         let (unreachable, listed_at) = &self.entries.reports.unreachable;
         // An entry relay that cannot reach another of this client's entries may itself be the one that is cut off.
         let is_refuting =
@@ -141,7 +187,6 @@ impl Client {
         let is_working = |name: &&Name| {
             !(is_list_valid && unreachable.contains(name))
                 && self.statuses.get(name.as_str()).is_none_or(|status| !status.is_draining)
-                && !self.entries.list.iter().any(|entry| entry.name == **name && self.has_entry_failed(now, entry))
         };
         self.directory.enrolled_relays().map(|(name, _)| name).filter(is_working).collect()
     }
@@ -172,7 +217,9 @@ impl Client {
     fn have_last_relays_failed(&self, now: Instant, connector: &Name) -> bool {
         let is_attached = |status: &&Status| matches!(&status.body, StatusBody::Relay(relay) if relay.connector_rtts.contains_key(connector));
         let has_failed = |status: &Status| {
-            self.entries.reports.failed_links.get(&status.name).is_some_and(|&(_, time)| now - time < EVIDENCE_LIFETIME)
+            self.entries.reports.failed_links.get(&status.name).is_some_and(|&(_, time)| {
+                now - time < EVIDENCE_LIFETIME && self.get_relay_answer_time(&status.name) < time
+            })
         };
         let mut last_relays = self.statuses.iter().filter(is_attached).peekable();
         last_relays.peek().is_some() && last_relays.all(has_failed)

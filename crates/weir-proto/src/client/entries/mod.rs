@@ -309,8 +309,8 @@ impl Client {
         links.map(Link::overdue_at).min().unwrap_or(Instant::NEVER)
     }
 
-    /// Two things show a fault of this client's own network: a relay whose connection failed answers a new one, or no
-    /// relay could be heard until a dial that took too long.
+    /// Two things show a fault of this client's own network: a relay whose connection failed answers a new one, and
+    /// no other relay has lost it, or no relay could be heard until a dial that took too long.
     pub(super) fn handle_entry_connected(&mut self, now: Instant, id: LinkId) {
         let Some(link) = self.links.get(id) else { return };
         let (name, others) = (&link.peer().name, self.entries.list.iter().filter(|entry| entry.link != id));
@@ -330,6 +330,7 @@ impl Client {
         if was_offline || (is_reconnection && has_other_failure) {
             self.entries.offline_at = now;
         } else if is_reconnection
+            && !self.select_failed_links(now).any(|(reporter, relay)| reporter.is_some() && relay == name)
             && let Some((other, time)) = self.entries.reconnection.replace((name.clone(), now))
             && other != *name
         {
@@ -339,6 +340,7 @@ impl Client {
         self.overload.record_delay(now, now - (link.created_at() + 4 * rtt), &mut self.rng);
         self.entries.last_dial_time = now - link.created_at();
         self.entries.find_mut(id).into_iter().for_each(|entry| entry.used_at = now);
+        self.record_relay_answer(name.clone(), link.created_at());
     }
 
     /// Whether a link other than `id` was open well before `failed_at` and still works, so that the fault was a relay's.

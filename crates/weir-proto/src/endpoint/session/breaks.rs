@@ -60,6 +60,12 @@ impl Engine {
         if session.streams.is_empty() && !session.has_undelivered_data() && session.subflows.len() > 1 {
             return;
         }
+        // The session has resumed since the first report. A second outage would be dated back, and reported to nobody.
+        let is_successor =
+            |it: &Subflow| !it.is_reported && (it.answered_at >= noticed_at || it.answered_at == Instant::ZERO);
+        if is_reported && session.subflows.iter().any(is_successor) {
+            return;
+        }
         let has_path =
             !is_carrier || session.subflows.iter().any(|it| !it.is_suspect() && it.answered_at >= noticed_at);
         if !has_path {
@@ -71,6 +77,7 @@ impl Engine {
                 reported_at: now,
                 hold,
                 path_expected_at,
+                is_relay_degraded: false,
                 is_abandoned: false,
                 return_deadline: Instant::NEVER,
             });

@@ -28,8 +28,8 @@ const LATE_TEARDOWN_DELAY: Duration = Duration::from_millis(1500);
 pub(crate) const EVIDENCE_LIFETIME: Duration = Duration::from_secs(7);
 /// No heartbeat times out sooner, so a teardown with less silence reports a closed connection, as after a crash.
 const MIN_LINK_SILENCE: Duration = Duration::from_millis(1700);
-/// Ends early enough for the report of the failure to count as evidence then.
-const MAX_DEGRADED_HOLD: Duration = Duration::from_millis(6500);
+/// Bounds the hold behind a relay that answers both ends and reaches no other relay.
+pub(crate) const MAX_DEGRADED_HOLD: Duration = Duration::from_secs(20);
 /// For a session without streams. Its client may have lost an `Open` or an `End`, and need a dial and two builds to
 /// repeat it.
 pub(crate) const MAX_IDLE_HOLD: Duration = Duration::from_secs(20);
@@ -49,6 +49,8 @@ pub(crate) struct Outage {
     pub reported_at: Instant,
     /// How long the session is held even on evidence that no path exists.
     pub hold: Duration,
+    /// [`Self::extend_hold_for_degraded_relay`] has raised `hold`.
+    pub is_relay_degraded: bool,
     /// The last time without such evidence.
     pub path_expected_at: Instant,
     /// Connector only: the client's side has closed a circuit or its link, or the client had no path at its deadline.
@@ -98,11 +100,13 @@ impl Reason {
 }
 
 impl Outage {
-    /// Call this while only the failure of a link between relays that answer rules out a path. If that holds at the
-    /// deadline, none hangs or is cut off, so the hold counts from the report and leaves time for a build.
-    pub fn extend_hold_for_degraded_relay(&mut self, next_check_at: Instant) {
-        if next_check_at >= self.failed_at + self.hold && self.cause.silence() >= MIN_LINK_SILENCE {
-            self.hold = self.hold.max((self.reported_at - self.failed_at + RESUME_TIMEOUT).min(MAX_DEGRADED_HOLD));
+    /// Call this while only a failure among relays rules out a path, and three have answered requests that were sent at
+    /// `worked_at` or later. If the link was silent by then, none hangs or is cut off, so the hold counts from that time.
+    pub fn extend_hold_for_degraded_relay(&mut self, worked_at: Instant) {
+        let hold = (worked_at - self.failed_at + RESUME_TIMEOUT).min(MAX_DEGRADED_HOLD);
+        let has_survived = self.cause.silence() >= MIN_LINK_SILENCE && worked_at + MIN_LINK_SILENCE > self.reported_at;
+        if has_survived && hold > self.hold {
+            (self.hold, self.is_relay_degraded) = (hold, true);
         }
     }
 
@@ -139,6 +143,7 @@ mod tests {
                 reported_at: Instant::ZERO,
                 hold: RESUME_TIMEOUT,
                 path_expected_at,
+                is_relay_degraded: false,
                 is_abandoned: false,
                 return_deadline: Instant::NEVER,
             };

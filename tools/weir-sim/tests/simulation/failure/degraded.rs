@@ -344,9 +344,51 @@ fn find_losses_among_three_relays(create_fault: fn(HostId) -> Fault, access: Acc
 /// path, the new circuit is ready more than 4.5 s after the failure.
 #[test]
 fn a_stream_among_three_relays_survives_the_silent_loss_of_one_relays_connections() -> TestResult {
-    for access in [AccessLink::BROADBAND, AccessLink::new(4_000_000, millis(500))] {
+    for access in
+        [AccessLink::BROADBAND, AccessLink::new(4_000_000, millis(500)), AccessLink::SATELLITE, AccessLink::NARROWBAND]
+    {
         let lost_seeds = find_losses_among_three_relays(FAULTS[9], access)?;
         assert!(lost_seeds.is_empty(), "{access:?}: {lost_seeds:?}");
+    }
+    Ok(())
+}
+
+/// Each link that carries data goes silent, and each new dial succeeds. One session's data stalls the others' builds.
+#[test]
+fn transfers_among_three_relays_survive_12_seconds_without_large_packets() -> TestResult {
+    let mut lost_seeds = Vec::new();
+    for seed in 0..30 {
+        let (mut simulation, client) = start_simulation(create_topology(3), seed)?;
+        simulation.expectation = Expectation::Safety;
+        let source = Source::Periodic { size: 4000, interval: millis(250), count: 80 };
+        let plan = StreamPlan::new(client, 0, source, source);
+        let handles =
+            [0, 1, 2].map(|isolation_key| simulation.add_stream(StreamPlan { isolation_key, ..plan.clone() }));
+        simulation.run_for(seconds(5) + millis(37 * seed))?;
+        let relay = simulation.get_path(handles[0]).unwrap()[seed as usize % 3];
+        simulation.inject_fault(Fault::Degrade(relay, Degradation::LargePacketLoss))?;
+        simulation.schedule_fault(seconds(12), Fault::Recover(relay));
+        simulation.run_until_closed(seconds(90))?;
+        lost_seeds.extend((!simulation.streams().iter().all(|stream| stream.is_complete())).then_some(seed));
+    }
+    assert!(lost_seeds.is_empty(), "{lost_seeds:?}");
+    Ok(())
+}
+
+/// The relay still answers both ends. Only the client learns that no other relay reaches it.
+#[test]
+fn a_relay_among_three_that_reaches_no_other_relay_extends_the_hold_only_up_to_its_limit() -> TestResult {
+    for seed in 0..12 {
+        let (mut simulation, client) = start_simulation(create_topology(3), seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(250), 400));
+        simulation.run_for(seconds(5) + millis(37 * seed))?;
+        let (path, failed_at) = (simulation.get_path(handle).unwrap(), simulation.now());
+        let [relay, others @ ..] = [0, 1, 2].map(|index| path[(seed as usize + index) % 3]);
+        others.into_iter().try_for_each(|other| simulation.inject_fault(Fault::CutPair(relay, other)))?;
+        simulation.run_until_closed(seconds(90))?;
+        let delays: Vec<_> = simulation.get_stream(handle).ends().map(|it| it.closed_at.unwrap() - failed_at).collect();
+        assert!(delays[0] < seconds(10) && delays[1] < millis(20_500), "seed {seed}: {delays:?}");
     }
     Ok(())
 }

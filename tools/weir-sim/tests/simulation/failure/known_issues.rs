@@ -39,7 +39,7 @@ fn many_links_that_share_one_slow_port_interrupt_no_stream() {
 #[test]
 fn a_degraded_relay_among_three_interrupts_for_at_most_5_seconds() {
     for seed in [42318, 123130] {
-        println!("known issue, seed {seed}: {:?}", run_seed(seed).map(drop));
+        println!("known issue, seed {seed}: {:?}", run_seed(seed).map(|it| it.known_issue_counts));
     }
 }
 
