@@ -25,6 +25,8 @@ const REDIAL_TIMEOUT: Duration = Duration::from_secs(8);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long after its end a disturbance can still cause a report, through TCP's backoff and the protocol's timeouts.
 pub(crate) const AFTEREFFECT: Duration = Duration::from_secs(15);
+/// A client finds an idle link of its former address dead within a heartbeat of 25 s and its timeout.
+const IDLE_LINK_TIMEOUT: Duration = Duration::from_secs(28);
 
 /// What a run must satisfy.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -271,10 +273,7 @@ impl Simulation {
         if !self.is_availability_expected(handle) {
             return Ok(());
         }
-        if kind == ReportKind::Interrupted
-            && self.select_exposures(handle, now).next().is_none()
-            && self.select_endpoint_disturbances(handle, now).all(|(it, _)| it.kind == DisturbanceKind::Drain)
-        {
+        if kind == ReportKind::Interrupted && !self.is_interruption_explained(handle, side, cause.as_ref()) {
             let message = format!("{side:?}: interrupted by {cause:?} although no fault touched its path");
             self.report_violation(handle, Violation::Interruption, &message)?;
         }
@@ -282,6 +281,25 @@ impl Simulation {
             self.check_deadline(handle, side, Wait::Interruption, since)?;
         }
         waiting_since.map_or(Ok(()), |since| self.check_data_wait(handle, side, since))
+    }
+
+    fn is_interruption_explained(&self, handle: StreamHandle, side: Side, cause: Option<&Teardown>) -> bool {
+        let (now, stream) = (self.clock.now, &self.streams[handle.0]);
+        // `check_loss` has judged the client's reset. An `Open` that was in transit then must end in a report too.
+        let is_late_open = side == Side::Service
+            && stream.client.as_ref().zip(stream.service.as_ref()).is_some_and(|(client, service)| {
+                !client.is_aborted && client.closed_at.is_some_and(|time| time < service.created_at)
+            });
+        let has_lost_idle_link = |disturbance: &Disturbance| {
+            (disturbance.host, disturbance.kind) == (stream.plan.client_host, DisturbanceKind::Silence)
+                && disturbance.started_at == disturbance.ended_at
+                && now <= disturbance.ended_at + IDLE_LINK_TIMEOUT
+                && cause.is_some_and(|it| it.reason == Reason::ClientLinkSilent)
+        };
+        is_late_open
+            || self.disturbances.iter().any(has_lost_idle_link)
+            || self.select_exposures(handle, now).next().is_some()
+            || self.select_endpoint_disturbances(handle, now).any(|(it, _)| it.kind != DisturbanceKind::Drain)
     }
 
     /// Fails unless an application or a fault explains why the stream was reset or refused.

@@ -20,7 +20,7 @@ fn scenarios_that_once_failed_keep_every_promise() -> TestResult {
         8937, 15884, 16928, 19477, 19610, 33677, 34228, 38178, 41949, 42675, 49387, 54542, 56010, 59200, 70397, 74164,
         80858, 187382, 229898, 473218, 2304, 3650, 6486, 43916, 110272, 112344, 124014, 128442, 7206252, 7210188,
         7228606, 7245056, 7245678, 7247124, 7276798, 9000924, 9002669, 50045340, 50085310, 50093760, 510018452,
-        510048865, 530030900,
+        510048865, 530030900, 510054348, 530029758,
     ];
     // A relay that every path crosses passes no data for more than 5 s in these, so a stream is either held or lost.
     let held_seeds = [3650, 110272, 7206252];
@@ -66,6 +66,23 @@ fn the_checks_find_an_unexplained_interruption_and_excess_credit() -> TestResult
         simulation.interceptor = Some(create_cell_interceptor(move |_, _, cell| replacement.take().unwrap_or(cell)));
         let failure = simulation.run_until_closed(seconds(30)).expect_err("the simulator was not told of this fault");
         assert!(failure.message.contains(expected), "{failure}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_earlier_address_change_explains_no_other_interruption() -> TestResult {
+    for (delay, hop_index) in [(seconds(17), 1), (seconds(29), 0)] {
+        let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+        simulation.inject_fault(Fault::ChangeAddress(client))?;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 500));
+        simulation.run_for(delay)?;
+        let hosts = [[client].as_slice(), &simulation.get_path(handle).unwrap()].concat();
+        for (socket, _) in simulation.find_connections(hosts[hop_index], hosts[hop_index + 1]) {
+            simulation.black_hole_connection(socket);
+        }
+        let failure = simulation.run_until_closed(seconds(30)).expect_err("the simulator was not told of this fault");
+        assert!(failure.message.contains("no fault touched"), "{failure}");
     }
     Ok(())
 }
