@@ -15,6 +15,7 @@ Status: partly fixed
 - A client took the connector for dead if all its last relays had been reported, even those that had answered since. Among three relays, the connector did not announce that it had survived.
 - The late teardown of a subflow that the session had already replaced started a second outage, dated up to 3.2 s back and reported to nobody (seed 8100512).
 - A client held streams for 8 s when an entry answered a new dial, although other relays had lost it too and the connector had reset (530030900).
+- A client that had reset its streams destroyed a working circuit after 8 s, just before their `End` arrived, and the service waited 4.5 s more (530029758).
 
 **Failed attempt.** A client that extended the hold without an answer from each reported relay reset late after a cut.
 
@@ -23,7 +24,7 @@ With 30% loss for 8 s, 1 of 60 streams is lost at an RTT of 10 ms and 25 at 700 
 looks like one that hangs, whose streams must be reset within 5 s. At 700 ms a dial alone takes longer than that period. A fourth relay avoids it.
 
 **Tests.** In `failure::degraded`, `a_stream_among_three_relays_survives_the_silent_loss_of_one_relays_connections` lost 45 of 60 streams at 700 ms with the earlier hold,
-and `transfers_among_three_relays_survive_12_seconds_without_large_packets` lost one in each of its 30 runs. The two seeds above are in `seeds`, and fail without their fixes.
+and `transfers_among_three_relays_survive_12_seconds_without_large_packets` lost one in each of its 30 runs. The three seeds above are in `seeds`, and fail without their fixes.
 `seeds::known_issues::a_degraded_relay_among_three_resets_no_stream` shows the rest.
 
 **Changed checks.** The recorded seeds 3650, 110272 and 7206252 are now interrupted for more than 5 s, which is [failover-32](bug-failover-32.md), and must lose no stream.

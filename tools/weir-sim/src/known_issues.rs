@@ -17,7 +17,8 @@ use crate::{
 const REBUILD_ROUND_TRIPS: u32 = 10;
 const MAX_DEGRADATION_EXCESS: Duration = Duration::from_secs(10);
 const MAX_HOLD_EXCESS: Duration = Duration::from_secs(15);
-const MAX_SLOW_CIRCUIT_EXCESS: Duration = Duration::from_secs(2);
+/// For the turns of four other streams.
+const SLOW_CIRCUIT_ROUND_TRIPS: u32 = 20;
 /// The lowest value that a relay's configuration file may have.
 const MIN_CIRCUIT_BUFFER_LIMIT: usize = 16 << 10;
 
@@ -31,8 +32,8 @@ pub enum KnownIssue {
     /// Every path crosses a relay that is degraded, or that has returned before the deadline. The
     /// stream is held, for up to `MAX_HOLD_EXCESS` beyond its deadline.
     DelayAmongThreeRelays,
-    /// A `circuit_buffer_limit` below `MIN_CIRCUIT_BUFFER_LIMIT` leaves a session about 6 kB/s, so after a failover a
-    /// stream waits for its turn up to `MAX_SLOW_CIRCUIT_EXCESS` beyond its deadline.
+    /// A `circuit_buffer_limit` below `MIN_CIRCUIT_BUFFER_LIMIT` leaves a session three cells per round trip, so after a
+    /// failover a stream waits for its turn up to `SLOW_CIRCUIT_ROUND_TRIPS` beyond its deadline.
     DelayOnSlowCircuit,
     /// A degraded relay among three loses a link and answers nothing before the deadline, so streams are reset. The
     /// far end reports the loss when it learns of it.
@@ -128,7 +129,7 @@ impl Simulation {
             return Some(KnownIssue::DelayAmongThreeRelays);
         }
         let is_circuit_slow = self.topology.relay_config.circuit_buffer_limit < MIN_CIRCUIT_BUFFER_LIMIT;
-        (wait == Wait::Data && is_circuit_slow && excess <= MAX_SLOW_CIRCUIT_EXCESS)
+        (wait == Wait::Data && is_circuit_slow && excess <= SLOW_CIRCUIT_ROUND_TRIPS * rtt.max(MAX_REBUILD_RTT))
             .then_some(KnownIssue::DelayOnSlowCircuit)
     }
 }

@@ -168,10 +168,13 @@ impl Client {
 
     fn check_expiry(&mut self, now: Instant, key: SessionKey) -> Instant {
         if let Some(expired_at) = self.sessions[key].expired_at {
-            if now >= expired_at + RECONNECT_TIMEOUT || !self.engine.sessions[key].is_awaited(now) {
+            // A circuit that works may need longer for the data that precedes an `End`.
+            let session = &self.engine.sessions[key];
+            let removed_at = expired_at + if session.outage.is_some() { RECONNECT_TIMEOUT } else { MAX_IDLE_HOLD };
+            if now >= removed_at || !session.is_awaited(now) {
                 self.remove_session(now, key, Reason::Timeout);
             }
-            return expired_at + RECONNECT_TIMEOUT;
+            return removed_at;
         }
         self.poll_lost_connector(now, key);
         self.check_degraded_relays(now, key);
