@@ -81,6 +81,11 @@ fn probe_address(address: SocketAddr) -> std::io::Result<SocketAddr> {
     socket.local_addr()
 }
 
+fn is_file_open(path: &std::path::Path) -> bool {
+    let (Ok(path), Ok(descriptors)) = (path.canonicalize(), fs::read_dir("/proc/self/fd")) else { return false };
+    descriptors.flatten().any(|entry| fs::read_link(entry.path()).is_ok_and(|target| target == path))
+}
+
 pub async fn wait_until(description: &str, mut is_met: impl AsyncFnMut() -> bool) {
     let poll_condition = async {
         while !is_met().await {
@@ -157,6 +162,9 @@ impl Network {
         drop(sender);
         task.await.unwrap();
         wait_until("the port is free", async || probe_address(self.addresses[index]).is_ok()).await;
+        // The thread of a dropped SQLite connection would delete the next replica's journal files when it closes.
+        let database_path = self.get_path(&format!("replica-{index}/controller.db"));
+        wait_until("the database is closed", async || !is_file_open(&database_path)).await;
     }
 
     /// Restarts replica 0 on a disk that holds only its key file and, if given, a database backup.
