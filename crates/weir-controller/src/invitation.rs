@@ -278,14 +278,17 @@ impl Transaction<'_> {
             return self.record_merged_edit(Field::TokenGroups(name), *generation);
         }
         let previous = [published.and_then(|it| it.groups.as_deref()), record.get_groups(published)];
+        let is_repeated = previous[0].is_none() && record.get_reissue_groups(self.contents(), name) == Some(groups);
         let is_changed = previous.into_iter().flatten().any(|previous| previous != groups)
-            || self.contents().find_token_groups_mark(name).is_some();
+            || (self.contents().find_token_groups_mark(name).is_some() && !is_repeated);
+        // A newer backup than the restored one may have the name with other groups.
+        let may_replace_lost_token = previous == [None, None] && self.restoration.is_recent(self.now);
         let is_from_staff_list = !terms.keeps_groups;
         // The name's entry also applies to a lost credential.
         let keeps_entry = !is_from_staff_list
             && self.restoration.is_recent(self.now)
             && published.is_none_or(|it| it.minimum_generation == 0);
-        if is_changed && keeps_entry {
+        if (is_changed && keeps_entry) || (!is_changed && may_replace_lost_token) {
             self.contents_mut().mark_token_groups(name, *generation);
         } else if is_changed {
             self.publish_groups(name, Some(*generation), groups);

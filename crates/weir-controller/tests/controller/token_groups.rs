@@ -141,3 +141,31 @@ async fn groups_set_before_a_merge_replace_those_of_a_lost_invitation() {
     relay.synchronize_directory().await;
     assert_eq!(network.query_admin("invite bo").await["tokens"][0]["groups"], json!(["field", "ops"]));
 }
+
+#[tokio::test]
+async fn newer_backup_returns_no_groups_that_were_replaced_in_an_older_one() {
+    for (is_revoked, is_listed) in [(false, false), (true, false), (false, true)] {
+        let mut network = Network::start().await;
+        let mut relay = network.add_node("relay-0").await;
+        network.run_admin("backup @older.db").await.unwrap();
+        network.invite("bo --group ops").await;
+        if is_revoked {
+            network.run_admin("revoke bo").await.unwrap();
+        }
+        network.run_admin("backup @newer.db").await.unwrap();
+        restore_and_recover(&mut network, &mut relay, Some("older.db")).await;
+        if is_listed {
+            // The first list after a restoration publishes all its names.
+            sync_rows(&network, "ada,field", "--yes").await.unwrap();
+            sync_rows(&network, "ada,field\nbo,field", "--yes").await.unwrap();
+        } else {
+            network.invite("bo --re-enroll --group field").await;
+        }
+        network.run_admin("backup @latest.db").await.unwrap();
+
+        restore_and_recover(&mut network, &mut relay, Some("newer.db")).await;
+        assert!(network.run_admin("invite bo --re-enroll").await.unwrap_err().contains("needs --group"));
+        restore_and_recover(&mut network, &mut relay, Some("latest.db")).await;
+        assert_eq!(network.query_admin("invite bo --re-enroll").await["tokens"][0]["groups"], json!(["field"]));
+    }
+}
