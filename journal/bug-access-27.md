@@ -1,6 +1,6 @@
 # access-27: `retire-keys` before a merge stops later revocations
 
-Status: fixed
+Status: partly fixed
 
 Found by a model tester of the operator's tools.
 
@@ -17,3 +17,5 @@ Found by a model tester of the operator's tools.
 **Rerun.** `retirement_blocks_merge.py` holds.
 
 **Cost.** In those two cases, whoever has both a retired `network-key` and a listed node's private keys can have a forged directory merged. docs/security.md states this, and the response.
+
+**What remains.** That window. A directory that the key signed before its retirement cannot be told from one that a thief signed afterwards: the signer chooses the version and the time, and the database has lost its own record. Refusing both brings this bug back. Merging only revocations would let the thief revoke everyone, and would lose withdrawn groups and policies. Neither was tried. `known_issues::directory_that_a_key_signs_after_its_retirement_is_not_merged` of weir-controller is an expected failure.

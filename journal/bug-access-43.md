@@ -1,6 +1,6 @@
 # access-43: a node's renewal prevents the merge of a lost revocation
 
-Status: fixed
+Status: partly fixed
 
 Found by a model tester of the operator's tools.
 
@@ -17,3 +17,5 @@ Found by a model tester of the operator's tools.
 **Rerun.** `renewal_precedes_merge.py` holds.
 
 **Cost.** Whoever has a retired `network-key` and such a node's private keys can have a forged directory merged for that much longer.
+
+**What remains.** That window. [access-27](bug-access-27.md) has the reason and the expected failure.

@@ -16,6 +16,6 @@ Found by a model tester of the operator's tools.
 
 `recovery::old_database_does_not_undo_a_key_retirement` required the refusal of an unrecorded enrollment, which had come to have a record. It now enrolls that name without one, and its assertions are unchanged.
 
-**Rerun.** `retirement_locks_out_listed_technician.py` holds.
+**Rerun.** `retirement_locks_out_listed_technician.py` holds. So does a second script on real processes, written from this description: the laptop renews after `--force` and reaches its service. With cdf109b it stays locked out.
 
 **Cost.** A record's plaintext has 10 more bytes, which adds 16 bytes to the directory, or about 50 if it needs another entry.

@@ -14,6 +14,6 @@ Found by a model tester of the operator's tools.
 
 **Test.** `merge::token_of_a_staff_list_outlasts_a_merged_revocation_only_with_reinstate` of weir-controller, which fails without the fix.
 
-**Rerun.** It was a lead without a script; the test reproduces it on a real controller.
+**Rerun.** A script on real processes, written from this description, holds: the token enrolls after the merge, and only the new laptop has access. It holds with cdf109b too, so only the test has shown the failure.
 
 **Cost.** None.

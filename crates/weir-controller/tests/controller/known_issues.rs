@@ -2,9 +2,12 @@
 
 use std::fs;
 
+use weir_directory::Authority;
+
 use crate::{
     audit::{edit_database, restart_replica, restore_long_log, start_untagged_network},
     cutoff::start_with_lost_enrollments,
+    merge::restore_and_recover,
     staff::sync_rows,
     support::*,
 };
@@ -48,4 +51,25 @@ async fn lost_enrollments_without_a_session_count_against_the_revocation_limit()
     let _ = sync_rows(&network, "ada,field", "--yes --max-revocations 1").await;
     relay.synchronize_directory().await;
     assert!(laptops.iter().any(|it| relay.admit_node(it).is_ok()), "more enrollments are revoked than the limit");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the retired key has changed the directory")]
+async fn directory_that_a_key_signs_after_its_retirement_is_not_merged() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    let key_file = network.get_state_directory("replica-0").load_file::<([u8; 32], Authority)>("network-key");
+    network.run_admin("backup @backup").await.unwrap();
+    restore_and_recover(&mut network, &mut relay, Some("backup")).await;
+    network.run_admin("rotate-key").await.unwrap();
+    relay.renew_identity().await.unwrap();
+    network.run_admin("retire-keys --force").await.unwrap();
+
+    let (mut contents, now) = (relay.directory.contents().clone(), weir_enrollment::get_unix_seconds());
+    contents.regions.insert("forged".parse().unwrap(), ());
+    let version = network.get_version().await + 1;
+    relay.directory = key_file.unwrap().unwrap().1.sign_directory(contents, version, now, now + 3600);
+    let _ = relay.poll_directory(std::time::Duration::ZERO).await;
+    let topology = network.run_admin("topology").await.unwrap();
+    assert!(!topology.contains("forged"), "the retired key has changed the directory");
 }
