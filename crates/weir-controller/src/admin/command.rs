@@ -1,7 +1,7 @@
 //! Runs `weir admin` commands.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     io::{self, IsTerminal, Write},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
@@ -12,17 +12,18 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 use weir_directory::{Authority, Name, SigningKey, StateDirectory, VerifyingKey};
-use weir_enrollment::api::Refusal;
+use weir_enrollment::api::{LineError, Refusal};
 use weir_transport::Dialer;
 
 use super::{
     api::{
-        ADMIN_PATH, AdminReply, AdminRequest, AdminResponse, Approval, AuditVerification, InviteRequest, Invitee,
-        IssuedToken, Kind, NetworkStatus, RequestOptions, Roster, SKIP_CONTEXT, SyncRequest, compute_preview_digest,
+        ADMIN_PATH, AdminReply, AdminRequest, AdminResponse, Approval, AuditVerification, IdentityState, InviteRequest,
+        Invitee, IssuedToken, Kind, NetworkStatus, RequestOptions, Roster, SKIP_CONTEXT, SyncRequest,
+        compute_preview_digest,
     },
     arguments::{AdminArgs, AdminCommand, ApprovalArgs, InviteArgs, RosterArgs, SyncArgs},
     credential::AdminCredential,
-    csv_file::{format_tokens, parse_roster},
+    csv_file::{format_tokens, list_quoted_names, parse_roster},
     output::{
         abbreviate_names, format_change_count, format_changes, format_json, format_losses, format_rows,
         format_staff_totals, format_status, format_time,
@@ -190,16 +191,23 @@ impl Session<'_> {
     }
 
     async fn create_skip_request(&self) -> Result<AdminRequest, Error> {
-        let is_catching_up = self.send_request(AdminRequest::GetStatus).await?.status.catching_up.is_some();
-        match KeyFile::load(&self.context.state_directory) {
-            Ok(KeyFile { authority, .. }) if is_catching_up => {
-                let admin_key = AdminCredential::load(&self.get_credential_path())?.key.verifying_key();
-                Ok(AdminRequest::SkipCatchUpWithKey {
-                    signature: authority.signing_key().sign(SKIP_CONTEXT, &admin_key),
-                })
-            }
-            _ => Ok(AdminRequest::SkipCatchUp),
+        let AdminResponse { status, newest_key, .. } = self.send_request(AdminRequest::GetStatus).await?;
+        let authority = match KeyFile::load(&self.context.state_directory) {
+            _ if status.catching_up.is_none() => return Ok(AdminRequest::SkipCatchUp),
+            Err(Error::NoNetwork(_)) => return Ok(AdminRequest::SkipCatchUp),
+            key_file => key_file?.authority,
+        };
+        if authority.chain().newest_key() != newest_key {
+            let message = format!(
+                "`skip-catch-up` needs signing key {}, which is not the newest key of {}; copy the current file there, \
+                 or make it writable so that the controller updates it",
+                status.newest_key_index,
+                self.context.state_directory.path().join(key_file::FILE_NAME).display()
+            );
+            return Err(refuse_input(None, message).into());
         }
+        let admin_key = AdminCredential::load(&self.get_credential_path())?.key.verifying_key();
+        Ok(AdminRequest::SkipCatchUpWithKey { signature: authority.signing_key().sign(SKIP_CONTEXT, &admin_key) })
     }
 
     async fn apply_file(&mut self, file: &Path, args: ApprovalArgs) -> Result<String, Error> {
@@ -270,7 +278,8 @@ impl Session<'_> {
     async fn sync_staff(&mut self, args: SyncArgs) -> Result<String, Error> {
         let RosterArgs { lifetime, output, .. } = &args.common;
         output.as_deref().map_or(Ok(()), check_creatable)?;
-        let (roster, mut approval) = (read_roster(&args.file, &args.common)?, args.approval.to_approval());
+        let (roster, mut approval) =
+            (self.read_staff_list(&args.file, &args.common).await?, args.approval.to_approval());
         if roster.invitees.len() > 1
             && roster.errors.is_empty()
             && roster.invitees.iter().all(|it| it.groups.is_empty())
@@ -338,6 +347,31 @@ impl Session<'_> {
         }
         self.has_tokens_in_output = !reply.tokens.is_empty();
         Ok(if self.is_json { format_json(&reply) } else { text })
+    }
+
+    /// Adds an error for each technician who would be revoked although stray quotes may have hidden their row.
+    async fn read_staff_list(&self, path: &Path, args: &RosterArgs) -> Result<Roster, Error> {
+        let text = read_text(path)?;
+        let mut roster = parse_roster_file(path, &text, args)?;
+        let mut lines: HashMap<_, _> = list_quoted_names(&text, args.name_column.as_deref()).into_iter().collect();
+        for invitee in &roster.invitees {
+            lines.remove(&invitee.name);
+        }
+        if lines.is_empty() || !roster.errors.is_empty() {
+            return Ok(roster);
+        }
+        let response = self.send_request(AdminRequest::List { kind: Some(Kind::Technician) }).await?;
+        let AdminReply::Identities(technicians) = response.reply else { return Err(Error::UnexpectedReply) };
+        for name in technicians.iter().filter(|it| it.state != IdentityState::Revoked).map(|it| &it.name) {
+            roster.errors.extend(lines.get(name).map(|&line| LineError {
+                line,
+                message: format!(
+                    "a quoted field of several lines may hold the row of {name:?}, who would be revoked; \
+                     remove the quotes, or run `weir admin revoke` first if the name has left"
+                ),
+            }));
+        }
+        Ok(roster)
     }
 
     async fn save_tokens(&self, path: &Path, tokens: &[IssuedToken]) -> Result<(), Error> {
@@ -513,7 +547,11 @@ fn read_text(path: &Path) -> Result<String, Error> {
 }
 
 fn read_roster(path: &Path, args: &RosterArgs) -> Result<Roster, Error> {
-    let roster = parse_roster(&read_text(path)?, args.name_column.as_deref(), &args.groups);
+    parse_roster_file(path, &read_text(path)?, args)
+}
+
+fn parse_roster_file(path: &Path, text: &str, args: &RosterArgs) -> Result<Roster, Error> {
+    let roster = parse_roster(text, args.name_column.as_deref(), &args.groups);
     roster.map_err(|refusal| Error::InvalidFile { path: path.into(), refusal })
 }
 

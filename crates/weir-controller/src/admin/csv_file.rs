@@ -6,7 +6,7 @@ use weir_enrollment::api::{LineError, Refusal};
 
 use super::{
     api::{Invitee, IssuedToken, Roster},
-    csv_quotes::find_stray_quotes,
+    csv_quotes::{find_quoted_names, find_stray_quotes},
     output::format_time,
 };
 use crate::{error::refuse_input, identities::join_names};
@@ -69,8 +69,7 @@ impl Layout {
 
 /// Every invitee also gets `common_groups`.
 pub(super) fn parse_roster(text: &str, name_header: Option<&str>, common_groups: &[Name]) -> Result<Roster, Refusal> {
-    // The reader counts only line feeds as lines.
-    let text = &text.replace("\r\n", "\n").replace('\r', "\n");
+    let text = &normalize_line_breaks(text);
     let layout = find_layout(text, name_header)?;
     if layout.group_columns.is_empty() && common_groups.is_empty() {
         let message = "the header has no `groups` column; add one or pass --group";
@@ -119,6 +118,17 @@ pub(super) fn parse_roster(text: &str, name_header: Option<&str>, common_groups:
         return Err(refuse_input(None, "the file has no rows below its header"));
     }
     Ok(roster)
+}
+
+/// See [`find_quoted_names`].
+pub(super) fn list_quoted_names(text: &str, name_header: Option<&str>) -> Vec<(Name, u64)> {
+    let text = &normalize_line_breaks(text);
+    find_layout(text, name_header).map(|layout| find_quoted_names(text, &layout)).unwrap_or_default()
+}
+
+/// The reader counts only line feeds as lines.
+fn normalize_line_breaks(text: &str) -> String {
+    text.replace("\r\n", "\n").replace('\r', "\n")
 }
 
 /// If only one field of `row` has letters, returns its index and its normalized words, without those that are numbers.

@@ -39,6 +39,23 @@ pub(super) fn find_stray_quotes(text: &str, layout: &Layout) -> Vec<LineError> {
     errors
 }
 
+/// Returns each word inside a field of several lines that would be in the name column without the field's quotes, with
+/// the line of its record. The text alone cannot tell whether it is a technician's name.
+pub(super) fn find_quoted_names(text: &str, layout: &Layout) -> Vec<(Name, u64)> {
+    let (delimiter, mut names) = (char::from(layout.delimiter), Vec::new());
+    for row in create_reader(layout.delimiter).from_reader(text.as_bytes()).into_records().flatten() {
+        let line = find_line(text, row.position()).unwrap_or_default();
+        for (column, field) in row.iter().enumerate().filter(|(_, field)| field.contains('\n')) {
+            for (index, text) in field.lines().enumerate().filter(|(_, text)| text.contains(delimiter)) {
+                let offset = layout.name_column.checked_sub(if index == 0 { column } else { 0 });
+                let word = offset.and_then(|offset| text.split(delimiter).nth(offset));
+                names.extend(word.and_then(|word| Some((word.trim().parse().ok()?, line))));
+            }
+        }
+    }
+    names
+}
+
 /// Returns the fields of one record with their quotes, split where the reader splits them.
 fn split_source(source: &str, delimiter: char) -> Vec<&str> {
     let (mut fields, mut start) = (Vec::new(), 0);
@@ -67,6 +84,20 @@ fn strip_quotes(field: &str) -> Option<&str> {
 /// Returns the value of `field`, in which a malformed quote is an ordinary character.
 fn get_value(field: &str) -> &str {
     strip_quotes(field.trim()).unwrap_or(field).trim()
+}
+
+/// How a line relates to the record that it was split from.
+struct LineContext {
+    is_first: bool,
+    is_prose: bool,
+    /// The record is read with another name.
+    has_other_name: bool,
+    /// The record has fewer fields than the header.
+    is_record_short: bool,
+    /// The record's first line, which is not this one, has a lone quote.
+    follows_ditto_mark: bool,
+    /// Another line of the record is no valid row, which suggests that the quotes are intended.
+    has_invalid_line: bool,
 }
 
 struct QuoteChecker<'a> {
@@ -158,12 +189,23 @@ impl<'a> QuoteChecker<'a> {
         };
         let starts_with_prose = !is_spaced && fields.iter().all(is_prose);
         for split_mask in 1..1 << compound_count.min(MAX_INDEPENDENT_FIELD_COUNT) {
-            for (line_index, row) in self.split_compound_fields(fields, may_split, split_mask).iter().enumerate() {
-                let Ok((name, groups)) = parse_row(row, self.layout) else { continue };
+            let rows = self.split_compound_fields(fields, may_split, split_mask);
+            let has_invalid_line = is_regular
+                && rows.iter().any(|row| !row.as_slice().is_empty() && self.parse_line(row, is_regular).is_none());
+            for (line_index, row) in rows.iter().enumerate() {
+                let Some((name, groups)) = self.parse_line(row, is_regular) else { continue };
                 let is_same_row = parsed_row.as_ref().is_some_and(|(parsed_name, parsed_groups)| {
                     *parsed_name == name && (*parsed_groups == groups || row.len() <= self.last_column)
                 });
-                if !is_same_row && self.is_plausible_row(row, &name, &groups, line_index == 0 && starts_with_prose) {
+                let context = LineContext {
+                    is_first: line_index == 0,
+                    is_prose: line_index == 0 && starts_with_prose,
+                    has_other_name: parsed_row.as_ref().is_some_and(|(parsed_name, _)| *parsed_name != name),
+                    is_record_short: fields.len() < self.layout.header.len(),
+                    follows_ditto_mark: line_index > 0 && rows[0].iter().any(|it| it == "\""),
+                    has_invalid_line,
+                };
+                if !is_same_row && self.is_plausible_row(row, &name, &groups, &context) {
                     return Some(if fields.iter().any(|field| field.contains('\n')) {
                         format!(
                             "a quote (\") joins the row of {name:?} with another line; remove the quote or the line break"
@@ -179,6 +221,22 @@ impl<'a> QuoteChecker<'a> {
             }
         }
         None
+    }
+
+    /// Returns the name and groups of `row`, even if the closing quote follows one of them. An address or a note can
+    /// end like that too, so such a row needs every column, unless it has an email address and `is_regular` is false.
+    fn parse_line(&self, row: &StringRecord, is_regular: bool) -> Option<(Name, Vec<Name>)> {
+        parse_row(row, self.layout).ok().or_else(|| {
+            let unquoted_row = row.iter().map(|field| field.trim_end_matches('"')).collect();
+            parse_row(&unquoted_row, self.layout).ok().filter(|(name, _)| {
+                let is_complete = row.len() == self.layout.header.len() || (!is_regular && self.is_email(name));
+                is_complete && row.as_slice().matches('"').count() == 1 && !self.listed_groups.contains(name)
+            })
+        })
+    }
+
+    fn is_email(&self, name: &Name) -> bool {
+        self.has_only_emails && name.as_str().contains('@')
     }
 
     /// Whether `field` has white space after each delimiter and no sign of a row: an email address, ditto marks, or
@@ -220,18 +278,23 @@ impl<'a> QuoteChecker<'a> {
     }
 
     /// Whether `row`, which holds `name` and `groups`, is more than a fragment of an address or a note.
-    fn is_plausible_row(&self, row: &StringRecord, name: &Name, groups: &[Name], is_prose: bool) -> bool {
+    fn is_plausible_row(&self, row: &StringRecord, name: &Name, groups: &[Name], context: &LineContext) -> bool {
         let (header, name_column) = (&self.layout.header, self.layout.name_column);
+        let is_email = self.is_email(name);
+        let is_other_email = is_email && context.has_other_name;
+        if is_other_email && context.follows_ditto_mark && row.len() > 1 {
+            return true;
+        }
         // The last line of a cell before the name shifts the later columns to the left, and so is a short row.
-        let is_end_of_cell =
-            row.len() < header.len() && row.iter().take(name_column).any(|it| it.ends_with('"') && it.len() > 1);
+        let is_end_of_cell = !context.is_first
+            && row.len() < header.len()
+            && row.iter().take(name_column).any(|it| it.ends_with('"') && it.len() > 1);
         let has_listed_group = groups.iter().any(|group| self.listed_groups.contains(group));
-        // A listed group or a ditto mark shows a row even if it omits its empty group columns.
-        let group_count = if has_listed_group || row.iter().any(|it| it == "\"") {
-            usize::from(has_listed_group)
-        } else {
-            self.layout.group_columns.len()
-        };
+        // A row may omit its empty group columns. If it is the last line, that makes the record short.
+        let may_omit_groups = has_listed_group
+            || row.iter().any(|it| it == "\"")
+            || (context.has_other_name && (context.is_first || context.is_record_short));
+        let group_count = if may_omit_groups { usize::from(has_listed_group) } else { self.layout.group_columns.len() };
         // The line on which a stray quote ends has an ignored column, in addition to those that are read.
         let min_field_count = (group_count + 2).min(header.len());
         if !(min_field_count..=self.max_field_count).contains(&row.len()) {
@@ -240,7 +303,8 @@ impl<'a> QuoteChecker<'a> {
         if is_end_of_cell {
             return has_listed_group && !self.listed_groups.contains(name);
         }
-        has_listed_group || if self.has_only_emails { name.as_str().contains('@') } else { !is_prose }
+        let may_be_name = if self.has_only_emails { is_email } else { !context.is_prose };
+        has_listed_group || is_other_email || (may_be_name && !context.has_invalid_line)
     }
 }
 
@@ -334,6 +398,9 @@ mod tests {
             "user,address,person,groups\nbo,\"1 High St\nYork, UK\",\"Berg, Bo\",it\n",
             "site,user,groups,id,department\nYork,bo,\"it\n\",1001,IT\n",
             "user,address,groups\nbo,\"\n1 High St\nYork, UK\",it\n",
+            "user,note,groups\nbo,\"laptop,phone\nbadge\",it\n",
+            "site,address,user,department,groups\nYork,\"\n\",bo,Field,it\n",
+            "user,note,groups\nbo,\"manager:\ncy@x.org\",it\n",
             "user,note,groups\nbo,\"on leave,\nback in May\",it\n",
         ] {
             assert_eq!(summarize_rows(text).unwrap(), ["bo: it"], "{text:?}");
@@ -349,6 +416,13 @@ mod tests {
             ("user\ta\tgroups\nbo\t\"\ncy\t\"\n", "line 2: a quote (\") joins the row of \"cy\""),
             ("user\ta\tgroups\nbo\t\"\t\ncy\t\"\tit\n", "line 2: a quote (\") joins"),
             ("a, user, groups\n\", bo\n\", cy, it\n", "line 2: a quote (\") joins the row of \"bo\""),
+            ("a\tb\tuser\tgroup 1\tgroup 2\n\"away\tYork\tada\n\"\tNew York\tbo\tfield\tit\n", "line 2: a quote"),
+            ("a,user,groups\n\"away,ada@x.org\n15\",bo@x.org,it\n", "line 2: a quote (\") joins the row of"),
+            ("a;user;groups\n\"14\"\";ada\n\";bo;it\n", "line 2: a quote (\") joins the row of \"ada\""),
+            ("user,a,group 1,group 2\nada,\"away\nbo,15\"\n", "line 2: a quote (\") joins the row of \"bo\""),
+            ("user,a,groups,b\nada@x.org,,it,\"\nbo@x.org,15\"\n", "line 2: a quote (\") joins the row of"),
+            ("user,a,groups\nada,\"away,it\nbo,York,it\"\n", "line 2: a quote (\") joins the row of"),
+            ("user,groups,a\nada,it,\"away\nbo,it\",\n", "line 2: a quote (\") joins the row of \"bo\""),
             ("user;a;groups\nada;\"away\nbo;\"\n", "line 2: a quote (\") joins the row of \"bo\""),
             ("user,group 1,a,group 2\nada,it,\"away\nbo,it,15\"\n", "line 2: a quote (\") joins the row of \"bo\""),
             ("user,groups,a\nbo,it,\"away\ncy, it, 15\"\n", "line 2: a quote (\") joins the row of \"cy\""),
@@ -364,17 +438,6 @@ mod tests {
         ] {
             let error = summarize_rows(text).unwrap_err();
             assert!(error.starts_with(expected), "{text:?}: {error}");
-        }
-    }
-
-    mod known_issues {
-        use super::*;
-
-        #[test]
-        #[should_panic(expected = "a row is hidden")]
-        fn stray_quotes_hide_no_row_that_omits_all_its_group_columns() {
-            let text = "a\tb\tuser\tgroup 1\tgroup 2\n\"away\tYork\tada\n\"\tNew York\tbo\tfield\tit\n";
-            summarize_rows(text).into_iter().for_each(|rows| assert_eq!(rows.len(), 2, "a row is hidden"));
         }
     }
 }

@@ -306,3 +306,24 @@ async fn backup_that_lists_no_relay_waits_for_a_report() {
     relay.synchronize_directory().await;
     assert_eq!(network.get_state("ada").await, "revoked");
 }
+
+#[tokio::test]
+async fn skip_catch_up_names_an_outdated_or_damaged_key_file() {
+    let mut network = Network::start().await;
+    network.add_node("relay-0").await;
+    let old_key_file = fs::read(network.get_path("replica-0/network-key")).unwrap();
+    network.run_admin("rotate-key").await.unwrap();
+    network.stop_replica(0).await;
+    network.start_replica(0).await;
+
+    let (mut context, path) = (network.create_admin_context(), network.get_path("copy/network-key"));
+    context.state_directory = network.get_state_directory("copy");
+    for contents in [&old_key_file[..], b"damaged"] {
+        weir_directory::write_private_file(&path, contents).unwrap();
+        let error = network.run_admin_as(&context, "skip-catch-up").await.unwrap_err();
+        assert!(error.contains(path.to_str().unwrap()), "{error}");
+        assert_eq!(error.contains("needs signing key 1"), contents == old_key_file, "{error}");
+    }
+    fs::copy(network.get_path("replica-0/network-key"), path).unwrap();
+    network.run_admin_as(&context, "skip-catch-up").await.unwrap();
+}

@@ -134,3 +134,16 @@ async fn empty_groups_column_removes_no_group() {
     assert!(sync_rows(&network, "ada,\nbo,", "--yes").await.unwrap_err().contains("is empty in all 2 rows"));
     sync_rows(&network, "ada,\nbo,", "--yes --group field").await.unwrap();
 }
+
+#[tokio::test]
+async fn name_between_quotes_is_not_revoked() {
+    let network = Network::start().await;
+    network.run_admin("invite ada bo --group field").await.unwrap();
+    fs::write(network.get_path("staff.csv"), "user,groups,note\nada,field,\"away\nbo,field\"\n").unwrap();
+    let error = network.run_admin("sync @staff.csv --yes").await.unwrap_err();
+    assert!(error.contains("line 2: a quoted field of several lines may hold the row of \"bo\""), "{error}");
+    assert_eq!(network.get_state("bo").await, "invited");
+
+    network.run_admin("revoke bo").await.unwrap();
+    network.run_admin("sync @staff.csv --yes").await.unwrap();
+}
