@@ -79,6 +79,12 @@ impl TargetTable {
     }
 }
 
+/// Whether the target's host has answered. Any other error can take seconds, as after an unanswered ARP request. Its
+/// duration does not show that, because all connects that wait for one request fail together.
+fn is_refusal(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::ConnectionRefused
+}
+
 impl Targets {
     pub fn new(connector: Arc<ConnectorShared>) -> io::Result<Self> {
         let runtime = BackgroundRuntime::start("targets")?;
@@ -123,7 +129,14 @@ impl Targets {
     pub fn record_failure(&self, now: Instant, service: Name, error: &ConnectError) -> Reason {
         tracing::warn!(event = "service_connect_failed", %service, %error);
         match error {
-            ConnectError::Service(_) => self.record_health(&service, false),
+            ConnectError::Service(error) => {
+                if is_refusal(error) {
+                    self.connector.record_connect_refusal(&service);
+                } else {
+                    self.connector.record_connect_timeout(&service);
+                }
+                self.record_health(&service, false);
+            }
             ConnectError::NoPort => {
                 self.table.write().port_retry_times.insert(service, now + PORT_RETRY_INTERVAL);
             }
@@ -140,7 +153,7 @@ impl Targets {
     pub fn update_health(&self) {
         for (service, result) in self.table.read().monitor.take_results() {
             self.connector.set_service_health(&service, result.is_ok());
-            if matches!(result, Err(ConnectError::Service(error)) if error.kind() == io::ErrorKind::TimedOut) {
+            if matches!(result, Err(ConnectError::Service(error)) if !is_refusal(&error)) {
                 self.connector.record_connect_timeout(&service);
             }
         }

@@ -41,7 +41,7 @@ pub(super) struct Services {
     unadmitted_count: u64,
     healthy: BTreeSet<Name>,
     pub unhealthy: BTreeSet<Name>,
-    /// Those of them whose last connect failed at once, so that another attempt delays no stream.
+    /// Those of them whose host refused the last connect, so that another attempt delays no stream.
     refusing: BTreeSet<Name>,
     is_audit_log_blocked: bool,
     throttle: OpenThrottle,
@@ -201,13 +201,6 @@ impl Session {
 
     /// The connection to the service failed before any byte was written to it.
     pub fn refuse_stream(&mut self, now: Instant, key: StreamKey, reason: Reason) {
-        match (reason, self.engine.streams.get(key)) {
-            (Reason::ServiceDown, Some(stream)) => {
-                _ = self.shared.services.lock().refusing.insert(stream.service.clone())
-            }
-            (Reason::Timeout, Some(stream)) => self.shared.record_connect_timeout(&stream.service),
-            _ => {}
-        }
         self.engine.end_stream(now, key, Outcome::Refused(reason));
     }
 
@@ -235,7 +228,12 @@ impl ConnectorShared {
         self.services.lock().unadmitted_count
     }
 
-    /// A stream's or a probe's connect got no answer, so another attempt would delay its stream.
+    /// The service's host has refused a stream's connect, so another attempt costs only a round trip.
+    pub fn record_connect_refusal(&self, service: &Name) {
+        self.services.lock().refusing.insert(service.clone());
+    }
+
+    /// A stream's or a probe's connect got no answer from the host, so another attempt would delay its stream.
     pub fn record_connect_timeout(&self, service: &Name) {
         self.services.lock().refusing.remove(service);
     }

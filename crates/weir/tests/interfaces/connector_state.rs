@@ -77,6 +77,30 @@ fn target_that_refused_and_then_became_silent_is_left_to_a_replica() {
     assert_eq!(connector.read_events("service_connect_failed").len(), failure_count);
 }
 
+/// A host that does not answer ARP gives such an error only after 3 s, so further attempts would delay their streams.
+#[test]
+fn unreachable_target_is_left_to_a_replica() {
+    let fixture = Fixture::start(&["--connectors", "2"]);
+    let _tunnel = fixture.open_tunnel(Interface::Socks);
+    let status = fixture.client.get_status();
+    let mut connectors = fixture.network.select_nodes("connector");
+    connectors.sort_by_key(|node| status["sites"][0]["active_path"]["connector"] != node.name);
+    let set_target = |connector: &Node, target: &str, reload_count| {
+        edit_config(connector, |config| config["connector"]["services"]["app"] = target.into());
+        connector.send_signal(Signal::HUP);
+        connector.wait_for_events("services_reloaded", reload_count);
+    };
+    // A connect to the loopback network's broadcast address fails with `ENETUNREACH`.
+    connectors.iter().for_each(|connector| set_target(connector, "127.255.255.255:9", 1));
+    assert_eq!(fixture.network.open_stream(0, "app").err(), Some(5));
+    let failure_count = connectors[0].wait_for_events("service_connect_failed", 1).len();
+
+    set_target(connectors[1], &fixture.app.address().to_string(), 2);
+    wait_until("the replica is healthy", || read_service_gauge(connectors[1], "healthy", "app") == Some(1.0));
+    (0..3).for_each(|_| drop(fixture.open_tunnel(Interface::Socks)));
+    assert_eq!(connectors[0].read_events("service_connect_failed").len(), failure_count);
+}
+
 /// Starts `connector-0` again with standard error as its log.
 fn restart_with_log(fixture: &Fixture, log: impl Into<Stdio>) -> Process {
     let connector = fixture.network.get_node("connector-0");
