@@ -13,6 +13,8 @@ use crate::{
 
 /// Covers a cold start over a satellite link and the connector's connect timeout.
 pub(super) const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
+/// A connector's refusal is due this long before `OPEN_TIMEOUT`. After that the client could only report a reset.
+const REFUSAL_MARGIN: Duration = Duration::from_secs(2);
 /// How long a stream waits while no relay at all can be reached, and the same once several dials have failed.
 const OFFLINE_TIMEOUT: Duration = Duration::from_secs(12);
 pub(super) const KNOWN_OFFLINE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -46,6 +48,10 @@ pub(super) struct Request {
 }
 
 impl Request {
+    fn get_refusal_deadline(&self) -> Instant {
+        self.created_at + (OPEN_TIMEOUT - REFUSAL_MARGIN)
+    }
+
     /// Returns the site if one of its connectors has accepted the name and failed to reach the service. Only another
     /// replica can change that result.
     fn get_refusing_site(&self) -> Option<&Name> {
@@ -134,6 +140,7 @@ impl Client {
         self.engine.streams[key].has_replica = !request.attempts.is_last_resort
             && self.directory.mesh().get_connectors(&site).len() + request.attempts.unhealthy.len()
                 > request.attempts.refusals.len() + 1;
+        self.engine.streams[key].refusal_deadline = request.get_refusal_deadline();
         let (isolation_key, excluded_connectors) = (request.isolation_key, request.attempts.refusals.clone());
         let session = self.find_session(now, &service, isolation_key, excluded_connectors);
         self.engine.streams[key].service = service;
@@ -263,7 +270,8 @@ impl Client {
         self.resolve_streams(now);
         let (offline_timeout, mut check_at) = (self.get_offline_timeout(), Instant::NEVER);
         for (key, request) in &mut self.requests {
-            let Some(stream) = self.engine.streams.get(key).filter(|it| it.is_live() && it.phase != Phase::Open) else {
+            let Some(stream) = self.engine.streams.get_mut(key).filter(|it| it.is_live() && it.phase != Phase::Open)
+            else {
                 continue;
             };
             let session = stream.session.and_then(|session| self.engine.sessions.get(session));
@@ -272,17 +280,24 @@ impl Client {
             let has_started = stream.phase == Phase::Opening || (stream.is_open_held && request.precedes_outage);
             let is_interrupted = has_started && session.is_some_and(|it| it.outage.is_some());
             request.created_at = request.created_at.max(if is_interrupted { now } else { self.resumed_at });
+            stream.refusal_deadline = request.get_refusal_deadline();
+            // An earlier refusal is the result if a further replica's answer could arrive too late.
+            let is_retry =
+                stream.phase == Phase::Unsent && session.is_some() && request.attempts.last_refusal.is_some();
+            let is_overdue = now >= stream.refusal_deadline;
+            let due_at =
+                if is_overdue && !is_retry { request.created_at + OPEN_TIMEOUT } else { stream.refusal_deadline };
             let may_resume =
                 |reason| reason == Reason::NetworkUnavailable && session.is_some_and(|it| !it.subflows.is_empty());
             match offline_timeout.filter(|&(_, reason)| stream.phase == Phase::Unsent && !may_resume(reason)) {
                 Some((timeout, reason)) if now - request.created_at >= timeout => {
                     self.engine.end_stream(now, key, Outcome::Refused(reason));
                 }
-                _ if now - request.created_at >= OPEN_TIMEOUT => {
+                _ if now >= due_at => {
                     let refusal = request.pending_refusal.filter(|_| stream.phase == Phase::Unsent);
                     self.engine.end_stream(now, key, refusal.map_or(Outcome::Reset(Reason::Timeout), Outcome::Refused));
                 }
-                _ => check_at = check_at.min(request.created_at + OPEN_TIMEOUT),
+                _ => check_at = check_at.min(due_at),
             }
         }
         let is_waiting =
@@ -363,6 +378,10 @@ impl Client {
         let (Phase::Opening, Some(Request { attempts, .. })) = (stream.phase, self.requests.get_mut(key)) else {
             return false;
         };
+        // No replica's answer would arrive in time.
+        if reason == Reason::Timeout && now + session.rtt() >= stream.refusal_deadline {
+            return false;
+        }
         attempts.refusals.extend(session.peer.clone());
         attempts.unhealthy.extend(session.peer.clone().filter(|_| reason == Reason::ServiceUnhealthy));
         let final_reason = if reason == Reason::ServiceUnhealthy { Reason::ServiceDown } else { reason };

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use weir_directory::{AdmissionError, Destination, Name, ServiceHealth};
@@ -115,7 +116,7 @@ impl Session {
         destination: Option<Box<Destination>>,
         has_replica: bool,
         granted: u64,
-    ) -> Result<(), Reason> {
+    ) -> Result<StreamKey, Reason> {
         self.engine.sessions[self.key].next_stream_index = index + 1;
         let result = self
             .authorize_service(&service, destination.as_deref())
@@ -128,7 +129,15 @@ impl Session {
         self.engine.streams[key].destination = destination;
         self.engine.streams[key].send.apply_grant(granted);
         self.engine.attach_stream(now, key, self.key, index);
-        Ok(())
+        Ok(key)
+    }
+
+    /// A client that gives up first cannot tell its application that the service received nothing.
+    pub(super) fn set_accept_timeout(&mut self, now: Instant, key: StreamKey, timeout_ms: u16) {
+        if timeout_ms > 0 {
+            self.engine.streams[key].deadline = Some((now + Duration::from_millis(timeout_ms.into()), Reason::Timeout));
+            self.engine.schedule_stream(now, key);
+        }
     }
 
     /// The client may have resolved `destination` in an older directory.

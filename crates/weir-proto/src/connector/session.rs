@@ -281,10 +281,14 @@ impl SignalHandler for Session {
         if let Signal::Routing(routing) = &signal {
             self.remove_dropped_subflows(now, routing);
         }
-        let Signal::Open { stream, service, granted, destination, has_replica } = signal else { return Some(signal) };
+        let Signal::Open { stream, service, granted, destination, has_replica, timeout_ms } = signal else {
+            return Some(signal);
+        };
         if stream < self.engine.sessions[session].next_stream_index || stream == u64::MAX {
             self.fail_session(now, session, Violation::UnexpectedMessage);
-        } else if let Err(reason) = self.handle_open(now, stream, service, destination, has_replica, granted)
+        } else if let Err(reason) = self
+            .handle_open(now, stream, service, destination, has_replica, granted)
+            .map(|key| self.set_accept_timeout(now, key, timeout_ms))
             && !self.engine.send_refusal(now, session, stream, reason)
         {
             self.fail_session(now, session, Violation::ReplyBacklog);

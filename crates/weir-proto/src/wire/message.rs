@@ -83,6 +83,9 @@ pub enum Signal {
         /// Allows a refusal with `Reason::ServiceUnhealthy`.
         #[serde(deserialize_with = "deserialize_appended")]
         has_replica: bool,
+        /// The connector refuses the stream if the service has not accepted it within this time. 0 sets no limit.
+        #[serde(deserialize_with = "deserialize_appended")]
+        timeout_ms: u16,
     },
     End {
         stream: u64,

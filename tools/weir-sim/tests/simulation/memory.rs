@@ -179,6 +179,7 @@ fn refusals_that_a_peer_never_acknowledges_end_its_session() -> TestResult {
             granted: 0,
             destination: None,
             has_replica: false,
+            timeout_ms: 0,
         })
     };
     for first_stream in (0..20_000).step_by(20) {

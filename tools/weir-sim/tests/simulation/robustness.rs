@@ -76,6 +76,7 @@ fn an_over_credit_or_malformed_circuit_is_destroyed_alone() -> TestResult {
                     granted: 0,
                     destination: None,
                     has_replica: false,
+                    timeout_ms: 0,
                 }),
                 Violation::UnexpectedMessage,
             ),

@@ -854,6 +854,29 @@ fn a_refusal_waits_for_an_update_that_adds_a_replica() -> TestResult {
     Ok(())
 }
 
+#[test]
+fn a_stream_to_a_silent_service_is_refused_within_the_open_timeout_at_any_replica_count() -> TestResult {
+    for (connector_count, connect_seconds) in [(1, 40), (2, 20), (3, 10), (5, 10), (4, 9), (3, 14)] {
+        for access in [AccessLink::BROADBAND, AccessLink::SATELLITE] {
+            let mut topology = create_topology(6);
+            (1..connector_count).for_each(|_| _ = topology.add_connector(0, 0));
+            topology.set_access_link(topology.select_hosts(Role::Client)[0], access);
+            let (mut simulation, client) = start_simulation(topology, 1)?;
+            simulation.expectation = Expectation::Safety;
+            let (accept_delay, refusal_count) = (seconds(connect_seconds), connector_count);
+            let handle = simulation.add_stream(StreamPlan { accept_delay, refusal_count, ..create_request(client, 0) });
+            simulation.run_for(millis(30_100))?;
+            let outcome = get_outcome(&simulation, handle);
+            assert!(
+                matches!(outcome, Some(Outcome::Refused(_))) && count_interruptions(&simulation) == 0,
+                "{outcome:?} with {connector_count} connects of {connect_seconds} s at an RTT of {:?}",
+                access.rtt
+            );
+        }
+    }
+    Ok(())
+}
+
 /// The update takes 18 s of the link's time, so a client that starts it again misses the open timeout.
 #[test]
 fn a_stream_reaches_a_connector_whose_new_keys_are_in_a_large_update() -> TestResult {

@@ -71,6 +71,8 @@ pub(crate) struct Stream {
     pub destination: Option<Box<Destination>>,
     /// The client can try a replica, so a connector refuses the stream if its probes find the service down.
     pub has_replica: bool,
+    /// Client only: when the connector's refusal should arrive, if the service has not accepted by then.
+    pub refusal_deadline: Instant,
     /// Client only: the `Open` waits until the connector has answered.
     pub is_open_held: bool,
     pub phase: Phase,
@@ -79,7 +81,7 @@ pub(crate) struct Stream {
     pub pending: Pending,
     /// Why the stream is interrupted.
     pub interruption: Option<Box<Teardown>>,
-    /// When the stream is reset unless it has opened.
+    /// Connector only: when the stream is refused unless it has opened.
     pub deadline: Option<(Instant, Reason)>,
     /// The application's socket has failed, and the stream is reset once the far application has its data.
     is_flushing: bool,
@@ -230,6 +232,7 @@ impl Engine {
             service,
             destination: None,
             has_replica: false,
+            refusal_deadline: Instant::NEVER,
             is_open_held: false,
             phase,
             send: SendHalf::default(),

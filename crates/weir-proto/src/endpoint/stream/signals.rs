@@ -9,6 +9,9 @@ use crate::{
     wire::{Lane, Outcome, Reason, Signal, Violation},
 };
 
+/// The time that a service gets to accept a stream whose `Open` leaves near its `refusal_deadline`, or later.
+const MIN_ACCEPT_TIMEOUT: Duration = Duration::from_secs(1);
+
 impl Stream {
     pub(in crate::endpoint) fn has_output(&self, lane: Lane) -> bool {
         if self.is_open_held || (lane == Lane::Interactive && self.held_until.is_some() && self.phase == Phase::Open) {
@@ -34,7 +37,9 @@ impl Stream {
         if std::mem::take(&mut self.pending.open) {
             let granted = self.grant_credit(now, rtt);
             let (service, destination) = (self.service.clone(), self.destination.clone());
-            sender.push_signal(&Signal::Open { stream, service, granted, destination, has_replica: self.has_replica });
+            let timeout = (self.refusal_deadline - (now + rtt)).max(MIN_ACCEPT_TIMEOUT);
+            let (has_replica, timeout_ms) = (self.has_replica, timeout.as_millis().try_into().unwrap_or(0));
+            sender.push_signal(&Signal::Open { stream, service, granted, destination, has_replica, timeout_ms });
             (self.phase, is_urgent) = (Phase::Opening, true);
         }
         if let Some(total) = self.pending.returned.take() {

@@ -27,7 +27,7 @@ impl Engine {
         let stream = &mut self.streams[key];
         stream.queued_deadline = Instant::NEVER;
         if let Some((_, reason)) = stream.deadline.filter(|(deadline, _)| now >= *deadline) {
-            return self.end_stream(now, key, Outcome::Reset(reason));
+            return self.end_stream(now, key, Outcome::Refused(reason));
         }
         let mut needs_check = now >= stream.reader.next_deadline();
         let session = stream.session.and_then(|session| self.sessions.get(session));

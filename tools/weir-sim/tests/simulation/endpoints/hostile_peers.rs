@@ -15,6 +15,7 @@ fn encode_open(stream: u64) -> Vec<u8> {
         granted: 1 << 20,
         destination: None,
         has_replica: false,
+        timeout_ms: 0,
     })
 }
 

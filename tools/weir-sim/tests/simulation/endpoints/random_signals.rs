@@ -119,6 +119,7 @@ impl Endpoint for ScriptedClients {
             granted: 1 << 16,
             destination: None,
             has_replica: false,
+            timeout_ms: 0,
         })
     }
 }

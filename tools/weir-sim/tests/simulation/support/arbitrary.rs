@@ -145,9 +145,14 @@ pub fn draw_signals(rng: &mut StdRng) -> Vec<u8> {
             0..5 => return encode_with_bytes(&Signal::Data { stream, offset: first }, &bytes),
             5..10 => Signal::Ack { stream, confirmed: if rng.random() { 0 } else { first }, granted: second },
             10..13 => Signal::Fin { stream, offset: first },
-            13..16 => {
-                Signal::Open { stream, service: draw_name(rng), granted: first, destination: None, has_replica: false }
-            }
+            13..16 => Signal::Open {
+                stream,
+                service: draw_name(rng),
+                granted: first,
+                destination: None,
+                has_replica: false,
+                timeout_ms: 0,
+            },
             16..18 => Signal::Flush { stream },
             18..20 => Signal::End { stream, outcome, confirmed: first },
             20..23 => Signal::Reclaim { stream, keep: first },

@@ -180,6 +180,7 @@ impl RawClient {
             granted: u64::MAX,
             destination: None,
             has_replica: false,
+            timeout_ms: 0,
         }
     }
 
