@@ -18,6 +18,7 @@ use weir_directory::{
     AccountLease, Credential, Destination, Directory, GroupId, Identity, Name, PortError, Role, StateDirectory,
     path::Path,
 };
+use weir_enrollment::DirectoryFetcher;
 use weir_proto::{
     Instant, Node,
     client::{ClientConfig, ClientSnapshot, PingResult},
@@ -40,6 +41,8 @@ const DIAL_MODE_FILE: &str = "dial-mode";
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(60);
 /// A client that hears no relay asks a controller for the directory this often while it is in use.
 const DIRECTORY_FETCH_DELAY: Duration = Duration::from_secs(15);
+/// The delay after a failed fetch for held streams, which expire 8 s after the longest outage.
+const FETCH_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// Short, because no replica serves new streams meanwhile.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
@@ -213,6 +216,7 @@ impl Client {
             was_online: true,
             measured_at: Instant::ZERO,
             measurement_task: None,
+            polling_task: None,
             renewal_requested_at: Instant::ZERO,
             unconnected_since: None,
             is_relay_needed: true,
@@ -492,6 +496,29 @@ async fn acquire_account_lease(state_directory: &StateDirectory) -> Option<Accou
     }
 }
 
+/// Fetches the directory for held streams, because every relay in the cached one may have been replaced. Unlike a
+/// renewal, that reads no database and replaces no link.
+async fn poll_controllers(
+    dialer: Dialer,
+    identities: watch::Receiver<Arc<Identity>>,
+    directories: watch::Sender<Option<Arc<Directory>>>,
+) {
+    loop {
+        let (identity, Some(current)) = (identities.borrow().clone(), directories.borrow().clone()) else { return };
+        let delay = match DirectoryFetcher::without_size_limit().fetch_directory(&dialer, &identity, &current).await {
+            Ok(newer) => {
+                newer.into_iter().for_each(|it| weir_runtime::publish_directory(&directories, &Arc::new(it)));
+                DIRECTORY_FETCH_DELAY
+            }
+            Err(error) => {
+                tracing::debug!(event = "controller_unreachable", %error);
+                FETCH_RETRY_DELAY
+            }
+        };
+        tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+    }
+}
+
 struct ClientWorker {
     endpoint: Endpoint,
     state_directory: Option<StateDirectory>,
@@ -506,6 +533,8 @@ struct ClientWorker {
     was_online: bool,
     measured_at: Instant,
     measurement_task: Option<AbortHandle>,
+    /// Runs [`poll_controllers`].
+    polling_task: Option<AbortHandle>,
     renewal_requested_at: Instant,
     /// Since when no relay has been heard.
     unconnected_since: Option<Instant>,
@@ -569,6 +598,18 @@ impl ClientWorker {
         while self.endpoint.state.tasks.try_join_next().is_some() {}
         let task = self.endpoint.state.tasks.spawn(track_regions(dialer, directory, report));
         self.measurement_task.replace(task).inspect(AbortHandle::abort);
+    }
+
+    fn update_polling_task(&mut self) {
+        let Endpoint { node, state, context, dialer, .. } = &mut self.endpoint;
+        if self.state_directory.is_none() || !node.has_streams_without_relay(context.clock.now(), DIRECTORY_FETCH_DELAY)
+        {
+            self.polling_task.take().inspect(AbortHandle::abort);
+        } else if self.polling_task.is_none() {
+            while state.tasks.try_join_next().is_some() {}
+            let poll = poll_controllers(dialer.clone(), state.identity.clone(), state.directory.clone());
+            self.polling_task = Some(state.tasks.spawn(poll));
+        }
     }
 
     /// Passes on what the background tasks and the protocol have learned.
@@ -648,6 +689,7 @@ impl Worker for ClientWorker {
             self.pings.remove(&id).into_iter().for_each(|sender| drop(sender.send(result.clone())));
         }
         self.synchronize_state();
+        self.update_polling_task();
         has_more || self.endpoint.node.links().action_count() > 0
     }
 

@@ -1,11 +1,12 @@
 //! Adopts a renewed or replaced credential, and tells the driver what a renewal needs.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use weir_directory::{AdmissionError, Identity, SignedHead};
 
 use super::Client;
 use crate::{
+    Instant,
     handshake::StaticKey,
     wire::{CloseReason, Reason},
 };
@@ -47,6 +48,16 @@ impl Client {
     /// Whether several relays have been dialed in vain, so that only a controller may have a directory that works.
     pub fn are_relays_unreachable(&self) -> bool {
         !self.is_admitted() && self.have_dials_failed()
+    }
+
+    /// Whether streams are held without a relay, and have been for `min_duration` or since before a suspension.
+    pub fn has_streams_without_relay(&self, now: Instant, min_duration: Duration) -> bool {
+        let mut outages =
+            self.engine.sessions.values().filter(|it| !it.streams.is_empty()).filter_map(|it| it.outage.as_ref());
+        // A failure is dated by its report, so the time in a suspension does not count toward the outage.
+        let has_resumed = now - self.resumed_at < min_duration && self.resumed_at > Instant::ZERO;
+        !self.is_admitted()
+            && outages.any(|it| now - it.failed_at >= min_duration || (has_resumed && self.have_dials_failed()))
     }
 
     /// A client without a link needs no quorum of refusals, because a renewal is harmless.

@@ -45,6 +45,25 @@ fn sleeping_client_finds_the_relays_that_have_replaced_all_of_its_own() {
 }
 
 #[test]
+fn held_stream_resumes_through_relays_that_were_all_enrolled_again_during_a_sleep() {
+    let mut network = start_network(&["--relays=4"]);
+    let mut stream = network.open_echo_stream(0);
+    network.get_node(CLIENT).pause();
+    network.get_node(CONNECTOR).wait_for_events("stream_interrupted", 1);
+    // The connector takes a client for dead if its relays fail at the start of its silence.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    for name in ["relay-0", "relay-1", "relay-2", "relay-3"] {
+        network.get_node(name).kill();
+        enroll_node(&network, network.get_node(name), &[name, "--re-enroll"]);
+        network.restart_node(name);
+        let connector = network.get_node(CONNECTOR);
+        wait_until("the connector is attached", || connector.read_role_metric("attached_relays") == 4);
+    }
+    network.get_node(CLIENT).resume();
+    assert_echo(&mut stream, b"resumed");
+}
+
+#[test]
 fn expired_client_renews_at_a_new_controller_address() {
     let mut network = start_network(&["--relays=3"]);
     let (address, _lock) = reserve_address();
