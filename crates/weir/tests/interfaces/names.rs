@@ -255,3 +255,23 @@ fn status_summarizes_many_services() {
     assert!(status.starts_with("client-0: connected") && status.lines().count() < 24, "{status}");
     assert!(read_status(&["--all"]).contains("service-1196.weir"));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// failover-84: at the move, all that the service has sent is also the start of an HTTP/2 server's first frame.
+    #[test]
+    #[should_panic(expected = "the feed was reset")]
+    fn stream_whose_only_bytes_start_like_http2_survives_the_move_of_its_host() {
+        let fixture = Fixture::start(&[]);
+        assign_host(&fixture, "feed.example:80", "app");
+        let mut application = connect_socks(fixture.client.socks, "feed.example", 80).unwrap();
+        let mut service = fixture.app.accept_connection();
+        service.write_all(b"\0\0").unwrap();
+        assert_received(&mut application, b"\0\0");
+        assign_host(&fixture, "feed.example:80", "other");
+        application.set_read_timeout(Some(std::time::Duration::from_secs(25))).unwrap();
+        let error_kind = application.peek(&mut [0]).unwrap_err().kind();
+        assert_ne!(error_kind, std::io::ErrorKind::ConnectionReset, "the feed was reset");
+    }
+}
