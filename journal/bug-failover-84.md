@@ -1,6 +1,6 @@
 # failover-84: moving a real name resets a stream whose first write is a few zero bytes
 
-Status: fixed
+Status: partly fixed
 
 Found by a model tester of the clients and connectors. The fix of [data-49](bug-data-49.md) caused it.
 
@@ -15,5 +15,7 @@ Found by a model tester of the clients and connectors. The fix of [data-49](bug-
 **Test.** `interfaces::names::stream_whose_greeting_only_starts_like_http2_survives_the_move_of_its_host`, which fails without the fix.
 
 **Rerun.** `names_and_origins.py` removes the name before the feed's second write, and still fails. It holds if the removal comes 0.6 s later.
+
+**Still open.** The script asks no more than docs/client.md promises. A stream is reset if the name moves while the application has sent nothing, and the service only 1 to 8 bytes that also start a SETTINGS frame. Keeping it would need a second check before the application's first bytes reach the service, which was not built: a mistake there sends requests to the previous service. `interfaces::names::known_issues` has the case as an expected failure.
 
 **Cost.** None.
