@@ -118,6 +118,11 @@ impl SendHalf {
         is_allowed
     }
 
+    /// Keeps the next `size` bytes off the bulk lane. The last ones must have left on the short lane.
+    pub fn extend_short_range(&mut self, size: usize) {
+        self.short_end = self.short_end.max(self.next + size as u64);
+    }
+
     pub fn finish(&mut self) {
         if self.fin == Fin::None {
             self.fin = Fin::Pending;

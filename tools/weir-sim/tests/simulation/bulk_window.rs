@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use weir_directory::Role;
 use weir_proto::{relay::Relay, wire::CELL_SIZE};
-use weir_sim::{AccessLink, Failure, StreamPlan};
+use weir_sim::{AccessLink, Failure, Fault, StreamPlan};
 
 use crate::{credit::count_read_bytes, support::*};
 
@@ -106,6 +106,32 @@ fn a_reply_advances_while_new_streams_fill_the_link() -> TestResult {
             }
         }
         assert_eq!(count_read_bytes(&simulation, &[reply]), 100_000, "file_size = {file_size}");
+    }
+    Ok(())
+}
+
+/// The bulk channel must still deliver the cancelled download's data, which the window of the fast link has admitted.
+#[test]
+fn a_download_passes_the_backlog_from_a_faster_link() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+    simulation.steps_per_conservation_check = 1000;
+    simulation.update_port(client, |link| link.with_rate_mbit(50.0).with_delay(millis(30)));
+    let mut plan = StreamPlan::download(client, 0, 1 << 40);
+    plan.client.abort_after = Some(seconds(8));
+    simulation.add_stream(plan);
+    simulation.run_for(seconds(5))?;
+    simulation.inject_fault(Fault::ChangeAddress(client))?;
+    simulation.update_port(client, |link| link.with_rate_mbit(0.5).with_queue_time(millis(200)));
+    simulation.run_for(seconds(6))?;
+    let handle = simulation.add_stream(StreamPlan::download(client, 0, 2_000_000));
+    while let byte_count @ ..2_000_000 = simulation.get_stream(handle).count_read_bytes() {
+        let started_at = simulation.now();
+        run_until(&mut simulation, seconds(90), |it| it.get_stream(handle).count_read_bytes() > byte_count)?;
+        assert!(
+            simulation.now() - started_at < seconds(3),
+            "{:?} at offset {byte_count}",
+            simulation.now() - started_at
+        );
     }
     Ok(())
 }

@@ -147,6 +147,7 @@ impl Engine {
                 channel.is_blocked = false;
                 if lane != Lane::Interactive {
                     channel.window.apply_ack(now, received, rtt, is_saturated);
+                    channel.window.measure_backlog(now, received, channel.sender.end());
                     busy_carrier = channel.carrier;
                     channel.stall.apply_ack(now, received, channel.sender.retained() as u64);
                 }

@@ -207,6 +207,11 @@ impl Engine {
     fn fill_paced_channel(&mut self, now: Instant, key: SessionKey, lane: Lane, cursor: u64, max_size: usize) {
         let session = &mut self.sessions[key];
         let (space, is_memory_short) = session.reserve_log_space(lane, cursor, max_size);
+        // A log is FIFO, and its backlog may belong to streams that have ended.
+        let bulk = &session.channels[Lane::Bulk as usize];
+        let avoids_bulk = lane == Lane::Short
+            && !session.is_path_saturated(now)
+            && bulk.window.is_backlogged(now, bulk.sender.retained() as u64, session.rtt());
         let channel = &mut session.channels[lane as usize];
         channel.is_blocked = is_memory_short && space == 0;
         let max_end = channel.sender.end() + space as u64;
@@ -224,6 +229,9 @@ impl Engine {
             let start = sender.end();
             if !stream.write_data(lane, sender, max_end) {
                 return;
+            }
+            if avoids_bulk {
+                stream.send.extend_short_range(max_size);
             }
             let cell_count = ((sender.end() - start) as usize).div_ceil(CELL_SIZE);
             scheduler.charge_current_with_sparse_limit(cell_count * window.get_turn_divisor());

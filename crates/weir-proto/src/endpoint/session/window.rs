@@ -25,6 +25,8 @@ const REQUEST_INTERVAL: u64 = 40 << 10;
 const DELAY_MARGIN: Duration = Duration::from_millis(300);
 /// A window that has not limited the sender for the target delay and this long is at least `INITIAL_SIZE` again.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// After this long without a segment, a window is at most `INITIAL_SIZE`, since the access link may have changed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A request for an acknowledgement that has not been answered.
 #[derive(Debug, Clone, Copy)]
@@ -44,11 +46,26 @@ pub(super) struct Window {
     limited_at: Instant,
     /// The path delivers less than `MIN_SIZE` within the target delay.
     is_slow: bool,
+    /// When the last segment was sent.
+    sent_at: Instant,
+    /// An offset that has not been acknowledged, and a time at which it was already in the log.
+    timed_offset: Option<(u64, Instant)>,
+    /// How long the previous such offset has waited.
+    drain_time: Duration,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { size: MIN_SIZE, requested: 0, requests: VecDeque::new(), limited_at: Instant::ZERO, is_slow: false }
+        Self {
+            size: MIN_SIZE,
+            requested: 0,
+            requests: VecDeque::new(),
+            limited_at: Instant::ZERO,
+            is_slow: false,
+            sent_at: Instant::ZERO,
+            timed_offset: None,
+            drain_time: Duration::ZERO,
+        }
     }
 }
 
@@ -60,6 +77,20 @@ impl Window {
     /// A window that has shrunk below the bytes since the last request lets more through, to carry a request.
     pub fn is_full(&self, in_flight: u64) -> bool {
         in_flight >= self.size && !self.requests.is_empty()
+    }
+
+    /// Times how long the log, which ends at `end_offset`, takes to drain.
+    pub fn measure_backlog(&mut self, now: Instant, acknowledged: u64, end_offset: u64) {
+        if let Some((_, written_at)) = self.timed_offset.take_if(|(offset, _)| *offset <= acknowledged) {
+            self.timed_offset = (end_offset > acknowledged).then_some((end_offset, now));
+            self.drain_time = if end_offset > acknowledged { now - written_at } else { Duration::ZERO };
+        }
+    }
+
+    /// Whether the `retained` bytes need much longer than the target delay, as after a change to a slower link.
+    pub fn is_backlogged(&self, now: Instant, retained: u64, rtt: Duration) -> bool {
+        let delay = self.timed_offset.map_or(Duration::ZERO, |(_, written_at)| now - written_at).max(self.drain_time);
+        retained > 2 * MIN_SIZE && delay > 2 * get_target_delay(rtt)
     }
 
     /// Returns by how much streams' turns are shortened, so that a window holds several.
@@ -74,6 +105,10 @@ impl Window {
 
     /// Counts a segment that ends at `offset`, and returns whether it must ask for an acknowledgement.
     pub fn record_segment(&mut self, now: Instant, offset: u64, in_flight: u64, rtt: Duration) -> bool {
+        self.timed_offset.get_or_insert((offset, now));
+        if now - std::mem::replace(&mut self.sent_at, now) > IDLE_TIMEOUT {
+            self.size = self.size.min(INITIAL_SIZE);
+        }
         if self.size < INITIAL_SIZE && rtt < LONG_RTT && now - self.limited_at > get_target_delay(rtt) + RESTART_DELAY {
             self.size = INITIAL_SIZE;
         }
