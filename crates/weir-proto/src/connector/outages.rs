@@ -18,7 +18,7 @@ use crate::{
         CircuitKey, MAX_SUBFLOW_COUNT, Subflow, SubflowState,
         expiry::{
             EVIDENCE_LIFETIME, MAX_IDLE_HOLD, MIN_DETECTION_DELAY, Outage, PATH_RELAY_COUNT, RECONNECT_TIMEOUT,
-            RESUME_TIMEOUT, get_roaming_hold, has_enough_relays,
+            REDIAL_ROUND_TRIPS, RESUME_TIMEOUT, get_roaming_hold, has_enough_relays,
         },
     },
     time::to_u32,
@@ -27,8 +27,6 @@ use crate::{
 
 /// About half a millisecond of reports. All of a failed relay's circuits at once would hold up the others for 0.1 s.
 const LOST_CIRCUITS_PER_ROUND: usize = 32;
-/// Dialing and building take 7 round trips, and a proxy adds up to 3.
-const REDIAL_ROUND_TRIPS: u32 = 10;
 /// Up to this RTT, a client detects a failure and builds a circuit within `RESUME_TIMEOUT`.
 const MAX_FAST_RTT: Duration = Duration::from_millis(150);
 const REDIAL_MARGIN: Duration = Duration::from_secs(2);

@@ -16,7 +16,7 @@ use crate::{
     Instant,
     client::{Client, TIMEOUT_CHECK_INTERVAL},
     endpoint::{
-        expiry::RESUME_TIMEOUT,
+        expiry::{REDIAL_ROUND_TRIPS, RESUME_TIMEOUT},
         timeouts::{DIAL_TIMEOUT, UNKNOWN_RTT},
     },
     link::{Dial, LinkHealth, LinkId, LinkOptions, credit::CreditPolicy},
@@ -42,6 +42,9 @@ const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(3);
 impl Client {
     /// Keeps one link, or two while there are sessions. Returns when to check again.
     pub(in crate::client) fn maintain_entries(&mut self, now: Instant) -> Instant {
+        if !self.is_online() && self.links.iter().any(|(_, link)| link.is_connected()) {
+            self.entries.silent_at = now;
+        }
         let kept_count = if self.sessions.is_empty() && now >= self.lookups.second_needed_until {
             1
         } else {
@@ -201,6 +204,14 @@ impl Client {
             && self.entries.backoffs.get(name).is_none_or(|backoff| backoff.is_due(now))
     }
 
+    fn select_closed_relays(&self, now: Instant) -> impl Iterator<Item = &Name> {
+        self.entries.closed_links.iter().filter(move |(_, time)| now - *time < RESUME_TIMEOUT).map(|(name, _)| name)
+    }
+
+    fn may_relays_have_restarted(&self, now: Instant) -> bool {
+        self.select_closed_relays(now).count() >= 2
+    }
+
     /// Returns the best relay to which there is no link, and its cost.
     fn select_relay_to_dial(
         &self,
@@ -210,9 +221,17 @@ impl Client {
     ) -> Option<(Name, PathCost)> {
         let candidates = self.directory.enrolled_relays().map(|(name, _)| name);
         let candidates = candidates.filter(|name| !self.entries.contains_relay(name) && self.may_dial(now, name));
+        let dials: Vec<_> =
+            self.links.iter().filter(|(_, it)| !it.is_connected()).map(|(_, it)| &it.peer().name).collect();
+        // If a proxy has closed the links, their relays still work, whereas any other may be dead.
+        let prefers_closed = self.may_relays_have_restarted(now)
+            && !dials.is_empty()
+            && !self.select_closed_relays(now).any(|closed| dials.contains(&closed));
         let rank = |(name, cost): &(&Name, PathCost)| {
             let load_percent = self.statuses.get(name.as_str()).map_or(0, |status| status.load_percent);
-            (cost.risk, cost.delay + draw_load_cost(load_percent, rng))
+            let is_region_silent = dials.iter().filter(|it| self.get_region(it) == self.get_region(name)).count() >= 2;
+            let is_untried = prefers_closed && !self.select_closed_relays(now).any(|closed| closed == *name);
+            (is_region_silent, is_untried, cost.risk, cost.delay + draw_load_cost(load_percent, rng))
         };
         candidates
             .map(|name| (name, self.rate_entry(model, name)))
@@ -268,8 +287,12 @@ impl Client {
         };
         // A relay that needs much longer is raced by another.
         // One whose neighbors have all just closed their links has probably restarted with them, and has a queue.
-        let closed_count = self.entries.closed_links.iter().filter(|(_, time)| now - *time < RESUME_TIMEOUT).count();
-        let restart_delay = if closed_count >= 2 { RESTART_DIAL_STAGGER } else { Duration::ZERO };
+        // The next dial and its build must still fit in the connector's hold.
+        let restart_delay = if self.may_relays_have_restarted(now) {
+            RESTART_DIAL_STAGGER.saturating_sub(REDIAL_ROUND_TRIPS * self.entries.last_rtt)
+        } else {
+            Duration::ZERO
+        };
         self.entries.next_dial_at = now + self.get_dial_time() + restart_delay.max(self.overload.get_delay(now));
         self.entries.recent_dials.retain(|&(_, dialed_at)| now - dialed_at < MIN_REDIAL_INTERVAL);
         self.entries.recent_dials.push((name.clone(), now));

@@ -59,6 +59,10 @@ pub(super) struct Entries {
     reports: RelayReports,
     /// The last evidence that this client's own network was at fault.
     pub offline_at: Instant,
+    /// When this client last had links, and all were silent.
+    silent_at: Instant,
+    /// When a new connection last showed a fault of this client's own network.
+    reconnected_at: Instant,
     /// The relay that last answered a new connection after only its own had failed, and when. That is such evidence too,
     /// unless the relay turns out to lose its other links as well.
     reconnection: Option<(Name, Instant)>,
@@ -261,11 +265,13 @@ impl Client {
     /// A link is watched closely while it carries the preferred subflow of a session with streams, or during an outage.
     pub(super) fn update_heartbeats(&mut self, now: Instant) {
         let mut active_links = Vec::new();
-        for session in self.engine.sessions.values().filter(|session| !session.streams.is_empty()) {
+        for (key, session) in self.engine.sessions.iter().filter(|(_, session)| !session.streams.is_empty()) {
             // The loss of a subflow that the session has just left is still a break.
-            for subflow in session.preferred().into_iter().chain(session.subflows.iter().filter(|it| !it.is_released()))
-            {
-                let link = self.circuits[subflow.circuit].link;
+            let subflows =
+                session.preferred().into_iter().chain(session.subflows.iter().filter(|it| !it.is_released()));
+            let builds = self.sessions[key].builds.iter().copied().filter(|_| session.outage.is_some());
+            for circuit in subflows.map(|it| it.circuit).chain(builds) {
+                let link = self.circuits[circuit].link;
                 active_links.extend(Some(link).filter(|link| !active_links.contains(link)));
             }
         }
@@ -319,7 +325,13 @@ impl Client {
         let late_links = others.clone().filter(is_late).filter_map(|entry| self.links.get(entry.link));
         let closed_times = self.entries.closed_links.iter().filter(|(closed, _)| closed == name).map(|it| it.1);
         let late_times = late_links.clone().filter(|it| it.peer().name == *name).map(|it| now - it.get_ping_age(now));
-        let is_reconnection = closed_times.chain(late_times).any(|time| !self.has_surviving_link(now, id, time));
+        // A dial that began after an earlier one had shown the fault says nothing new.
+        let is_known = |time: Instant| {
+            (time..=link.created_at()).contains(&self.entries.reconnected_at)
+                && others.clone().any(|entry| self.get_health(now, entry.link) == LinkHealth::Responsive)
+        };
+        let is_reconnection =
+            closed_times.chain(late_times).any(|time| !is_known(time) && !self.has_surviving_link(now, id, time));
         let was_offline = others.clone().all(|entry| self.get_health(now, entry.link) != LinkHealth::Responsive)
             && (now - link.created_at() > self.get_dial_time() + Duration::from_millis(500)
                 || late_links.clone().any(|it| it.get_ping_age(now) > RESUME_TIMEOUT)
@@ -336,8 +348,14 @@ impl Client {
         {
             self.entries.offline_at = self.entries.offline_at.max(time);
         }
+        if was_offline || is_reconnection {
+            self.entries.reconnected_at = now;
+        }
         let rtt = Some(self.entries.last_rtt).filter(|rtt| !rtt.is_zero()).unwrap_or_else(|| self.get_relay_rtt(name));
-        self.overload.record_delay(now, now - (link.created_at() + 4 * rtt), &mut self.rng);
+        // A dial that has waited out an outage or a sleep says nothing about the relay's load.
+        if link.created_at() > self.entries.silent_at.max(self.resumed_at) {
+            self.overload.record_delay(now, now - (link.created_at() + 4 * rtt), &mut self.rng);
+        }
         self.entries.last_dial_time = now - link.created_at();
         self.entries.find_mut(id).into_iter().for_each(|entry| entry.used_at = now);
         self.record_relay_answer(name.clone(), link.created_at());

@@ -482,3 +482,87 @@ fn a_circuit_on_a_link_that_its_client_closes_as_idle_ends_as_finished() -> Test
     assert_eq!(reasons.try_iter().collect::<Vec<_>>(), [Reason::Finished]);
     Ok(())
 }
+
+/// Even relays are in the region of the client.
+fn create_two_regions() -> Topology {
+    let mut topology = Topology::default();
+    topology.inter_region_rtt = millis(20);
+    (0..8).for_each(|index| _ = topology.add_relay(index % 2));
+    topology.add_connector(1, 0);
+    topology.add_client(0, AccessLink::BROADBAND);
+    topology
+}
+
+/// Returns when the client's network is back, with a new address.
+fn run_outage(simulation: &mut Simulation, client: HostId) -> TestResult {
+    simulation.inject_fault(Fault::ChangeAddress(client))?;
+    simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+    simulation.run_for(seconds(4) + simulation.get_elapsed())?;
+    simulation.inject_fault(Fault::Recover(client))
+}
+
+fn wait_for_data(simulation: &mut Simulation, handle: StreamHandle, timeout: Duration) -> TestResult {
+    let byte_count = simulation.get_stream(handle).count_read_bytes();
+    run_until(simulation, timeout, |it| it.get_stream(handle).count_read_bytes() > byte_count)
+}
+
+/// A dial that has waited out the outage must not count as an overload, which defers the standby and further dials.
+#[test]
+fn a_stream_survives_a_region_that_hangs_just_after_an_outage() -> TestResult {
+    assert_stream_survives(create_two_regions(), create_access_link(100), 40, |simulation, client, handle| {
+        run_outage(simulation, client)?;
+        wait_for_data(simulation, handle, seconds(8))?;
+        simulation.run_for(seconds(1))?;
+        let relays = simulation.topology().select_hosts(Role::Relay);
+        relays.into_iter().step_by(2).try_for_each(|relay| simulation.inject_fault(Fault::Pause(relay)))?;
+        simulation.run_for(seconds(1))?;
+        wait_for_data(simulation, handle, seconds(4))
+    })
+}
+
+#[test]
+fn a_stream_resumes_within_5_seconds_of_an_address_change_during_its_rebuild() -> TestResult {
+    assert_stream_survives(create_two_regions(), create_access_link(100), 40, |simulation, client, handle| {
+        run_outage(simulation, client)?;
+        run_until(simulation, seconds(8), |it| it.get_client(client).unwrap().is_online())?;
+        simulation.run_for(millis(280))?;
+        simulation.inject_fault(Fault::ChangeAddress(client))?;
+        wait_for_data(simulation, handle, seconds(5))
+    })
+}
+
+/// To the client this looks like a restart of all relays, after which it spaces its dials.
+#[test]
+fn a_stream_survives_a_proxy_that_closes_its_tunnels_beside_dead_relays() -> TestResult {
+    for (rtt_ms, dead_count) in [(250, 1), (40, 2), (250, 2)] {
+        assert_stream_survives(create_topology(6), create_access_link(rtt_ms), 16, |simulation, client, _| {
+            let relays = simulation.topology().select_hosts(Role::Relay);
+            relays[..dead_count].iter().try_for_each(|&it| simulation.inject_fault(Fault::Cut(it, Direction::Both)))?;
+            simulation.run_for(seconds(28))?;
+            for relay in relays {
+                let sockets = [simulation.find_connections(client, relay), simulation.find_connections(relay, client)];
+                sockets.concat().into_iter().for_each(|(it, _)| simulation.reset_socket(it));
+            }
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+/// A further dial to a relay of the old address is no sign of a further outage.
+#[test]
+fn a_connector_that_dies_just_after_a_resumption_resets_within_5_seconds() -> TestResult {
+    for seed in 0..40 {
+        let mut topology = create_two_regions();
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], create_access_link(100));
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(250), 160));
+        simulation.run_for(seconds(4) + millis(90 * seed))?;
+        run_outage(&mut simulation, client)?;
+        wait_for_data(&mut simulation, handle, seconds(8))?;
+        simulation.inject_fault(Fault::Crash(simulation.get_path(handle).unwrap()[3]))?;
+        simulation.run_for(seconds(5))?;
+        assert!(simulation.get_stream(handle).client.as_ref().unwrap().outcome.is_some(), "seed {seed}: no reset");
+    }
+    Ok(())
+}
