@@ -14,8 +14,8 @@ through that relay for a sign of a path: 7.4 s. Among exactly three relays, of w
 Seed 3650 failed again after other changes of timing: 7.8 s. An entry that drops large packets goes silent and then answers a new dial, as after a fault of the client's own
 network, for which the streams are held. A client now withdraws that conclusion when a teardown says that the same relay has lost a link to another.
 
-**Still open.** 44 of about 5,700 seeds with three relays. Every path crosses the degraded relay, so while it passes no handshake a stream can only wait or be lost.
-Since the fix of [failover-70](bug-failover-70.md) it waits, for up to 20 s, which reopens 3650, 110272 and 7206252. In 123130 the entry reports the client as silent, which the connector cannot tell from a sleep.
+**Still open.** About 4 of 5,700 seeds with three relays. Every path crosses the degraded relay, so while it passes no handshake a stream can only wait or be lost.
+In 123130 the entry reports the client as silent, which the connector cannot tell from a sleep.
 A relay that returns just before the deadline has a similar effect: one end has heard it and holds, and learns only from its next build that the other has reset (83000610, and after a crash on a long path 540036432).
 
 **Tests.** `seeds::scenarios_that_once_failed_keep_every_promise`. `seeds::known_issues::a_stream_among_three_relays_resumes_within_5_seconds` shows the rest.

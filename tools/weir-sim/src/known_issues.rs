@@ -16,7 +16,6 @@ use crate::{
 /// For a dial and two builds.
 const REBUILD_ROUND_TRIPS: u32 = 10;
 const MAX_DEGRADATION_EXCESS: Duration = Duration::from_secs(10);
-const MAX_HOLD_EXCESS: Duration = Duration::from_secs(15);
 /// For the turns of four other streams.
 const SLOW_CIRCUIT_ROUND_TRIPS: u32 = 20;
 /// The lowest value that a relay's configuration file may have.
@@ -29,8 +28,8 @@ pub enum KnownIssue {
     DelayOnLongPath,
     /// A degraded relay delays data by up to `MAX_DEGRADATION_EXCESS` beyond its deadline.
     DelayByDegradedRelay,
-    /// Every path crosses a relay that is degraded, or that has returned before the deadline. The
-    /// stream is held, for up to `MAX_HOLD_EXCESS` beyond its deadline.
+    /// Every path crosses a relay that is degraded, or that has returned before the deadline. The wait ends within 5 s
+    /// and `REBUILD_ROUND_TRIPS` of the relay's recovery, and within `MAX_DEGRADATION_EXCESS` of its deadline.
     DelayAmongThreeRelays,
     /// A `circuit_buffer_limit` below `MIN_CIRCUIT_BUFFER_LIMIT` leaves a session three cells per round trip, so after a
     /// failover a stream waits for its turn up to `SLOW_CIRCUIT_ROUND_TRIPS` beyond its deadline.
@@ -89,10 +88,7 @@ impl Simulation {
         let is_known_loss = |reason: Reason, time: Instant| {
             let is_link_loss =
                 matches!(reason, Reason::RelayLinkLost | Reason::ConnectorLinkLost | Reason::ClientLinkSilent);
-            // A relay that has lost only its connections answers in time unless the path is long.
-            let may_answer_late =
-                rtt > MAX_REBUILD_RTT || is_exposed_to(DisturbanceKind::Degradation, time - AFTEREFFECT);
-            has_three_relays && is_link_loss && is_relay_degraded(time - AFTEREFFECT) && may_answer_late
+            has_three_relays && is_link_loss && is_relay_degraded(time - AFTEREFFECT)
         };
         let has_known_loss = self.streams[handle.0].ends().any(|end| {
             matches!((end.outcome, end.closed_at), (Some(Outcome::Reset(reason)), Some(time)) if is_known_loss(reason, time))
@@ -109,23 +105,25 @@ impl Simulation {
         if wait == Wait::Data && is_relay_degraded(since) && excess <= MAX_DEGRADATION_EXCESS {
             return Some(KnownIssue::DelayByDegradedRelay);
         }
-        if has_three_relays && is_relay_degraded(since) && excess <= MAX_HOLD_EXCESS {
-            return Some(KnownIssue::DelayAmongThreeRelays);
-        }
         let needs_rebuild = !has_three_relays && self.select_exposures(handle, since).any(|it| it.lacked_alternative);
         let is_long_path = needs_rebuild || (wait == Wait::Data && rtt > MAX_REBUILD_RTT);
         let rebuild_time = REBUILD_ROUND_TRIPS * rtt.max(MAX_REBUILD_RTT);
         if is_long_path && excess <= rebuild_time {
             return Some(KnownIssue::DelayOnLongPath);
         }
-        let has_returned_in_time = self.select_exposures(handle, since).any(|exposure| {
+        let awaits_relay = self.select_exposures(handle, since).any(|exposure| {
             let disturbance = &self.disturbances[exposure.disturbance_index];
-            (disturbance.kind == DisturbanceKind::Silence
-                || (disturbance.kind == DisturbanceKind::Crash && rtt > MAX_REBUILD_RTT))
-                && disturbance.ended_at < disturbance.started_at + FAILOVER_TIMEOUT
-                && self.clock.now <= disturbance.ended_at + FAILOVER_TIMEOUT + rebuild_time
+            let is_brief = disturbance.ended_at < disturbance.started_at + FAILOVER_TIMEOUT;
+            let recovered_at = match disturbance.kind {
+                DisturbanceKind::Degradation => disturbance.ended_at,
+                DisturbanceKind::ConnectionLoss => since,
+                DisturbanceKind::Silence if is_brief => disturbance.ended_at,
+                DisturbanceKind::Crash if is_brief && rtt > MAX_REBUILD_RTT => disturbance.ended_at,
+                _ => return false,
+            };
+            self.clock.now <= recovered_at + FAILOVER_TIMEOUT + rebuild_time
         });
-        if has_three_relays && has_returned_in_time {
+        if has_three_relays && awaits_relay && excess <= MAX_DEGRADATION_EXCESS {
             return Some(KnownIssue::DelayAmongThreeRelays);
         }
         let is_circuit_slow = self.topology.relay_config.circuit_buffer_limit < MIN_CIRCUIT_BUFFER_LIMIT;

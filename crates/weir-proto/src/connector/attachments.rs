@@ -41,7 +41,9 @@ pub(super) struct Attachments {
     disconnected_at: Instant,
     /// When a link failed or closed with circuits, until a relay has been heard after that.
     circuits_lost_at: Option<Instant>,
-    /// When that last happened.
+    /// That link went silent, so its sessions are held even among three relays, once its relay answers again.
+    was_link_silent: bool,
+    /// When a relay was last heard after such a loss.
     survived_at: Option<Instant>,
 }
 
@@ -381,6 +383,7 @@ impl Connector {
         // The relay also reports the loss to builds whose `Create` has not arrived.
         if link.circuit_count() > 0 || has_failed {
             attachments.circuits_lost_at = Some(now);
+            attachments.was_link_silent = reason == CloseReason::Silent || link.is_overdue(now);
         }
     }
 
@@ -417,7 +420,7 @@ impl Connector {
         if let Some(lost_at) = attachments.circuits_lost_at.filter(|&lost_at| answered_at >= Some(lost_at))
             && let history = attachments.get_history()
             && (history.has_path(now, lost_at - RESUME_TIMEOUT, &Teardown::new(Reason::ConnectorLinkLost))
-                || history.worked_at >= lost_at)
+                || (attachments.was_link_silent && history.worked_at >= lost_at && now - lost_at < RESUME_TIMEOUT))
         {
             attachments.circuits_lost_at = None;
             attachments.survived_at = Some(now);

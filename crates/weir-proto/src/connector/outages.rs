@@ -264,11 +264,7 @@ impl Session {
         let awaited_until =
             if session.streams.is_empty() { outage.failed_at + MAX_IDLE_HOLD } else { outage.return_deadline };
         let is_awaited = now + super::TICK_INTERVAL < awaited_until;
-        // No build repeats the report here, so it counts for as long as it has extended the hold.
-        let is_still_degraded = outage.is_relay_degraded
-            && relays.attached.len() <= PATH_RELAY_COUNT
-            && !relays.is_own_fault(now, outage.failed_at);
-        let has_path = relays.has_path(now, outage.failed_at, &outage.cause) && !is_still_degraded;
+        let has_path = relays.has_path(now, outage.failed_at, &outage.cause);
         // Then every subflow crosses the failed relay, which can also block the client's report of its reset.
         let lacks_third_relay = !has_path && relays.attached.len() == PATH_RELAY_COUNT;
         if !has_path && !outage.is_abandoned {

@@ -10,29 +10,19 @@ fn random_scenarios_keep_every_promise() {
     let (summary, failures) = explore_seeds(0..300, 2);
     assert_eq!(failures, []);
     assert!(summary.completed_count > summary.stream_count / 2 && summary.resumed_count > 50, "{summary:?}");
-    assert!(summary.known_issue_counts.values().sum::<usize>() <= 12, "{summary:?}");
+    assert!(summary.known_issue_counts.values().sum::<usize>() <= 6, "{summary:?}");
 }
 
 /// Each seed keeps its topology and workload when the protocol changes. `failure::timing` repeats the races themselves.
 #[test]
-fn scenarios_that_once_failed_keep_every_promise() -> TestResult {
+fn scenarios_that_once_failed_keep_every_promise() {
     let seeds = [
         8937, 15884, 16928, 19477, 19610, 33677, 34228, 38178, 41949, 42675, 49387, 54542, 56010, 59200, 70397, 74164,
         80858, 187382, 229898, 473218, 2304, 3650, 6486, 43916, 110272, 112344, 124014, 128442, 7206252, 7210188,
         7228606, 7245056, 7245678, 7247124, 7276798, 9000924, 9002669, 50045340, 50085310, 50093760, 510018452,
         510048865, 530030900, 510054348, 530029758,
     ];
-    // A relay that every path crosses passes no data for more than 5 s in these, so a stream is either held or lost.
-    let held_seeds = [3650, 110272, 7206252];
-    for seed in seeds {
-        let issue = if held_seeds.contains(&seed) {
-            KnownIssue::LossAmongThreeRelays
-        } else {
-            KnownIssue::DelayAmongThreeRelays
-        };
-        assert!(!run_seed(seed)?.known_issue_counts.contains_key(&issue), "seed {seed} shows {issue:?}");
-    }
-    Ok(())
+    assert_absent(KnownIssue::DelayAmongThreeRelays, seeds);
 }
 
 fn assert_absent(issue: KnownIssue, seeds: impl IntoIterator<Item = u64>) {
@@ -43,7 +33,7 @@ fn assert_absent(issue: KnownIssue, seeds: impl IntoIterator<Item = u64>) {
 
 #[test]
 fn scenarios_that_once_lost_a_stream_among_three_relays_lose_none() {
-    assert_absent(KnownIssue::LossAmongThreeRelays, [8100512, 8301698, 82000332, 530016808, 530027708, 530034322]);
+    assert_absent(KnownIssue::LossAmongThreeRelays, [8100512, 530016808, 530027708, 530034322]);
 }
 
 #[test]
@@ -117,7 +107,7 @@ mod known_issues {
     fn a_degraded_relay_among_three_resets_no_stream() {
         assert_absent(
             KnownIssue::LossAmongThreeRelays,
-            [530010130, 530016754, 530045640, 530034378, 530051028, 530073606],
+            [8301698, 82000332, 530010130, 530016754, 530051028, 530073606],
         );
     }
 
@@ -126,7 +116,7 @@ mod known_issues {
     fn a_stream_among_three_relays_resumes_within_5_seconds() {
         assert_absent(
             KnownIssue::DelayAmongThreeRelays,
-            [83000610, 110272, 520012030, 530050874, 530065058, 530077836],
+            [123130, 83000610, 520012030, 530032276, 530071986, 540036432],
         );
     }
 

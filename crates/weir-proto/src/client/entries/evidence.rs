@@ -122,7 +122,7 @@ impl Client {
         *time = sent_at.max(*time);
     }
 
-    /// Asks the relays for signs of life while too few seem to work, and holds the session for as long as three answer.
+    /// Asks the relays for signs of life while too few seem to work, and extends the hold if three answer.
     pub(in crate::client) fn check_degraded_relays(&mut self, now: Instant, key: SessionKey) {
         let Some(outage) = &self.engine.sessions[key].outage else { return };
         let relays = self.list_reachable_relays(now);
@@ -135,12 +135,7 @@ impl Client {
                 || self.select_failed_links(now).any(|(reporter, relay)| reporter == Some(name) || relay == *name)
         };
         let implicated: Vec<_> = relays.into_iter().filter(is_implicated).cloned().collect();
-        // A relay that answers this client and no other relay gets the time for one build.
-        let get_work_time = |name: &Name| {
-            let is_unreachable = self.entries.reports.unreachable.0.contains(name);
-            self.get_relay_answer_time(name).min(if is_unreachable { outage.reported_at } else { now })
-        };
-        let worked_at = implicated.iter().map(get_work_time).min();
+        let worked_at = implicated.iter().map(|name| self.get_relay_answer_time(name)).min();
         implicated.iter().for_each(|name| self.probe_relay(now, name));
         if let Some(worked_at) = worked_at
             && self.is_path_ruled_out(now, key)

@@ -325,9 +325,9 @@ impl Client {
         let late_links = others.clone().filter(is_late).filter_map(|entry| self.links.get(entry.link));
         let closed_times = self.entries.closed_links.iter().filter(|(closed, _)| closed == name).map(|it| it.1);
         let late_times = late_links.clone().filter(|it| it.peer().name == *name).map(|it| now - it.get_ping_age(now));
-        // A dial that began after an earlier one had shown the fault says nothing new.
+        // Only the first new connection after a failure dates the return of the network.
         let is_known = |time: Instant| {
-            (time..=link.created_at()).contains(&self.entries.reconnected_at)
+            time <= self.entries.reconnected_at
                 && others.clone().any(|entry| self.get_health(now, entry.link) == LinkHealth::Responsive)
         };
         let is_reconnection =

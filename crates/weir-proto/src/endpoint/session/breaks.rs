@@ -77,7 +77,6 @@ impl Engine {
                 reported_at: now,
                 hold,
                 path_expected_at,
-                is_relay_degraded: false,
                 is_abandoned: false,
                 return_deadline: Instant::NEVER,
             });

@@ -30,8 +30,8 @@ const LATE_TEARDOWN_DELAY: Duration = Duration::from_millis(1500);
 pub(crate) const EVIDENCE_LIFETIME: Duration = Duration::from_secs(7);
 /// No heartbeat times out sooner, so a teardown with less silence reports a closed connection, as after a crash.
 const MIN_LINK_SILENCE: Duration = Duration::from_millis(1700);
-/// Bounds the hold behind a relay that answers both ends and reaches no other relay.
-pub(crate) const MAX_DEGRADED_HOLD: Duration = Duration::from_secs(20);
+/// Ends early enough for the report of the failure to count as evidence then.
+const MAX_DEGRADED_HOLD: Duration = Duration::from_millis(6500);
 /// For a session without streams. Its client may have lost an `Open` or an `End`, and need a dial and two builds to
 /// repeat it.
 pub(crate) const MAX_IDLE_HOLD: Duration = Duration::from_secs(20);
@@ -51,8 +51,6 @@ pub(crate) struct Outage {
     pub reported_at: Instant,
     /// How long the session is held even on evidence that no path exists.
     pub hold: Duration,
-    /// [`Self::extend_hold_for_degraded_relay`] has raised `hold`.
-    pub is_relay_degraded: bool,
     /// The last time without such evidence.
     pub path_expected_at: Instant,
     /// Connector only: the client's side has closed a circuit or its link, or the client had no path at its deadline.
@@ -103,12 +101,12 @@ impl Reason {
 
 impl Outage {
     /// Call this while only a failure among relays rules out a path, and three have answered requests that were sent at
-    /// `worked_at` or later. If the link was silent by then, none hangs or is cut off, so the hold counts from that time.
+    /// `worked_at` or later. If the link was silent by then, none hangs or is cut off, so the hold counts from the report, which leaves time for a build. Later answers add nothing, because
+    /// relays also answer if the far end is gone, or if they cannot reach each other.
     pub fn extend_hold_for_degraded_relay(&mut self, worked_at: Instant) {
-        let hold = (worked_at - self.failed_at + RESUME_TIMEOUT).min(MAX_DEGRADED_HOLD);
-        let has_survived = self.cause.silence() >= MIN_LINK_SILENCE && worked_at + MIN_LINK_SILENCE > self.reported_at;
-        if has_survived && hold > self.hold {
-            (self.hold, self.is_relay_degraded) = (hold, true);
+        if self.cause.silence() >= MIN_LINK_SILENCE && worked_at + MIN_LINK_SILENCE > self.reported_at {
+            let hold = self.reported_at - self.failed_at + RESUME_TIMEOUT;
+            self.hold = self.hold.max(hold.min(MAX_DEGRADED_HOLD));
         }
     }
 
@@ -145,7 +143,6 @@ mod tests {
                 reported_at: Instant::ZERO,
                 hold: RESUME_TIMEOUT,
                 path_expected_at,
-                is_relay_degraded: false,
                 is_abandoned: false,
                 return_deadline: Instant::NEVER,
             };

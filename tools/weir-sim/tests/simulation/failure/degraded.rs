@@ -353,31 +353,48 @@ fn a_stream_among_three_relays_survives_the_silent_loss_of_one_relays_connection
     Ok(())
 }
 
-/// Each link that carries data goes silent, and each new dial succeeds. One session's data stalls the others' builds.
-#[test]
-fn transfers_among_three_relays_survive_12_seconds_without_large_packets() -> TestResult {
-    let mut lost_seeds = Vec::new();
-    for seed in 0..30 {
+/// Injects each fault of `steps` after its delay, and asserts that the end at `index` is reset within 5 s of the last.
+fn assert_reset_among_three_relays(
+    index: usize,
+    get_steps: fn(HostId, HostId, HostId) -> [(u64, Fault); 3],
+) -> TestResult {
+    for seed in 0..12 {
         let (mut simulation, client) = start_simulation(create_topology(3), seed)?;
         simulation.expectation = Expectation::Safety;
-        let source = Source::Periodic { size: 4000, interval: millis(250), count: 80 };
-        let plan = StreamPlan::new(client, 0, source, source);
-        let handles =
-            [0, 1, 2].map(|isolation_key| simulation.add_stream(StreamPlan { isolation_key, ..plan.clone() }));
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(250), 400));
         simulation.run_for(seconds(5) + millis(37 * seed))?;
-        let relay = simulation.get_path(handles[0]).unwrap()[seed as usize % 3];
-        simulation.inject_fault(Fault::Degrade(relay, Degradation::LargePacketLoss))?;
-        simulation.schedule_fault(seconds(12), Fault::Recover(relay));
-        simulation.run_until_closed(seconds(90))?;
-        lost_seeds.extend((!simulation.streams().iter().all(|stream| stream.is_complete())).then_some(seed));
+        let path = simulation.get_path(handle).unwrap();
+        for (delay_ms, fault) in get_steps(client, path[seed as usize % 3], path[3]) {
+            simulation.run_for(millis(delay_ms))?;
+            simulation.inject_fault(fault)?;
+        }
+        simulation.run_for(seconds(5))?;
+        assert!(simulation.get_stream(handle).ends().nth(index).unwrap().outcome.is_some(), "seed {seed}: no reset");
     }
-    assert!(lost_seeds.is_empty(), "{lost_seeds:?}");
     Ok(())
 }
 
-/// The relay still answers both ends. Only the client learns that no other relay reaches it.
+#[test]
+fn a_client_that_dies_after_a_short_cut_among_three_relays_is_reset_within_5_seconds() -> TestResult {
+    assert_reset_among_three_relays(1, |client, relay, _| {
+        [(0, Fault::Cut(relay, Direction::Both)), (2500, Fault::Recover(relay)), (300, Fault::Crash(client))]
+    })
+}
+
+#[test]
+fn a_connector_that_hangs_after_a_restart_among_three_relays_is_reset_within_5_seconds() -> TestResult {
+    assert_reset_among_three_relays(0, |_, relay, connector| {
+        [(0, Fault::Crash(relay)), (200, Fault::Recover(relay)), (1000, Fault::Pause(connector))]
+    })
+}
+
+/// The relay still answers both ends.
 #[test]
 fn a_relay_among_three_that_reaches_no_other_relay_extends_the_hold_only_up_to_its_limit() -> TestResult {
+    assert_reset_after_relay_partition(seconds(7))
+}
+
+pub fn assert_reset_after_relay_partition(timeout: Duration) -> TestResult {
     for seed in 0..12 {
         let (mut simulation, client) = start_simulation(create_topology(3), seed)?;
         simulation.expectation = Expectation::Safety;
@@ -388,7 +405,7 @@ fn a_relay_among_three_that_reaches_no_other_relay_extends_the_hold_only_up_to_i
         others.into_iter().try_for_each(|other| simulation.inject_fault(Fault::CutPair(relay, other)))?;
         simulation.run_until_closed(seconds(90))?;
         let delays: Vec<_> = simulation.get_stream(handle).ends().map(|it| it.closed_at.unwrap() - failed_at).collect();
-        assert!(delays[0] < seconds(10) && delays[1] < millis(20_500), "seed {seed}: {delays:?}");
+        assert!(delays.iter().all(|&delay| delay < timeout), "seed {seed}: {delays:?}");
     }
     Ok(())
 }

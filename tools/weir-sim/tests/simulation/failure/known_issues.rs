@@ -89,3 +89,32 @@ fn a_service_is_reset_within_5_seconds_if_its_client_dies_without_a_circuit() {
 fn a_link_that_revives_late_postpones_no_reset_for_a_dead_connector() {
     super::roaming::assert_reset_after_outage(12..46).unwrap();
 }
+
+/// Each link that carries data goes silent, and each new dial succeeds. One session's data stalls the others'
+/// builds. The connector sees nothing after the first teardown, as if the client had died.
+#[test]
+#[should_panic(expected = "streams were lost")]
+fn transfers_among_three_relays_survive_12_seconds_without_large_packets() {
+    let mut lost_seeds = Vec::new();
+    for seed in 0..30 {
+        let (mut simulation, client) = start_simulation(create_topology(3), seed).unwrap();
+        simulation.expectation = Expectation::Safety;
+        let source = weir_sim::Source::Periodic { size: 4000, interval: millis(250), count: 80 };
+        let plan = StreamPlan::new(client, 0, source, source);
+        let handles =
+            [0, 1, 2].map(|isolation_key| simulation.add_stream(StreamPlan { isolation_key, ..plan.clone() }));
+        simulation.run_for(seconds(5) + millis(37 * seed)).unwrap();
+        let relay = simulation.get_path(handles[0]).unwrap()[seed as usize % 3];
+        simulation.inject_fault(Fault::Degrade(relay, weir_sim::Degradation::LargePacketLoss)).unwrap();
+        simulation.schedule_fault(seconds(12), Fault::Recover(relay));
+        simulation.run_until_closed(seconds(90)).unwrap();
+        lost_seeds.extend((!simulation.streams().iter().all(|stream| stream.is_complete())).then_some(seed));
+    }
+    assert!(lost_seeds.is_empty(), "streams were lost on seeds {lost_seeds:?}");
+}
+
+#[test]
+#[should_panic(expected = "seed ")]
+fn a_relay_among_three_that_reaches_no_other_relay_resets_within_5_seconds() {
+    super::degraded::assert_reset_after_relay_partition(seconds(5)).unwrap();
+}

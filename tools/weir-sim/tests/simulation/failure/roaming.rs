@@ -487,7 +487,7 @@ fn a_circuit_on_a_link_that_its_client_closes_as_idle_ends_as_finished() -> Test
 fn create_two_regions() -> Topology {
     let mut topology = Topology::default();
     topology.inter_region_rtt = millis(20);
-    (0..8).for_each(|index| _ = topology.add_relay(index % 2));
+    (0..12).for_each(|index| _ = topology.add_relay(index % 2));
     topology.add_connector(1, 0);
     topology.add_client(0, AccessLink::BROADBAND);
     topology
