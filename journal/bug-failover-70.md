@@ -21,15 +21,15 @@ Status: partly fixed
 Holding for as long as three relays answer, up to 20 s, left 26 seeds with a loss, but caused [failover-107](bug-failover-107.md) and was undone:
 a connector sees the same whether the client's builds are stalled or the client is dead.
 
-**Still open.** Of about 5,700 seeds with three relays, LOSSCOUNT lose a stream, against 152 with only the first fix and a stricter form of the second. A stream is reset if no build succeeds within 4.5 s of the report,
+**Still open.** Of about 5,700 seeds with three relays, 76 lose a stream, against 152 with only the first fix and a stricter form of the second. A stream is reset if no build succeeds within 4.5 s of the report,
 or if the relay answers nothing before the deadline and so looks like one that hangs. A fourth relay avoids it.
 
 **Tests.** `failure::degraded::a_stream_among_three_relays_survives_the_silent_loss_of_one_relays_connections` lost 45 of 60 streams at 700 ms before the client probed.
-The three seeds above are in `seeds`, and fail without their fixes. `seeds::known_issues::a_degraded_relay_among_three_resets_no_stream` and
+The three seeds above are in `seeds`, and failed without their fixes. `seeds::known_issues::a_degraded_relay_among_three_resets_no_stream` and
 `failure::known_issues::transfers_among_three_relays_survive_12_seconds_without_large_packets` show the rest.
 
 **Changed check.** The far end's `StreamUnknown` or `Finished` after a loss of this class counts with that loss.
 
-**Rerun.** On real processes, with large packets of one of three relays dropped for 12 s: 16 of 40 streams lost before, and REALCOUNT after.
+**Rerun.** On real processes, with large packets of one of three relays dropped for 12 s: 16 of 40 streams lost before, and 8 after, in five runs each that vary widely.
 
 **Cost.** A reset behind a degraded relay comes up to 2 s later. A silent link costs one ping on each of the worker's links to relays and connectors.

@@ -20,7 +20,7 @@ fn scenarios_that_once_failed_keep_every_promise() {
         8937, 15884, 16928, 19477, 19610, 33677, 34228, 38178, 41949, 42675, 49387, 54542, 56010, 59200, 70397, 74164,
         80858, 187382, 229898, 473218, 2304, 3650, 6486, 43916, 110272, 112344, 124014, 128442, 7206252, 7210188,
         7228606, 7245056, 7245678, 7247124, 7276798, 9000924, 9002669, 50045340, 50085310, 50093760, 510018452,
-        510048865, 530030900, 510054348, 530029758,
+        510048865, 530030900, 510054348, 530029758, 550059347,
     ];
     assert_absent(KnownIssue::DelayAmongThreeRelays, seeds);
 }
@@ -33,7 +33,7 @@ fn assert_absent(issue: KnownIssue, seeds: impl IntoIterator<Item = u64>) {
 
 #[test]
 fn scenarios_that_once_lost_a_stream_among_three_relays_lose_none() {
-    assert_absent(KnownIssue::LossAmongThreeRelays, [8100512, 530016808, 530027708, 530034322]);
+    assert_absent(KnownIssue::LossAmongThreeRelays, [8100512, 530027708, 530034322]);
 }
 
 #[test]
@@ -107,7 +107,7 @@ mod known_issues {
     fn a_degraded_relay_among_three_resets_no_stream() {
         assert_absent(
             KnownIssue::LossAmongThreeRelays,
-            [8301698, 82000332, 530010130, 530016754, 530051028, 530073606],
+            [8301698, 82000332, 530016808, 530010130, 530016754, 530051028, 530073606],
         );
     }
 

@@ -91,6 +91,7 @@ impl Session {
         let needs_reply = self.urgent_end > interactive.sender.acknowledged();
         // A session without subflows expires.
         let expects_reply = self.subflows.is_empty()
+            || self.flush_at != Instant::NEVER
             || self.subflows.iter().any(|it| it.is_awaiting_reply() || it.is_due || it.copy_at != Instant::NEVER);
         if interactive.is_blocked && !needs_reply {
             Some("the interactive log is full, and none of it needs a reply")
