@@ -76,6 +76,20 @@ async fn a_storm_of_slow_clients_above_the_limit_completes() {
     futures_util::future::join_all((0..48).map(|_| run_client())).await;
 }
 
+/// A proxy connects one round trip before its client's ClientHello arrives.
+#[tokio::test]
+async fn a_storm_of_late_client_hellos_above_the_limit_completes() {
+    let node = start_configured_node(|config| config.max_pending_handshakes = 4).await;
+    let tls = weir_transport::LinkTls::new(&get_client_key());
+    let run_client = async || {
+        let socket = weir_transport::Socket::Tcp(TcpStream::connect(node.address).await.unwrap());
+        sleep(Duration::from_millis(500)).await;
+        assert_echo(&mut tls.connect(socket, get_server_key().verifying_key()).await.unwrap()).await;
+    };
+    futures_util::future::join_all((0..24).map(|_| run_client())).await;
+    wait_until(|| node.pending.count_bytes() == 0).await;
+}
+
 #[tokio::test]
 async fn the_timeout_applies_until_the_permit_is_released() {
     let node = start_configured_node(|config| config.handshake_timeout = Duration::from_millis(500)).await;

@@ -80,8 +80,8 @@ async fn an_unfinished_first_record_is_within_the_bound() {
         connection.socket.write_all(&record[..MAX_RECORD_SIZE - 1]).await.and(connection.socket.flush().await).unwrap();
         connection
     });
-    // The outer TLS can add one unfinished handshake message to this state.
-    assert!(bytes.await + 65_536 < PENDING_HANDSHAKE_BYTES);
+    // The outer TLS can add one unfinished handshake message to this state, and a slot has 8 overflow connections.
+    assert!(bytes.await + 65_536 + 8 * 4096 < PENDING_HANDSHAKE_BYTES);
 }
 
 #[tokio::test]

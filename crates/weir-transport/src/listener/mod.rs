@@ -238,21 +238,28 @@ impl Listener {
         let spawn_reader = |stream, permit: HandshakePermit| {
             let (spawn_handler, arrival, pending) = (spawn_handler.clone(), arrival.clone(), self.pending.clone());
             let (count_clients, provisional) = (self.count_clients.clone(), Arc::downgrade(&provisional));
-            tokio::spawn(permit.clone().supervise(timeout, async move {
-                match read_client_hello(stream).await {
-                    Ok(greeted) if greeted.priority == Some(Priority::Infrastructure) => {
-                        if let Some(permit) = permit.transfer_slot() {
-                            spawn_handler(greeted, Duration::ZERO, permit);
+            tokio::spawn(async move {
+                let deadline = Instant::now() + timeout;
+                // A connection that sends nothing gets no buffers.
+                let Some(permit) = permit.wait_for_first_byte(&stream, deadline).await else { return };
+                let (supervisor, timeout) = (permit.clone(), deadline.duration_since(Instant::now()));
+                let connection = Box::pin(async move {
+                    match read_client_hello(stream).await {
+                        Ok(greeted) if greeted.priority == Some(Priority::Infrastructure) => {
+                            if let Some(permit) = permit.transfer_slot() {
+                                spawn_handler(greeted, Duration::ZERO, permit);
+                            }
                         }
+                        Ok(greeted) => {
+                            permit.release();
+                            queue_connection(&pending, greeted, count_clients.as_deref(), &provisional);
+                            arrival.notify_one();
+                        }
+                        Err(error) => tracing::trace!(%error, "an incoming connection sent no valid ClientHello"),
                     }
-                    Ok(greeted) => {
-                        permit.release();
-                        queue_connection(&pending, greeted, count_clients.as_deref(), &provisional);
-                        arrival.notify_one();
-                    }
-                    Err(error) => tracing::trace!(%error, "an incoming connection sent no valid ClientHello"),
-                }
-            }));
+                });
+                supervisor.supervise(timeout, connection).await;
+            });
         };
         let mut accept_loops = Vec::new();
         for socket in &self.sockets {
@@ -389,8 +396,6 @@ async fn classify_connection(
 }
 
 async fn read_client_hello(mut stream: TcpStream) -> io::Result<Greeted> {
-    // A connection that sends nothing gets no buffers.
-    stream.peek(&mut [0]).await?;
     let mut received = Vec::new();
     let priority = read_priority(&mut stream, &mut received).await?;
     Ok(Greeted { stream, received, priority, provisional: None })

@@ -7,21 +7,29 @@ use std::{
     time::Duration,
 };
 
+use socket2::SockRef;
 use tokio::{
+    net::TcpStream,
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use super::{Greeted, backlog::Backlog};
+use crate::local_socket::is_descriptor_reserved;
 
 /// The most process memory that one pending handshake holds, until its handler has read the first record.
 ///
-/// Most of it is the 64 KiB that rustls may buffer for a fragmented message of the outer TLS.
+/// Most of it is the 64 KiB that rustls may buffer for a fragmented message of the outer TLS. It includes the
+/// slot's overflow connections, which have sent nothing and have no buffers.
 /// The handler's own state and the kernel's socket buffers are not included.
 pub const PENDING_HANDSHAKE_BYTES: usize = 128 * 1024;
 
 /// What each slot adds to the memory for connections that wait for one.
 pub(super) const BACKLOG_BYTES_PER_SLOT: usize = 32 * 1024;
+/// For each slot, this many evicted connections that have sent no byte may stay open for `OVERFLOW_TIMEOUT`.
+const OVERFLOW_COUNT_PER_SLOT: usize = 8;
+const MAX_OVERFLOW_COUNT: usize = 192;
+const OVERFLOW_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Time for a new connection's task to read a ClientHello that is already in the kernel.
 const MIN_SILENT_AGE: Duration = Duration::from_millis(50);
@@ -53,6 +61,8 @@ pub struct PendingHandshakes(Arc<Shared>);
 struct Shared {
     limit: usize,
     slots: Arc<Semaphore>,
+    overflow_limit: usize,
+    overflow_slots: Semaphore,
     table: Mutex<Table>,
     backlog: Mutex<Backlog<Greeted>>,
 }
@@ -89,7 +99,11 @@ impl PendingHandshakes {
     pub(crate) fn new(limit: usize) -> Self {
         let limit = limit.min(Semaphore::MAX_PERMITS);
         let backlog = Mutex::new(Backlog::new(limit.saturating_mul(BACKLOG_BYTES_PER_SLOT)));
-        Self(Arc::new(Shared { limit, slots: Arc::new(Semaphore::new(limit)), table: Mutex::default(), backlog }))
+        let overflow_limit = limit.saturating_mul(OVERFLOW_COUNT_PER_SLOT).min(MAX_OVERFLOW_COUNT);
+        #[cfg(unix)]
+        let overflow_limit = overflow_limit.min(crate::platform::get_descriptor_limit().unwrap_or(0) as usize / 16);
+        let (slots, overflow_slots) = (Arc::new(Semaphore::new(limit)), Semaphore::new(overflow_limit));
+        Self(Arc::new(Shared { limit, slots, overflow_limit, overflow_slots, table: Mutex::default(), backlog }))
     }
 
     /// The number of connections that hold a permit now.
@@ -104,7 +118,9 @@ impl PendingHandshakes {
 
     /// The most memory that the connections of both kinds hold now.
     pub fn count_bytes(&self) -> usize {
-        self.count() * PENDING_HANDSHAKE_BYTES + self.lock_backlog().size()
+        let overflow_count = self.0.overflow_limit - self.0.overflow_slots.available_permits();
+        let slot_count = self.count().max(overflow_count.div_ceil(OVERFLOW_COUNT_PER_SLOT));
+        slot_count * PENDING_HANDSHAKE_BYTES + self.lock_backlog().size()
     }
 
     pub(super) fn lock_backlog(&self) -> MutexGuard<'_, Backlog<Greeted>> {
@@ -197,6 +213,29 @@ impl HandshakePermit {
                 *key = table.insert(stage, entry.eviction);
             }
         }
+    }
+
+    /// Waits until `stream` has a byte, and returns the permit with which to read it, or `None` if it must be closed.
+    ///
+    /// A proxy connects one round trip before its client's ClientHello arrives. In a reconnection storm, later dials would
+    /// evict every such connection within that time. An evicted connection therefore gives up only its slot, if an
+    /// overflow slot is free. Nothing evicts it from that, so some dials succeed at any rate of arrivals.
+    pub(super) async fn wait_for_first_byte(self, stream: &TcpStream, deadline: Instant) -> Option<Self> {
+        let has_byte = async |deadline| matches!(timeout_at(deadline, stream.peek(&mut [0])).await, Ok(Ok(1)));
+        let is_evicted = tokio::select! {
+            biased;
+            () = self.0.eviction.notified() => true,
+            has_byte = has_byte(deadline) => if has_byte { return Some(self.clone()) } else { false },
+        };
+        self.release();
+        if !is_evicted || is_descriptor_reserved(SockRef::from(stream), usize::MAX) {
+            return None;
+        }
+        let _overflow_slot = self.0.pending.0.overflow_slots.try_acquire().ok()?;
+        if !has_byte(deadline.min(Instant::now() + OVERFLOW_TIMEOUT)).await {
+            return None;
+        }
+        timeout_at(deadline, self.0.pending.acquire_permit()).await.ok()
     }
 
     /// Runs `connection` until it ends or, while the slot is held, until eviction or `handshake_timeout`.
