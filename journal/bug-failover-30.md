@@ -20,8 +20,13 @@ its cause is not known. One of the reruns below reported 4 interruptions at one 
 
 **Tests.** `a_storm_of_late_client_hellos_above_the_limit_completes` in weir-transport fails without the fix. `failover-30` of `tests/known-issues` may show the rest.
 
-**Reruns.** On the same four CPUs, the scenario lost no stream in one run, with an interruption p99 of 9.4 s. Before the bound of 192, another had 6.6 s, and two runs with 3,000 clients and 4% of a core for
-each relay lost no open stream, but 676 and 810 opens failed. 100 clients behind a proxy, at an RTT of 300 ms and with 8 MiB relays, all resumed within 9 s and
-376 dials, against 27 s and 1,668 before. Without a proxy they took 9 s before.
+**Reruns.** On the same four CPUs, the scenario lost no stream, with an interruption p99 of 7.1 s. The runs below had a bound of 256 or none:
+
+| Case | Before | After |
+|---|---|---|
+| The scenario, twice | | No stream lost |
+| 3,000 clients and 4% of a core for each relay, twice | | No open stream lost, but 676 and 810 opens failed |
+| 100 clients behind a proxy, RTT 300 ms, 8 MiB relays | All resumed in 27 s, with 1,668 dials | 9 s, as without a proxy, and 488 dials |
+| 60 such clients, RTT 600 ms, 4 MiB relays | 57 s | 33 s, and 15 s for 57 of them |
 
 **Cost.** A flood of silent connections holds up to 192 more descriptors of a relay or controller, and never more than a sixteenth of its limit.

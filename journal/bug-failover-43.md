@@ -15,4 +15,10 @@ and need a limit across links, which is not implemented. One lead is that links 
 
 **Cost.** None known.
 
-**Failed attempt.** A limit on the sum of a connector's links, set by the delay of their pings, passed the expected-failure test and that of [limits-22](bug-limits-22.md). Its first version slowed fast ports, and its last one was not checked on real processes, so it was left out. No rule within one link was enough.
+**Failed attempt.** A limit on the sum of a connector's links, set by the delay of their pings, passed the expected-failure test and that of [limits-22](bug-limits-22.md). No rule within one link was enough. On real processes the limit ends the interruptions, but it leaves the downloads a sixth of the port, and also slows sites that have no such fault. It was therefore left out. One run each, on a busy host:
+
+| Site link | Without the limit | With it |
+|---|---|---|
+| 2 Mbit/s, 40 clients that type and download | 134 interruptions, downloads of 0.54 Mbit/s | None, 0.32 Mbit/s |
+| 20 Mbit/s with 60 ms of jitter, 20 clients | 13.4 Mbit/s | 8.4 Mbit/s |
+| 10 Mbit/s beside a CUBIC flow, 20 clients | 6.7 Mbit/s | 5.7 Mbit/s |

@@ -13,6 +13,10 @@ share of 50 Mbit/s to 49 to 73%, where 86% is possible. At 10 Mbit/s it went fro
 57 to 69%, but real TCP traffic would then starve Weir, so the second cause stays open. These figures are from before weights were limited
 to lasting backlogs.
 
+**Failed attempt.** Whole packets understate a link's bytes in flight, which adds half a packet's time to its target, whatever its weight.
+Scaling that part for weights below 1 raised the mean of 10 seeds from 48 to 60% at 10 Mbit/s. Single seeds still had 11%, and 5% at
+5 Mbit/s, so it was left out. With the port limit of bug-failover-43.md as well, the expected-failure test passes.
+
 **Tests.** `shares::a_client_on_all_of_a_connectors_links_does_not_get_a_share_for_each`, which fails without the fix.
 `shares::known_issues::many_circuits_gain_nothing_on_a_slow_port` shows what remains.
 
