@@ -88,7 +88,16 @@ fn the_checks_find_a_stuck_stream() -> TestResult {
 }
 
 mod known_issues {
-    use super::{KnownIssue, assert_absent};
+    use super::{KnownIssue, assert_absent, run_seed};
+
+    /// These delays on long paths are outside their classes' bounds.
+    #[test]
+    #[should_panic(expected = "for more than 5 s")]
+    fn no_delay_on_a_long_path_fails_a_run() {
+        for seed in [540012320, 540013934, 550044060, 550059076, 550061696] {
+            run_seed(seed).unwrap();
+        }
+    }
 
     #[test]
     #[should_panic(expected = "shows DelayOnLongPath")]
