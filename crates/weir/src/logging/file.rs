@@ -40,9 +40,13 @@ impl LineFile {
 impl Write for LineFile {
     /// Takes whole lines only. A full disk cuts a line, and the rotation that frees the disk would separate its halves.
     fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
-        // Until the new file can be opened, the old one loses nothing.
+        // Until the new file can be opened, the old one loses nothing, unless it has been removed.
         #[cfg(unix)]
-        let _ = self.follow_rotation();
+        if let Err(error) = self.follow_rotation()
+            && std::os::unix::fs::MetadataExt::nlink(&self.file.metadata()?) == 0
+        {
+            return Err(error);
+        }
         let size = self.file.write(lines)?;
         let whole_size = lines[..size].iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
         let mut remove_partial_line = || {
@@ -78,5 +82,19 @@ mod tests {
             assert!(fs::read_to_string(&rotated_path).unwrap().ends_with("before\n"));
             assert_eq!(fs::read_to_string(&path).unwrap(), "after\n");
         }
+    }
+
+    #[test]
+    fn write_fails_if_the_old_file_is_removed_and_the_new_one_cannot_be_opened() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, rotated_path] = ["log", "log.1"].map(|name| directory.path().join(name));
+        let mut file = open_file(&path).unwrap();
+        fs::rename(&path, &rotated_path).and_then(|()| fs::create_dir(&path)).unwrap();
+        file.write_all(b"before\n").unwrap();
+        assert_eq!(fs::read_to_string(&rotated_path).unwrap(), "before\n");
+        fs::remove_file(&rotated_path).unwrap();
+        assert_eq!(file.write(b"after\n").unwrap_err().kind(), io::ErrorKind::IsADirectory);
+        fs::remove_dir(&path).and_then(|()| file.write_all(b"after\n")).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), "after\n");
     }
 }
