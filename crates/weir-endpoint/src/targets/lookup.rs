@@ -39,6 +39,7 @@ const SEARCH_STAGGER: Duration = Duration::from_millis(25);
 const HOSTS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The queries for one family, if the responses have an alias without its addresses.
 const MAX_ALIAS_QUERY_COUNT: usize = 8;
+const UNRESOLVED_ALIAS: &str = "the name is an alias that cannot be resolved";
 /// The default of resolv.conf(5).
 const DEFAULT_SERVER: Ipv4Addr = Ipv4Addr::LOCALHOST;
 const DNS_PORT: u16 = 53;
@@ -245,8 +246,8 @@ fn list_search_names(name: &str, config: &resolv_conf::Config) -> Vec<String> {
 }
 
 /// The next name is another host, and the library's own search goes on to it after any error. As with glibc, silence
-/// ends the search. So does a server's error, for a name that has had an address. After a domain's error other than
-/// SERVFAIL, glibc accepts only `target_name` itself. The name of `previous_source` stays acceptable too.
+/// or an alias ends the search. So does a server's error, for a name that has had an address. After a domain's error
+/// other than SERVFAIL, glibc accepts only `target_name` itself. The name of `previous_source` stays acceptable too.
 async fn query_dns(
     target_name: &str,
     config: &resolv_conf::Config,
@@ -269,6 +270,7 @@ async fn query_dns(
         let is_acceptable = !is_domain_refused || name == unexpanded_name || is_previous_source;
         is_domain_refused |= name != unexpanded_name && !has_negative_reply && is_refused(&results[0]);
         let is_ipv4_silent = is_unanswered(&results[0]);
+        let is_alias = results.iter().any(|result| is_dangling_alias(result, &name));
         let (mut answer, mut failure) = (Answer { addresses: Vec::new(), ttl: MAX_TTL }, None);
         for (result, record_type) in results.into_iter().zip([RecordType::A, RecordType::AAAA]) {
             match result {
@@ -286,9 +288,10 @@ async fn query_dns(
         match failure {
             _ if !is_acceptable => {}
             _ if is_found => return Some(SearchResult::Found(name, answer)),
-            Some(error) if is_ipv4_silent || !answer.addresses.is_empty() => {
+            Some(error) if is_ipv4_silent || is_alias || !answer.addresses.is_empty() => {
                 return Some(SearchResult::Failed(name, error));
             }
+            _ if is_alias => return Some(SearchResult::Found(name, Answer { ttl: MIN_TTL, ..answer })),
             _ => {}
         }
     }
@@ -308,10 +311,16 @@ struct ServerResolver {
 impl ServerResolver {
     async fn query_addresses(&self, absolute_name: &str, record_type: RecordType) -> Result<Answer, NetError> {
         let (mut name, mut ttl) = (absolute_name.parse::<Name>()?, MAX_TTL);
-        for _ in 0..MAX_ALIAS_QUERY_COUNT {
+        for query_index in 0..MAX_ALIAS_QUERY_COUNT {
             let query = Query::query(name.clone(), record_type);
-            let response = timeout(self.context.options.timeout, self.send_query(&query)).await;
-            let records = check_response(response.unwrap_or(Err(NetError::Timeout))?)?.into_message().answers;
+            let records = match check_response(self.send_query(&query).await?) {
+                Err(DnsError::ResponseCode(_)) if query_index > 0 => break,
+                // The library accepts such a response if it has an alias.
+                Ok(response) if response.response_code == ResponseCode::NXDomain => {
+                    return Err(NoRecords::new(query, ResponseCode::NXDomain).into());
+                }
+                response => response?.into_message().answers,
+            };
             for record in &records {
                 ttl = ttl.min(Duration::from_secs(record.ttl.into()));
                 if let RData::CNAME(alias) = &record.data
@@ -328,16 +337,18 @@ impl ServerResolver {
                 return Err(NoRecords::new(query, ResponseCode::NoError).into());
             }
         }
-        // In glibc, an alias loop ends the search too.
-        Err(DnsError::ResponseCode(ResponseCode::Refused).into())
+        Err(NetError::Message(UNRESOLVED_ALIAS))
     }
 
     async fn send_query(&self, query: &Query) -> Result<DnsResponse, NetError> {
         let mut options = DnsRequestOptions::default();
         options.use_edns = self.context.options.edns0;
         for config in (!self.is_tcp_only).then(ConnectionConfig::udp).into_iter().chain([ConnectionConfig::tcp()]) {
-            let connection = self.runtime.new_connection(self.address, &config, &self.context)?.await?;
-            let response = connection.lookup(query.clone(), options).first_answer().await?;
+            let exchange = async {
+                let connection = self.runtime.new_connection(self.address, &config, &self.context)?.await?;
+                connection.lookup(query.clone(), options).first_answer().await
+            };
+            let response = timeout(self.context.options.timeout, exchange).await.unwrap_or(Err(NetError::Timeout))?;
             if !response.truncation {
                 return Ok(response);
             }
@@ -438,12 +449,22 @@ fn has_addresses(result: &Result<Answer, NetError>) -> bool {
     result.as_ref().is_ok_and(|answer| !answer.addresses.is_empty())
 }
 
+/// Whether a response has confirmed `absolute_name` as an alias, and later ones gave no address for its target.
+fn is_dangling_alias(result: &Result<Answer, NetError>, absolute_name: &str) -> bool {
+    match result {
+        Err(NetError::Dns(DnsError::NoRecordsFound(denial))) => {
+            absolute_name.parse::<Name>().is_ok_and(|name| name != *denial.query.name())
+        }
+        result => matches!(result, Err(NetError::Message(UNRESOLVED_ALIAS))),
+    }
+}
+
 fn is_refused(result: &Result<Answer, NetError>) -> bool {
     matches!(result, Err(NetError::Dns(DnsError::ResponseCode(code))) if *code != ResponseCode::ServFail)
 }
 
 fn is_unanswered(result: &Result<Answer, NetError>) -> bool {
-    !matches!(result, Ok(_) | Err(NetError::Dns(_)))
+    !matches!(result, Ok(_) | Err(NetError::Dns(_) | NetError::Message(UNRESOLVED_ALIAS)))
 }
 
 #[cfg(test)]

@@ -554,30 +554,73 @@ fn option_use_vc_makes_queries_use_tcp() {
     open_echo_stream(&deployment.start_client("laptop"));
 }
 
+fn encode_record(name: &[u8], record_type: u8, data: &[u8]) -> Vec<u8> {
+    [name, &[0, record_type, 0, 1, 0, 0, 0, 1, 0, data.len() as u8], data].concat()
+}
+
+/// Truncates every reply over UDP, and answers over TCP with the records for the question. Each reply takes `delay`.
+fn serve_truncating_dns(connector: &HostedNode, delay: Duration, list_records: fn(&[u8]) -> Vec<Vec<u8>>) {
+    serve_dns_with_flags(connector, "127.0.0.1", move |_, _| {
+        thread::sleep(delay);
+        Some((0x200 | RECURSION_AVAILABLE, Vec::new()))
+    });
+    let listener = connector.host.run(|| std::net::TcpListener::bind("127.0.0.1:53").unwrap());
+    let serve_connection = move |mut stream: std::net::TcpStream| {
+        let (mut size, mut query) = ([0; 2], [0; 512]);
+        while stream.read_exact(&mut size).and_then(|()| stream.read_exact(&mut query[..size[1].into()])).is_ok() {
+            let question = &query[12..size[1].into()];
+            let records = list_records(question);
+            let header = [0x81, 0x80, 0, 1, 0, records.len() as u8, 0, 0, 0, 0];
+            let reply = [&query[..2], &header, question, &records.concat()].concat();
+            thread::sleep(delay);
+            _ = stream.write_all(&[&[0, reply.len() as u8], &reply[..]].concat());
+        }
+    };
+    thread::spawn(move || {
+        listener.incoming().flatten().for_each(|stream| drop(thread::spawn(move || serve_connection(stream))));
+    });
+}
+
+#[test]
+fn alias_without_an_address_leads_to_no_other_search_domain() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    serve_truncating_dns(&deployment.connector, Duration::ZERO, |question| match &question[..question.len() - 4] {
+        name @ b"\x07removed\x04site\x04test\0" => vec![encode_record(name, 5, b"\x05empty\x04test\0")],
+        name @ b"\x04loop\x04site\x04test\0" => vec![encode_record(name, 5, name)],
+        b"\x05empty\x04test\0" | b"\x06absent\x04site\x04test\0" => Vec::new(),
+        name => vec![encode_record(name, 1, &[127, 0, 0, 1])],
+    });
+    let settings = "nameserver 127.0.0.1\nsearch site.test other.test\n";
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
+    for (name, expected) in [("removed", Some(SERVICE_DOWN_CODE)), ("loop", Some(SERVICE_DOWN_CODE)), ("absent", None)]
+    {
+        set_echo_target(&mut deployment, &format!("{name}:{ECHO_PORT}"));
+        assert_eq!(deployment.start_client(name).open_stream("echo", ECHO_PORT).err(), expected, "{name}");
+    }
+}
+
+#[test]
+fn query_over_tcp_has_its_own_timeout_after_a_truncated_reply() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    serve_truncating_dns(&deployment.connector, Duration::from_millis(2700), |_| {
+        vec![encode_record(b"\x01a\x04test\0", 1, &[127, 0, 0, 1])]
+    });
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", "nameserver 127.0.0.1\noptions no-aaaa\n")).unwrap();
+    set_echo_target(&mut deployment, &format!("a.test:{ECHO_PORT}"));
+    open_echo_stream(&deployment.start_client("laptop"));
+}
+
 #[test]
 fn truncated_reply_is_repeated_over_tcp_and_its_aliases_are_followed() {
     require_lab!();
     let mut deployment = start_deployment(3);
-    let truncated_flags = 0x200 | RECURSION_AVAILABLE;
-    serve_dns_with_flags(&deployment.connector, "127.0.0.1", move |_, _| Some((truncated_flags, Vec::new())));
-    let listener = deployment.connector.host.run(|| std::net::TcpListener::bind("127.0.0.1:53").unwrap());
-    let encode_record = |name: &[u8], record_type: u8, data: &[u8]| {
-        [name, &[0, record_type, 0, 1, 0, 0, 0, 1, 0, data.len() as u8], data].concat()
-    };
-    thread::spawn(move || {
+    serve_truncating_dns(&deployment.connector, Duration::ZERO, |question| {
         let [first, second, third] = [b"\x01a\x04test\0", b"\x01b\x04test\0", b"\x01c\x04test\0"];
-        for mut stream in listener.incoming().flatten() {
-            let (mut size, mut query) = ([0; 2], [0; 512]);
-            while stream.read_exact(&mut size).and_then(|()| stream.read_exact(&mut query[..size[1].into()])).is_ok() {
-                let question = &query[12..size[1].into()];
-                let records = match question.starts_with(first) {
-                    true => vec![encode_record(first, 5, second)],
-                    false => vec![encode_record(second, 5, third), encode_record(third, 1, &[127, 0, 0, 1])],
-                };
-                let header = [0x81, 0x80, 0, 1, 0, records.len() as u8, 0, 0, 0, 0];
-                let reply = [&query[..2], &header, question, &records.concat()].concat();
-                _ = stream.write_all(&[&[0, reply.len() as u8], &reply[..]].concat());
-            }
+        match question.starts_with(first) {
+            true => vec![encode_record(first, 5, second)],
+            false => vec![encode_record(second, 5, third), encode_record(third, 1, &[127, 0, 0, 1])],
         }
     });
     deployment.connector.host.run(|| fs::write("/etc/resolv.conf", "nameserver 127.0.0.1\noptions no-aaaa\n")).unwrap();
