@@ -90,6 +90,21 @@ fn the_checks_find_a_stuck_stream() -> TestResult {
 mod known_issues {
     use super::{KnownIssue, assert_absent, run_seed};
 
+    /// Two delays and a loss behind a degraded relay among three, which are outside their classes.
+    #[test]
+    #[should_panic(expected = "stream ")]
+    fn no_degraded_relay_among_three_fails_a_run() {
+        for seed in [560000590, 560002092, 560017596] {
+            run_seed(seed).unwrap();
+        }
+    }
+
+    /// Any change of timing can hide this one, so the test prints its result.
+    #[test]
+    fn a_drain_interrupts_no_stream_at_128_kbit_s() {
+        println!("known issue: {:?}", run_seed(560017684).map(drop));
+    }
+
     /// These delays on long paths are outside their classes' bounds.
     #[test]
     #[should_panic(expected = "for more than 5 s")]
