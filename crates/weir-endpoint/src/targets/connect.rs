@@ -7,14 +7,16 @@ use parking_lot::Mutex;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::{
     net::TcpStream,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use weir_transport::{Address, Resolver, local_socket, platform};
 
-use super::Target;
+use super::{Target, is_refusal};
 
 /// The connection attempt delay of RFC 8305.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+/// An address that fails later than this delays each stream, so its error outranks another address's refusal.
+const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// A vanished host is noticed after 60 s. [`local_socket::check_connection`] applies that to unacknowledged data too.
 const KEEPALIVE: TcpKeepalive =
@@ -90,6 +92,7 @@ impl TargetDialer {
 
 async fn race_addresses(addresses: Vec<SocketAddr>, purpose: Purpose) -> Result<ServiceSocket, ConnectError> {
     let (mut addresses, mut attempts, mut failure) = (addresses.into_iter(), FuturesUnordered::new(), None);
+    let started_at = Instant::now();
     loop {
         attempts.extend(addresses.next().map(|address| connect_to_address(address, purpose)));
         let result = tokio::select! {
@@ -101,6 +104,10 @@ async fn race_addresses(addresses: Vec<SocketAddr>, purpose: Purpose) -> Result<
             Some(Ok(winner)) => return Ok(winner),
             // After a shortage, the service may be up at the address that could not be tried.
             Some(Err(_)) if matches!(failure, Some(ConnectError::Shortage(_) | ConnectError::NoPort)) => {}
+            // An address without a route fails at once, and must not hide that the host has answered at another.
+            Some(Err(ConnectError::Service(_)))
+                if started_at.elapsed() < MAX_REFUSAL_DELAY
+                    && matches!(&failure, Some(ConnectError::Service(error)) if is_refusal(error)) => {}
             Some(Err(error)) => failure = Some(error),
             None => return Err(failure.expect("the resolver returns at least one address")),
         }
@@ -157,4 +164,21 @@ async fn complete_handshake(socket: Socket, address: SocketAddr) -> io::Result<S
 fn lacks_source_address(address: SocketAddr) -> bool {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None);
     socket.is_ok_and(|socket| socket.connect(&address.into()).is_err())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn address_without_a_route_does_not_hide_the_refusal_of_another() {
+        let closed = tokio::net::TcpSocket::new_v4().unwrap();
+        closed.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        // A connect to the loopback network's broadcast address fails with `ENETUNREACH`.
+        let (refusing, unreachable) = (closed.local_addr().unwrap(), ([127, 255, 255, 255], 9).into());
+        for addresses in [[refusing, unreachable], [unreachable, refusing]] {
+            let error = race_addresses(addresses.into(), Purpose::Stream(0)).await.err().unwrap();
+            assert!(matches!(&error, ConnectError::Service(error) if is_refusal(error)), "{addresses:?}: {error}");
+        }
+    }
 }
