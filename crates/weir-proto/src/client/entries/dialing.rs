@@ -159,7 +159,10 @@ impl Client {
         let mut good: Vec<_> = self.entries.list.iter().filter(|entry| self.is_good(now, entry)).collect();
         good.sort_by_key(|entry| (!is_used(entry), self.get_relay_rtt(&entry.name)));
         let is_replaced = good.len() >= needed_count || self.entries.list.len() >= MAX_ENTRY_COUNT;
-        let kept: Vec<_> = good.iter().take(needed_count).map(|entry| entry.link).collect();
+        // Silent links and dials can fill the list. A penalized relay that answers is then the only way to build.
+        let is_responsive = |it: &&Entry| !it.is_retiring && self.get_health(now, it.link) == LinkHealth::Responsive;
+        let fallback = self.entries.list.iter().rfind(is_responsive).filter(|_| good.is_empty());
+        let kept: Vec<_> = good.into_iter().take(needed_count).chain(fallback).map(|entry| entry.link).collect();
         let mut has_surplus = false;
         for entry in &mut self.entries.list {
             let Some(link) = self.links.get(entry.link).filter(|link| link.is_connected()) else { continue };
@@ -227,9 +230,14 @@ impl Client {
         let prefers_closed = self.may_relays_have_restarted(now)
             && !dials.is_empty()
             && !self.select_closed_relays(now).any(|closed| dials.contains(&closed));
+        // The redials of lost links leave only two dials for all regions that may have failed.
+        let has_lost_link = self.entries.list.iter().any(|entry| self.is_link_lost(now, entry.link));
+        let is_cut_off = has_lost_link && !self.entries.list.iter().any(|entry| self.is_good(now, entry));
+        let max_region_dial_count = if is_cut_off { 1 } else { 2 };
         let rank = |(name, cost): &(&Name, PathCost)| {
             let load_percent = self.statuses.get(name.as_str()).map_or(0, |status| status.load_percent);
-            let is_region_silent = dials.iter().filter(|it| self.get_region(it) == self.get_region(name)).count() >= 2;
+            let is_region_silent =
+                dials.iter().filter(|it| self.get_region(it) == self.get_region(name)).count() >= max_region_dial_count;
             let is_untried = prefers_closed && !self.select_closed_relays(now).any(|closed| closed == *name);
             (is_region_silent, is_untried, cost.risk, cost.delay + draw_load_cost(load_percent, rng))
         };

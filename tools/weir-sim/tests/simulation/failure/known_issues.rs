@@ -118,3 +118,9 @@ fn transfers_among_three_relays_survive_12_seconds_without_large_packets() {
 fn a_relay_among_three_that_reaches_no_other_relay_resets_within_5_seconds() {
     super::degraded::assert_reset_after_relay_partition(seconds(5)).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "Reset(StreamUnknown)")]
+fn every_stream_survives_a_region_that_hangs_beside_a_dead_one() {
+    super::roaming::assert_survival_of_second_region_failure(60).unwrap();
+}

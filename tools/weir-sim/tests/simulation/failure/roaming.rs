@@ -566,3 +566,25 @@ fn a_connector_that_dies_just_after_a_resumption_resets_within_5_seconds() -> Te
     }
     Ok(())
 }
+
+#[test]
+fn a_stream_survives_a_region_that_hangs_beside_a_dead_one() -> TestResult {
+    assert_survival_of_second_region_failure(7)
+}
+
+/// Seed 7 fails, which `known_issues` shows.
+pub(super) fn assert_survival_of_second_region_failure(seed_count: u64) -> TestResult {
+    let mut topology = Topology::default();
+    topology.inter_region_rtt = millis(20);
+    topology.set_region_rtt(0, 2, millis(40));
+    (0..15).for_each(|index| _ = topology.add_relay(index / 5));
+    topology.add_connector(2, 0);
+    topology.add_client(0, AccessLink::BROADBAND);
+    topology.client_config.standby_circuits = false;
+    assert_stream_survives(topology, create_access_link(100), seed_count, |simulation, _, _| {
+        let relays = simulation.topology().select_hosts(Role::Relay);
+        relays[5..10].iter().try_for_each(|&relay| simulation.inject_fault(Fault::Cut(relay, Direction::Both)))?;
+        simulation.run_for(seconds(28))?;
+        relays[..5].iter().try_for_each(|&relay| simulation.inject_fault(Fault::Pause(relay)))
+    })
+}
