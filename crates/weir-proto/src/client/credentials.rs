@@ -11,6 +11,9 @@ use crate::{
     wire::{CloseReason, Reason},
 };
 
+/// After a suspension, dials that get no answer for this long may be going to addresses that the relays have left.
+const RESUMED_DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+
 pub(super) fn is_outdated(error: AdmissionError) -> bool {
     Reason::Refused(error).is_outdated_credential()
 }
@@ -56,8 +59,8 @@ impl Client {
             self.engine.sessions.values().filter(|it| !it.streams.is_empty()).filter_map(|it| it.outage.as_ref());
         // A failure is dated by its report, so the time in a suspension does not count toward the outage.
         let has_resumed = now - self.resumed_at < min_duration && self.resumed_at > Instant::ZERO;
-        !self.is_admitted()
-            && outages.any(|it| now - it.failed_at >= min_duration || (has_resumed && self.have_dials_failed()))
+        let are_dials_late = self.have_dials_failed() || now - self.resumed_at >= RESUMED_DIAL_TIMEOUT;
+        !self.is_admitted() && outages.any(|it| now - it.failed_at >= min_duration || (has_resumed && are_dials_late))
     }
 
     /// A client without a link needs no quorum of refusals, because a renewal is harmless.

@@ -316,7 +316,11 @@ impl Client {
             risk.suspect_count += 2 * count;
             if may_be_degraded {
                 let is_just_reported = risk.remaining_penalty > FAILURE_PENALTY - SHORT_PENALTY;
-                risk.implication_count = count + REPORT_WEIGHT * u8::from(is_just_reported);
+                // Each report shortens the earlier penalties, so two failed relays would otherwise take turns.
+                let is_unreachable = session.outage.is_some()
+                    && risk.failed_count > 0
+                    && self.entries.select_relays().any(|entry| self.isolation.list_unreachable(entry).contains(name));
+                risk.implication_count = count + REPORT_WEIGHT * u8::from(is_just_reported || is_unreachable);
             }
             risk
         }

@@ -137,6 +137,11 @@ impl Client {
             (request.target, request.attempts) = (target.clone(), Attempts::default());
         }
         let Some((service, site)) = target else { return self.defer_stream(key, now) };
+        if let Some((reason, _)) = request.attempts.last_refusal
+            && now >= request.get_refusal_deadline()
+        {
+            return self.engine.end_stream(now, key, Outcome::Refused(reason));
+        }
         self.engine.streams[key].has_replica = !request.attempts.is_last_resort
             && self.directory.mesh().get_connectors(&site).len() + request.attempts.unhealthy.len()
                 > request.attempts.refusals.len() + 1;

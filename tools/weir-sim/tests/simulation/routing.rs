@@ -948,6 +948,82 @@ fn a_refusal_keeps_its_reason_beside_a_replica_in_a_dead_region() -> TestResult 
     Ok(())
 }
 
+/// The client's brief outages leave its circuits marked as degraded. Of the first 300 seeds, these three then built only
+/// through the hung region.
+#[test]
+fn builds_for_a_degraded_session_leave_a_hung_region() -> TestResult {
+    for seed in [86, 188, 259] {
+        let mut topology = Topology::default();
+        let relays: Vec<_> = (0..8).map(|index| topology.add_relay(index % 2)).collect();
+        topology.add_connector(0, 0);
+        topology.add_client(0, AccessLink::new(4_000_000, millis(100)));
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(200), 400));
+        let run_outage = |simulation: &mut Simulation, duration| {
+            simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+            simulation.run_for(duration)?;
+            simulation.inject_fault(Fault::Recover(client))
+        };
+        let wait_for_data = |simulation: &mut Simulation, timeout| {
+            let byte_count = simulation.get_stream(handle).count_read_bytes();
+            run_until(simulation, timeout, |it| it.get_stream(handle).count_read_bytes() > byte_count)
+        };
+        simulation.run_for(seconds(6))?;
+        simulation.inject_fault(Fault::ChangeAddress(client))?;
+        run_outage(&mut simulation, millis(4000 + 370 * (seed % 17)))?;
+        wait_for_data(&mut simulation, seconds(8))?;
+        simulation.run_for(millis(500 + 400 * (seed % 11)))?;
+        for _ in 0..2 {
+            run_outage(&mut simulation, millis(800))?;
+            simulation.run_for(millis(900))?;
+        }
+        relays.iter().step_by(2).try_for_each(|&relay| simulation.inject_fault(Fault::Pause(relay)))?;
+        simulation.run_for(millis(500))?;
+        wait_for_data(&mut simulation, millis(4500))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_last_resort_attempt_starts_too_late_for_its_refusal() -> TestResult {
+    for connect_ms in [3000, 10_000] {
+        let mut topology = create_topology(6);
+        (1..5).for_each(|_| _ = topology.add_connector(0, 0));
+        topology.client_config.idle_circuit_timeout = seconds(900);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::SATELLITE);
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        simulation.expectation = Expectation::Safety;
+        for host in simulation.topology().select_hosts(Role::Connector) {
+            simulation.get_connector(host).unwrap().set_service_health(&get_service_name(0), false);
+        }
+        let plan = StreamPlan { accept_delay: millis(connect_ms), refusal_count: 5, ..create_request(client, 0) };
+        let plans = (0..40).map(|index| StreamPlan { start_delay: millis(250 * index), ..plan.clone() });
+        let handles: Vec<_> = plans.map(|plan| simulation.add_stream(plan)).collect();
+        simulation.run_for(seconds(40))?;
+        for outcome in handles.into_iter().map(|handle| get_outcome(&simulation, handle)) {
+            assert!(matches!(outcome, Some(Outcome::Refused(_))), "{outcome:?} with connects of {connect_ms} ms");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn held_streams_need_a_controller_soon_after_a_sleep_if_no_dial_is_answered() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+    simulation.expectation = Expectation::Safety;
+    simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(200), 400));
+    simulation.run_for(seconds(5))?;
+    simulation.inject_fault(Fault::Pause(client))?;
+    simulation.run_for(seconds(55))?;
+    simulation.inject_fault(Fault::ChangeAddress(client))?;
+    simulation.inject_fault(Fault::Recover(client))?;
+    simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+    run_until(&mut simulation, seconds(4), |it| {
+        it.get_client(client).unwrap().has_streams_without_relay(it.now(), seconds(15))
+    })
+}
+
 mod known_issues {
     use super::*;
 
