@@ -16,6 +16,6 @@ Found by a model's reading of docs/security.md.
 
 **Test.** Each fails without its part of the fix: `revocation::a_client_in_use_learns_from_a_controller_that_its_connector_is_revoked` on real processes, the simulator's `routing::a_client_ends_the_session_of_a_revoked_connector_that_relays_still_serve`, and `renewal::client_whose_directory_has_expired_gets_one_from_a_controller` of weir-controller. `renewal::client_fetches_a_small_update_at_once_and_a_large_one_at_its_next_request` covers the size limit. `revocation::known_issues` has the remaining delay as an expected failure.
 
-**Rerun.** No script shows it; the first test reproduces it with relays and a connector that hear of no change.
+**Rerun.** No script shows it; the first test reproduces it with relays and a connector that hear of no change. With the fetch disabled, that test was seen to time out after 60 s. With the reset of sessions removed, the second was seen to fail.
 
 **Cost.** One TLS connection to a controller per client process and 4.5 minutes of use, which is 148 a second if 40,000 are in use. It reads no database. Controllers learn a client's address whenever it is in use. An earlier controller refuses the request, and logs that.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Test.** The simulator's `failure::roaming::a_circuit_on_a_link_that_its_client_closes_as_idle_ends_as_finished` fails without the fix.
 
-**Rerun.** That run passes. It was not tried on real processes.
+**Rerun.** That run passes. On real processes, with a script written from this description, both entries of a client hung for 3 s at an RTT of 300 ms 29 times, and no stream was reset. That is too few to show a race of 1 in 2,000, and the script was not run without the fix.
 
 **Cost.** None known.
