@@ -17,9 +17,8 @@ use weir_transport::Dialer;
 
 use super::{
     api::{
-        ADMIN_PATH, AdminReply, AdminRequest, AdminResponse, Approval, AuditVerification, IdentityState, InviteRequest,
-        Invitee, IssuedToken, Kind, NetworkStatus, RequestOptions, Roster, SKIP_CONTEXT, SyncRequest,
-        compute_preview_digest,
+        ADMIN_PATH, AdminReply, AdminRequest, AdminResponse, Approval, AuditVerification, InviteRequest, Invitee,
+        IssuedToken, Kind, NetworkStatus, RequestOptions, Roster, SKIP_CONTEXT, SyncRequest, compute_preview_digest,
     },
     arguments::{AdminArgs, AdminCommand, ApprovalArgs, InviteArgs, RosterArgs, SyncArgs},
     credential::AdminCredential,
@@ -360,9 +359,13 @@ impl Session<'_> {
         if lines.is_empty() || !roster.errors.is_empty() {
             return Ok(roster);
         }
-        let response = self.send_request(AdminRequest::List { kind: Some(Kind::Technician) }).await?;
-        let AdminReply::Identities(technicians) = response.reply else { return Err(Error::UnexpectedReply) };
-        for name in technicians.iter().filter(|it| it.state != IdentityState::Revoked).map(|it| &it.name) {
+        let request =
+            SyncRequest { roster: roster.clone(), lifetime: None, allow_reinstatement: false, max_revocations: None };
+        let response = self.send_request(AdminRequest::Sync { request, approval: Approval::DryRun }).await;
+        let AdminReply::Synced(preview) = response.map_err(name_file(path))?.reply else {
+            return Err(Error::UnexpectedReply);
+        };
+        for name in preview.changes.iter().filter(|change| change.after.is_none()).map(|change| change.name.as_str()) {
             roster.errors.extend(lines.get(name).map(|&line| LineError {
                 line,
                 message: format!(

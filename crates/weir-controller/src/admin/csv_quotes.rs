@@ -46,7 +46,7 @@ pub(super) fn find_quoted_names(text: &str, layout: &Layout) -> Vec<(Name, u64)>
     for row in create_reader(layout.delimiter).from_reader(text.as_bytes()).into_records().flatten() {
         let line = find_line(text, row.position()).unwrap_or_default();
         for (column, field) in row.iter().enumerate().filter(|(_, field)| field.contains('\n')) {
-            for (index, text) in field.lines().enumerate().filter(|(_, text)| text.contains(delimiter)) {
+            for (index, text) in field.lines().enumerate() {
                 let offset = layout.name_column.checked_sub(if index == 0 { column } else { 0 });
                 let word = offset.and_then(|offset| text.split(delimiter).nth(offset));
                 names.extend(word.and_then(|word| Some((word.trim().parse().ok()?, line))));
@@ -96,7 +96,7 @@ struct LineContext {
     is_record_short: bool,
     /// The record's first line, which is not this one, has a lone quote.
     follows_ditto_mark: bool,
-    /// Another line of the record is no valid row, which suggests that the quotes are intended.
+    /// This is the record's first or last line and the other is no valid row, which suggests intended quotes.
     has_invalid_line: bool,
 }
 
@@ -190,8 +190,9 @@ impl<'a> QuoteChecker<'a> {
         let starts_with_prose = !is_spaced && fields.iter().all(is_prose);
         for split_mask in 1..1 << compound_count.min(MAX_INDEPENDENT_FIELD_COUNT) {
             let rows = self.split_compound_fields(fields, may_split, split_mask);
-            let has_invalid_line = is_regular
-                && rows.iter().any(|row| !row.as_slice().is_empty() && self.parse_line(row, is_regular).is_none());
+            let outer_indexes = [0, rows.len() - 1];
+            let has_invalid_line =
+                is_regular && outer_indexes.iter().any(|&index| self.parse_line(&rows[index], is_regular).is_none());
             for (line_index, row) in rows.iter().enumerate() {
                 let Some((name, groups)) = self.parse_line(row, is_regular) else { continue };
                 let is_same_row = parsed_row.as_ref().is_some_and(|(parsed_name, parsed_groups)| {
@@ -203,7 +204,7 @@ impl<'a> QuoteChecker<'a> {
                     has_other_name: parsed_row.as_ref().is_some_and(|(parsed_name, _)| *parsed_name != name),
                     is_record_short: fields.len() < self.layout.header.len(),
                     follows_ditto_mark: line_index > 0 && rows[0].iter().any(|it| it == "\""),
-                    has_invalid_line,
+                    has_invalid_line: has_invalid_line && outer_indexes.contains(&line_index),
                 };
                 if !is_same_row && self.is_plausible_row(row, &name, &groups, &context) {
                     return Some(if fields.iter().any(|field| field.contains('\n')) {
@@ -304,7 +305,8 @@ impl<'a> QuoteChecker<'a> {
             return has_listed_group && !self.listed_groups.contains(name);
         }
         let may_be_name = if self.has_only_emails { is_email } else { !context.is_prose };
-        has_listed_group || is_other_email || (may_be_name && !context.has_invalid_line)
+        let is_other_full_row = context.has_other_name && row.len() >= header.len();
+        has_listed_group || is_other_email || (may_be_name && (is_other_full_row || !context.has_invalid_line))
     }
 }
 
@@ -404,6 +406,19 @@ mod tests {
             "user,note,groups\nbo,\"on leave,\nback in May\",it\n",
         ] {
             assert_eq!(summarize_rows(text).unwrap(), ["bo: it"], "{text:?}");
+        }
+    }
+
+    #[test]
+    fn invalid_line_between_stray_quotes_hides_no_row() {
+        for rows in [
+            "bo,,\"\ncy,,Hull\nTotal: 3\ndi,,\"\n",
+            "bo,,\"\n,,Hull\ncy,,\"\n",
+            "bo,,\"away\ncy,,Hull\n,,15\"\n",
+            "Total,,\"\ncy,,\"\n",
+        ] {
+            let error = summarize_rows(&format!("user,groups,site\nada,,York\n{rows}")).unwrap_err();
+            assert!(error.starts_with("line 3: a quote (\") joins"), "{rows:?}: {error}");
         }
     }
 

@@ -194,3 +194,17 @@ async fn exempt_enrollment_follows_the_staff_list_and_not_an_unused_token() {
     assert_eq!((relay.admit_node(&laptop), relay.is_authorized(&laptop, "ssh")), (Ok(()), true));
     assert_eq!(sync_rows(&network, "ada,field\nbo,ops", "--yes").await.unwrap()["changes"], json!([]));
 }
+
+#[tokio::test]
+async fn lost_enrollment_between_quotes_is_not_revoked() {
+    let (network, mut relay, [laptop]) = start_with_lost_enrollments(["bo"]).await;
+    network.add_node("york-0").await.report_sessions(&["bo"]).await;
+    fs::write(network.get_path("staff.csv"), "user,groups,note\nada,field,\"away\nbo,field\"\n").unwrap();
+    let error = network.run_admin("sync @staff.csv --yes").await.unwrap_err();
+    assert!(error.contains("line 2: a quoted field of several lines may hold the row of \"bo\""), "{error}");
+    relay.synchronize_directory().await;
+    assert_eq!(relay.admit_node(&laptop), Ok(()));
+
+    network.run_admin("revoke bo --force").await.unwrap();
+    network.run_admin("sync @staff.csv --yes").await.unwrap();
+}

@@ -147,3 +147,17 @@ async fn name_between_quotes_is_not_revoked() {
     network.run_admin("revoke bo").await.unwrap();
     network.run_admin("sync @staff.csv --yes").await.unwrap();
 }
+
+#[tokio::test]
+async fn row_of_only_a_name_between_quotes_is_not_revoked() {
+    let network = Network::start().await;
+    network.run_admin("invite ada bo --group field").await.unwrap();
+    let text = "user,groups,note\nada,field,\"away\nbo\"\n";
+    fs::write(network.get_path("staff.csv"), text).unwrap();
+    let error = network.run_admin("sync @staff.csv --yes").await.unwrap_err();
+    assert!(error.contains("may hold the row of \"bo\""), "{error}");
+
+    fs::write(network.get_path("staff.csv"), format!("{text}bo,field,\n")).unwrap();
+    network.run_admin("sync @staff.csv --yes").await.unwrap();
+    assert_eq!(network.get_state("bo").await, "invited");
+}
