@@ -47,7 +47,7 @@ impl<'a> Merge<'a, '_> {
         self.merge_services(merged);
         let published = merged.identities.clone();
         self.add_private_entries(merged);
-        self.merge_identities(merged).await?;
+        self.merge_identities(merged, &aliases).await?;
         self.apply_cutoff(merged, self.own, self.other).await?;
         self.apply_cutoff(merged, self.other, self.own).await?;
         self.replace_group_ids(merged, &aliases).await?;
@@ -193,7 +193,11 @@ impl<'a> Merge<'a, '_> {
         merged.sites.replace_all(sites);
     }
 
-    async fn merge_identities(&mut self, merged: &mut Contents) -> Result<(), Error> {
+    async fn merge_identities(
+        &mut self,
+        merged: &mut Contents,
+        aliases: &HashMap<GroupId, GroupAlias>,
+    ) -> Result<(), Error> {
         let (own, other) = (&self.own.contents.identities, &self.other.contents.identities);
         let names: Vec<_> = other.iter_differences(own).map(|(name, ..)| name.clone()).collect();
         let (mut records, mut edited) = (load_records(self.transaction.connection(), Some(&names)).await?, Vec::new());
@@ -211,7 +215,7 @@ impl<'a> Merge<'a, '_> {
             let is_later = !is_token_used
                 && (is_credential || version > self.versions.get_version(Field::InvitedGroups(name), 0))
                 && self.adopt_if_later(Field::Memberships(name), own.get_version(name), version);
-            let (entry, groups) = self.merge_identity(name, &record, identity, version, is_later);
+            let (entry, groups) = self.merge_identity(name, &record, identity, version, is_later, aliases);
             if let Some(generation) = record.find_unrecorded_generation(Some(&entry))
                 && generation > self.own.contents.get_minimum_generation(name.as_str())
                 && record.has_token_after(generation)
@@ -253,6 +257,7 @@ impl<'a> Merge<'a, '_> {
         other: &'a IdentityOverride,
         other_version: u64,
         is_later: bool,
+        aliases: &HashMap<GroupId, GroupAlias>,
     ) -> (IdentityOverride, Option<&'a [GroupId]>) {
         let own = self.own.contents.identities.get(name.as_str());
         let own_generation = own.map_or(0, |own| own.minimum_generation);
@@ -296,7 +301,9 @@ impl<'a> Merge<'a, '_> {
             Some(groups) if has_token_groups => {
                 let own_groups = own.and_then(|own| own.groups.as_deref()).unwrap_or_default();
                 let latest_groups = if memberships_version > other_version { own_groups } else { groups };
-                latest_groups.iter().copied().filter(|id| other_groups.contains(id) || !groups.contains(id)).collect()
+                let resolve_alias = |id: &GroupId| aliases.get(id).map_or(*id, |alias| alias.id);
+                let is_in_other = |id: &GroupId| other_groups.iter().any(|it| resolve_alias(it) == resolve_alias(id));
+                latest_groups.iter().copied().filter(|id| is_in_other(id) || !groups.contains(id)).collect()
             }
             Some(groups) => groups.to_vec(),
             None => self.own.contents.groups.iter().filter(|(group, _)| is_listed(group)).map(|(_, id)| *id).collect(),

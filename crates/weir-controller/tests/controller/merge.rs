@@ -515,3 +515,17 @@ async fn groups_of_an_invitation_between_two_restorations_are_kept_or_unknown() 
         assert_eq!(network.query_admin("invite bo").await["tokens"][0]["groups"], expected, "{commands:?}");
     }
 }
+
+#[tokio::test]
+async fn unused_token_of_a_database_that_started_empty_keeps_only_the_groups_of_the_credential() {
+    for groups in ["field", "field,ops"] {
+        let (mut network, mut relay, _) = start_with_backup().await;
+        let laptop = network.add_node("bo --group field").await;
+        restore_and_fork(&mut network, &mut relay, None).await;
+        network.apply_topology(TOPOLOGY).await.unwrap();
+        sync_rows(&network, "bo,field", "--yes").await.unwrap();
+        network.invite(&format!("bo --group {groups}")).await;
+        relay.synchronize_directory().await;
+        assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), [true, false], "{groups}");
+    }
+}
