@@ -279,10 +279,11 @@ impl Transaction<'_> {
         }
         let previous = [published.and_then(|it| it.groups.as_deref()), record.get_groups(published)];
         let is_repeated = previous[0].is_none() && record.get_reissue_groups(self.contents(), name) == Some(groups);
-        let is_changed = previous.into_iter().flatten().any(|previous| previous != groups)
-            || (self.contents().find_token_groups_mark(name).is_some() && !is_repeated);
+        let has_mark = self.contents().find_token_groups_mark(name).is_some();
+        let is_changed =
+            previous.into_iter().flatten().any(|previous| previous != groups) || (has_mark && !is_repeated);
         // A newer backup than the restored one may have the name with other groups.
-        let may_replace_lost_token = previous == [None, None] && self.restoration.is_recent(self.now);
+        let may_replace_lost_token = has_mark || (previous == [None, None] && self.restoration.is_recent(self.now));
         let is_from_staff_list = !terms.keeps_groups;
         // The name's entry also applies to a lost credential.
         let keeps_entry = !is_from_staff_list

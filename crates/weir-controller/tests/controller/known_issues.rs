@@ -73,3 +73,18 @@ async fn directory_that_a_key_signs_after_its_retirement_is_not_merged() {
     let topology = network.run_admin("topology").await.unwrap();
     assert!(!topology.contains("forged"), "the retired key has changed the directory");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the token lacks the name's groups")]
+async fn lost_invitation_with_the_groups_of_a_newer_backup_keeps_them() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    network.run_admin("backup @older.db").await.unwrap();
+    network.invite("bo --group field").await;
+    network.run_admin("backup @newer.db").await.unwrap();
+    restore_and_recover(&mut network, &mut relay, Some("older.db")).await;
+    network.invite("bo --group field").await;
+    restore_and_recover(&mut network, &mut relay, Some("newer.db")).await;
+    let reply = network.query_admin("invite bo").await;
+    assert_eq!(reply["tokens"][0]["groups"][0], "field", "the token lacks the name's groups");
+}

@@ -169,3 +169,20 @@ async fn newer_backup_returns_no_groups_that_were_replaced_in_an_older_one() {
         assert_eq!(network.query_admin("invite bo --re-enroll").await["tokens"][0]["groups"], json!(["field"]));
     }
 }
+
+#[tokio::test]
+async fn groups_repeated_before_a_merge_replace_those_of_a_newer_backup() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    network.invite("bo --group ops").await;
+    network.run_admin("backup @first.db").await.unwrap();
+    restore_and_recover(&mut network, &mut relay, Some("first.db")).await;
+    network.invite("bo --group field").await;
+    network.run_admin("backup @older.db").await.unwrap();
+    network.invite("bo --group ops").await;
+    network.run_admin("backup @newer.db").await.unwrap();
+    restore_and_fork(&mut network, &mut relay, Some("older.db")).await;
+    network.invite("bo --group field").await;
+    restore_and_recover(&mut network, &mut relay, Some("newer.db")).await;
+    assert_eq!(network.query_admin("invite bo").await["tokens"][0]["groups"], json!([]));
+}
