@@ -1,6 +1,6 @@
 # data-59: a reset after a half-close never reaches a service that has stopped reading
 
-Status: fixed
+Status: partly fixed
 
 Found by a model tester of the clients and connectors. The fix of [data-1](bug-data-1.md) caused it.
 
@@ -14,7 +14,7 @@ A connector still delivers a response whose FIN it has to any paused reader, bec
 
 **Failed attempts.** None.
 
-**Test.** `interfaces::tunnels::reset_after_a_half_close_reaches_a_service_that_never_reads_and_waits_for_one_that_pauses` and `interfaces::commands::hangup_ends_connect_although_the_service_is_still_reading_its_input`. Both fail without the fix.
+**Test.** `interfaces::tunnels::reset_after_a_half_close_reaches_a_service_that_never_reads_and_waits_for_one_that_pauses` and `interfaces::commands::hangup_ends_connect_although_the_service_is_still_reading_its_input`. Both fail without the fix. `tunnels::known_issues::reset_after_a_services_fin_reaches_an_application_that_never_reads` shows the remainder.
 
 **Rerun.** `reset_after_fin_never_arrives.py` gives resets after 34 s, and `hangup_beside_stalled_service.py` exits after 5 s. The four scripts of data-1 hold.
 

@@ -257,6 +257,19 @@ mod known_issues {
         });
         assert!(has_failed, "writes succeeded for 4 s after the reset");
     }
+
+    /// A firewall's reset of a half-closed connection is indistinguishable from this one.
+    #[test]
+    #[should_panic(expected = "the socket has no error after the flush timeout")]
+    fn reset_after_a_services_fin_reaches_an_application_that_never_reads() {
+        let fixture = Fixture::start(&[]);
+        let (application, mut service) = fixture.open_tunnel(Interface::Forward);
+        service.write_all(&create_payload(200_000)).and_then(|()| service.shutdown(Shutdown::Write)).unwrap();
+        wait_until("the FIN is acknowledged", || platform::get_unacknowledged_bytes(&service).unwrap() == 0);
+        reset_connection(service);
+        thread::sleep(weir_proto::endpoint::get_reader_timeout(0) + Duration::from_secs(10));
+        application.take_error().unwrap().expect("the socket has no error after the flush timeout");
+    }
 }
 
 fn write_until_error(mut stream: &TcpStream) -> ErrorKind {
