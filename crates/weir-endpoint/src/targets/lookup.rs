@@ -313,8 +313,8 @@ impl ServerResolver {
         let (mut name, mut ttl) = (absolute_name.parse::<Name>()?, MAX_TTL);
         for query_index in 0..MAX_ALIAS_QUERY_COUNT {
             let query = Query::query(name.clone(), record_type);
-            let records = match check_response(self.send_query(&query).await?) {
-                Err(DnsError::ResponseCode(_)) if query_index > 0 => break,
+            let records = match self.send_query(&query).await.and_then(|response| Ok(check_response(response)?)) {
+                Err(error) if query_index > 0 && !error.is_no_records_found() => break,
                 // The library accepts such a response if it has an alias.
                 Ok(response) if response.response_code == ResponseCode::NXDomain => {
                     return Err(NoRecords::new(query, ResponseCode::NXDomain).into());
@@ -406,7 +406,7 @@ impl NameServers {
                 };
                 let is_denied = results[0].as_ref().is_err_and(NetError::is_nx_domain)
                     || results.iter().all(|result| result.as_ref().is_err_and(NetError::is_no_records_found));
-                if is_denied || results.iter().any(has_addresses) {
+                if is_denied || results.iter().any(has_addresses) || is_dangling_alias(&results[0], name) {
                     return Some(results);
                 } else if !results.iter().all(is_unanswered) {
                     last_reply = results;

@@ -591,7 +591,9 @@ fn alias_without_an_address_leads_to_no_other_search_domain() {
         b"\x05empty\x04test\0" | b"\x06absent\x04site\x04test\0" => Vec::new(),
         name => vec![encode_record(name, 1, &[127, 0, 0, 1])],
     });
-    let settings = "nameserver 127.0.0.1\nsearch site.test other.test\n";
+    // The second server has a view without the aliases.
+    serve_dns(&deployment.connector, "127.0.0.9", |_, _| Some((0, Vec::new())));
+    let settings = "nameserver 127.0.0.1\nnameserver 127.0.0.9\nsearch site.test other.test\n";
     deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
     for (name, expected) in [("removed", Some(SERVICE_DOWN_CODE)), ("loop", Some(SERVICE_DOWN_CODE)), ("absent", None)]
     {
