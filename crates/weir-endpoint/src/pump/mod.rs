@@ -15,9 +15,11 @@ mod transfer;
 use std::{
     collections::VecDeque,
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll},
 };
 
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use weir_directory::Name;
 use weir_proto::{
@@ -38,7 +40,10 @@ pub use self::{
     attachment::{InputFilter, Verdict},
     socket::SocketAdapter,
 };
-use crate::{events::Reporter, targets::ConnectError};
+use crate::{
+    events::{Addresses, Reporter},
+    targets::ConnectError,
+};
 
 /// A stream that has this much to read or write is served with the bulk ones.
 const INTERACTIVE_SIZE: usize = 16 << 10;
@@ -46,10 +51,13 @@ const INTERACTIVE_SIZE: usize = 16 << 10;
 pub(crate) const BULK_BYTES_PER_ROUND: usize = weir_runtime::SCRATCH_SIZE / 8 * 7;
 
 pub(crate) type ConnectFuture = Pin<Box<dyn Future<Output = Result<Attachment, ConnectError>> + Send>>;
+/// Those of a pending connect's latest socket, which the service may already have accepted.
+pub(crate) type AttemptAddresses = Arc<Mutex<Option<Addresses>>>;
 
 struct PendingConnect {
     service: Name,
     future: ConnectFuture,
+    addresses: AttemptAddresses,
     waker: TokenWaker<StreamKey>,
     thread_index: u8,
 }
@@ -128,9 +136,15 @@ impl StreamPump {
     }
 
     /// The result comes from [`Self::take_connect_result`], unless the stream closes first.
-    pub fn start_connect(&mut self, key: StreamKey, service: Name, future: ConnectFuture, thread_index: u8) {
+    pub fn start_connect(
+        &mut self,
+        key: StreamKey,
+        service: Name,
+        (future, addresses): (ConnectFuture, AttemptAddresses),
+        thread_index: u8,
+    ) {
         let waker = self.ready.create_waker(key);
-        self.connects.insert(key, Box::new(PendingConnect { service, future, waker, thread_index }));
+        self.connects.insert(key, Box::new(PendingConnect { service, future, addresses, waker, thread_index }));
         self.poll_connect(key);
     }
 
@@ -141,6 +155,22 @@ impl StreamPump {
             && let Some(PendingConnect { service, thread_index, .. }) = self.connects.remove(&key).map(|boxed| *boxed)
         {
             self.connect_results.push_back(ConnectResult { key, service, socket, thread_index });
+        }
+    }
+
+    /// Returns the addresses of the connect's socket. The worker drops a finished one.
+    fn cancel_connect(&mut self, key: StreamKey) -> Option<Addresses> {
+        match self.connects.remove(&key) {
+            Some(connect) => *connect.addresses.lock(),
+            None => self
+                .connect_results
+                .iter()
+                .find(|result| result.key == key)?
+                .socket
+                .as_ref()
+                .ok()?
+                .socket
+                .get_addresses(),
         }
     }
 
@@ -194,7 +224,7 @@ impl StreamPump {
                 self.queue_interactive(key);
             }
             StreamEvent::Closed(key, outcome, mut report) => {
-                self.connects.remove(&key);
+                let connect_addresses = self.cancel_connect(key);
                 let application = self.applications.remove(&key);
                 // The far end can complete a stream just after a write. A socket's kernel reports that by itself.
                 if outcome == Outcome::Complete
@@ -203,7 +233,7 @@ impl StreamPump {
                 {
                     mark_application_reset(&mut report);
                 }
-                context.reporter.publish(&report, application.as_ref().and_then(|application| application.addresses));
+                context.reporter.publish(&report, application.as_ref().map_or(connect_addresses, |it| it.addresses));
                 let Some(Application { connection, owner, .. }) = application.map(|boxed| *boxed) else { return };
                 // The report goes first, so that a library stream finds it when it sees the pipe close.
                 if let Some(socket) = owner.notify_closed(outcome, report, connection.socket) {

@@ -12,6 +12,7 @@ use tokio::{
 use weir_transport::{Address, Resolver, local_socket, platform};
 
 use super::{Target, is_refusal};
+use crate::events::Addresses;
 
 /// The connection attempt delay of RFC 8305.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
@@ -43,10 +44,10 @@ impl From<io::Error> for ConnectError {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Purpose {
-    /// With the number of streams that the connector has.
-    Stream(usize),
+#[derive(Clone, Copy)]
+pub enum Purpose<'a> {
+    /// With the number of streams that the connector has, and a cell for the addresses of the latest attempt.
+    Stream(usize, &'a Mutex<Option<Addresses>>),
     /// The caller drops the socket at once, and the service's program never sees the connection.
     Probe,
 }
@@ -72,7 +73,7 @@ impl TargetDialer {
         Self { address: Address::parse(&target.address), target, resolver, preferred_address: Mutex::default() }
     }
 
-    pub async fn connect(&self, purpose: Purpose) -> Result<ServiceSocket, ConnectError> {
+    pub async fn connect(&self, purpose: Purpose<'_>) -> Result<ServiceSocket, ConnectError> {
         let connect = async {
             // A scoped IPv6 address is no URL host.
             if let Ok(address) = self.target.address.parse() {
@@ -90,7 +91,7 @@ impl TargetDialer {
     }
 }
 
-async fn race_addresses(addresses: Vec<SocketAddr>, purpose: Purpose) -> Result<ServiceSocket, ConnectError> {
+async fn race_addresses(addresses: Vec<SocketAddr>, purpose: Purpose<'_>) -> Result<ServiceSocket, ConnectError> {
     let (mut addresses, mut attempts, mut failure) = (addresses.into_iter(), FuturesUnordered::new(), None);
     let started_at = Instant::now();
     loop {
@@ -114,28 +115,28 @@ async fn race_addresses(addresses: Vec<SocketAddr>, purpose: Purpose) -> Result<
     }
 }
 
-async fn connect_to_address(address: SocketAddr, purpose: Purpose) -> Result<ServiceSocket, ConnectError> {
+async fn connect_to_address(address: SocketAddr, purpose: Purpose<'_>) -> Result<ServiceSocket, ConnectError> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-    let holder_count = if let Purpose::Stream(stream_count) = purpose { stream_count } else { usize::MAX };
+    let holder_count = if let Purpose::Stream(stream_count, _) = purpose { stream_count } else { usize::MAX };
     if local_socket::is_descriptor_reserved(SockRef::from(&socket), holder_count) {
         return Err(ConnectError::Shortage(io::Error::other("the last descriptors are kept for links")));
     }
     // The stream may end before the connect has been seen to finish, and that must not look like EOF to the service.
     local_socket::configure_socket(SockRef::from(&socket))?;
     match purpose {
-        Purpose::Stream(_) => SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?,
+        Purpose::Stream(..) => SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?,
         Purpose::Probe => local_socket::defer_handshake_ack(SockRef::from(&socket))?,
     }
     // An older kernel lacks the option, and connects all the same.
     let _ = platform::use_all_local_ports(SockRef::from(&socket));
-    complete_handshake(socket, address).await.map_err(|error| match error.kind() {
+    complete_handshake(socket, address, purpose).await.map_err(|error| match error.kind() {
         io::ErrorKind::AddrNotAvailable if !lacks_source_address(address) => ConnectError::NoPort,
         _ => error.into(),
     })
 }
 
 /// Tokio's `connect` would take a reset that closely follows the handshake for a failed connect, and close the socket.
-async fn complete_handshake(socket: Socket, address: SocketAddr) -> io::Result<ServiceSocket> {
+async fn complete_handshake(socket: Socket, address: SocketAddr, purpose: Purpose<'_>) -> io::Result<ServiceSocket> {
     socket.set_nonblocking(true)?;
     match socket.connect(&address.into()) {
         Err(error) if !local_socket::is_connect_pending(&error) => return Err(error),
@@ -147,6 +148,9 @@ async fn complete_handshake(socket: Socket, address: SocketAddr) -> io::Result<S
     let source = socket.local_addr()?;
     if source.port() == address.port() && (source.ip() == address.ip() || address.ip().is_unspecified()) {
         return Err(io::ErrorKind::ConnectionRefused.into());
+    }
+    if let Purpose::Stream(_, addresses) = purpose {
+        *addresses.lock() = Some(Addresses { local: source, peer: address });
     }
     socket.writable().await?;
     // Without the option, a host that vanishes behind a closed window is noticed later.
@@ -177,7 +181,7 @@ mod tests {
         // A connect to the loopback network's broadcast address fails with `ENETUNREACH`.
         let (refusing, unreachable) = (closed.local_addr().unwrap(), ([127, 255, 255, 255], 9).into());
         for addresses in [[refusing, unreachable], [unreachable, refusing]] {
-            let error = race_addresses(addresses.into(), Purpose::Stream(0)).await.err().unwrap();
+            let error = race_addresses(addresses.into(), Purpose::Stream(0, &Mutex::default())).await.err().unwrap();
             assert!(matches!(&error, ConnectError::Service(error) if is_refusal(error)), "{addresses:?}: {error}");
         }
     }

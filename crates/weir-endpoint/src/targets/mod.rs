@@ -28,7 +28,7 @@ use self::{
 };
 use crate::{
     BackgroundRuntime,
-    pump::{ApplicationSocket, Attachment, ConnectFuture, Owner},
+    pump::{ApplicationSocket, Attachment, AttemptAddresses, ConnectFuture, Owner},
 };
 
 /// With no local port left, each `connect` searches them all, which takes milliseconds. It is tried this often.
@@ -103,21 +103,24 @@ impl Targets {
     }
 
     /// Returns the reason if the stream must be refused.
-    pub fn create_connect(&self, now: Instant, service: &Name) -> Result<ConnectFuture, Reason> {
+    pub fn create_connect(&self, now: Instant, service: &Name) -> Result<(ConnectFuture, AttemptAddresses), Reason> {
         let table = self.table.read();
         let dialer = table.dialers.get(service).cloned().ok_or(Reason::ServiceNotConfigured)?;
         if table.port_retry_times.get(service).is_some_and(|&retry_at| now < retry_at) {
             return Err(Reason::ServiceLimit);
         }
-        let purpose = Purpose::Stream(self.connector.count_open_streams());
-        Ok(Box::pin(async move {
+        let (stream_count, addresses) = (self.connector.count_open_streams(), AttemptAddresses::default());
+        let shared_addresses = addresses.clone();
+        let future = Box::pin(async move {
+            let purpose = Purpose::Stream(stream_count, &shared_addresses);
             let ServiceSocket { socket, address, error } = dialer.connect(purpose).await?;
             let socket = ApplicationSocket::with_peer_address(socket, Some(address));
             Ok(Attachment {
                 socket_error: error,
                 ..Attachment::new(socket, Owner { is_open: true, is_connector: true, ..Owner::default() })
             })
-        }))
+        });
+        Ok((future, addresses))
     }
 
     pub fn record_health(&self, service: &Name, is_healthy: bool) {

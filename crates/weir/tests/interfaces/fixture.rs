@@ -42,6 +42,11 @@ impl MockServer {
         self.0.local_addr().unwrap()
     }
 
+    /// Accepts and closes the waiting connections.
+    pub fn take_peer_addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        std::iter::from_fn(|| Some(self.0.accept().ok()?.1))
+    }
+
     pub fn try_accept_connection(&self) -> Option<TcpStream> {
         let (stream, _) = self.0.accept().ok()?;
         stream.set_read_timeout(Some(TIMEOUT)).unwrap();

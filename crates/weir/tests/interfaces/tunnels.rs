@@ -374,3 +374,22 @@ fn descriptor_exhaustion_costs_new_connections_only() {
         fixture.open_tunnel(interface);
     }
 }
+
+#[test]
+fn connector_logs_the_source_port_of_a_cancelled_open() {
+    let fixture = Fixture::start(ALLOW_OTHER_USERS);
+    let mut sources = Vec::new();
+    for delay_us in (0..3000).step_by(5) {
+        let application = connect_tcp(fixture.client.forwards["app"]).unwrap();
+        thread::sleep(Duration::from_micros(delay_us));
+        reset_connection(application);
+        sources.extend(fixture.app.take_peer_addresses());
+    }
+    let _application = connect_tcp(fixture.client.forwards["app"]).unwrap();
+    sources.push(wait_for_value("the service has a connection", || fixture.app.take_peer_addresses().next()));
+    let connector = fixture.network.get_node("connector-0");
+    wait_until("every source address is logged", || {
+        let events = ["stream_opened", "stream_reset"].map(|name| connector.read_events(name)).concat();
+        sources.iter().all(|source| events.iter().any(|event| event["local_address"] == source.to_string()))
+    });
+}
