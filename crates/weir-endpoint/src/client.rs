@@ -503,9 +503,10 @@ async fn poll_controllers(
     identities: watch::Receiver<Arc<Identity>>,
     directories: watch::Sender<Option<Arc<Directory>>>,
 ) {
+    let mut fetcher = DirectoryFetcher::default();
     loop {
         let (identity, Some(current)) = (identities.borrow().clone(), directories.borrow().clone()) else { return };
-        let delay = match DirectoryFetcher::without_size_limit().fetch_directory(&dialer, &identity, &current).await {
+        let delay = match fetcher.fetch_directory(&dialer, &identity, &current).await {
             Ok(newer) => {
                 newer.into_iter().for_each(|it| weir_runtime::publish_directory(&directories, &Arc::new(it)));
                 DIRECTORY_FETCH_DELAY

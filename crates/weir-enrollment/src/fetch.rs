@@ -24,11 +24,6 @@ pub struct DirectoryFetcher {
 }
 
 impl DirectoryFetcher {
-    /// For a client that reaches no relay. Its first fetch returns an update of any size.
-    pub fn without_size_limit() -> Self {
-        Self { has_deferred: true }
-    }
-
     /// Returns the time until the next fetch. It is random, so that clients that start together drift apart.
     pub fn draw_interval() -> Duration {
         MAX_FETCH_INTERVAL.mul_f64(rand::random_range(0.8..1.0))

@@ -63,6 +63,30 @@ fn held_stream_resumes_through_relays_that_were_all_enrolled_again_during_a_slee
     assert_echo(&mut stream, b"resumed");
 }
 
+/// On a slow link, the update would delay the dials that the held stream waits for.
+#[test]
+fn first_fetch_for_a_held_stream_leaves_a_large_update_to_the_next() {
+    let network = start_network(&["--relays=4"]);
+    let (client, controller) = (network.get_node(CLIENT), network.get_node(CONTROLLER));
+    let count_fetches = || {
+        let metrics = controller.read_metrics().into_iter();
+        metrics.filter(|(series, _)| series.contains(r#"endpoint="fetch""#)).map(|(_, count)| count).sum::<f64>()
+    };
+    let _stream = network.open_echo_stream(0);
+    wait_until("the stream's open has caused a fetch", || count_fetches() == 1.0);
+    client.pause();
+    network.select_nodes("relay").iter().for_each(|relay| relay.pause());
+    let version = network.apply_topology(|topology| {
+        let names = (0..300).map(|index| format!("service-{index:040}"));
+        let services = names.map(|name| toml::toml! { name = name site = "site-0" port = 80 }.into());
+        topology["service"].as_array_mut().unwrap().extend::<Vec<toml::Value>>(services.collect());
+    });
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    client.resume();
+    client.wait_for_saved_directory(version);
+    assert!(count_fetches() >= 3.0, "the first fetch after the sleep returned the update");
+}
+
 #[test]
 fn expired_client_renews_at_a_new_controller_address() {
     let mut network = start_network(&["--relays=3"]);
