@@ -283,9 +283,15 @@ impl<'a> Merge<'a, '_> {
         if let Some(revocation) = own.filter(|own| own.groups.is_none() && own_generation > other.minimum_generation) {
             return (revocation.clone(), is_later.then_some(other_groups));
         }
+        // An entry keeps the id of a deleted group, which an alias could turn into that of its successor.
+        let is_current = |id: &GroupId| self.other.contents.groups.iter().any(|(_, it)| it == id);
+        let current_ids = other_groups.iter().copied().filter(|id| !aliases.contains_key(id) || is_current(id));
         if is_later && other_version > self.versions.get_version(Field::Staff, 0) {
             let is_changed = record.get_groups(own) != Some(other_groups);
-            return (IdentityOverride { minimum_generation, ..other.clone() }, is_changed.then_some(other_groups));
+            return (
+                IdentityOverride { minimum_generation, groups: Some(current_ids.collect()) },
+                is_changed.then_some(other_groups),
+            );
         }
         // A name that a later staff list lacks loses its groups. Only `sync` revokes, since it limits the revocations.
         let staff_version = self.versions.get_version(Field::Staff, 0).max(1);
@@ -302,7 +308,7 @@ impl<'a> Merge<'a, '_> {
                 let own_groups = own.and_then(|own| own.groups.as_deref()).unwrap_or_default();
                 let latest_groups = if memberships_version > other_version { own_groups } else { groups };
                 let resolve_alias = |id: &GroupId| aliases.get(id).map_or(*id, |alias| alias.id);
-                let is_in_other = |id: &GroupId| other_groups.iter().any(|it| resolve_alias(it) == resolve_alias(id));
+                let is_in_other = |id: &GroupId| current_ids.clone().any(|it| resolve_alias(&it) == resolve_alias(id));
                 latest_groups.iter().copied().filter(|id| is_in_other(id) || !groups.contains(id)).collect()
             }
             Some(groups) => groups.to_vec(),

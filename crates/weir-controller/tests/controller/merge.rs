@@ -529,3 +529,15 @@ async fn unused_token_of_a_database_that_started_empty_keeps_only_the_groups_of_
         assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), [true, false], "{groups}");
     }
 }
+
+#[tokio::test]
+async fn unused_token_returns_no_membership_of_a_group_that_was_removed_and_added_again() {
+    let (mut network, mut relay, _) = start_with_backup().await;
+    let laptop = network.add_node("bo --group field,ops").await;
+    network.apply_topology(&TOPOLOGY.replace("ops", "it")).await.unwrap();
+    network.apply_topology(TOPOLOGY).await.unwrap();
+    restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+    network.invite("bo --group field,ops").await;
+    relay.synchronize_directory().await;
+    assert_eq!(["tickets", "ssh"].map(|service| relay.is_authorized(&laptop, service)), [true, false]);
+}
