@@ -117,7 +117,9 @@ impl Window {
         }
         // The receiver's own acknowledgements serve a sender that stays far below the window.
         let unrequested = offset.saturating_sub(self.requested).min(in_flight);
-        let is_due = unrequested >= (self.size / 2).min(REQUEST_INTERVAL).max(self.size / 4);
+        // Only a request shrinks a window from a faster link, of which the sender may never fill a quarter again.
+        let is_stale = self.requests.is_empty() && self.drain_time > 2 * get_target_delay(rtt);
+        let is_due = unrequested >= (self.size / 2).min(REQUEST_INTERVAL).max(if is_stale { 0 } else { self.size / 4 });
         if is_due {
             self.requested = offset;
             self.requests.push_back(Request { offset, in_flight, sent_at: now });
@@ -205,6 +207,19 @@ mod tests {
             assert!(!window.is_full(in_flight - SEGMENT_SIZE));
             window.record_segment(now + Duration::from_secs(2), sent + in_flight, in_flight, rtt);
         }
+    }
+
+    #[test]
+    fn a_window_from_a_faster_link_shrinks_although_the_sender_does_not_fill_it() {
+        let (mut window, mut now) = (Window { size: 2_500_000, ..Window::default() }, Instant::ZERO);
+        let (rtt, in_flight) = (Duration::from_millis(80), 150 * SEGMENT_SIZE);
+        for sent in (1..=1000).map(|count| count * SEGMENT_SIZE) {
+            now = now + Duration::from_millis(10);
+            window.record_segment(now, sent, in_flight.min(sent), rtt);
+            window.apply_ack(now, sent.saturating_sub(in_flight), rtt, false);
+            window.measure_backlog(now, sent.saturating_sub(in_flight), sent);
+        }
+        assert!(window.size < in_flight, "size = {}", window.size);
     }
 
     proptest! {
