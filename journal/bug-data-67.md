@@ -8,10 +8,12 @@ Found by a model tester of the fix for [data-65](bug-data-65.md).
 
 **Cause.** After that failure the next server was asked, and its result replaced the alias.
 
-**Fix.** A server that has returned an alias decides, whatever the queries for its target give.
+**Fix.** Once a server has returned an alias, only a later server's addresses replace that result.
+
+**Failed attempts.** Asking no later server caused [failover-117](bug-failover-117.md).
 
 **Test.** `networks::targets::alias_without_an_address_leads_to_no_other_search_domain` has such a second server, and fails without the fix.
 
 **Rerun.** All 30 cases of the finder's script hold, of which 6 failed, and so does its case with dnsmasq.
 
-**Cost.** As with glibc, a second server that could resolve the alias is not asked.
+**Cost.** None.

@@ -62,7 +62,7 @@ enum AnswerSource {
 enum SearchResult {
     /// With the absolute name.
     Found(String, Answer),
-    /// DNS says that no name of the search list has an address.
+    /// DNS says that no name of the search list has an address, up to the first alias.
     Denied,
     /// DNS has not said whether this absolute name exists.
     Failed(String, NetError),
@@ -291,7 +291,7 @@ async fn query_dns(
             Some(error) if is_ipv4_silent || is_alias || !answer.addresses.is_empty() => {
                 return Some(SearchResult::Failed(name, error));
             }
-            _ if is_alias => return Some(SearchResult::Found(name, Answer { ttl: MIN_TTL, ..answer })),
+            _ if is_alias => break,
             _ => {}
         }
     }
@@ -406,9 +406,11 @@ impl NameServers {
                 };
                 let is_denied = results[0].as_ref().is_err_and(NetError::is_nx_domain)
                     || results.iter().all(|result| result.as_ref().is_err_and(NetError::is_no_records_found));
-                if is_denied || results.iter().any(has_addresses) || is_dangling_alias(&results[0], name) {
+                // A denial from another view would continue the search that an alias has ended.
+                let is_alias = is_dangling_alias(&last_reply[0], name);
+                if (is_denied && !is_alias) || results.iter().any(has_addresses) {
                     return Some(results);
-                } else if !results.iter().all(is_unanswered) {
+                } else if !is_alias && !results.iter().all(is_unanswered) {
                     last_reply = results;
                 }
             }

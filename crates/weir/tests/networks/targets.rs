@@ -587,19 +587,36 @@ fn alias_without_an_address_leads_to_no_other_search_domain() {
     let mut deployment = start_deployment(3);
     serve_truncating_dns(&deployment.connector, Duration::ZERO, |question| match &question[..question.len() - 4] {
         name @ b"\x07removed\x04site\x04test\0" => vec![encode_record(name, 5, b"\x05empty\x04test\0")],
-        name @ b"\x04loop\x04site\x04test\0" => vec![encode_record(name, 5, name)],
+        name @ (b"\x04loop\x04site\x04test\0" | b"\x06second\x04site\x04test\0") => vec![encode_record(name, 5, name)],
         b"\x05empty\x04test\0" | b"\x06absent\x04site\x04test\0" => Vec::new(),
         name => vec![encode_record(name, 1, &[127, 0, 0, 1])],
     });
     // The second server has a view without the aliases.
-    serve_dns(&deployment.connector, "127.0.0.9", |_, _| Some((0, Vec::new())));
+    serve_dns(&deployment.connector, "127.0.0.9", |name, is_ipv4| {
+        Some((0, if is_ipv4 && name == b"\x06second\x04site\x04test" { vec![127, 0, 0, 1] } else { Vec::new() }))
+    });
     let settings = "nameserver 127.0.0.1\nnameserver 127.0.0.9\nsearch site.test other.test\n";
     deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
-    for (name, expected) in [("removed", Some(SERVICE_DOWN_CODE)), ("loop", Some(SERVICE_DOWN_CODE)), ("absent", None)]
+    for (name, expected) in
+        [("removed", Some(SERVICE_DOWN_CODE)), ("loop", Some(SERVICE_DOWN_CODE)), ("absent", None), ("second", None)]
     {
         set_echo_target(&mut deployment, &format!("{name}:{ECHO_PORT}"));
         assert_eq!(deployment.start_client(name).open_stream("echo", ECHO_PORT).err(), expected, "{name}");
     }
+}
+
+#[test]
+fn alias_without_an_address_hides_no_later_nss_source() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    serve_truncating_dns(&deployment.connector, Duration::ZERO, |question| match &question[..question.len() - 4] {
+        b"\x05empty\x04test\0" => Vec::new(),
+        name => vec![encode_record(name, 5, b"\x05empty\x04test\0")],
+    });
+    install_nss_module(&mut deployment);
+    fs::write(deployment.directory().join("nsswitch.conf"), "hosts: files dns mock\n").unwrap();
+    set_echo_target(&mut deployment, &format!("listed:{ECHO_PORT}"));
+    open_echo_stream(&deployment.start_client("laptop"));
 }
 
 #[test]
