@@ -6,9 +6,9 @@ Found by a model tester of the controller's fixes.
 
 **How it showed.** After a backup, a technician enrolled, and one of their groups was removed and added again. After a restoration with `skip-catch-up`, an unused token named that group, and the merge gave it to the earlier credential. cdf109b does not.
 
-**Cause.** The merge compared the token's groups with all ids of the other branch's entry, including those of deleted groups.
+**Cause.** The other branch's entry still had the deleted group's id. The later invitation made the merge replace it with the id of the new group.
 
-**Fix.** Only ids that are groups of that branch count.
+**Fix.** The merge drops such an id from the entry before it replaces any.
 
 **Test.** `merge::unused_token_returns_no_membership_of_a_group_that_was_removed_and_added_again` of weir-controller, which fails without the fix.
 

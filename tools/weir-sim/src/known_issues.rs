@@ -34,8 +34,8 @@ pub enum KnownIssue {
     /// A `circuit_buffer_limit` below `MIN_CIRCUIT_BUFFER_LIMIT` leaves a session three cells per round trip, so after a
     /// failover a stream waits for its turn up to `SLOW_CIRCUIT_ROUND_TRIPS` beyond its deadline.
     DelayOnSlowCircuit,
-    /// A degraded relay among three loses a link and answers nothing before the deadline, so streams are reset. The
-    /// far end reports the loss when it learns of it.
+    /// A degraded relay among three loses a link, and no circuit is rebuilt before the deadline, so streams are reset.
+    /// The far end reports the loss when it learns of it.
     LossAmongThreeRelays,
 }
 

@@ -484,10 +484,10 @@ fn a_circuit_on_a_link_that_its_client_closes_as_idle_ends_as_finished() -> Test
 }
 
 /// Even relays are in the region of the client.
-fn create_two_regions() -> Topology {
+fn create_two_regions(relay_count: usize) -> Topology {
     let mut topology = Topology::default();
     topology.inter_region_rtt = millis(20);
-    (0..12).for_each(|index| _ = topology.add_relay(index % 2));
+    (0..relay_count).for_each(|index| _ = topology.add_relay(index % 2));
     topology.add_connector(1, 0);
     topology.add_client(0, AccessLink::BROADBAND);
     topology
@@ -509,20 +509,30 @@ fn wait_for_data(simulation: &mut Simulation, handle: StreamHandle, timeout: Dur
 /// A dial that has waited out the outage must not count as an overload, which defers the standby and further dials.
 #[test]
 fn a_stream_survives_a_region_that_hangs_just_after_an_outage() -> TestResult {
-    assert_stream_survives(create_two_regions(), create_access_link(100), 40, |simulation, client, handle| {
-        run_outage(simulation, client)?;
-        wait_for_data(simulation, handle, seconds(8))?;
-        simulation.run_for(seconds(1))?;
-        let relays = simulation.topology().select_hosts(Role::Relay);
-        relays.into_iter().step_by(2).try_for_each(|relay| simulation.inject_fault(Fault::Pause(relay)))?;
-        simulation.run_for(seconds(1))?;
-        wait_for_data(simulation, handle, seconds(4))
-    })
+    assert_resumption_after_outage_and_region_failure(12)
+}
+
+/// With 8 relays some seeds fail, which `known_issues` shows.
+pub(super) fn assert_resumption_after_outage_and_region_failure(relay_count: usize) -> TestResult {
+    assert_stream_survives(
+        create_two_regions(relay_count),
+        create_access_link(100),
+        40,
+        |simulation, client, handle| {
+            run_outage(simulation, client)?;
+            wait_for_data(simulation, handle, seconds(8))?;
+            simulation.run_for(seconds(1))?;
+            let relays = simulation.topology().select_hosts(Role::Relay);
+            relays.into_iter().step_by(2).try_for_each(|relay| simulation.inject_fault(Fault::Pause(relay)))?;
+            simulation.run_for(seconds(1))?;
+            wait_for_data(simulation, handle, seconds(4))
+        },
+    )
 }
 
 #[test]
 fn a_stream_resumes_within_5_seconds_of_an_address_change_during_its_rebuild() -> TestResult {
-    assert_stream_survives(create_two_regions(), create_access_link(100), 40, |simulation, client, handle| {
+    assert_stream_survives(create_two_regions(12), create_access_link(100), 40, |simulation, client, handle| {
         run_outage(simulation, client)?;
         run_until(simulation, seconds(8), |it| it.get_client(client).unwrap().is_online())?;
         simulation.run_for(millis(280))?;
@@ -553,7 +563,7 @@ fn a_stream_survives_a_proxy_that_closes_its_tunnels_beside_dead_relays() -> Tes
 #[test]
 fn a_connector_that_dies_just_after_a_resumption_resets_within_5_seconds() -> TestResult {
     for seed in 0..40 {
-        let mut topology = create_two_regions();
+        let mut topology = create_two_regions(12);
         topology.set_access_link(topology.select_hosts(Role::Client)[0], create_access_link(100));
         let (mut simulation, client) = start_simulation(topology, seed)?;
         let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(250), 160));
