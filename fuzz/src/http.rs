@@ -81,6 +81,22 @@ fn decode_chunks(mut data: &[u8]) -> Vec<u8> {
     body
 }
 
+/// Returns the data of a service's complete body, which may have extensions, trailers and lines that end in LF alone.
+fn extract_chunk_data(mut data: &[u8]) -> Vec<u8> {
+    let find_next_line = |data: &[u8]| data.iter().position(|&byte| byte == b'\n').unwrap() + 1;
+    let mut body = Vec::new();
+    loop {
+        let digit_count = data.iter().take_while(|byte| byte.is_ascii_hexdigit()).count();
+        let size = usize::from_str_radix(str::from_utf8(&data[..digit_count]).unwrap(), 16).unwrap();
+        if size == 0 {
+            return body;
+        }
+        let (chunk, rest) = data[find_next_line(data)..].split_at(size);
+        body.extend(chunk);
+        data = &rest[find_next_line(rest)..];
+    }
+}
+
 /// Checks what the service receives. Returns what the application receives if the exchange succeeds.
 async fn translate_exchange(
     listener: &TcpListener,
@@ -138,6 +154,8 @@ fn check_exchange(input: &[u8], chunk_size: usize) -> Option<()> {
     let (received_framing, body) = skip_response_heads(&request, &received).unwrap();
     if (framing, received_framing) == (BodyFraming::UntilClose, BodyFraming::CHUNKED) {
         assert_eq!(decode_chunks(body), data);
+    } else if framing == BodyFraming::CHUNKED && request.options.minor_version == 0 {
+        assert_eq!((received_framing, body), (BodyFraming::UntilClose, &extract_chunk_data(data)[..]));
     } else {
         assert_eq!((received_framing, body), (framing, find_body(framing, data).0));
     }
@@ -157,6 +175,7 @@ pub fn run_input(input: &[u8]) {
 pub fn create_seeds() -> Vec<Vec<u8>> {
     let heads = [
         "GET http://wiki/ HTTP/1.1\r\nConnection: close",
+        "GET http://wiki/ HTTP/1.0",
         "HEAD http://wiki/ HTTP/1.0\r\nConnection: keep-alive",
         "CONNECT ssh.weir:22 HTTP/1.1\r\nHost: ssh.weir:22\r\nProxy-Authorization: Basic YWRhOng=",
         "GET http://wiki.weir/a?b=c HTTP/1.1\r\nHost: wiki.weir\r\nUser-Agent: Mozilla/5.0\r\nOrigin: http://[::1]:80",
