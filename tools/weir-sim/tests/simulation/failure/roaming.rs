@@ -598,3 +598,19 @@ pub(super) fn assert_survival_of_second_region_failure(seed_count: u64) -> TestR
         relays[..5].iter().try_for_each(|&relay| simulation.inject_fault(Fault::Pause(relay)))
     })
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "Reset(")]
+    fn a_stream_survives_a_region_that_hangs_beside_dead_relays_of_the_other() {
+        assert_stream_survives(create_two_regions(14), create_access_link(80), 200, |simulation, _, _| {
+            let relays = simulation.topology().select_hosts(Role::Relay);
+            [1, 3].iter().try_for_each(|&index| simulation.inject_fault(Fault::Cut(relays[index], Direction::Both)))?;
+            simulation.run_for(seconds(15))?;
+            relays.into_iter().step_by(2).try_for_each(|relay| simulation.inject_fault(Fault::Pause(relay)))
+        })
+        .unwrap();
+    }
+}
