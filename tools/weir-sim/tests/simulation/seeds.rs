@@ -99,6 +99,15 @@ mod known_issues {
         }
     }
 
+    #[test]
+    #[should_panic(expected = "failing seeds")]
+    fn no_random_scenario_fails_outside_the_known_classes() {
+        let mut seeds =
+            vec![700040292, 700052862, 700090445, 700136302, 700144730, 700158766, 700160966, 700176142, 700192602];
+        seeds.retain(|&seed| run_seed(seed).is_err());
+        assert!(seeds.is_empty(), "failing seeds: {seeds:?}");
+    }
+
     /// Any change of timing can hide this one, so the test prints its result.
     #[test]
     fn a_drain_interrupts_no_stream_at_128_kbit_s() {

@@ -1,0 +1,11 @@
+# limits-34: a client's downloads stay slow after repeated pauses
+
+Status: open
+
+Found by a model developer, in a rerun of the fault scripts.
+
+**How it showed.** A client with 128 circuits through 8 MiB relays ran for only 0.3 s in every 1.8 s, for 40 s. Afterwards its downloads continued at 6 to 12 Mbit/s instead of about 50, for at least 45 s, in 1 of 6 runs. cdf109b fell to 2 Mbit/s in 1 of 3. No data was lost, and another client kept its rate.
+
+**Cause.** Not traced, and no fix was tried.
+
+**Test.** `repeated_pauses.py` of tests/known-issues is an expected failure. It failed 5 of 12 runs.
