@@ -4,50 +4,90 @@ use std::{
     fs::{self, File},
     io::{self, Seek, Write},
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
+
+/// logrotate expects to create the new file itself.
+const CREATION_DELAY: Duration = Duration::from_millis(100);
 
 #[cfg_attr(not(unix), allow(dead_code))]
 pub struct LineFile {
     file: File,
     path: PathBuf,
+    /// What `read_descriptor_path` returned when `file` was opened.
+    descriptor_path: Option<PathBuf>,
 }
 
 pub fn open_file(path: &Path) -> io::Result<LineFile> {
     path.parent().map_or(Ok(()), fs::create_dir_all)?;
     let file = File::options().create(true).append(true).open(path)?;
-    Ok(LineFile { file, path: path.into() })
+    Ok(LineFile { descriptor_path: read_descriptor_path(&file), file, path: path.into() })
 }
 
-#[cfg(unix)]
-impl LineFile {
-    /// Opens `path` again once the file has been renamed or removed.
-    fn follow_rotation(&mut self) -> io::Result<()> {
-        use std::{os::unix::fs::MetadataExt, time::Duration};
+/// Returns the current path of `file`, which needs no access to its directory.
+#[cfg(target_os = "linux")]
+fn read_descriptor_path(file: &File) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(file))).ok()
+}
 
-        /// logrotate expects to create the new file itself.
-        const CREATION_DELAY: Duration = Duration::from_millis(100);
-        if !self.path.try_exists()? {
-            std::thread::sleep(CREATION_DELAY);
-        }
+#[cfg(not(target_os = "linux"))]
+fn read_descriptor_path(_: &File) -> Option<PathBuf> {
+    None
+}
+
+impl LineFile {
+    /// Whether `file` has been renamed or removed.
+    #[cfg(unix)]
+    fn is_rotated(&self) -> bool {
+        use std::os::unix::fs::MetadataExt;
+
         let get_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
-        if fs::metadata(&self.path).ok().map(get_id) != Some(get_id(self.file.metadata()?)) {
+        match fs::metadata(&self.path) {
+            Ok(metadata) => self.file.metadata().ok().map(get_id) != Some(get_id(metadata)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound || self.descriptor_path.is_none() => true,
+            Err(_) => read_descriptor_path(&self.file) != self.descriptor_path,
+        }
+    }
+
+    #[cfg(not(unix))]
+    fn is_rotated(&self) -> bool {
+        false
+    }
+
+    /// Opens `path` again after a rotation. The old file is no fallback, because a compressor may have read its end.
+    fn follow_rotation(&mut self) -> io::Result<()> {
+        if self.is_rotated() {
+            if !self.path.try_exists()? {
+                thread::sleep(CREATION_DELAY);
+            }
             *self = open_file(&self.path)?;
         }
         Ok(())
+    }
+
+    /// Writes `lines`, and moves them to the new file if a rotation has happened since `follow_rotation`.
+    fn append_lines(&mut self, lines: &[u8]) -> io::Result<usize> {
+        let size = self.file.write(lines)?;
+        if !self.is_rotated() {
+            return Ok(size);
+        }
+        // If another process has appended since, a duplicate is better than the loss of its lines.
+        if let (Ok(end), Ok(metadata)) = (self.file.stream_position(), self.file.metadata())
+            && end == metadata.len()
+        {
+            _ = self.file.set_len(end.saturating_sub(size as u64));
+        }
+        self.follow_rotation()?;
+        self.file.write(lines)
     }
 }
 
 impl Write for LineFile {
     /// Takes whole lines only. A full disk cuts a line, and the rotation that frees the disk would separate its halves.
     fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
-        // Until the new file can be opened, the old one loses nothing, unless it has been removed.
-        #[cfg(unix)]
-        if let Err(error) = self.follow_rotation()
-            && std::os::unix::fs::MetadataExt::nlink(&self.file.metadata()?) == 0
-        {
-            return Err(error);
-        }
-        let size = self.file.write(lines)?;
+        self.follow_rotation()?;
+        let size = self.append_lines(lines)?;
         let whole_size = lines[..size].iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
         let mut remove_partial_line = || {
             let end = self.file.stream_position()?.saturating_sub((size - whole_size) as u64);
@@ -85,16 +125,43 @@ mod tests {
     }
 
     #[test]
-    fn write_fails_if_the_old_file_is_removed_and_the_new_one_cannot_be_opened() {
+    fn write_fails_after_a_rotation_until_the_new_file_can_be_opened() {
         let directory = tempfile::tempdir().unwrap();
         let [path, rotated_path] = ["log", "log.1"].map(|name| directory.path().join(name));
         let mut file = open_file(&path).unwrap();
         fs::rename(&path, &rotated_path).and_then(|()| fs::create_dir(&path)).unwrap();
-        file.write_all(b"before\n").unwrap();
-        assert_eq!(fs::read_to_string(&rotated_path).unwrap(), "before\n");
+        assert_eq!(file.write(b"after\n").unwrap_err().kind(), io::ErrorKind::IsADirectory);
+        assert_eq!(fs::read_to_string(&rotated_path).unwrap(), "");
         fs::remove_file(&rotated_path).unwrap();
         assert_eq!(file.write(b"after\n").unwrap_err().kind(), io::ErrorKind::IsADirectory);
         fs::remove_dir(&path).and_then(|()| file.write_all(b"after\n")).unwrap();
         assert_eq!(fs::read_to_string(&path).unwrap(), "after\n");
+    }
+
+    #[test]
+    fn rotation_between_the_check_and_the_write_moves_the_lines_to_the_new_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, rotated_path] = ["log", "log.1"].map(|name| directory.path().join(name));
+        let mut file = open_file(&path).unwrap();
+        file.write_all(b"before\n").and_then(|()| file.follow_rotation()).unwrap();
+        fs::rename(&path, &rotated_path).unwrap();
+        assert_eq!(file.append_lines(b"after\n").unwrap(), 6);
+        assert_eq!(fs::read_to_string(&rotated_path).unwrap(), "before\n");
+        assert_eq!(fs::read_to_string(&path).unwrap(), "after\n");
+    }
+
+    /// A symlink loop makes the lookup fail for root too, unlike a directory's permissions.
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn file_with_an_inaccessible_path_takes_lines_until_it_is_renamed() {
+        use std::os::unix::fs::symlink;
+
+        let directory = tempfile::tempdir().unwrap();
+        let [path, rotated_path, link_path] = ["log", "log.1", "link"].map(|name| directory.path().join(name));
+        let mut file = symlink(".", &link_path).and_then(|()| open_file(&link_path.join("log"))).unwrap();
+        fs::remove_file(&link_path).and_then(|()| symlink("link", &link_path)).unwrap();
+        file.write_all(b"before\n").and_then(|()| fs::rename(&path, &rotated_path)).unwrap();
+        file.write(b"after\n").unwrap_err();
+        assert_eq!(fs::read_to_string(&rotated_path).unwrap(), "before\n");
     }
 }
