@@ -644,3 +644,19 @@ fn status_and_ping_describe_the_path_and_status_needs_a_round_trip() {
     relays.iter().for_each(|relay| relay.resume());
     assert!(!output.status.success() && output.stdout.starts_with(b"client-0: not connected."), "{output:?}");
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Until its next write, a parent that pauses its upload is indistinguishable from this one.
+    #[test]
+    #[should_panic(expected = "the stream is open 4 s after the output closed")]
+    fn connect_resets_a_silent_stream_whose_output_has_closed_while_its_input_is_open() {
+        let fixture = Fixture::start(&[]);
+        let mut connect = ConnectProcess::start(&fixture);
+        connect.exchange_data();
+        drop(connect.output);
+        thread::sleep(Duration::from_secs(4));
+        connect.service.take_error().unwrap().expect("the stream is open 4 s after the output closed");
+    }
+}
