@@ -179,7 +179,8 @@ def measure_delays(stream: Stream, fault: Fault) -> Iterator[tuple[str, str, flo
         return
     all_events = stream.client_events + stream.connector_events
     report_times = [e.time for e in all_events if e.name == "stream_interrupted" and fault.overlaps(e.time, e.time)]
-    is_report_due = fault.has_report or (fault.outcome is Outcome.RESUMED and bool(report_times))
+    has_report = fault.has_report and stream.client not in fault.moved_clients
+    is_report_due = has_report or (fault.outcome is Outcome.RESUMED and bool(report_times))
     broken_at = fault.started_at
     if fault.is_gradual and report_times:
         reported_at = min(report_times)

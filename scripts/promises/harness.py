@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import math
 import random
 import threading
@@ -11,7 +12,7 @@ from pathlib import Path
 
 from .checks import SETTLE_SECONDS, get_directions
 from .load import INTERACTIVE, KEYSTROKES, Load
-from .network import Network, Node, wait_until
+from .network import Network, Node, PathChange, wait_until
 from .record import DEADLINE_SECONDS, Behavior, Bound, Fault, Interface, Outcome, Plan, Record, Stream
 from .servers import start_thread
 
@@ -19,6 +20,12 @@ SAMPLE_SECONDS = 0.25
 LOG_FLUSH_SECONDS = 1
 MAX_BACKLOG_BYTES = 10 * KEYSTROKES.chunk_size
 CANARY = Plan("canary", Behavior(size=1), Behavior(size=1))
+# Heartbeats confirm a silent relay's failure in this time.
+DETECTION_SECONDS = 3
+# The loss of a path that a session has left is a break until the connector has acknowledged the move.
+MOVE_ACKNOWLEDGEMENT_SECONDS = 0.5
+# A client moves to a path that has answered within 1 s and a reply timeout.
+MAX_ANSWER_AGE_SECONDS = 2
 
 
 def read_usage(node: Node) -> float:
@@ -29,6 +36,20 @@ def has_caught_up(stream: Stream) -> bool:
     directions = get_directions(stream) if stream.service_ends else []
     backlogs = [sender.sent_bytes - receiver.received_bytes for sender, receiver, _ in directions]
     return max(backlogs, default=math.inf) <= MAX_BACKLOG_BYTES
+
+
+def has_left_relay(changes: list[PathChange], fault: Fault) -> bool:
+    """Whether the session left the relay before the fault, or in a planned move before it noticed anything."""
+    detected_at = fault.started_at + DETECTION_SECONDS
+    unrelated = itertools.takewhile(lambda it: it.time < (detected_at if it.is_planned else fault.started_at), changes)
+    return any(fault.node not in change.relays for change in list(unrelated)[-1:])
+
+
+def has_used_relay(changes: list[PathChange], fault: Fault) -> bool:
+    """Whether the relay was on the session's path at about the time of the fault."""
+    start, stop = fault.started_at - MOVE_ACKNOWLEDGEMENT_SECONDS, fault.started_at + MAX_ANSWER_AGE_SECONDS
+    used = [it for it in changes if it.time < start][-1:] + [it for it in changes if start <= it.time < stop]
+    return any(fault.node in change.relays for change in used)
 
 
 class Harness:
@@ -43,7 +64,7 @@ class Harness:
         self.finished = threading.Event()
 
     def start_network(self, options: str) -> None:
-        arguments = ["--set", "connector.workers=4", *options.split()]
+        arguments = ["--set", "connector.workers=4", "--set", "client.log.level=debug", *options.split()]
         self.network = Network(self.binary, self.directory, self.load.service_address, arguments)
         self.cleanup.callback(self.network.stop_nodes)
         self.load.ports = self.network.wait_for_nodes()
@@ -112,6 +133,18 @@ class Harness:
         self.record.faults.append(Fault(action, node, outcome, clients, now, ended_at=now + 1))
         return self.record.faults[-1]
 
+    def record_moved_clients(self) -> None:
+        """A client may move at any time, also between `weir status` and a relay's fault, and a move is no break."""
+        relay_names = [relay.name for relay in self.network.select_nodes("relay")]
+        faults = [it for it in self.record.faults if it.node in relay_names and it.outcome is Outcome.RESUMED]
+        for client in self.get_clients():
+            changes = self.network.nodes[client].read_path_changes()
+            for fault in faults:
+                if has_left_relay(changes, fault) if client in fault.clients else has_used_relay(changes, fault):
+                    fault.moved_clients.append(client)
+        missed = [set(fault.clients) <= set(fault.moved_clients) for fault in faults if fault.has_report]
+        self.add_bound("no_coverage", "relay faults that raced a move", sum(missed), math.ceil(len(missed) / 4))
+
     def finish_scenario(self) -> None:
         self.load.finish_streams()
         self.finished.set()
@@ -129,3 +162,4 @@ class Harness:
             self.add_bound("node_error", f"error lines of {node.name} {errors[:1]}", len(errors), 0)
             self.add_bound("node_error", f"unexpected exits of {node.name}", node.has_exited(), 0)
         self.network.join_logs(self.record)
+        self.record_moved_clients()

@@ -33,6 +33,13 @@ def wait_until(description: str, condition: Callable[[], object]) -> None:
         time.sleep(0.1)
 
 
+@dataclass(frozen=True)
+class PathChange:
+    time: float
+    relays: list[str]
+    is_planned: bool
+
+
 @dataclass
 class Node:
     name: str
@@ -94,6 +101,18 @@ class Node:
 
     def read_log(self) -> list[dict[str, Any]]:
         return [json.loads(line) for line in self.log.read_text().splitlines()]
+
+    def read_path_changes(self) -> list[PathChange]:
+        """A client logs them at the level `debug`."""
+        return [
+            PathChange(
+                datetime.fromisoformat(line["timestamp"]).timestamp(),
+                json.loads(line["relays"]),
+                line["reason"] == "Some(Planned)",
+            )
+            for line in self.read_log()
+            if line["event"] == "circuit_activated"
+        ]
 
     def read_stream_events(self) -> list[Event]:
         return [

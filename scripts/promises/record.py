@@ -143,9 +143,11 @@ class Fault:
     may_refuse: bool = False  # Whether new streams may be refused, or wait for its end.
     refusal_seconds: float = OPEN_SECONDS  # The longest such wait.
     recovery_seconds: float = math.inf  # Streams that open this long after the fault must avoid it.
+    # They moved on or off the relay after `clients` was read, so they may report the fault, and need not.
+    moved_clients: list[str] = field(default_factory=list)
 
     def affects(self, stream: Stream) -> bool:
-        is_exposed = stream.client in self.clients or stream.is_embedded
+        is_exposed = stream.client in self.clients + self.moved_clients or stream.is_embedded
         if self.node.startswith("connector") and stream.connector_events:
             is_exposed &= stream.connector_events[0].node == self.node
         return is_exposed and stream.client_end.opened_at < self.started_at + self.recovery_seconds

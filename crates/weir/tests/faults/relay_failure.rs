@@ -35,6 +35,7 @@ enum Fault {
 impl Fault {
     fn inject(self, scenario: &Scenario<'_>, relay: &Node) -> Option<BlackHole> {
         let process = select_process(relay);
+        println!("{self:?} of {} at {}", relay.name, humantime::format_rfc3339_micros(SystemTime::now()));
         match self {
             Self::Kill => relay.send_signal(Signal::KILL),
             Self::Pause => relay.send_signal(Signal::STOP),
@@ -69,7 +70,7 @@ fn start_bystander(scenario: &mut Scenario<'_>, hop_index: usize) -> (Load, Stri
 }
 
 fn check_resumption(fault: Fault, hop_index: usize, (options, stream_count): Traffic, access_rtt_ms: u64) {
-    run_scenario("--clients 2", |mut scenario| {
+    run_path_scenario("--clients 2", |mut scenario| {
         scenario.add_access_link(0, create_link_config(10.0, access_rtt_ms));
         let load = scenario.start_load(0, options);
         scenario.wait_for_confirmed_streams(0, stream_count);
@@ -77,6 +78,7 @@ fn check_resumption(fault: Fault, hop_index: usize, (options, stream_count): Tra
         let relay = scenario.get_node(&relay_name);
         let black_hole = fault.inject(&scenario, relay);
         let failed_at = SystemTime::now();
+        scenario.get_client(0).wait_for_interruption(relay, failed_at)?;
         let breaks =
             assert_reported_breaks(scenario.get_client(0), scenario.get_node("connector-0"), stream_count, RESUMED);
         let case = format!("{fault:?} at hop {hop_index}, {access_rtt_ms} ms, {options}");
@@ -97,9 +99,10 @@ fn check_resumption(fault: Fault, hop_index: usize, (options, stream_count): Tra
             get_longest_pause_ms(&report),
             bystander_report.summary["loaded_p99_ms"]
         );
-        assert_no_event(scenario.get_client(1), INTERRUPTED);
+        let bystander_result = scenario.get_client(1).assert_no_interruption(relay, failed_at);
         let check = scenario.assert_valid_history();
         assert_eq!((check.reset_stream_count, check.unjoined_event_count), (0, 0));
+        bystander_result
     });
 }
 
@@ -126,7 +129,7 @@ fn check_reset(fault: Fault, hop_index: usize, (options, stream_count): Traffic,
 
 /// Neither TCP nor the client has measured the longer path when the relay fails.
 fn check_resumption_after_rtt_rise(fault: Fault, hop_index: usize, (options, stream_count): Traffic, rtt_ms: u64) {
-    run_scenario("", |mut scenario| {
+    run_path_scenario("", |mut scenario| {
         let link = scenario.add_access_link(0, create_link_config(10.0, 4));
         let load = scenario.start_load(0, options);
         scenario.wait_for_confirmed_streams(0, stream_count);
@@ -134,11 +137,13 @@ fn check_resumption_after_rtt_rise(fault: Fault, hop_index: usize, (options, str
         [link.forward, link.reverse].iter().for_each(|it| it.set_config(create_link_config(10.0, rtt_ms)).unwrap());
         fault.inject(&scenario, relay);
         let failed_at = SystemTime::now();
+        scenario.get_client(0).wait_for_interruption(relay, failed_at)?;
         let breaks =
             assert_reported_breaks(scenario.get_client(0), scenario.get_node("connector-0"), stream_count, RESUMED);
         assert_timely_interruptions(&format!("RTT rise to {rtt_ms} ms, hop {hop_index}"), &breaks, failed_at);
         load.assert_success();
         assert_eq!(scenario.assert_valid_history().reset_stream_count, 0);
+        Ok(())
     });
 }
 
@@ -186,12 +191,14 @@ test_each_position! {
 
 #[test]
 fn the_events_command_shows_a_break_with_its_confirmed_offset() {
-    run_scenario("", |mut scenario| {
+    run_path_scenario("", |mut scenario| {
         let mut command = scenario.clients[0].create_command(&["events"]);
         let mut events = Process::spawn(command.stdout(Stdio::piped()));
         let load = scenario.start_load(0, "--probes 1");
         scenario.wait_for_streams(0, 1);
-        scenario.get_node(&scenario.wait_for_path(0)[1]).kill();
+        let relay = scenario.get_node(&scenario.wait_for_path(0)[1]);
+        relay.kill();
+        scenario.get_client(0).wait_for_interruption(relay, SystemTime::now())?;
         let logged = wait_for_breaks(scenario.get_client(0), 1).pop_first().unwrap().1;
         let mut lines = BufReader::new(events.0.stdout.take().unwrap()).lines();
         for expected in [logged.interruption, logged.outcome] {
@@ -201,6 +208,7 @@ fn the_events_command_shows_a_break_with_its_confirmed_offset() {
             assert!(line.confirmed_offset > 0);
         }
         load.assert_success();
+        Ok(())
     });
 }
 
@@ -279,18 +287,21 @@ fn a_rolling_restart_of_relays_with_several_workers_interrupts_no_stream() {
 
 #[test]
 fn streams_resume_after_a_kill_of_a_relay_with_several_workers() {
-    run_scenario("--clients 3 --set relay.workers=3", |mut scenario| {
+    run_path_scenario("--clients 3 --set relay.workers=3", |mut scenario| {
         let loads = [0, 1, 2].map(|client_index| {
             scenario.add_access_link(client_index, create_link_config(5.0, 20));
             scenario.start_load(client_index, BUSY.0)
         });
         (0..3).for_each(|client_index| scenario.wait_for_confirmed_streams(client_index, BUSY.1));
-        scenario.get_node(&scenario.wait_for_path(0)[2]).send_signal(Signal::KILL);
+        let relay = scenario.get_node(&scenario.wait_for_path(0)[2]);
+        Fault::Kill.inject(&scenario, relay);
         let failed_at = SystemTime::now();
+        scenario.get_client(0).wait_for_interruption(relay, failed_at)?;
         let breaks = assert_reported_breaks(scenario.get_client(0), scenario.get_node("connector-0"), BUSY.1, RESUMED);
         assert!(assert_timely_interruptions("3 workers", &breaks, failed_at) <= FAILURE_TIMEOUT);
         loads.into_iter().for_each(|load| drop(load.assert_success()));
         assert_eq!(scenario.assert_valid_history().reset_stream_count, 0);
+        Ok(())
     });
 }
 

@@ -22,7 +22,11 @@ use weir_load::{
 
 use weir_transport::{Dialer, DialerConfig};
 
-use crate::{breaks::FAILURE_TIMEOUT, load::Load, support::*};
+use crate::{
+    breaks::FAILURE_TIMEOUT,
+    load::Load,
+    support::{paths::*, *},
+};
 
 /// The test service. Each namespace has its own ports.
 pub const SERVICE: &str = "load";
@@ -43,6 +47,16 @@ pub fn run_scenario(arguments: &str, test: impl FnOnce(Scenario<'_>) + Send) {
     run_scenario_on_host(|lab| lab.add_loopback_host("network").unwrap(), arguments, test);
 }
 
+/// Like [`run_scenario`], for a `test` that fails a relay of a client's path. See [`repeat_after_path_change`].
+#[track_caller]
+pub fn run_path_scenario(arguments: &str, test: impl Fn(Scenario<'_>) -> Result<(), PathChange> + Sync) {
+    repeat_after_path_change(|| {
+        let mut result = Ok(());
+        run_scenario(arguments, |scenario| result = test(scenario));
+        result
+    });
+}
+
 pub fn run_scenario_on_host(
     add_host: impl FnOnce(&Lab) -> Host,
     arguments: &str,
@@ -60,6 +74,7 @@ pub fn run_scenario_on_host(
         let mut command = create_command(&["dev", &format!("--service={SERVICE}={SERVICE_ADDRESS}")]);
         // On any machine and at any load, the subflows of a session then reach different threads.
         command.args(["--set=connector.workers=4", "--set=connector.share_threads=false"]);
+        command.arg(CLIENT_DEBUG_LOG_OPTION);
         let network = DevNetwork::start_command(command.args(arguments.split_whitespace()));
         let history = History::create(&network.directory().join("service").with_extension(HISTORY_EXTENSION));
         let service = Some(Service::start(SERVICE_ADDRESS, 1, history.unwrap()).unwrap());

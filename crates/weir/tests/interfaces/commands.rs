@@ -6,7 +6,7 @@ use std::{
     os::{fd::OwnedFd, unix::net::UnixStream},
     process::{ChildStdin, ChildStdout, Command, Stdio},
     thread,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use serde_json::{Value, json};
@@ -16,7 +16,7 @@ use super::{
     fixture::*,
     tunnels::{assert_remaining_data, fill_and_reset_connection},
 };
-use crate::support::*;
+use crate::support::{paths::*, *};
 
 struct ConnectProcess {
     process: Process,
@@ -600,7 +600,11 @@ fn stream_whose_host_selects_no_service_is_logged_as_refused() {
 
 #[test]
 fn relay_failure_is_silent_in_connect_and_visible_in_events() {
-    let fixture = Fixture::start(&[]);
+    repeat_after_path_change(check_relay_failure_reports);
+}
+
+fn check_relay_failure_reports() -> Result<(), PathChange> {
+    let fixture = Fixture::start(&[CLIENT_DEBUG_LOG_OPTION]);
     assert_eq!(fixture.network.open_stream(0, "down").err(), Some(5));
     let mut events = Process::spawn(fixture.client.create_command(&["events"]).stdout(Stdio::piped()));
     let mut lines = BufReader::new(events.0.stdout.take().unwrap()).lines();
@@ -610,7 +614,9 @@ fn relay_failure_is_silent_in_connect_and_visible_in_events() {
     let mut connect = ConnectProcess::start(&fixture);
     connect.exchange_data();
     let status = fixture.client.get_status();
-    fixture.network.get_node(status["sites"][0]["active_path"]["relays"][1].as_str().unwrap()).kill();
+    let relay = fixture.network.get_node(status["sites"][0]["active_path"]["relays"][1].as_str().unwrap());
+    relay.kill();
+    fixture.get_client_node().wait_for_interruption(relay, SystemTime::now())?;
     for expected in ["stream_interrupted", "stream_resumed"] {
         let event = read_event();
         assert_eq!((&event["event"], &event["stream_id"]), (&json!(expected), &status["streams"][0]["stream_id"]));
@@ -618,6 +624,7 @@ fn relay_failure_is_silent_in_connect_and_visible_in_events() {
     connect.upload_and_close(b"after");
     connect.download_and_close(b"after");
     assert_eq!(connect.wait_for_exit(), (Some(0), String::new()));
+    Ok(())
 }
 
 #[test]

@@ -13,7 +13,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use weir_lab::{AddressFamilies, Firewall, Host, Lab};
 
-use super::{Node, Process, connect_socks, fetch_document, read_output, wait_for_value, wait_until};
+use super::{Node, Process, connect_socks, fetch_document, print_log_tail, read_output, wait_for_value, wait_until};
 
 /// A client's default listeners, on its own host.
 pub const SOCKS_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 1080));
@@ -165,6 +165,10 @@ impl Deployment {
 impl Drop for Deployment {
     fn drop(&mut self) {
         if thread::panicking() {
+            let entries = fs::read_dir(self.directory()).into_iter().flatten().flatten();
+            for entry in entries.filter(|it| it.path().join("log.jsonl").exists()) {
+                print_log_tail(&entry.file_name().to_string_lossy(), &entry.path().join("log.jsonl"));
+            }
             self.directory.disable_cleanup(true);
             eprintln!("The deployment's logs are in {}", self.directory().display());
         }

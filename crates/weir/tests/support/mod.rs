@@ -6,6 +6,7 @@
 #[cfg(target_os = "linux")]
 pub mod deployment;
 mod node;
+pub mod paths;
 pub mod raw_client;
 mod traffic;
 
@@ -16,7 +17,7 @@ use std::{
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 pub use rustix::process::Signal;
@@ -29,6 +30,7 @@ pub use self::{node::*, traffic::*};
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const LOG_TAIL_LINE_COUNT: usize = 6;
 
 /// Polls until `get_value` returns a value.
 #[track_caller]
@@ -71,6 +73,24 @@ pub fn read_error(command: &mut Command) -> String {
     let output = command.output().unwrap();
     assert!(!output.status.success(), "{command:?} succeeded");
     String::from_utf8(output.stderr).unwrap()
+}
+
+/// Prints the last `LOG_TAIL_LINE_COUNT` lines of each `event` in a log, because CI keeps only a failed test's output.
+pub fn print_log_tail(node_name: &str, log_path: &Path) {
+    // A test may have replaced it with a device.
+    if !log_path.is_file() {
+        return;
+    }
+    let text = fs::read_to_string(log_path).unwrap_or_default();
+    let mut line_counts = BTreeMap::<String, usize>::new();
+    let tail = text.lines().rev().filter(|line| {
+        let fields: serde_json::Value = serde_json::from_str(line).unwrap_or_default();
+        let line_count = line_counts.entry(fields["event"].to_string()).or_default();
+        *line_count += 1;
+        *line_count <= LOG_TAIL_LINE_COUNT
+    });
+    eprintln!("Log of {node_name} at {}:", humantime::format_rfc3339_micros(SystemTime::now()));
+    tail.collect::<Vec<_>>().iter().rev().for_each(|line| eprintln!("  {line}"));
 }
 
 /// A child that is killed when this is dropped.
@@ -231,6 +251,9 @@ impl DevNetwork {
 
 impl Drop for DevNetwork {
     fn drop(&mut self) {
+        if thread::panicking() {
+            self.nodes.iter().for_each(|node| print_log_tail(&node.name, &node.log));
+        }
         self.restarted_nodes.clear();
         if let Ok(None) = self.process.0.try_wait() {
             send_signal(self.process.0.id(), Signal::TERM);
