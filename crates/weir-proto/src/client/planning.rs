@@ -47,7 +47,7 @@ const MAX_URGENT_BUILD_COUNT: usize = 4;
 const REPEATED_FAILURE_COUNT: u32 = 2;
 /// A report of the last `SHORT_PENALTY` counts as much against a relay as this many late circuits through it.
 const REPORT_WEIGHT: u8 = 2;
-/// How long an overload that does not delay a session in use leaves it without a standby.
+/// How long an overload defers the review of a session in use that has no disjoint standby.
 const MAX_STANDBY_DEFERRAL: Duration = Duration::from_secs(10);
 const ROLE_COUNT: usize = 3;
 
@@ -187,13 +187,15 @@ impl Client {
     /// Returns until when an overload postpones the session's review. A busy node's marks may never end.
     fn get_review_deferral(&self, now: Instant, key: SessionKey) -> Instant {
         let session = &self.engine.sessions[key];
-        match session.subflows.as_slice() {
-            [only] if session.is_in_use(now) && !only.is_suspect() && !self.is_degraded(now, only) => {
-                let due_at = self.sessions[key].review.due_at.max(self.sessions[key].created_at);
-                self.overload.ends_at().min(due_at + MAX_STANDBY_DEFERRAL)
-            }
-            _ => self.overload.ends_at(),
+        let (state, overload_end) = (&self.sessions[key], self.overload.ends_at());
+        if now >= overload_end || !session.is_in_use(now) || session.preferred().is_none_or(Subflow::is_suspect) {
+            return overload_end;
         }
+        let paths: Vec<_> = (0..2).filter_map(|index| self.get_subflow_path(key, index)).collect();
+        if find_common_points(&self.directory, &paths).0.is_empty() {
+            return overload_end;
+        }
+        overload_end.min(state.review.due_at.max(state.created_at) + MAX_STANDBY_DEFERRAL)
     }
 
     /// An entry relay has sent its welcome or statuses.
@@ -349,7 +351,9 @@ impl Client {
     /// waits for a link or for statuses.
     fn review_role(&mut self, now: Instant, key: SessionKey) -> bool {
         let review = &self.sessions[key].review;
-        let (role, may_improve) = (review.role, review.may_improve(self.engine.sessions[key].is_in_use(now)));
+        let (role, is_in_use) = (review.role, self.engine.sessions[key].is_in_use(now));
+        // In an overload, a move to a shorter path would defer the standby again.
+        let may_improve = review.may_improve(is_in_use) && now >= self.overload.ends_at();
         if !(may_improve || role == 1) || !self.is_role_needed(key, role) {
             return true;
         }

@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use weir_directory::Role;
 use weir_proto::wire::{CELL_SIZE, CpuLoad, Item, Lane, RunHeader, read_item};
-use weir_sim::{AccessLink, Expectation, Failure, Fault, HostId, Simulation, StreamHandle, StreamPlan};
+use weir_sim::{AccessLink, Degradation, Expectation, Failure, Fault, HostId, Simulation, StreamHandle, StreamPlan};
 
 use crate::{credit::count_read_bytes, support::*};
 
@@ -134,6 +134,44 @@ fn a_lasting_overload_defers_the_standby_of_a_session_in_use_for_10_seconds() ->
     simulation.run_for(seconds(9))?;
     assert_eq!(simulation.get_subflow_path(handle, 1), None);
     run_until(&mut simulation, seconds(5), |it| it.get_subflow_path(handle, 1).is_some())
+}
+
+fn has_disjoint_standby(simulation: &Simulation, handle: StreamHandle) -> bool {
+    let paths = simulation.get_path(handle).zip(simulation.get_subflow_path(handle, 1));
+    paths.is_some_and(|(preferred, standby)| standby[..3].iter().all(|relay| !preferred.contains(relay)))
+}
+
+#[test]
+fn a_standby_that_shares_a_relay_is_replaced_during_a_lasting_overload() -> TestResult {
+    for seed in 1..=8 {
+        let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(50), 1 << 20));
+        simulation.run_for(seconds(3))?;
+        let relay = simulation.get_path(handle).unwrap()[1];
+        simulation.inject_fault(Fault::Crash(relay))?;
+        simulation.run_for(seconds(5))?;
+        assert!(simulation.get_subflow_path(handle, 1).is_some() && !has_disjoint_standby(&simulation, handle));
+        simulation.cpu_loads.insert(simulation.topology().select_hosts(Role::Connector)[0], CpuLoad::Overloaded);
+        simulation.inject_fault(Fault::Recover(relay))?;
+        run_until(&mut simulation, seconds(120), |it| has_disjoint_standby(it, handle))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lasting_overload_allows_a_standby_and_no_shorter_path() -> TestResult {
+    for seed in 1..=8 {
+        let (mut simulation, client) = start_simulation(create_topology(7), seed)?;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(50), 1 << 20));
+        simulation.run_for(seconds(3))?;
+        simulation.cpu_loads.insert(simulation.topology().select_hosts(Role::Connector)[0], CpuLoad::Overloaded);
+        let standby = simulation.get_subflow_path(handle, 1).unwrap();
+        simulation.inject_fault(Fault::Degrade(standby[2], Degradation::Delay(millis(60))))?;
+        simulation.inject_fault(Fault::Crash(simulation.get_path(handle).unwrap()[1]))?;
+        simulation.run_for(seconds(15))?;
+        assert!(has_disjoint_standby(&simulation, handle), "seed {seed}");
+    }
+    Ok(())
 }
 
 #[test]
