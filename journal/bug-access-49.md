@@ -16,4 +16,4 @@ Found by a model tester of the controller's fixes.
 
 **Rerun.** `cases.py case=repeated_groups` holds, as do three seeds of `kept_groups.py`.
 
-**Cost.** If a restoration loses such an invitation, the name needs `--group` ([state-65](bug-state-65.md)).
+**Cost.** If a restoration loses such an invitation, the name needs `--group`, unless the backup has the same groups ([state-65](bug-state-65.md)).

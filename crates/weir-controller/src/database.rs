@@ -19,7 +19,7 @@ use crate::{
 
 pub(crate) type Query<'q> = sqlx::query::Query<'q, Any, AnyArguments>;
 
-const SQLITE_FILE: &str = "controller.db";
+pub(crate) const SQLITE_FILE: &str = "controller.db";
 const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 60000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL";
 /// The timeout frees the write lock of a replica that is frozen or cut off. Commits are flushed whatever the server's
 /// default is, and a stronger default, such as waiting for a standby, is kept.

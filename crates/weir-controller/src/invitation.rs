@@ -32,6 +32,7 @@ use crate::{
         load_unfinished_ids, renew_lease, save_invitations, save_lost_enrollments,
     },
     request_order::RequestContext,
+    snapshot::Snapshot,
     token_seeds::TokenSeeds,
     transaction::Transaction,
 };
@@ -73,7 +74,8 @@ impl Controller {
         let (reenrolled, snapshot) = (reenrolled().map(|invitee| invitee.name.clone()).collect(), self.get_snapshot());
         let check_groups = |Invitee { name, groups, .. }: &Invitee, kind| {
             let keeps_groups = allow_reenrollment && kind == Kind::Technician && groups.is_empty();
-            let is_unknown = keeps_groups && find_groups(&snapshot.contents, name, records.get(name)).is_none();
+            let is_unknown =
+                keeps_groups && find_groups(&snapshot, &snapshot.contents, name, records.get(name)).is_none();
             is_unknown.then(|| format!("the groups of {name:?} are not known, so --re-enroll needs --group"))
         };
         let invitees = self.validate_roster(roster, check_groups).await?;
@@ -212,7 +214,8 @@ impl Transaction<'_> {
             lost_enrollments.extend(lost_generation.map(|generation| (invitee.name.clone(), generation)));
             match subject.kind {
                 Kind::Technician if keeps_groups && subject.groups.is_empty() => {
-                    subject.groups = find_groups(self.contents(), &invitee.name, Some(record)).unwrap_or_default();
+                    subject.groups =
+                        find_groups(&base, self.contents(), &invitee.name, Some(record)).unwrap_or_default();
                 }
                 Kind::Technician => self.record_invited_groups(&subject, record, terms),
                 _ => {}
@@ -278,19 +281,24 @@ impl Transaction<'_> {
             return self.record_merged_edit(Field::TokenGroups(name), *generation);
         }
         let previous = [published.and_then(|it| it.groups.as_deref()), record.get_groups(published)];
-        let is_repeated = previous[0].is_none() && record.get_reissue_groups(self.contents(), name) == Some(groups);
+        let is_repeated =
+            previous[0].is_none() && record.get_reissue_groups(&self.base, self.contents(), name) == Some(groups);
         let has_mark = self.contents().find_token_groups_mark(name).is_some();
         let is_changed =
             previous.into_iter().flatten().any(|previous| previous != groups) || (has_mark && !is_repeated);
-        // A newer backup than the restored one may have the name with other groups.
-        let may_replace_lost_token = has_mark || (previous == [None, None] && self.restoration.is_recent(self.now));
+        // A newer backup than the restored one may have the name with other groups. An entry that is newer
+        // still replaces them in a merge.
+        let has_newer_entry =
+            previous[0].is_some() && self.restoration.precedes_version(self.base.contents.identities.get_version(name));
+        let may_replace_lost_token = has_mark || (self.restoration.is_recent(self.now) && !has_newer_entry);
         let is_from_staff_list = !terms.keeps_groups;
         // The name's entry also applies to a lost credential.
         let keeps_entry = !is_from_staff_list
             && self.restoration.is_recent(self.now)
             && published.is_none_or(|it| it.minimum_generation == 0);
         if (is_changed && keeps_entry) || (!is_changed && may_replace_lost_token) {
-            self.contents_mut().mark_token_groups(name, *generation);
+            let tag = self.base.compute_token_groups_tag(name, groups);
+            self.contents_mut().mark_token_groups(name, *generation, tag.as_ref());
         } else if is_changed {
             self.publish_groups(name, Some(*generation), groups);
         }
@@ -321,8 +329,8 @@ impl Transaction<'_> {
     }
 }
 
-fn find_groups(contents: &Contents, name: &Name, record: Option<&Record>) -> Option<Vec<GroupId>> {
+fn find_groups(snapshot: &Snapshot, contents: &Contents, name: &Name, record: Option<&Record>) -> Option<Vec<GroupId>> {
     let empty_record = Record::default();
-    let groups = record.unwrap_or(&empty_record).get_reissue_groups(contents, name);
+    let groups = record.unwrap_or(&empty_record).get_reissue_groups(snapshot, contents, name);
     groups.filter(|it| *it != UNKNOWN_GROUPS).map(<[_]>::to_vec)
 }

@@ -80,6 +80,10 @@ impl KeyFile {
         self.derive_key(b"weir/2 audit checkpoint")
     }
 
+    pub fn derive_token_groups_key(&self) -> hmac::Key {
+        self.derive_key(b"weir/2 token groups")
+    }
+
     pub fn derive_record_key(&self) -> RecordKey {
         RecordKey::new(&self.derive_secret(b"weir/2 enrollment record"))
     }

@@ -11,6 +11,7 @@ use crate::{
     config::ControllerConfig,
     database::{Query, get_encoded, get_unsigned, select_rows, upsert_rows},
     error::Error,
+    snapshot::Snapshot,
 };
 
 /// What a name belongs to. All kinds share one namespace.
@@ -148,14 +149,27 @@ impl Record {
     }
 
     /// Returns the groups that a new token for `name` keeps. They are those of [`Self::get_groups`], unless `contents`
-    /// mark an invitation that left the name's entry unchanged. They are then unknown if a restoration has lost its row.
-    pub fn get_reissue_groups<'a>(&'a self, contents: &'a Contents, name: &Name) -> Option<&'a [GroupId]> {
+    /// mark an invitation that left the name's entry unchanged. If a restoration has lost its row, they are then unknown
+    /// unless the mark's tag matches an older row or the entry. `snapshot` computes the tags.
+    pub fn get_reissue_groups<'a>(
+        &'a self,
+        snapshot: &Snapshot,
+        contents: &'a Contents,
+        name: &Name,
+    ) -> Option<&'a [GroupId]> {
         let published = contents.identities.get(name.as_str());
         let has_current_token = self.invitation.as_ref().is_some_and(|row| !row.is_void());
         match contents.find_token_groups_mark(name).filter(|_| !self.has_credential(published)) {
             Some(generation) => {
-                let subject = self.get_newest_subject().filter(|it| has_current_token || it.generation >= generation);
-                Some(subject.map_or(UNKNOWN_GROUPS, |it| &it.groups))
+                let subject = self.get_newest_subject();
+                if let Some(subject) = subject.filter(|it| has_current_token || it.generation >= generation) {
+                    return Some(&subject.groups);
+                }
+                let is_marked = |groups: &&[GroupId]| {
+                    contents.has_token_groups_tag(generation, snapshot.compute_token_groups_tag(name, groups).as_ref())
+                };
+                let candidates = [subject.map(|it| &it.groups[..]), published.and_then(|it| it.groups.as_deref())];
+                Some(candidates.into_iter().flatten().find(is_marked).unwrap_or(UNKNOWN_GROUPS))
             }
             None => self.get_groups(published),
         }
@@ -257,6 +271,15 @@ pub(crate) async fn load_records(
 
 pub(crate) async fn load_record(connection: &mut AnyConnection, name: &Name) -> Result<Record, Error> {
     Ok(load_records(connection, Some(std::slice::from_ref(name))).await?.remove(name).unwrap_or_default())
+}
+
+/// Like [`Record::get_newest_subject`]. It also reads the schema of every earlier release.
+pub(crate) async fn load_newest_subject(connection: &mut AnyConnection, name: &Name) -> Result<Option<Subject>, Error> {
+    let statement = "SELECT name, kind, group_ids, generation FROM enrollments WHERE name = $1 UNION ALL \
+                     SELECT name, kind, group_ids, generation FROM invitations WHERE name = $1 \
+                     ORDER BY generation DESC LIMIT 1";
+    let row = sqlx::query(statement).bind(name.as_str()).fetch_optional(connection).await?;
+    row.as_ref().map(Subject::parse_row).transpose()
 }
 
 /// Loads the subject and request id of each token that is unused and has not expired at `now`.
@@ -390,6 +413,11 @@ impl Restoration {
     pub fn find_pending_cutoff(self, contents: &Contents) -> Option<u64> {
         let generation = (self.restored_at + 1).saturating_mul(1000);
         (self.has_occurred() && generation > contents.get_cutoff_generation()).then_some(generation)
+    }
+
+    /// Returns whether the directory version `version` follows every write that the database has forgotten.
+    pub fn precedes_version(self, version: u64) -> bool {
+        self.restored_at < version / 1000
     }
 
     /// Returns whether a credential that the database has forgotten may still be valid.

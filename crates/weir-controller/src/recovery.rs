@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A replica's own copy of the directory, which exposes a restored database even when no relay is up.
-const DIRECTORY_COPY_FILE: &str = "published-directory";
+pub(crate) const DIRECTORY_COPY_FILE: &str = "published-directory";
 /// Versions are stored as signed integers and must be able to rise.
 const MAX_VERSION: u64 = 1 << 62;
 /// The audit log's action for a node that renews a retired key's credential from before a restoration.

@@ -6,8 +6,10 @@
 //! An admin's entry has [`ADMIN_GROUPS`] only in that view, because earlier releases take any entry with groups for a
 //! technician's. The directory has a mark instead.
 
+use aws_lc_rs::hmac;
 use weir_directory::{
-    Authority, Contents, Directory, EnrollmentRecord, IdentityOverride, RecordKey, Table, UnixSeconds,
+    Authority, Contents, Directory, EnrollmentRecord, GroupId, IdentityOverride, Name, RecordKey, Table, UnixSeconds,
+    encode,
 };
 
 use crate::{
@@ -29,6 +31,7 @@ pub(crate) struct Snapshot {
     /// The version and issue time of `directory`, of the recent ones, and of the one before those.
     pub history: Vec<(u64, UnixSeconds)>,
     record_key: RecordKey,
+    token_groups_key: hmac::Key,
 }
 
 impl Snapshot {
@@ -49,7 +52,13 @@ impl Snapshot {
         let (previous, issued_at) = (ancestor.map_or(&[][..], |it| &it.history), directory.head().issued_at);
         let first_index = previous.iter().rposition(|(_, time)| time + HISTORY_SECONDS < issued_at).unwrap_or(0);
         let history = [&previous[first_index..], &[(directory.version(), issued_at)]].concat();
-        Self { authority, directory, contents, enrollments, history, record_key }
+        let token_groups_key = key_file.derive_token_groups_key();
+        Self { authority, directory, contents, enrollments, history, record_key, token_groups_key }
+    }
+
+    /// See [`Contents::mark_token_groups`]. `groups` are sorted.
+    pub fn compute_token_groups_tag(&self, name: &Name, groups: &[GroupId]) -> hmac::Tag {
+        hmac::sign(&self.token_groups_key, &encode(&(name, groups)))
     }
 
     /// Returns whether the name's newest record is that of `enrollment`.

@@ -24,7 +24,8 @@ const NAME_CUTOFF_PREFIX: &str = "0+@-";
 const CHECKPOINT_PREFIX: &str = "0+@_";
 /// With a name's fingerprint, it holds the newest generation at which the name was an admin's.
 const ADMIN_PREFIX: &str = "0+@+";
-/// With a name's fingerprint, it holds the generation below which the name's tokens may have outdated groups.
+/// With a name's fingerprint, it holds the generation below which the name's tokens may have outdated groups. With
+/// the fingerprint of a tag of a name and groups, it holds the newest such generation whose token had those groups.
 const TOKEN_GROUPS_PREFIX: &str = "0+@@";
 /// Follows the name in the fingerprint of the entry that holds the generation up to which such a mark is cleared.
 const CLEARED_MARK_LABEL: &str = "cleared";
@@ -206,10 +207,19 @@ impl Contents {
         self.identities.iter().filter(is_admin).map(|(name, _)| name.clone()).collect()
     }
 
-    /// Records that the groups of the name's token have changed at `generation`, although its entry has not.
-    pub fn mark_token_groups(&mut self, name: &Name, generation: u64) {
-        let generation = generation.max(self.get_minimum_generation(&format_cleared_mark(name)) + 1);
-        self.raise_reserved_entry(&format_fingerprint(TOKEN_GROUPS_PREFIX, name), generation);
+    /// Records that the groups of the name's token were set at `generation`, although its entry has not changed. `tag`
+    /// identifies the name and the groups. It must be a MAC, because nodes could otherwise guess the groups.
+    pub fn mark_token_groups(&mut self, name: &Name, generation: u64, tag: &[u8]) {
+        let mark = format_fingerprint(TOKEN_GROUPS_PREFIX, name);
+        let previous = self.get_minimum_generation(&mark).max(self.get_minimum_generation(&format_cleared_mark(name)));
+        for entry_name in [mark, format_fingerprint(TOKEN_GROUPS_PREFIX, &tag)] {
+            self.set_reserved_entry(&entry_name, generation.max(previous + 1));
+        }
+    }
+
+    /// Returns whether the mark at `generation` was made with `tag`.
+    pub fn has_token_groups_tag(&self, generation: u64, tag: &[u8]) -> bool {
+        self.get_minimum_generation(&format_fingerprint(TOKEN_GROUPS_PREFIX, &tag)) == generation
     }
 
     /// Records that the name's entry has the groups of its token again. It also clears another branch's mark up to

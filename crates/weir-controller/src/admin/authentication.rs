@@ -1,7 +1,7 @@
 //! Checks, records, issues and renews admin certificates.
 
 use sqlx::AnyConnection;
-use weir_directory::{AdmissionError, Name, UnixSeconds, VerifyingKey};
+use weir_directory::{AdmissionError, Contents, Name, UnixSeconds, VerifyingKey};
 use weir_enrollment::{api::Refusal, get_unix_seconds};
 
 use super::certificate::AdminCertificate;
@@ -10,8 +10,8 @@ use crate::{
     database::get_unsigned,
     enrollment::check_enrollment,
     error::{Error, refuse_input},
-    identities::{check_unreserved, find_active_kind},
-    records::{Enrollment, Kind, Record, load_record, save_enrollments},
+    identities::check_unreserved,
+    records::{Enrollment, Kind, Record, Subject, load_record, save_enrollments},
     transaction::Transaction,
 };
 
@@ -122,19 +122,21 @@ impl Transaction<'_> {
     }
 
     async fn enroll_admin(&mut self, admin: Enrollment, record: &Record) -> Result<(), Error> {
-        let name = &admin.subject.name;
-        check_unreserved(name).map_err(|message| refuse_input(None, message))?;
-        let kind = Kind::find_in_topology(self.contents(), name.as_str()).or(find_active_kind(
-            self.contents(),
-            name,
-            Some(record),
-        ));
-        if let Some(kind) = kind.filter(|kind| *kind != Kind::Admin) {
-            let message = format!("{name:?} is already the name of {}", kind.get_noun_phrase());
-            return Err(refuse_input(None, message).into());
-        }
+        check_admin_name(self.contents(), &admin.subject.name, record.get_newest_subject())?;
         self.start_generation(admin.subject.clone(), admin.keys, Some(record));
         save_enrollments(self.connection(), &[admin]).await
+    }
+}
+
+/// Refuses a name that is reserved, or belongs to a relay, a connector or an unrevoked technician. `subject` is the
+/// name's newest.
+pub(super) fn check_admin_name(contents: &Contents, name: &Name, subject: Option<&Subject>) -> Result<(), Refusal> {
+    check_unreserved(name).map_err(|message| refuse_input(None, message))?;
+    let stored_kind = subject.filter(|it| !it.is_revoked(contents)).map(|it| it.kind);
+    let active_kind = stored_kind.or(Kind::find_in_identities(contents, name.as_str()));
+    match Kind::find_in_topology(contents, name.as_str()).or(active_kind) {
+        None | Some(Kind::Admin) => Ok(()),
+        Some(kind) => Err(refuse_input(None, format!("{name:?} is already the name of {}", kind.get_noun_phrase()))),
     }
 }
 

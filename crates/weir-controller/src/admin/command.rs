@@ -23,6 +23,7 @@ use super::{
     arguments::{AdminArgs, AdminCommand, ApprovalArgs, InviteArgs, RosterArgs, SyncArgs},
     credential::AdminCredential,
     csv_file::{format_tokens, list_quoted_names, parse_roster},
+    offline::check_offline_name,
     output::{
         abbreviate_names, format_change_count, format_changes, format_json, format_losses, format_rows,
         format_staff_totals, format_status, format_time,
@@ -397,6 +398,7 @@ impl Session<'_> {
     async fn add_admin(&self, name: Name, path: &Path, is_offline: bool) -> Result<String, Error> {
         check_creatable(path)?;
         let credential = if is_offline {
+            check_offline_name(self.context, &name).await?;
             AdminCredential::issue(&self.context.state_directory, name)?
         } else {
             let key = SigningKey::generate(&mut rand::rng());

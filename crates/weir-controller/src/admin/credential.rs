@@ -21,7 +21,8 @@ use super::{
     certificate::AdminCertificate,
 };
 use crate::{
-    error::Error,
+    error::{Error, refuse_input},
+    identities::check_unreserved,
     key_file::{KeyFile, split_path},
     transaction::create_serial_number,
 };
@@ -44,6 +45,7 @@ impl AdminCredential {
     /// Signs a credential with the key in a controller's `state_directory`, without the database. Its first use
     /// records it and revokes any older credential of that name.
     pub fn issue(state_directory: &StateDirectory, name: Name) -> Result<Self, Error> {
+        check_unreserved(&name).map_err(|message| refuse_input(None, message))?;
         let (authority, key) = (KeyFile::load(state_directory)?.authority, SigningKey::generate(&mut rand::rng()));
         let certificate =
             AdminCertificate::new(&authority, name, create_serial_number(0), key.verifying_key(), get_unix_seconds());

@@ -9,6 +9,7 @@ mod credential;
 mod csv_file;
 mod csv_quotes;
 mod handler;
+mod offline;
 mod output;
 mod output_file;
 

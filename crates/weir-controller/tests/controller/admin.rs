@@ -203,6 +203,60 @@ async fn admin_credentials_are_added_revoked_and_replaced() {
 }
 
 #[tokio::test]
+async fn offline_admin_gets_no_name_that_the_controller_would_refuse() {
+    let mut network = Network::start().await;
+    network.add_node("ada").await;
+    network.invite("bo cy").await;
+    network.run_admin("revoke cy").await.unwrap();
+    for is_stopped in [false, true] {
+        if is_stopped {
+            network.stop_replica(0).await;
+        }
+        for (name, expected) in [
+            ("ada", "name of a technician"),
+            ("bo", "name of a technician"),
+            ("relay-0", "name of a relay"),
+            ("york-0", "name of a connector"),
+            ("0+@a", "reserved"),
+        ] {
+            let error = network.run_admin(&format!("add-admin {name} --offline --output @new")).await.unwrap_err();
+            assert!(error.contains(expected), "{error}");
+        }
+    }
+    network.run_admin("add-admin cy --offline --output @new").await.unwrap();
+    fs::rename(network.get_path("new"), network.get_path("admin")).unwrap();
+    network.start_replica(0).await;
+    network.run_admin("skip-catch-up").await.unwrap();
+    assert_eq!(network.get_state("cy").await, "enrolled");
+}
+
+#[tokio::test]
+async fn offline_admin_needs_no_database() {
+    let mut network = Network::start().await;
+    let (database_path, copy_path) =
+        (network.get_path("replica-0/controller.db"), network.get_path("replica-0/published-directory"));
+    let has_relay = async || fs::read(&copy_path).is_ok_and(|bytes| bytes.windows(7).any(|it| it == b"relay-0"));
+    wait_until("the replica saves the topology", has_relay).await;
+    network.stop_replica(0).await;
+    fs::remove_file(&database_path).unwrap();
+    let error = network.run_admin("add-admin relay-0 --offline --output @new").await.unwrap_err();
+    assert!(error.contains("name of a relay"), "{error}");
+    fs::remove_file(copy_path).unwrap();
+    network.run_admin("add-admin grace --offline --output @new").await.unwrap();
+    assert!(!database_path.exists());
+}
+
+#[tokio::test]
+async fn init_refuses_a_reserved_admin_name() {
+    let network = Network::start().await;
+    let mut context = network.create_admin_context();
+    (context.admin.credential, context.state_directory) = (None, network.get_state_directory("other"));
+    let error = network.run_admin_as(&context, "init --address localhost:443 --name 0+@a").await.unwrap_err();
+    assert!(error.contains("reserved"), "{error}");
+    assert!(!network.get_path("other/network-key").exists());
+}
+
+#[tokio::test]
 async fn admin_credential_is_renewed_by_use_and_expires_without_it() {
     let network = Network::start_with(1, |config| config.admin_credential_lifetime = Duration::from_secs(5)).await;
     let mut context = network.create_admin_context();

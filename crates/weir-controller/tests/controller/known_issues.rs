@@ -54,6 +54,16 @@ async fn lost_enrollments_without_a_session_count_against_the_revocation_limit()
 }
 
 #[tokio::test]
+#[should_panic(expected = "the enrollment of the hidden row is revoked")]
+async fn lost_enrollment_without_a_session_between_quotes_is_not_revoked() {
+    let (network, mut relay, [laptop]) = start_with_lost_enrollments(["bo"]).await;
+    fs::write(network.get_path("staff.csv"), "user,groups,note\nada,field,\"away\nbo,field\"\n").unwrap();
+    let _ = network.run_admin("sync @staff.csv --yes").await;
+    relay.synchronize_directory().await;
+    assert!(relay.admit_node(&laptop).is_ok(), "the enrollment of the hidden row is revoked");
+}
+
+#[tokio::test]
 #[should_panic(expected = "the retired key has changed the directory")]
 async fn directory_that_a_key_signs_after_its_retirement_is_not_merged() {
     let mut network = Network::start().await;
@@ -75,16 +85,12 @@ async fn directory_that_a_key_signs_after_its_retirement_is_not_merged() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the token lacks the name's groups")]
-async fn lost_invitation_with_the_groups_of_a_newer_backup_keeps_them() {
-    let mut network = Network::start().await;
-    let mut relay = network.add_node("relay-0").await;
-    network.run_admin("backup @older.db").await.unwrap();
-    network.invite("bo --group field").await;
-    network.run_admin("backup @newer.db").await.unwrap();
-    restore_and_recover(&mut network, &mut relay, Some("older.db")).await;
-    network.invite("bo --group field").await;
-    restore_and_recover(&mut network, &mut relay, Some("newer.db")).await;
-    let reply = network.query_admin("invite bo").await;
-    assert_eq!(reply["tokens"][0]["groups"][0], "field", "the token lacks the name's groups");
+#[should_panic(expected = "a technician's name gets an admin credential")]
+async fn offline_admin_gets_no_invited_name_without_the_database() {
+    let network = Network::start().await;
+    network.invite("bo").await;
+    let mut context = network.create_admin_context();
+    context.controller.database = Some(format!("sqlite://{}", network.get_path("absent.db").display()));
+    let result = network.run_admin_as(&context, "add-admin bo --offline --output @new").await;
+    assert!(result.is_err(), "a technician's name gets an admin credential");
 }

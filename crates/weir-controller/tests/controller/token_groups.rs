@@ -186,3 +186,48 @@ async fn groups_repeated_before_a_merge_replace_those_of_a_newer_backup() {
     restore_and_recover(&mut network, &mut relay, Some("newer.db")).await;
     assert_eq!(network.query_admin("invite bo").await["tokens"][0]["groups"], json!([]));
 }
+
+#[tokio::test]
+async fn lost_invitation_with_the_groups_of_a_newer_backup_keeps_them() {
+    let cases = [
+        ("bo", &["field"][..], json!(["field"])),
+        ("cy", &["ops", "field"], json!(["field"])),
+        ("di", &["field", "ops"], json!([])),
+        ("ed", &["field,ops"], json!([])),
+    ];
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    network.run_admin("backup @older.db").await.unwrap();
+    network.invite("bo cy di ed --group field").await;
+    network.run_admin("backup @newer.db").await.unwrap();
+    restore_and_recover(&mut network, &mut relay, Some("older.db")).await;
+    for (name, invitations, _) in &cases {
+        for groups in *invitations {
+            network.invite(&format!("{name} --group {groups}")).await;
+        }
+    }
+    restore_and_recover(&mut network, &mut relay, Some("newer.db")).await;
+    for (name, _, expected) in cases {
+        assert_eq!(network.query_admin(&format!("invite {name}")).await["tokens"][0]["groups"], expected, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn unmarked_groups_repeated_before_a_merge_replace_those_of_a_newer_backup() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    network.invite("bo cy --group field").await;
+    // Only `cy` gets an entry in the directory.
+    network.run_admin("set-groups cy field").await.unwrap();
+    network.run_admin("backup @older.db").await.unwrap();
+    restore_and_recover(&mut network, &mut relay, Some("older.db")).await;
+    network.invite("bo cy --group ops").await;
+    network.run_admin("backup @newer.db").await.unwrap();
+    restore_and_fork(&mut network, &mut relay, Some("older.db")).await;
+    network.invite("bo cy --group field").await;
+    for (backup, expected) in [("newer.db", json!([])), ("older.db", json!(["field"]))] {
+        restore_and_recover(&mut network, &mut relay, Some(backup)).await;
+        let tokens = &network.query_admin("invite bo cy").await["tokens"];
+        assert_eq!([&tokens[0]["groups"], &tokens[1]["groups"]], [&expected, &json!(["field"])], "{backup}");
+    }
+}

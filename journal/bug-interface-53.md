@@ -1,0 +1,19 @@
+# interface-53: `add-admin --offline` issues a credential that is refused
+
+Status: partly fixed
+
+Found by a model, and reproduced by a model developer.
+
+**How it showed.** For the name of a technician, a relay or a connector, or a reserved one, the command exited with 0. The controller then refused the credential. `init --name` also accepted a reserved name.
+
+**Cause.** Only the credential's first use checked the name.
+
+**Fix.** The command applies the same check to the database, which it neither creates nor migrates. If it cannot read the database, it uses the replica's copy of the directory, and says that the check is incomplete. That copy lacks the names that are only invited, and a start from `network-key` alone has no copy. Such a name still gets a credential that is refused, since the command must work without a database.
+
+**Failed attempts.** Loading the name's whole record failed on the schemas of 05f4764 and cdf109b, so the query uses only the columns that every release has.
+
+**Test.** `offline_admin_gets_no_name_that_the_controller_would_refuse`, `offline_admin_needs_no_database` and `init_refuses_a_reserved_admin_name` of weir-controller's `admin`, which fail without the fix. `known_issues::offline_admin_gets_no_invited_name_without_the_database` shows the remainder.
+
+**Rerun.** A new script shows the bug on real processes before the fix. It holds with SQLite and a running or stopped controller, with PostgreSQL, and on the databases of both earlier releases. With PostgreSQL stopped or frozen, it shows the remainder.
+
+**Cost.** The command waits up to 30 s for a database that does not answer.
