@@ -29,9 +29,12 @@ const POSTGRESQL_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '10
     SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
 /// Only the holder of the write lock has a transaction id and waits for its client. The server cannot tell a frozen
 /// client from one that computes or sends a large statement, so a heartbeat extends the wait to the idle timeout.
+/// A migration holds its advisory lock outside transactions too, where the server's timeout does not apply.
 const TERMINATE_STALLED_WRITER: &str = "SELECT pid FROM pg_stat_activity AS writer \
     WHERE CASE WHEN datname = current_database() \
-    AND application_name = 'weir-controller' AND backend_xid IS NOT NULL AND wait_event_type = 'Client' \
+    AND application_name = 'weir-controller' AND wait_event_type = 'Client' \
+    AND (backend_xid IS NOT NULL OR (state_change < clock_timestamp() - interval '10 seconds' \
+        AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory'))) \
     AND state_change < clock_timestamp() - $1 * interval '1 second' \
     AND (state_change < clock_timestamp() - interval '10 seconds' OR NOT EXISTS (SELECT FROM pg_stat_activity \
         WHERE application_name = 'weir-heartbeat ' || writer.pid \
@@ -44,6 +47,8 @@ const STOP_LOGGING_SESSIONS: &str = "DO $$ BEGIN \
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a write may be silent while an admin waits for the lock.
 const URGENT_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The server's own timeout does not cover a replica that stops while it receives rows.
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Rows per statement.
 const BATCH_SIZE: usize = 128;
 
@@ -63,13 +68,18 @@ impl Database {
     /// Connects and brings the schema up to date.
     pub async fn open(config: &ControllerConfig, state_directory: &StateDirectory) -> Result<Self, Error> {
         let database = Self::connect(config, state_directory).await?;
-        sqlx::migrate!().run(&database.pool).await.map_err(sqlx::Error::from)?;
-        let query = sqlx::query("UPDATE network SET upgraded_at = $1 WHERE upgraded_at = 0");
-        query.bind(weir_enrollment::get_unix_seconds() as i64).execute(&database.pool).await?;
-        if !database.is_sqlite {
-            sqlx::raw_sql(STOP_LOGGING_SESSIONS).execute(&database.pool).await?;
-        }
+        database.preempt_writers_after(STALL_TIMEOUT, database.migrate_schema()).await?;
         Ok(database)
+    }
+
+    async fn migrate_schema(&self) -> Result<(), Error> {
+        sqlx::migrate!().run(&self.pool).await.map_err(sqlx::Error::from)?;
+        let query = sqlx::query("UPDATE network SET upgraded_at = $1 WHERE upgraded_at = 0");
+        query.bind(weir_enrollment::get_unix_seconds() as i64).execute(&self.pool).await?;
+        if !self.is_sqlite {
+            sqlx::raw_sql(STOP_LOGGING_SESSIONS).execute(&self.pool).await?;
+        }
+        Ok(())
     }
 
     /// Connects and leaves the schema as it is.

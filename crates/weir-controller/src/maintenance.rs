@@ -11,6 +11,7 @@ use weir_enrollment::{api::Refusal, get_unix_seconds};
 use crate::{
     catch_up::CatchUp,
     controller::{CONTROLLER_ACTOR, Controller},
+    database::STALL_TIMEOUT,
     error::Error,
     metrics::Metrics,
 };
@@ -20,8 +21,6 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// SQLite has no other replica, so its heartbeat only shows that writes succeed.
 const SQLITE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
-/// The server's own timeout does not cover a replica that stops while it receives rows.
-const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Frees the replica's lock from a database connection that has gone silent.
 const STEP_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_secs(1);

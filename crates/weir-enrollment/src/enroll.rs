@@ -9,7 +9,7 @@ use weir_transport::Dialer;
 use crate::{
     Client, Error, Token,
     api::{ENROLL_PATH, EnrollRequest},
-    renewal::save_grant,
+    renewal::{add_fallback_addresses, save_grant},
 };
 
 const PENDING_KEYS_FILE: &str = "enrollment";
@@ -62,7 +62,9 @@ async fn redeem_token(
         return Err(create_error(identity));
     }
     let request = EnrollRequest { name: token.name.clone(), secret: token.secret, keys: keys.public_keys() };
-    save_grant(state_directory, keys.clone(), client.send_request(ENROLL_PATH, &request, ENROLL_TIMEOUT).await?)
+    let (mut grant, address) = client.send_observed_request(ENROLL_PATH, &request, ENROLL_TIMEOUT, &|| ()).await?;
+    add_fallback_addresses(&mut grant, &token.controllers, &address);
+    save_grant(state_directory, keys, grant)
 }
 
 /// Returns keys that are already on disk, so that they survive a lost reply. A new token gets new keys, unless the

@@ -31,6 +31,7 @@ const MIN_REQUESTED_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Bounds the request rate of a node that is refused by relays however often it renews.
 const MAX_REQUESTED_RETRY_DELAY: Duration = Duration::from_secs(15);
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_FALLBACK_ADDRESS_COUNT: usize = 8;
 
 /// Spaces requested renewals. The delay grows only while they follow each other and bring no newer signing key.
 #[derive(Default)]
@@ -151,9 +152,21 @@ async fn request_renewal(
     let mut client = Client::for_node(dialer, identity, directory.as_ref());
     client.addresses.retain(|address| !controllers.contains(address));
     client.addresses.splice(..0, controllers);
-    let grant = client.send_request(RENEW_PATH, &held_version, RENEW_TIMEOUT).await?;
+    let (mut grant, address) = client.send_observed_request(RENEW_PATH, &held_version, RENEW_TIMEOUT, &|| ()).await?;
+    add_fallback_addresses(&mut grant, &identity.controllers, &address);
     let (identity, directory) = split_grant(identity.keys.clone(), grant);
     Ok(Renewal { state_directory: state_directory.clone(), identity, directory, received_at: get_unix_seconds() })
+}
+
+/// Keeps `reply_address` and the node's `previous` addresses, unless both they and `grant` have `reply_address`. A node
+/// with only a mistyped address could never receive the correction.
+pub(crate) fn add_fallback_addresses(grant: &mut Grant, previous: &[String], reply_address: &String) {
+    if grant.controllers.contains(reply_address) && previous.contains(reply_address) {
+        return;
+    }
+    let addresses = std::iter::once(reply_address).chain(previous.iter().filter(|address| *address != reply_address));
+    let fallbacks = addresses.filter(|address| !grant.controllers.contains(address)).take(MAX_FALLBACK_ADDRESS_COUNT);
+    grant.controllers.extend(fallbacks.cloned().collect::<Vec<_>>());
 }
 
 /// A credential that a controller has issued, and now counts as the node's.

@@ -1,5 +1,5 @@
-//! Checks the addresses of the next relay on the ring after they change. Open links outlast such a change, so nothing
-//! else would show that new links fail.
+//! Checks the addresses of the next relay on the ring after they change or it enrolls. Open links outlast a change, and
+//! a new relay dials its own, so nothing else would show that links to it fail.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -61,6 +61,7 @@ async fn save_changed_relays(state_directory: StateDirectory, names: BTreeSet<Na
 
 fn find_changed_relays<'a>(previous: &Directory, current: &'a Directory) -> impl Iterator<Item = &'a Name> {
     current.enrolled_relays().filter_map(|(name, relay)| {
-        (previous.contents().relays.get(name.as_str())?.addresses != relay.addresses).then_some(name)
+        let enrolled = previous.contents().relays.get(name.as_str()).filter(|it| it.keys.is_some());
+        enrolled.is_none_or(|it| it.addresses != relay.addresses).then_some(name)
     })
 }

@@ -151,15 +151,18 @@ async fn fetch_directories(
 }
 
 /// Clients spread their renewals over minutes. Relays and connectors are few, and a retirement that found one with its
-/// old credential would close its links.
+/// old credential would close its links. They also renew to store a new controller address, which must outlast a
+/// directory with a mistyped one.
 async fn renew_after_rotations(
     identity: watch::Receiver<Arc<Identity>>,
     mut directories: watch::Receiver<Option<Arc<Directory>>>,
     renew_now: Arc<Notify>,
 ) {
     while directories.changed().await.is_ok() {
-        let newest_index = directories.borrow().as_ref().map_or(0, |directory| directory.head().chain.newest_index());
-        if newest_index > identity.borrow().signed_credential.key_index {
+        let (identity, Some(directory)) = (identity.borrow().clone(), directories.borrow().clone()) else { continue };
+        if directory.head().chain.newest_index() > identity.signed_credential.key_index
+            || directory.head().controllers.iter().any(|address| !identity.controllers.contains(address))
+        {
             renew_now.notify_one();
         }
     }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use sqlx::{Connection, PgConnection};
+use sqlx::{Connection, PgConnection, migrate::Migrate};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -121,6 +121,18 @@ async fn invitation_preempts_a_frozen_write() {
     sqlx::raw_sql(statements).execute(&mut writer).await.unwrap();
     // The maintenance would end the write after 10 s.
     timeout(Duration::from_secs(9), network.invite("ada")).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replica_starts_beside_one_that_froze_in_its_migration() {
+    let database = PostgreSql::start(reserve_address());
+    let mut network = Network::start_with(1, |config| config.database = Some(database.get_url())).await;
+    network.stop_replica(0).await;
+    let mut migrator = PgConnection::connect(&database.get_url()).await.unwrap();
+    sqlx::raw_sql("SET application_name = 'weir-controller'").execute(&mut migrator).await.unwrap();
+    migrator.lock().await.unwrap();
+    timeout(Duration::from_secs(60), network.start_replica(0)).await.unwrap();
+    network.run_admin("revoke --force ada").await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

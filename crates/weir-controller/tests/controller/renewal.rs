@@ -154,3 +154,24 @@ async fn simultaneous_renewals_share_their_writes() {
     let write_count = create_query().fetch_one(&pool).await.unwrap() - previous_count;
     assert!(write_count < nodes.len() as i64, "{write_count} writes");
 }
+
+#[tokio::test]
+async fn mistyped_controller_address_can_be_corrected_after_enrollments_and_renewals() {
+    let network = Network::start().await;
+    let (mut connector, token) = (network.add_node("york-0").await, network.invite("ada").await);
+    let set_address = async |address: std::net::SocketAddr| {
+        network.apply_topology(&format!("controllers = ['{address}']\n{TOPOLOGY}")).await.unwrap();
+    };
+    set_address(reserve_address()).await;
+    let mut ada = network.enroll(&token, "ada").await.unwrap();
+    for address in [reserve_address(), network.addresses[0]] {
+        set_address(address).await;
+        connector.synchronize_directory().await;
+        connector.state_directory.save_directory(&connector.directory).unwrap();
+        connector.renew_identity().await.unwrap();
+        ada.renew_identity().await.unwrap();
+    }
+    for node in [connector, ada] {
+        assert_eq!(node.identity.controllers, [network.addresses[0].to_string()]);
+    }
+}

@@ -116,3 +116,48 @@ fn closed_address_is_still_reported_after_the_relays_restart() {
     });
     wait_until("the address is reported again", || network.query_admin(&["status"])["problems"] == expected);
 }
+
+/// Revokes the relay, and enrolls and starts it again with `address` in the topology.
+fn enroll_relay_at(network: &mut DevNetwork, index: usize, address: std::net::SocketAddr) {
+    let name = format!("relay-{index}");
+    network.get_node(&name).kill();
+    network.run_admin(&["revoke", &name]);
+    let version = network.apply_topology(|it| it["relay"][index]["addresses"] = vec![address.to_string()].into());
+    let running_relays = network.select_nodes("relay").into_iter().filter(|relay| relay.is_running());
+    running_relays.for_each(|relay| relay.wait_for_saved_directory(version));
+    let token = network.run_admin(&["invite", &name, "--re-enroll"]);
+    read_output(&mut network.get_node(&name).create_command(&["enroll", token.trim()]));
+    network.restart_node(&name);
+}
+
+#[test]
+fn closed_address_of_a_new_relay_is_reported() {
+    let ((closed_address, _lock), mut network) = (reserve_address(), start_network(&["--relays=4"]));
+    enroll_relay_at(&mut network, 0, closed_address);
+    let has_problem = |network: &DevNetwork| {
+        network.query_admin(&["status"])["problems"]["relays unreachable at their new addresses"] == json!(["relay-0"])
+    };
+    wait_until("the address is reported", || has_problem(&network));
+    let address = network.get_node("relay-0").listen.unwrap();
+    network.apply_topology(|topology| topology["relay"][0]["addresses"] = vec![address.to_string()].into());
+    wait_until("the report ends", || !has_problem(&network));
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the closed address is not reported")]
+    fn closed_address_is_reported_by_a_relay_that_enrolled_later() {
+        let ((closed_address, _lock), mut network) = (reserve_address(), start_network(&["--relays=3"]));
+        ["relay-1", "relay-2"].iter().for_each(|name| network.get_node(name).kill());
+        network.apply_topology(|topology| topology["relay"][0]["addresses"] = vec![closed_address.to_string()].into());
+        for index in [1, 2] {
+            let address = network.get_node(&format!("relay-{index}")).listen.unwrap();
+            enroll_relay_at(&mut network, index, address);
+        }
+        std::thread::sleep(std::time::Duration::from_secs(5));
+        let names = &network.query_admin(&["status"])["problems"]["relays unreachable at their new addresses"];
+        assert_eq!(*names, json!(["relay-0"]), "the closed address is not reported");
+    }
+}

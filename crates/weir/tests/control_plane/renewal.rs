@@ -165,3 +165,24 @@ mod known_issues {
         network.open_stream(0, "echo").expect("no stream opens after the credentials have expired");
     }
 }
+
+#[test]
+fn mistyped_controller_address_can_be_corrected_after_a_move() {
+    let mut network = start_network(&["--relays=3"]);
+    let locks = [reserve_address(), reserve_address()];
+    let [address, closed_address] = locks.each_ref().map(|(address, _)| address.to_string());
+    let set_address = |network: &DevNetwork, address: &str| {
+        let version = network.apply_topology(|it| drop(it.insert("controllers".into(), vec![address].into())));
+        network.wait_for_saved_directories(version);
+    };
+    set_address(&network, &address);
+    network.get_node(CONTROLLER).kill();
+    edit_table(&network.get_node(CONTROLLER).config, |it| it["controller"]["listen"] = address.clone().into());
+    network.restart_node(CONTROLLER);
+    wait_until("every relay and connector has the address in its identity", || {
+        network.select_infrastructure().iter().all(|node| node.load_identity().controllers.contains(&address))
+    });
+    wait_until("the controller has caught up", || network.get_node(CONTROLLER).read_role_metric("ready") == 1);
+    set_address(&network, &closed_address);
+    set_address(&network, &address);
+}
