@@ -190,12 +190,8 @@ impl Transaction<'_> {
             }
             let minimum_generation = self.create_generation(name, records.get(name));
             // The directory forgets the groups, so the rows must have them for a later `invite --re-enroll`.
-            if let Some(record) = records.get(name)
-                && let Some(groups) = record.get_reissue_groups(&self.base, self.contents(), name)
-                && record.get_newest_subject().is_some_and(|subject| subject.groups != groups)
-            {
-                outdated.push(record.clone().with_groups(groups));
-            }
+            outdated
+                .extend(records.get(name).and_then(|it| it.adopt_reissue_groups(&self.base, self.contents(), name)));
             self.contents_mut().identities.insert(name.clone(), IdentityOverride { minimum_generation, groups: None });
             self.set_node_keys(name, None);
             self.record_edit(Field::Revocation(name));

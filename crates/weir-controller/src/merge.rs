@@ -48,6 +48,7 @@ impl<'a> Merge<'a, '_> {
         let published = merged.identities.clone();
         self.add_private_entries(merged);
         self.merge_identities(merged, &aliases).await?;
+        self.apply_marks_to_revoked_names().await?;
         self.apply_cutoff(merged, self.own, self.other).await?;
         self.apply_cutoff(merged, self.other, self.own).await?;
         self.replace_group_ids(merged, &aliases).await?;
@@ -232,6 +233,25 @@ impl<'a> Merge<'a, '_> {
             }
         }
         save_lost_enrollments(self.transaction.connection(), &lost_enrollments).await?;
+        save_records(self.transaction.connection(), edited).await
+    }
+
+    /// A revocation ends a mark, and leaves the marked groups in the rows. This does so for marks that it could not know.
+    async fn apply_marks_to_revoked_names(&mut self) -> Result<(), Error> {
+        let (own, other) = (&self.own.contents, &self.other.contents);
+        let has_new_mark = |(name, _, entry): &(&Name, u64, Option<&IdentityOverride>)| {
+            entry.is_some_and(|it| it.groups.is_none())
+                && other.find_token_groups_mark(name) > Some(own.get_token_groups_generation(name))
+        };
+        let revocations = own.identities.iter_differences(&other.identities).filter(has_new_mark);
+        let names: Vec<_> = revocations.map(|(name, ..)| name.clone()).collect();
+        let mut edited = Vec::new();
+        for (name, record) in load_records(self.transaction.connection(), Some(&names)).await? {
+            // A mark does not apply to an enrollment, and the other branch's entry may be older than that.
+            if !record.has_credential(other.identities.get(name.as_str())) {
+                edited.extend(record.adopt_reissue_groups(self.other, other, &name));
+            }
+        }
         save_records(self.transaction.connection(), edited).await
     }
 

@@ -175,6 +175,12 @@ impl Record {
         }
     }
 
+    /// Returns a copy with the groups of [`Self::get_reissue_groups`], if the newest row has others.
+    pub fn adopt_reissue_groups(&self, snapshot: &Snapshot, contents: &Contents, name: &Name) -> Option<Self> {
+        let groups = self.get_reissue_groups(snapshot, contents, name)?;
+        (self.get_newest_subject()?.groups != groups).then(|| self.clone().with_groups(groups))
+    }
+
     /// Returns whether the name has an unrevoked credential, which after a restoration only `published` may show.
     pub fn has_credential(&self, published: Option<&IdentityOverride>) -> bool {
         let minimum_generation = published.map_or(0, |it| it.minimum_generation);

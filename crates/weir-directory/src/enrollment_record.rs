@@ -210,11 +210,15 @@ impl Contents {
     /// Records that the groups of the name's token were set at `generation`, although its entry has not changed. `tag`
     /// identifies the name and the groups. It must be a MAC, because nodes could otherwise guess the groups.
     pub fn mark_token_groups(&mut self, name: &Name, generation: u64, tag: &[u8]) {
-        let mark = format_fingerprint(TOKEN_GROUPS_PREFIX, name);
-        let previous = self.get_minimum_generation(&mark).max(self.get_minimum_generation(&format_cleared_mark(name)));
-        for entry_name in [mark, format_fingerprint(TOKEN_GROUPS_PREFIX, &tag)] {
-            self.set_reserved_entry(&entry_name, generation.max(previous + 1));
-        }
+        let generation = generation.max(self.get_token_groups_generation(name) + 1);
+        self.set_reserved_entry(&format_fingerprint(TOKEN_GROUPS_PREFIX, name), generation);
+        self.set_reserved_entry(&format_fingerprint(TOKEN_GROUPS_PREFIX, &tag), generation);
+    }
+
+    /// Returns the newest generation at which a mark for `name` was made or cleared.
+    pub fn get_token_groups_generation(&self, name: &Name) -> u64 {
+        let generation = self.get_minimum_generation(&format_fingerprint(TOKEN_GROUPS_PREFIX, name));
+        generation.max(self.get_minimum_generation(&format_cleared_mark(name)))
     }
 
     /// Returns whether the mark at `generation` was made with `tag`.

@@ -231,3 +231,21 @@ async fn unmarked_groups_repeated_before_a_merge_replace_those_of_a_newer_backup
         assert_eq!([&tokens[0]["groups"], &tokens[1]["groups"]], [&expected, &json!(["field"])], "{backup}");
     }
 }
+
+#[tokio::test]
+async fn revocation_before_a_merge_keeps_no_groups_that_a_lost_invitation_replaced() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    network.invite("bo cy di --group ops").await;
+    network.run_admin("backup @backup.db").await.unwrap();
+    restore_and_recover(&mut network, &mut relay, Some("backup.db")).await;
+    network.invite("bo di --group field").await;
+    network.invite("cy --group ops").await;
+    restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+    network.run_admin("set-groups di ops").await.unwrap();
+    network.run_admin("revoke bo cy di").await.unwrap();
+    relay.synchronize_directory().await;
+    assert!(network.run_admin("invite bo --re-enroll").await.unwrap_err().contains("needs --group"));
+    let tokens = &network.query_admin("invite cy di --re-enroll").await["tokens"];
+    assert_eq!([&tokens[0]["groups"], &tokens[1]["groups"]], [&json!(["ops"]); 2]);
+}

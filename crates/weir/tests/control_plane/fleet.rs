@@ -117,10 +117,9 @@ fn closed_address_is_still_reported_after_the_relays_restart() {
     wait_until("the address is reported again", || network.query_admin(&["status"])["problems"] == expected);
 }
 
-/// Revokes the relay, and enrolls and starts it again with `address` in the topology.
+/// Revokes a stopped relay, and enrolls and starts it again with `address` in the topology.
 fn enroll_relay_at(network: &mut DevNetwork, index: usize, address: std::net::SocketAddr) {
     let name = format!("relay-{index}");
-    network.get_node(&name).kill();
     network.run_admin(&["revoke", &name]);
     let version = network.apply_topology(|it| it["relay"][index]["addresses"] = vec![address.to_string()].into());
     let running_relays = network.select_nodes("relay").into_iter().filter(|relay| relay.is_running());
@@ -133,6 +132,7 @@ fn enroll_relay_at(network: &mut DevNetwork, index: usize, address: std::net::So
 #[test]
 fn closed_address_of_a_new_relay_is_reported() {
     let ((closed_address, _lock), mut network) = (reserve_address(), start_network(&["--relays=4"]));
+    network.get_node("relay-0").kill();
     enroll_relay_at(&mut network, 0, closed_address);
     let has_problem = |network: &DevNetwork| {
         network.query_admin(&["status"])["problems"]["relays unreachable at their new addresses"] == json!(["relay-0"])
