@@ -246,9 +246,12 @@ fn connect_reports_its_offset_if_the_output_closes_before_the_input_ends() {
             fixture.get_client_node().kill();
         }
         let mut command = fixture.client.create_command(&["connect", "app"]);
-        let mut process = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()));
-        let mut service = fixture.app.accept_connection();
-        drop(process.0.stdout.take());
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        command.stdin(Stdio::piped()).stdout(writer.try_clone().unwrap()).stderr(Stdio::piped());
+        let (mut process, mut service) = (Process::spawn(&mut command), fixture.app.accept_connection());
+        drop(reader);
+        // A parallel test's child process has a copy of `reader` until its exec.
+        wait_until("the pipe has no reader", || writer.write(b"a").is_err());
         service.write_all(b"progress").unwrap();
         let error = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
         assert!(error.contains("cannot write standard output") && error.contains("confirmed_offset=0]"), "{error}");

@@ -208,6 +208,8 @@ pub fn fill_buffers(stream: &mut TcpStream) {
 
 pub fn reset_connection(stream: TcpStream) {
     rustix::net::sockopt::set_socket_linger(&stream, Some(std::time::Duration::ZERO)).unwrap();
+    // The close alone sends nothing while a parallel test's child process has a copy of the descriptor, until its exec.
+    _ = weir_transport::platform::disconnect_socket((&stream).into());
 }
 
 /// The endpoint that reads the bytes is paused meanwhile, so that it finds them all, with the urgent mark among them.
