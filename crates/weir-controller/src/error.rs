@@ -31,6 +31,8 @@ pub enum Error {
     AuditLogAltered { altered: Vec<u64>, missing_count: u64 },
     #[error("not confirmed, so nothing was changed")]
     Cancelled,
+    #[error("these changes were made before the command failed:\n{changes}{error}")]
+    FailedAfterChanges { changes: String, error: Box<Self> },
     #[error("the controller's reply does not match the request")]
     UnexpectedReply,
     #[error("invalid configuration: {0}")]

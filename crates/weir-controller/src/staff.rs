@@ -113,6 +113,10 @@ impl Controller {
                 let message = format!("changes made: {changed_count}; {}", Refusal::Superseded);
                 Err(refuse_input(None, message).into())
             }
+            // The rows were valid for the plan, and a refusal of rows would mean that nothing has changed.
+            Err(Error::Refused(refusal @ Refusal::InvalidLines(_))) => {
+                Err(refuse_input(None, format!("this command was interrupted, so run it again; {refusal}")).into())
+            }
             result => Ok(AdminReply::Synced(SyncReply { is_applied: true, tokens: result?, ..reply })),
         }
     }

@@ -22,7 +22,7 @@ use super::{
     },
     arguments::{AdminArgs, AdminCommand, ApprovalArgs, InviteArgs, RosterArgs, SyncArgs},
     credential::AdminCredential,
-    csv_file::{format_tokens, list_quoted_names, parse_roster},
+    csv_file::{format_tokens, list_alternative_rows, list_quoted_names, parse_roster},
     offline::check_offline_name,
     output::{
         abbreviate_names, format_change_count, format_changes, format_json, format_losses, format_rows,
@@ -36,6 +36,7 @@ use crate::{
     error::{Error, refuse_input},
     identities::join_names,
     key_file::{self, KeyFile},
+    topology::Change,
 };
 
 const DEFAULT_CREDENTIAL_FILE: &str = "admin-credential";
@@ -44,6 +45,8 @@ const KEY_FILE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The further wait if the command cannot read the database, whose password only the replica may have.
 const KEY_FILE_FALLBACK_TIMEOUT: Duration = Duration::from_secs(5);
 const KEY_FILE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a failed `sync` waits for the list of its committed changes.
+const PROGRESS_QUERY_TIMEOUT: Duration = Duration::from_secs(20);
 const UNGROUPED_WARNING: &str = "In no group, and so unable to reach any service";
 
 /// The `[admin]` table.
@@ -74,15 +77,20 @@ pub async fn run(args: AdminArgs, context: &AdminContext, output: &mut (dyn Writ
         is_json: args.json,
         command_id,
         preview_digest: None,
-        reported_change_count: 0,
+        committed_changes: Vec::new(),
         has_failed_over: AtomicBool::new(false),
         has_tokens_in_output: false,
     };
-    let text = session.execute_command(args.command).await?;
-    match output.write_all(text.as_bytes()).and_then(|()| output.flush()) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe && !session.has_tokens_in_output => {}
-        result => result.map_err(Error::from_io("cannot write the output"))?,
-    }
+    let result = session.execute_command(args.command).await.and_then(|text| {
+        match output.write_all(text.as_bytes()).and_then(|()| output.flush()) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe && !session.has_tokens_in_output => Ok(()),
+            result => result.map_err(Error::from_io("cannot write the output")),
+        }
+    });
+    result.map_err(|error| match &session.committed_changes[..] {
+        [] => error,
+        changes => Error::FailedAfterChanges { changes: format_changes(changes), error: error.into() },
+    })?;
     if session.has_tokens_in_output {
         session.confirm_delivery().await;
     }
@@ -94,7 +102,8 @@ struct Session<'a> {
     is_json: bool,
     command_id: i64,
     preview_digest: Option<i64>,
-    reported_change_count: i64,
+    /// The changes of `sync` so far. A repetition would not show them, so any error includes them.
+    committed_changes: Vec<Change>,
     has_failed_over: AtomicBool,
     has_tokens_in_output: bool,
 }
@@ -237,7 +246,7 @@ impl Session<'_> {
         let file = args.csv.as_deref().unwrap_or(Path::new(""));
         let create_invitee = |name: &Name| Invitee { name: name.clone(), groups: groups.clone(), line: None };
         let roster = match &args.csv {
-            Some(file) => read_roster(file, &args.common)?,
+            Some(file) => self.parse_roster_file(file, &read_text(file)?, &args.common).await?,
             None => Roster { invitees: args.names.iter().map(create_invitee).collect(), errors: Vec::new() },
         };
         let allow_reissue = args.reissue || args.csv.is_none();
@@ -298,41 +307,40 @@ impl Session<'_> {
             args.max_revocations.or(args.approval.yes.then_some((roster.invitees.len() / 20).max(10)));
         let mut request =
             SyncRequest { max_revocations, roster, lifetime: *lifetime, allow_reinstatement: args.reinstate };
-        let mut earlier_changes = Vec::new();
-        let send_requests = async {
-            loop {
-                let response = self
-                    .send_request(AdminRequest::Sync { request: request.clone(), approval: approval.clone() })
-                    .await;
-                let reply = match response.map_err(name_file(&args.file))?.reply {
-                    AdminReply::Synced(reply) => reply,
-                    AdminReply::PartlySynced(changes) => {
-                        let revocation_count = changes.iter().filter(|change| change.after.is_none()).count();
-                        request.max_revocations =
-                            request.max_revocations.map(|limit| limit.saturating_sub(revocation_count));
-                        if let Approval::Exactly(approved) = &mut approval {
-                            let names: HashSet<_> = changes.iter().map(|change| &change.name).collect();
-                            approved.retain(|change| change.before.is_none() || !names.contains(&change.name));
-                        }
-                        self.reported_change_count += changes.len() as i64;
-                        earlier_changes.extend(changes);
-                        continue;
-                    }
-                    _ => return Err(Error::UnexpectedReply),
-                };
-                if reply.is_applied || args.approval.dry_run {
-                    return Ok(reply);
-                }
-                request_confirmation(format_changes(&reply.changes) + &format_staff_totals(&reply.changes))?;
-                approval = Approval::Exactly(reply.changes);
+        let mut reply = loop {
+            let response =
+                self.send_request(AdminRequest::Sync { request: request.clone(), approval: approval.clone() }).await;
+            if let Err(Error::Request(weir_enrollment::Error::Refused(refusal))) = &response
+                && !matches!(refusal, Refusal::InvalidLines(_))
+                && !args.approval.dry_run
+            {
+                self.fetch_committed_changes().await;
             }
+            let reply = match response.map_err(name_file(&args.file))?.reply {
+                AdminReply::Synced(reply) => reply,
+                AdminReply::PartlySynced(changes) => {
+                    let revocation_count = changes.iter().filter(|change| change.after.is_none()).count();
+                    request.max_revocations =
+                        request.max_revocations.map(|limit| limit.saturating_sub(revocation_count));
+                    if let Approval::Exactly(approved) = &mut approval {
+                        let names: HashSet<_> = changes.iter().map(|change| &change.name).collect();
+                        approved.retain(|change| change.before.is_none() || !names.contains(&change.name));
+                    }
+                    self.committed_changes.extend(changes);
+                    continue;
+                }
+                _ => return Err(Error::UnexpectedReply),
+            };
+            if reply.is_applied || args.approval.dry_run {
+                break reply;
+            }
+            request_confirmation(format_changes(&reply.changes) + &format_staff_totals(&reply.changes))?;
+            approval = Approval::Exactly(reply.changes);
         };
-        let result = send_requests.await;
-        if result.is_err() && !earlier_changes.is_empty() {
-            eprint!("These changes were made before the attempt that failed:\n{}", format_changes(&earlier_changes));
+        reply.changes.splice(..0, self.committed_changes.drain(..));
+        if reply.is_applied {
+            self.committed_changes.clone_from(&reply.changes);
         }
-        let mut reply = result?;
-        reply.changes.splice(..0, earlier_changes);
         warn_about_names("Listed but revoked, and invited only with --reinstate", reply.revoked.iter());
         let mut text = format_changes(&reply.changes) + &format_staff_totals(&reply.changes);
         text += &format_change_count(reply.changes.len(), args.approval.dry_run);
@@ -349,10 +357,42 @@ impl Session<'_> {
         Ok(if self.is_json { format_json(&reply) } else { text })
     }
 
+    /// Adds the changes that a refused `sync` request has committed. Any dry run of this command returns them.
+    async fn fetch_committed_changes(&mut self) {
+        let roster = Roster { invitees: Vec::new(), errors: Vec::new() };
+        if let Ok(Ok(AdminReply::PartlySynced(changes))) =
+            timeout(PROGRESS_QUERY_TIMEOUT, self.preview_sync(roster)).await
+        {
+            self.committed_changes.extend(changes);
+        }
+    }
+
+    async fn preview_sync(&self, roster: Roster) -> Result<AdminReply, Error> {
+        let request = SyncRequest { roster, lifetime: None, allow_reinstatement: false, max_revocations: None };
+        Ok(self.send_request(AdminRequest::Sync { request, approval: Approval::DryRun }).await?.reply)
+    }
+
+    /// Adds an error for each row that an unquoted delimiter may have shifted.
+    async fn parse_roster_file(&self, path: &Path, text: &str, args: &RosterArgs) -> Result<Roster, Error> {
+        let roster = parse_roster(text, args.name_column.as_deref(), &args.groups);
+        let mut roster = roster.map_err(|refusal| Error::InvalidFile { path: path.into(), refusal })?;
+        let mut rows = list_alternative_rows(text, args.name_column.as_deref());
+        if !rows.is_empty() {
+            let AdminReply::Topology(entries) = self.send_request(AdminRequest::GetTopology).await?.reply else {
+                return Err(Error::UnexpectedReply);
+            };
+            let groups: HashSet<_> = entries.into_iter().filter(|it| it.kind == "group").map(|it| it.name).collect();
+            rows.retain(|row| row.groups.iter().all(|group| groups.contains(group)));
+            rows.dedup_by_key(|row| row.error.line);
+            roster.errors.extend(rows.into_iter().map(|row| row.error));
+        }
+        Ok(roster)
+    }
+
     /// Adds an error for each technician who would be revoked although stray quotes may have hidden their row.
     async fn read_staff_list(&self, path: &Path, args: &RosterArgs) -> Result<Roster, Error> {
         let text = read_text(path)?;
-        let mut roster = parse_roster_file(path, &text, args)?;
+        let mut roster = self.parse_roster_file(path, &text, args).await?;
         let mut lines: HashMap<_, _> = list_quoted_names(&text, args.name_column.as_deref()).into_iter().collect();
         for invitee in &roster.invitees {
             lines.remove(&invitee.name);
@@ -360,10 +400,7 @@ impl Session<'_> {
         if lines.is_empty() || !roster.errors.is_empty() {
             return Ok(roster);
         }
-        let request =
-            SyncRequest { roster: roster.clone(), lifetime: None, allow_reinstatement: false, max_revocations: None };
-        let response = self.send_request(AdminRequest::Sync { request, approval: Approval::DryRun }).await;
-        let AdminReply::Synced(preview) = response.map_err(name_file(path))?.reply else {
+        let AdminReply::Synced(preview) = self.preview_sync(roster.clone()).await.map_err(name_file(path))? else {
             return Err(Error::UnexpectedReply);
         };
         for name in preview.changes.iter().filter(|change| change.after.is_none()).map(|change| change.name.as_str()) {
@@ -456,7 +493,7 @@ impl Session<'_> {
             let options = RequestOptions {
                 command_id: Some(self.command_id),
                 preview_digest: self.preview_digest,
-                reported_change_count: Some(self.reported_change_count),
+                reported_change_count: Some(self.committed_changes.len() as i64),
                 has_failed_over: self.has_failed_over.fetch_or(is_failover, Ordering::Relaxed) || is_failover,
             };
             format!("{ADMIN_PATH}?{}", options.to_query())
@@ -549,15 +586,6 @@ fn request_confirmation(preview: String) -> Result<(), Error> {
 fn read_text(path: &Path) -> Result<String, Error> {
     let bytes = std::fs::read(path).map_err(Error::from_io(format!("cannot read {}", path.display())))?;
     Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
-}
-
-fn read_roster(path: &Path, args: &RosterArgs) -> Result<Roster, Error> {
-    parse_roster_file(path, &read_text(path)?, args)
-}
-
-fn parse_roster_file(path: &Path, text: &str, args: &RosterArgs) -> Result<Roster, Error> {
-    let roster = parse_roster(text, args.name_column.as_deref(), &args.groups);
-    roster.map_err(|refusal| Error::InvalidFile { path: path.into(), refusal })
 }
 
 fn warn_about_names<'a>(warning: &str, names: impl Iterator<Item = &'a Name>) {

@@ -6,6 +6,7 @@ use weir_enrollment::api::{LineError, Refusal};
 
 use super::{
     api::{Invitee, IssuedToken, Roster},
+    csv_delimiters::{AlternativeRow, find_alternative_rows},
     csv_quotes::{find_quoted_names, find_stray_quotes},
     output::format_time,
 };
@@ -65,6 +66,29 @@ impl Layout {
         let is_generic = normalize_header(&self.header[self.name_column]) == "name";
         self.header.iter().find(|header| is_generic && is_rival(normalize_header(header)))
     }
+
+    /// Returns the name column of what may be a second table beside the first.
+    fn find_second_table(&self, text: &str) -> Option<usize> {
+        let titles: Vec<_> = self.header.iter().map(normalize_header).collect();
+        // A spreadsheet may number a repeated header.
+        let get_stem = |column: usize| titles[column].trim_end_matches(char::is_numeric);
+        (0..titles.len()).filter(|column| *column != self.name_column).find(|&column| {
+            let between = column.min(self.name_column)..column.max(self.name_column);
+            let inner_count = self.group_columns.iter().filter(|it| between.contains(it)).count();
+            let has_own_groups = (1..self.group_columns.len()).contains(&inner_count);
+            let is_table = if get_stem(column) == get_stem(self.name_column) {
+                has_own_groups
+                    || titles[between].iter().any(String::is_empty)
+                    || (self.group_columns.is_empty() && titles[column] == titles[self.name_column])
+            } else {
+                has_own_groups && NAME_HEADERS.contains(&get_stem(column))
+            };
+            let has_other_name = |row: StringRecord| {
+                row.get(column).is_some_and(|name| !name.is_empty() && Some(name) != row.get(self.name_column))
+            };
+            is_table && read_rows(text, self.delimiter).skip(self.header_index + 1).flatten().any(has_other_name)
+        })
+    }
 }
 
 /// Every invitee also gets `common_groups`.
@@ -73,6 +97,14 @@ pub(super) fn parse_roster(text: &str, name_header: Option<&str>, common_groups:
     let layout = find_layout(text, name_header)?;
     if layout.group_columns.is_empty() && common_groups.is_empty() {
         let message = "the header has no `groups` column; add one or pass --group";
+        return Err(refuse_input(find_line(text, layout.header.position()), message));
+    }
+    if let Some(column) = layout.find_second_table(text) {
+        let message = format!(
+            "column {}, {:?}, may hold the names of a second table; move its rows below the first, or rename the column",
+            column + 1,
+            &layout.header[column]
+        );
         return Err(refuse_input(find_line(text, layout.header.position()), message));
     }
     if let Some(other) = layout.find_rival_column().filter(|_| name_header.is_none()) {
@@ -124,6 +156,12 @@ pub(super) fn parse_roster(text: &str, name_header: Option<&str>, common_groups:
 pub(super) fn list_quoted_names(text: &str, name_header: Option<&str>) -> Vec<(Name, u64)> {
     let text = &normalize_line_breaks(text);
     find_layout(text, name_header).map(|layout| find_quoted_names(text, &layout)).unwrap_or_default()
+}
+
+/// See [`find_alternative_rows`].
+pub(super) fn list_alternative_rows(text: &str, name_header: Option<&str>) -> Vec<AlternativeRow> {
+    let text = &normalize_line_breaks(text);
+    find_layout(text, name_header).map(|layout| find_alternative_rows(text, &layout)).unwrap_or_default()
 }
 
 /// The reader counts only line feeds as lines.

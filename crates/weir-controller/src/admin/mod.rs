@@ -6,6 +6,7 @@ mod authentication;
 mod certificate;
 mod command;
 mod credential;
+mod csv_delimiters;
 mod csv_file;
 mod csv_quotes;
 mod handler;

@@ -161,3 +161,116 @@ async fn row_of_only_a_name_between_quotes_is_not_revoked() {
     network.run_admin("sync @staff.csv --yes").await.unwrap();
     assert_eq!(network.get_state("bo").await, "invited");
 }
+
+/// `command` is `sync --dry-run` or `invite --csv`. A list without a groups column gets `--group`.
+async fn submit_list(network: &Network, command: &str, text: &str) -> Result<String, String> {
+    fs::write(network.get_path("staff.csv"), text).unwrap();
+    let option = if text.to_lowercase().contains("group") { "" } else { " --group field" };
+    network.run_admin(&format!("{command} @staff.csv{option}")).await
+}
+
+async fn assert_list_is_refused(network: &Network, text: &str, expected: &str) {
+    for command in ["sync --dry-run", "invite --csv"] {
+        let result = submit_list(network, command, text).await;
+        assert!(result.as_ref().is_err_and(|error| error.contains(expected)), "{text:?}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn tables_side_by_side_are_refused() {
+    let network = Network::start().await;
+    for text in [
+        "Field team,,,Ops team,\nUser,Groups,,User,Groups\nada,field,,bo,ops\n",
+        "Groups;User;Groups;Email\nfield;ada;ops;bo@x.org\n",
+        "User,Group,User2,Group2\nada,field,bo,ops\n",
+        "user,groups,,user\nada,field,,bo\n",
+        "user,user\nada,bo\n",
+    ] {
+        assert_list_is_refused(&network, text, "may hold the names of a second table").await;
+    }
+}
+
+#[tokio::test]
+async fn row_that_an_unquoted_delimiter_shifts_is_refused() {
+    let network = Network::start().await;
+    for (text, name, groups) in [
+        ("user,groups,\r\nada,field,ops\r\nbo,field,\r\n", "ada", "field ops"),
+        ("user,groups,phone\nada,field,ops,\nbo,field,123\n", "ada", "field ops"),
+        ("groups;user;phone\nfield;ops;ada;\nfield;bo;123\n", "ada", "field ops"),
+        ("user,team,groups\nada,North, Ops,\n", "ada", ""),
+        ("person,user,phone\nByron,Ada,abyron,\nBo Li,bo,123\n", "abyron", ""),
+        ("person,user,phone\nByron, Ada,abyron,\nLi, Bo,bli,\n", "abyron", ""),
+        ("person,user,phone,note\nByron, Ada, Jr,abyron,,\n", "abyron", ""),
+    ] {
+        let expected = format!("line 2: this may be the row of {name:?} with groups [{groups}]");
+        assert_list_is_refused(&network, text, &expected).await;
+    }
+}
+
+#[tokio::test]
+async fn repeated_headers_trailing_delimiters_and_notes_without_a_header_are_accepted() {
+    let network = Network::start().await;
+    let expected = submit_list(&network, "sync --dry-run", "user\nada\nbo\n").await.unwrap();
+    for text in [
+        "user,email,group,group\nada,a@x.org,field,\nbo,b@x.org,,field\n",
+        "id,user,groups,id,user\n1,ada,field,3,cy\n2,bo,field,3,cy\n",
+        "email,email 2\nada,a@x.org\nbo,\n",
+        "user,user\nada,ada\nbo,bo\n",
+        "user,groups,\nada,field,on leave\nbo,field,new\n",
+        "user,groups,team,\nada,field,Ops,new\nbo,field,Ops,\n",
+        "user,groups,team\nada,field,Ops,\nbo,field,Ops,\n",
+        "person,user,groups,phone\nByron,ada,field,123,\nLi,bo,field,456\n",
+        "person,user,groups\nByron,ada,field,\nLi,bo,field\n",
+        "person, user, phone\nByron, ada, 123,\nLi, bo, 456,\n",
+        "person,user,phone\nByron,ada,123,\nLi,bo,456,\nTotal,,,\n",
+    ] {
+        assert_eq!(submit_list(&network, "sync --dry-run", text).await.as_ref(), Ok(&expected), "{text:?}");
+    }
+}
+
+/// A trigger on the record of the revocation's batch causes the fault.
+#[tokio::test]
+async fn sync_that_fails_after_a_revocation_reports_it() {
+    for (statement, expected) in [
+        ("SELECT RAISE(FAIL, 'disk is full') WHERE (SELECT COUNT(*) FROM sync_progress) > 1", "cannot use its storage"),
+        ("DELETE FROM invitations WHERE name = 'ada'", "this command was interrupted"),
+    ] {
+        let network = Network::start().await;
+        network.run_admin("invite ada bo --group field").await.unwrap();
+        let trigger = format!("CREATE TRIGGER fault AFTER INSERT ON sync_progress BEGIN {statement}; END");
+        execute_sqlite(&network.get_path("replica-0/controller.db"), trigger.leak()).await;
+        let error = sync_rows(&network, "ada,ops", "--yes").await.unwrap_err();
+        assert!(error.contains("- technician bo") && !error.contains("~ technician ada"), "{error}");
+        assert!(error.contains(expected), "{error}");
+        assert_eq!(network.get_state("bo").await, "revoked");
+    }
+}
+
+#[tokio::test]
+async fn sync_that_cannot_write_its_output_reports_its_changes_in_the_error() {
+    use clap::{Args, FromArgMatches};
+    use weir_controller::admin::{self, AdminArgs};
+
+    let (network, mut full_output) = (Network::start().await, &mut [0u8; 0][..]);
+    network.invite("bo --group field").await;
+    let path = network.get_path("staff.csv");
+    fs::write(&path, "user,groups\nada,field\n").unwrap();
+    let command = AdminArgs::augment_args(clap::Command::new("admin"));
+    let args =
+        AdminArgs::from_arg_matches(&command.get_matches_from(["admin", "sync", "--yes", path.to_str().unwrap()]));
+    let error = admin::run(args.unwrap(), &network.create_admin_context(), &mut full_output).await.unwrap_err();
+    let error = error.to_string();
+    assert!(error.contains("- technician bo") && error.contains("cannot write the output"), "{error}");
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The row omits its last field, so it is also a well-formed row of `Ada`.
+    #[tokio::test]
+    #[should_panic(expected = "+ technician ada")]
+    async fn shifted_row_without_a_surplus_field_is_refused() {
+        let text = "person,user,phone\nByron, Ada,abyron\nBo Li,bo,123\n";
+        assert_list_is_refused(&Network::start().await, text, "line 2").await;
+    }
+}
