@@ -129,7 +129,7 @@ impl Client {
                     state.copies.stop_copying();
                 }
                 // The reply may be the one that a subflow's removal waits for.
-                let has_leaving = session.subflows.iter().any(|it| self.circuits[it.circuit].is_draining);
+                let has_leaving = session.subflows.iter().any(|it| self.is_draining(it.circuit));
                 let needs_review = (!is_overloaded && self.record_sample(now, key, circuit, rtt)) || has_leaving;
                 if !needs_review && self.sessions[key].copies.is_copying() == was_copying {
                     return;
@@ -442,6 +442,11 @@ impl Client {
                 self.defer_review(now, key);
             }
             self.wake_session(key, now);
+        } else if !session.is_routing_acknowledged()
+            && session.subflows[1..].iter().any(|it| it.is_released() && self.is_draining(it.circuit))
+        {
+            // An idle session would not send its `Routing` before the relay's `drain_timeout`.
+            self.engine.probe_subflow(now, session.subflows[0].circuit);
         }
     }
 }

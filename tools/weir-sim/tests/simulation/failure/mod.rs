@@ -140,6 +140,24 @@ fn a_rolling_restart_of_every_relay_interrupts_nothing() -> TestResult {
 }
 
 #[test]
+fn an_idle_session_removes_every_circuit_from_a_draining_relay() -> TestResult {
+    for (seed, relay_count) in (1..=24).zip([4, 5, 6].into_iter().cycle()) {
+        let (mut simulation, client) = start_simulation(create_topology(relay_count), seed)?;
+        simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(600), 2));
+        simulation.run_for(seconds(10))?;
+        for relay in simulation.topology().select_hosts(Role::Relay) {
+            simulation.inject_fault(Fault::Drain(relay))?;
+            run_until(&mut simulation, seconds(8), |it| it.get_relay_workers(relay).map(Relay::circuit_count).eq([0]))?;
+            simulation.inject_fault(Fault::Crash(relay))?;
+            simulation.inject_fault(Fault::Recover(relay))?;
+            simulation.run_for(millis(500 * seed))?;
+        }
+        assert_eq!(count_interruptions(&simulation), 0);
+    }
+    Ok(())
+}
+
+#[test]
 fn streams_survive_an_outage_a_sleep_and_an_address_change() -> TestResult {
     for create_fault in RELAY_FAULTS[1..].iter().copied().chain([Fault::ChangeAddress as fn(HostId) -> Fault]) {
         for (access, outage) in [(AccessLink::BROADBAND, 10), (AccessLink::BROADBAND, 55), (AccessLink::SATELLITE, 55)]
