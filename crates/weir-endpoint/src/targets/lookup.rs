@@ -5,7 +5,7 @@ use std::{
     io,
     net::{IpAddr, Ipv4Addr, UdpSocket},
     process::Command,
-    sync::{Arc, mpsc},
+    sync::{Arc, OnceLock, mpsc},
     time::Duration,
 };
 
@@ -308,9 +308,18 @@ struct ServerResolver {
     is_tcp_only: bool,
 }
 
+/// The state that the queries for one search name share, across servers and families.
+struct NameLookup {
+    absolute_name: String,
+    /// The target and TTL of the first alias that a server returned and could not resolve. Later servers are asked for
+    /// that target, because their view may have another host under `absolute_name`.
+    unresolved_alias: OnceLock<(Name, Duration)>,
+}
+
 impl ServerResolver {
-    async fn query_addresses(&self, absolute_name: &str, record_type: RecordType) -> Result<Answer, NetError> {
-        let (mut name, mut ttl) = (absolute_name.parse::<Name>()?, MAX_TTL);
+    async fn query_addresses(&self, lookup: &NameLookup, record_type: RecordType) -> Result<Answer, NetError> {
+        let (mut name, mut ttl) =
+            lookup.unresolved_alias.get().cloned().unwrap_or((lookup.absolute_name.parse()?, MAX_TTL));
         for query_index in 0..MAX_ALIAS_QUERY_COUNT {
             let query = Query::query(name.clone(), record_type);
             let records = match self.send_query(&query).await.and_then(|response| Ok(check_response(response)?)) {
@@ -337,6 +346,7 @@ impl ServerResolver {
                 return Err(NoRecords::new(query, ResponseCode::NoError).into());
             }
         }
+        lookup.unresolved_alias.get_or_init(|| (name, ttl));
         Err(NetError::Message(UNRESOLVED_ALIAS))
     }
 
@@ -397,12 +407,13 @@ impl NameServers {
 
     /// Returns the results of the first server that knows, for both families.
     async fn query_name(&self, name: &str, has_ipv6: bool) -> Option<Vec<Result<Answer, NetError>>> {
+        let lookup = Arc::new(NameLookup { absolute_name: name.into(), unresolved_alias: OnceLock::new() });
         let mut last_reply = vec![Err(NetError::Timeout)];
         for _ in 0..self.attempt_count {
             for resolver in &self.resolvers {
                 let results = match has_ipv6 {
-                    true => query_both_families(resolver, name).await?.into(),
-                    false => vec![query_family(resolver.clone(), name.into(), RecordType::A).await],
+                    true => query_both_families(resolver, &lookup).await?.into(),
+                    false => vec![query_family(resolver.clone(), lookup.clone(), RecordType::A).await],
                 };
                 let is_denied = results[0].as_ref().is_err_and(NetError::is_nx_domain)
                     || results.iter().all(|result| result.as_ref().is_err_and(NetError::is_no_records_found));
@@ -423,9 +434,12 @@ impl NameServers {
 }
 
 /// Returns the results for A and AAAA. A query that is too late goes on, and its answer serves the next lookup.
-async fn query_both_families(resolver: &ServerResolver, name: &str) -> Option<[Result<Answer, NetError>; 2]> {
+async fn query_both_families(
+    resolver: &ServerResolver,
+    lookup: &Arc<NameLookup>,
+) -> Option<[Result<Answer, NetError>; 2]> {
     let [mut ipv4, mut ipv6] = [RecordType::A, RecordType::AAAA]
-        .map(|record_type| tokio::spawn(query_family(resolver.clone(), name.into(), record_type)));
+        .map(|record_type| tokio::spawn(query_family(resolver.clone(), lookup.clone(), record_type)));
     let (first, is_ipv4_first) = tokio::select! {
         result = &mut ipv4 => (result.ok()?, true),
         result = &mut ipv6 => (result.ok()?, false),
@@ -437,8 +451,12 @@ async fn query_both_families(resolver: &ServerResolver, name: &str) -> Option<[R
     Some(if is_ipv4_first { [first, second] } else { [second, first] })
 }
 
-async fn query_family(resolver: ServerResolver, name: String, record_type: RecordType) -> Result<Answer, NetError> {
-    let result = resolver.query_addresses(&name, record_type).await;
+async fn query_family(
+    resolver: ServerResolver,
+    lookup: Arc<NameLookup>,
+    record_type: RecordType,
+) -> Result<Answer, NetError> {
+    let (result, name) = (resolver.query_addresses(&lookup, record_type).await, lookup.absolute_name.clone());
     match &result {
         Ok(answer) => LAST_ADDRESSES.lock().insert((name, record_type), answer.addresses.clone()),
         Err(error) if error.is_no_records_found() => LAST_ADDRESSES.lock().remove(&(name, record_type)),

@@ -606,6 +606,27 @@ fn alias_without_an_address_leads_to_no_other_search_domain() {
 }
 
 #[test]
+fn later_server_resolves_the_target_of_an_alias_and_does_not_replace_it() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    serve_truncating_dns(&deployment.connector, Duration::ZERO, list_unresolvable_alias);
+    // The second server has a view without the alias. The service listens on 127.0.0.1 only.
+    serve_dns(&deployment.connector, "127.0.0.9", |name, is_ipv4| {
+        let last_byte = if name == b"\x04real\x04test" { 1 } else { 2 };
+        Some((0, if is_ipv4 { vec![127, 0, 0, last_byte] } else { Vec::new() }))
+    });
+    let settings = "nameserver 127.0.0.1\nnameserver 127.0.0.9\nsearch site.test\n";
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
+    set_echo_target(&mut deployment, &format!("echo:{ECHO_PORT}"));
+    open_echo_stream(&deployment.start_client("laptop"));
+}
+
+/// Every name is an alias of `real.test`, which therefore does not resolve.
+fn list_unresolvable_alias(question: &[u8]) -> Vec<Vec<u8>> {
+    vec![encode_record(&question[..question.len() - 4], 5, b"\x04real\x04test\0")]
+}
+
+#[test]
 fn alias_without_an_address_hides_no_later_nss_source() {
     require_lab!();
     let mut deployment = start_deployment(3);
@@ -755,4 +776,20 @@ fn dead_service_on_a_host_without_ipv6_is_down() {
     let client = deployment.start_client("laptop");
     assert_eq!(client.open_stream("echo", ECHO_PORT).err(), Some(SERVICE_DOWN_CODE));
     assert!(!is_echo_healthy(&deployment));
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn unresolvable_alias_hides_a_later_nss_source() {
+        require_lab!();
+        let mut deployment = start_deployment(3);
+        serve_truncating_dns(&deployment.connector, Duration::ZERO, list_unresolvable_alias);
+        install_nss_module(&mut deployment);
+        fs::write(deployment.directory().join("nsswitch.conf"), "hosts: files dns mock\n").unwrap();
+        set_echo_target(&mut deployment, &format!("listed:{ECHO_PORT}"));
+        let code = deployment.start_client("laptop").open_stream("echo", ECHO_PORT).err();
+        assert_eq!(code, Some(SERVICE_DOWN_CODE), "expected failure: failover-125 no longer shows");
+    }
 }
