@@ -4,7 +4,16 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::{scenario::*, support::*};
+use crate::{load::Load, scenario::*, support::*};
+
+/// Ends `load`, asserts that every stream that opened ran to its end, and returns how many were refused.
+fn count_refused_streams(load: Load) -> u64 {
+    let report = load.finish();
+    let refused_count = report.classes.values().filter_map(|it| it.errors.get("open: SOCKS5 reply code 1")).sum();
+    let outcomes: Vec<_> = report.classes.iter().map(|(class, it)| (class, it.aborted, &it.errors)).collect();
+    assert!(report.count_errors() == refused_count && outcomes.iter().all(|it| it.1 == 0), "{outcomes:?}");
+    refused_count
+}
 
 #[test]
 fn streams_continue_while_workers_leave_the_first_thread_and_return() {
@@ -20,6 +29,7 @@ fn streams_continue_while_workers_leave_the_first_thread_and_return() {
             fs::write(&connector.config, text).unwrap();
             connector.send_signal(Signal::HUP);
         };
+        let mut refused_counts = [0; 3];
         for _ in 0..2 {
             let options = "--open-loops 32 --bulk 2 --direction both --circuits 4";
             let loads = [1, 2, 3].map(|client_index| scenario.start_load(client_index, options));
@@ -27,10 +37,17 @@ fn streams_continue_while_workers_leave_the_first_thread_and_return() {
             set_sharing(false);
             wait_until("each worker has a thread", || count_threads() == 4.0);
             set_sharing(true);
-            loads.into_iter().for_each(|load| drop(load.assert_success()));
+            refused_counts.iter_mut().zip(loads).for_each(|(count, load)| *count += count_refused_streams(load));
             wait_until("the workers share a thread", || count_threads() == 1.0);
         }
         lasting_load.assert_success();
+        println!("measured connector threads: {refused_counts:?} streams refused");
+        // The open loops fill the CPUs. After 5 s of overload, the connector must refuse streams that have waited 2 s.
+        for (client_index, count) in (1..).zip(refused_counts) {
+            for refusal in scenario.get_client(client_index).wait_for_events("stream_refused", count as usize) {
+                assert!(refusal["reason"] == "busy" && refusal["age_ms"].as_u64() >= Some(2000), "{refusal}");
+            }
+        }
         assert_eq!(connector.read_events("link_closed").len() + connector.read_events("stream_interrupted").len(), 0);
     });
 }

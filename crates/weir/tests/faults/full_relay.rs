@@ -64,7 +64,12 @@ fn assert_streams_continue(mode: ModeSetting, fill_relay: impl FnOnce(&mut Conne
         thread::sleep(FAILURE_TIMEOUT + Duration::from_secs(1));
         assert_no_event(scenario.get_client(0), INTERRUPTED);
         load.assert_success();
-        let reserved_bytes = scenario.get_node("relay-0").read_metric("weir_relay_reserved_bytes");
+        // A write reserves a whole batch during its system call, which one sample in ten includes on a busy machine.
+        let read_sample = |_| {
+            thread::sleep(Duration::from_millis(20));
+            scenario.get_node("relay-0").read_metric("weir_relay_reserved_bytes")
+        };
+        let reserved_bytes = (0..10).map(read_sample).fold(f64::INFINITY, f64::min);
         assert!(reserved_bytes < f64::from(4 << 20) * 7.0 / 8.0, "{reserved_bytes} bytes leave no credit pool");
     });
 }
