@@ -169,17 +169,23 @@ impl LinkDriver {
         LinkStatistics { kernel_bytes, buffer_bytes: self.buffers.reserved() + tunnel_bytes, ..self.statistics }
     }
 
-    /// Reports the kernel's retransmissions to the links to relays and connectors that have bulk connections.
+    /// Reports the kernel's retransmissions to the links that have bulk connections. Links to clients are many, and get
+    /// them only while they have a cap on their rate.
     pub fn measure_losses(&mut self, node: &mut impl Node) {
         for (&link, slots) in self.links.iter_mut().filter(|(_, slots)| slots.len() > 1) {
-            if classify_connection(node, (link, Connection::Interactive)) == TrafficClass::Client {
+            if classify_connection(node, (link, Connection::Interactive)) == TrafficClass::Client
+                && !node.links().needs_segment_counts(link)
+            {
                 continue;
             }
+            let (mut sent_total, mut lost_total) = (0u32, 0i32);
             for slot in slots.iter_mut().flatten() {
                 let Slot::Open(io, _) = slot else { continue };
                 let (sent_count, lost_count) = io.take_segment_counts();
-                node.links().record_segments(link, sent_count, lost_count);
+                (sent_total, lost_total) =
+                    (sent_total.saturating_add(sent_count), lost_total.saturating_add(lost_count));
             }
+            node.links().record_segments(link, sent_total, lost_total);
         }
     }
 

@@ -5,7 +5,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use weir_directory::path::{find_common_points, is_clearly_lower};
+use weir_directory::{
+    Name, StatusBody,
+    path::{find_common_points, is_clearly_lower},
+};
 
 use super::{Client, planning::MIN_BYPASS_DELAY};
 use crate::{
@@ -42,6 +45,10 @@ const SPACED_COPY_DELAYS_MS: [u8; 2] = [20, 55];
 /// The session moves to an alternative that has carried copies through this many late replies without one of its own.
 /// On a lossy access link that happens by chance, so one that has been late before needs twice as many.
 const MAX_MASKED_COUNT: u8 = 4;
+/// A move costs a transfer about ten round trips of slow start, which is seconds from this RTT on.
+const LONG_RTT: Duration = Duration::from_millis(400);
+/// A relay that asks circuits to leave and publishes this load may be limiting their rate.
+const HIGH_LOAD_PERCENT: u8 = 70;
 
 #[derive(Debug, Clone, Copy)]
 enum MoveReason {
@@ -357,8 +364,11 @@ impl Client {
                 && !is_clearly_lower(state.delay, other.delay);
             self.is_draining(preferred.circuit) || (is_proven && (is_shorter || is_relief))
         };
-        match alternatives
-            .find(is_better)
+        let mut candidates = alternatives.filter(is_better).peekable();
+        // No event tells that a transfer has slowed or ended.
+        let retry_at = candidates.peek().map_or(Instant::NEVER, |_| now + LONG_RTT);
+        match candidates
+            .find(|it| self.is_draining(preferred.circuit) || !self.is_move_too_costly(now, key, it))
             .map(|it| (it.circuit, now - it.answered_at <= MAX_ANSWER_AGE + it.get_timeout()))
         {
             // Nothing watches the entry link of an idle alternative.
@@ -366,8 +376,31 @@ impl Client {
                 self.engine.probe_subflow(now, circuit);
                 (None, now + MAX_ANSWER_AGE)
             }
-            next => (next.map(|(circuit, _)| (circuit, MoveReason::Planned)), Instant::NEVER),
+            Some((circuit, _)) => (Some((circuit, MoveReason::Planned)), Instant::NEVER),
+            None => (None, retry_at),
         }
+    }
+
+    /// Whether a planned move to `next` would restart a healthy transfer on a long path, for a small part of its RTT.
+    fn is_move_too_costly(&self, now: Instant, key: SessionKey, next: &Subflow) -> bool {
+        let session = &self.engine.sessions[key];
+        let (state, rtt) = (&self.circuits[session.subflows[0].circuit], next.rtt());
+        // The expected delays include the entry link's lowest RTT, which a handover leaves far too low.
+        let saved_delay = state.delay.saturating_sub(self.circuits[next.circuit].delay);
+        rtt >= LONG_RTT
+            && session.throughput.is_transfer_healthy(now, session.rtt())
+            && !is_clearly_lower(rtt, rtt + saved_delay)
+            && !state.shedding_relay.as_ref().is_some_and(|relay| self.may_limit_rate(relay))
+    }
+
+    /// Whether the status of `relay` is unknown, or shows loss or a high load.
+    fn may_limit_rate(&self, relay: &Name) -> bool {
+        self.statuses.get(relay.as_str()).is_none_or(|status| {
+            let StatusBody::Relay(body) = &status.body else { return true };
+            status.load_percent >= HIGH_LOAD_PERCENT
+                || body.impairment.loss_permille > 0
+                || body.impairment.saturated_kbit_s.is_some()
+        })
     }
 
     /// Puts the alternative first that shares the fewest relays with `preferred`, and among those the shortest.

@@ -6,8 +6,8 @@ use std::{ops::Range, time::Duration};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use weir_proto::link::Connection;
 use weir_sim::{
-    Bottleneck, DrawnLink, Expectation, Fault, HostId, LinkConfig, LinkLocation, LoadResult, LoadTrial, Simulation,
-    StreamPlan, TcpAlgorithm,
+    Bottleneck, Degradation, DrawnLink, Expectation, Fault, HostId, LinkConfig, LinkLocation, LoadResult, LoadTrial,
+    Simulation, StreamPlan, TcpAlgorithm,
 };
 
 use crate::support::{TestResult, create_topology, millis, run_until, seconds, start_simulation};
@@ -207,6 +207,38 @@ fn jitter_does_not_end_the_growth_on_a_long_path() -> TestResult {
         simulation.run_for(seconds(10))?;
         let time = measure_download_time(&mut simulation, client)?;
         assert!(time < seconds(55), "seed {seed}: {time:?}");
+    }
+    Ok(())
+}
+
+/// Degrades the entry relay 12 s into a download at an RTT of 700 ms, and returns the reasons of the session's moves.
+fn list_long_path_moves(seed: u64, degradation: Degradation) -> Result<Vec<&'static str>, weir_sim::Failure> {
+    let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
+    simulation.expectation = Expectation::Safety;
+    simulation.steps_per_conservation_check = 10_000;
+    simulation.update_port(client, |_| "rate=20 delay=350".parse().unwrap());
+    let keystrokes = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(100), 2));
+    simulation.run_for(seconds(20))?;
+    simulation.schedule_fault(seconds(12), Fault::Degrade(simulation.get_path(keystrokes).unwrap()[0], degradation));
+    simulation.add_stream(StreamPlan::download(client, 0, 1 << 40));
+    simulation.run_for(seconds(36))?;
+    Ok(simulation.get_client(client).unwrap().collect_subflow_statistics().move_counts.into_keys().collect())
+}
+
+#[test]
+fn a_download_on_a_long_path_is_not_moved_for_a_small_extra_delay() -> TestResult {
+    for seed in 0..2 {
+        let reasons = list_long_path_moves(seed, Degradation::Delay(millis(50)))?;
+        assert!(reasons.is_empty(), "seed {seed}: {reasons:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_download_on_a_long_path_leaves_a_lossy_narrow_or_much_slower_relay() -> TestResult {
+    let low_rate = Degradation::Rate { bits_per_second: 1_000_000 };
+    for degradation in [Degradation::Loss { percent: 2 }, low_rate, Degradation::Delay(millis(300))] {
+        assert!(!list_long_path_moves(0, degradation)?.is_empty(), "{degradation:?}");
     }
     Ok(())
 }

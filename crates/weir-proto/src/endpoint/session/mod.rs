@@ -12,6 +12,7 @@ mod path_load;
 mod receive;
 mod stall;
 mod subflow;
+mod throughput;
 mod timers;
 mod transmit;
 mod window;
@@ -30,6 +31,7 @@ use self::{
     expiry::Outage,
     path_load::AckHold,
     stall::StallDetector,
+    throughput::ThroughputMeter,
     window::Window,
 };
 pub(crate) use self::{
@@ -137,6 +139,8 @@ pub(crate) struct Session {
     pub(super) owes_ack: bool,
     /// Client only: when bulk data last arrived, until the download has gone quiet.
     bulk_received_at: Option<Instant>,
+    /// Only a client measures it.
+    pub throughput: ThroughputMeter,
     /// When paced data must be acknowledged, or a download checked.
     ack_at: Instant,
     ack_hold: AckHold,
@@ -317,6 +321,7 @@ impl Engine {
             break_allowance: TokenBucket::new(BREAKS_PER_SECOND, BREAK_BURST),
             owes_ack: false,
             bulk_received_at: None,
+            throughput: ThroughputMeter::default(),
             ack_at: Instant::NEVER,
             ack_hold: AckHold::default(),
             flush_at: Instant::NEVER,

@@ -85,6 +85,11 @@ impl Engine {
         let session = &mut self.sessions[key];
         let receiver = &mut session.channels[lane as usize].receiver;
         let (previous_end, signals) = (receiver.received(), receiver.insert(offset, bytes)?);
+        let added_count = receiver.received() - previous_end;
+        if self.is_client && lane != Lane::Interactive && added_count > 0 {
+            let rtt = session.rtt();
+            session.throughput.record_delivery(now, added_count, rtt);
+        }
         if lane == Lane::Bulk {
             session.record_bulk_arrival(now);
             session.bulk_received_at = self.is_client.then_some(now);
@@ -143,11 +148,15 @@ impl Engine {
             if busy_carrier.is_some() && busy_carrier == channel.carrier {
                 channel.stall.start_interval(now, received, channel.sender.retained() as u64);
             }
+            let added_count = received.saturating_sub(channel.sender.acknowledged());
             if channel.sender.apply_ack(received)? {
                 channel.is_blocked = false;
                 if lane != Lane::Interactive {
                     channel.window.apply_ack(now, received, rtt, is_saturated);
                     channel.window.measure_backlog(now, received, channel.sender.end());
+                    if self.is_client {
+                        session.throughput.record_delivery(now, added_count, rtt);
+                    }
                     busy_carrier = channel.carrier;
                     channel.stall.apply_ack(now, received, channel.sender.retained() as u64);
                 }

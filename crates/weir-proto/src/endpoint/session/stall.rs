@@ -38,6 +38,8 @@ pub(super) struct StallDetector {
     /// The longest recent interval.
     usual_interval: Duration,
     completed_count: u8,
+    /// The log's end at the last restart. The previous subflow may deliver up to there, while the new one is still starting.
+    restart_offset: u64,
     /// How often the timeout has expired in this interval, and when it last did.
     timeout_count: u8,
     timed_out_at: Instant,
@@ -51,9 +53,9 @@ impl StallDetector {
     }
 
     /// The channel has a new subflow, which must repeat what was in flight and may have to dial first.
-    pub fn restart(&mut self, now: Instant, acknowledged: u64) {
+    pub fn restart(&mut self, now: Instant, acknowledged: u64, end_offset: u64) {
         self.start_interval(now, acknowledged, 0);
-        self.completed_count = 0;
+        (self.completed_count, self.restart_offset) = (0, end_offset);
     }
 
     pub fn apply_ack(&mut self, now: Instant, acknowledged: u64, in_flight: u64) {
@@ -64,7 +66,8 @@ impl StallDetector {
                 if self.completed_count >= ESTABLISHED_COUNT { growth * self.usual_interval } else { Duration::MAX };
             self.usual_interval =
                 (self.usual_interval * 7 / 8).max((now - self.started_at).min(limit).min(MAX_USUAL_INTERVAL));
-            self.completed_count = self.completed_count.saturating_add(1);
+            let max_count = if acknowledged > self.restart_offset { u8::MAX } else { ESTABLISHED_COUNT - 1 };
+            self.completed_count = self.completed_count.saturating_add(1).min(max_count);
             self.start_interval(now, acknowledged, in_flight);
         }
     }
@@ -119,6 +122,17 @@ mod tests {
         assert_eq!(detector.get_deadline(RTT), get_time(900));
         detector.record_timeout(get_time(900), false);
         assert!(detector.get_stall().is_some_and(|stall| stall.offset == 1_025_000 && !stall.is_repeated));
+    }
+
+    #[test]
+    fn data_from_before_a_restart_does_not_establish_the_new_subflow() {
+        for (end_offset, is_stall_expected) in [(1_000_000, false), (900_000, true)] {
+            let mut detector = StallDetector::default();
+            detector.restart(get_time(0), 0, end_offset);
+            (1..=10).for_each(|index| detector.apply_ack(get_time(50 * index), 100_000 * index, 100_000));
+            detector.record_timeout(detector.get_deadline(RTT), false);
+            assert_eq!(detector.get_stall().is_some(), is_stall_expected, "end_offset = {end_offset}");
+        }
     }
 
     #[test]

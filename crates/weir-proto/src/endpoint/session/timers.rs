@@ -143,7 +143,7 @@ impl Engine {
             let channel = &mut session.channels[lane as usize];
             if channel.carrier != carrier.map(|it| it.circuit) {
                 channel.carrier = carrier.map(|it| it.circuit);
-                channel.stall.restart(now, channel.sender.acknowledged());
+                channel.stall.restart(now, channel.sender.acknowledged(), channel.sender.end());
                 channel.window.restart(now);
             }
             if let Some(carrier) = carrier.filter(|carrier| channel.has_paced_output(carrier.cursors[lane as usize])) {

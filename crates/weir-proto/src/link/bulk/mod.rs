@@ -218,6 +218,14 @@ impl BulkTransport {
         Ok(())
     }
 
+    pub fn has_recovered_cap(&self) -> bool {
+        self.outbound.as_ref().is_some_and(|outbound| outbound.controller.has_recovered_cap())
+    }
+
+    pub fn revert_spurious_cap(&mut self) {
+        self.outbound.iter_mut().for_each(|outbound| outbound.controller.revert_spurious_cap());
+    }
+
     pub fn has_unreported_records(&self) -> bool {
         self.outbound.as_ref().is_some_and(|outbound| outbound.sender.has_unreported_records())
     }

@@ -17,6 +17,8 @@ const MIN_GROWTH: f64 = 0.01;
 const TRAIN_MARGIN: f64 = 0.92;
 /// The growth per round on a long path whose trains show less than it delivers, because jitter has delayed them.
 const MAX_UNCHECKED_GROWTH: f64 = 0.125;
+/// For this many rounds of a start on a long path, one fast train overrides the delays that have ended the growth.
+const START_ROUND_COUNT: f64 = 8.0;
 
 /// The target is the sum of three delays. The first covers the noise of the hosts.
 const MIN_TARGET: f64 = 0.0004;
@@ -68,6 +70,8 @@ pub(super) struct Estimator {
     growth: f64,
     /// A lower bound of the bottleneck's rate from recent trains, or 0.
     train_rate: f64,
+    /// The rounds that reports have covered since the last restart.
+    round_count: f64,
     /// The latest train has passed far faster than the rate, as trains do at a policer.
     pub is_bottleneck_hidden: bool,
 }
@@ -85,6 +89,7 @@ impl Estimator {
             jitter,
             growth,
             train_rate,
+            round_count: 0.0,
             is_bottleneck_hidden: false,
         }
     }
@@ -118,6 +123,7 @@ impl Estimator {
         self.queue_delay = self.queue_delay.min(self.allowance);
         self.rate = self.rate.min(self.get_initial_rate());
         (self.delivered_rate, self.growth, self.train_rate) = (self.rate / 2.0, 1.0, 0.0);
+        self.round_count = 0.0;
     }
 
     pub fn get_rtt(&self) -> f64 {
@@ -211,6 +217,7 @@ impl Estimator {
             self.jitter += (max_rise - self.jitter) * weight.min(sample.interval);
         }
         self.train_rate *= 1.0 - weight;
+        self.round_count += round_fraction;
         if sample.train_bytes > 0.0 {
             let train_rate = TRAIN_MARGIN * sample.train_bytes / sample.latest_delay.max(MIN_TARGET);
             if self.train_rate == 0.0 && self.allowance == 0.0 {
@@ -220,6 +227,10 @@ impl Estimator {
             // A start on a long path stays far below the capacity for long enough to meet random losses.
             let min_lead = MAX_LEAD.powi(if self.path_rtt > LONG_RTT { 2 } else { 1 });
             self.is_bottleneck_hidden = train_rate > min_lead * self.rate;
+            if self.is_bottleneck_hidden && self.path_rtt > LONG_RTT && self.round_count < START_ROUND_COUNT {
+                self.resume();
+                self.start_probing();
+            }
         }
     }
 
@@ -239,5 +250,38 @@ impl Estimator {
         self.growth = self.get_min_growth().max(if headroom > 0.0 { self.growth } else { 0.0 });
         self.rate += (self.growth * reported_rate).min(headroom.max(MIN_GROWTH * reported_rate));
         self.growth = (self.growth * round_fraction.exp2()).min(1.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RTT: f64 = 0.7;
+
+    /// Records one round at the estimated rate, with a train that takes `dispersion` seconds to arrive.
+    fn record_round(estimator: &mut Estimator, dispersion: f64) {
+        let sample = Sample {
+            rtt: RTT + dispersion,
+            queue_delay: 0.0,
+            latest_delay: dispersion,
+            train_bytes: 2.0 * PACKET,
+            max_rise: Some(dispersion),
+            interval: RTT,
+            byte_count: estimator.rate * RTT,
+            was_backlogged: true,
+            was_limited: true,
+        };
+        estimator.record_sample(&sample, f64::INFINITY);
+    }
+
+    #[test]
+    fn a_delayed_first_train_does_not_end_the_start_on_a_long_path() {
+        let mut estimator = Estimator::new(RTT);
+        estimator.restart();
+        record_round(&mut estimator, 0.3);
+        assert!(estimator.rate < 25e3, "rate = {}", estimator.rate);
+        (0..4).for_each(|_| record_round(&mut estimator, 0.0005));
+        assert!(estimator.rate > 100e3, "rate = {}", estimator.rate);
     }
 }

@@ -75,6 +75,11 @@ impl LossLimit {
         self.cap = None;
     }
 
+    /// Whether there is a cap, and the records that it took for lost have arrived.
+    pub fn has_recovered_cap(&self) -> bool {
+        self.cap.is_some_and(|cap| cap.recovered_at != Instant::NEVER)
+    }
+
     /// All records have arrived that were sent before `complete_until`.
     pub fn record_delivery(&mut self, now: Instant, byte_count: f64, complete_until: Instant) {
         let retention = MEMORY_PACKETS / (MEMORY_PACKETS + byte_count / PACKET);

@@ -281,6 +281,19 @@ impl RateController {
         tracing::trace!(event = "loss", ?record, limit = ?self.loss_limit);
     }
 
+    pub fn has_recovered_cap(&self) -> bool {
+        self.loss_limit.has_recovered_cap()
+    }
+
+    /// The kernel has retransmitted nothing, so the records that have set a cap and have since arrived were only late.
+    pub fn revert_spurious_cap(&mut self) {
+        if self.has_recovered_cap() {
+            self.loss_limit = LossLimit::default();
+            self.estimator.start_probing();
+            tracing::trace!(event = "cap_reverted");
+        }
+    }
+
     /// Called before [`Self::handle_report`], with whether the CPU at either end is saturated.
     pub fn adapt_burst(&mut self, is_cpu_saturated: bool, delays: Delays) {
         self.pacer.coarse_burst.record_report(is_cpu_saturated, delays);
@@ -355,6 +368,22 @@ impl RateController {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_spurious_cap_is_reverted_only_after_the_late_records_have_arrived() {
+        let (mut controller, mut now) = (RateController::new(Duration::from_millis(700)), Instant::ZERO);
+        for end_offset in [50_000, 100_000] {
+            now = now + Duration::from_secs(1);
+            let mut record = SentRecord { sent_at: now, end_offset, size: 1000, ..SentRecord::default() };
+            (record.sending_rate, record.was_bottleneck_hidden) = (5e5, true);
+            controller.record_loss(now, &record);
+        }
+        controller.revert_spurious_cap();
+        assert!(controller.is_capped(now));
+        controller.record_delivery(now, 100_000, now);
+        controller.revert_spurious_cap();
+        assert!(!controller.is_capped(now) && controller.estimator.is_probing());
+    }
 
     #[test]
     fn a_lost_keepalive_does_not_change_the_loss_cap() {

@@ -239,10 +239,19 @@ impl<T: Copy> LinkTable<T> {
         self.remove_link(id, CloseReason::Unavailable { retry_after_ms }, true);
     }
 
-    /// The driver reports TCP segments. `lost_count` is negative if earlier retransmissions have proved needless.
+    /// Whether the link has a cap on its rate that [`Self::record_segments`] could refute.
+    pub fn needs_segment_counts(&self, id: LinkId) -> bool {
+        self.links.get(id).is_some_and(|link| link.bulk.has_recovered_cap() && !link.segment_loss.has_loss())
+    }
+
+    /// The driver reports the TCP segments of all of the link's connections. `lost_count` is negative if earlier
+    /// retransmissions have proved needless.
     pub fn record_segments(&mut self, id: LinkId, sent_count: u32, lost_count: i32) {
         if let Some(link) = self.links.get_mut(id) {
             link.segment_loss.record_segments(sent_count, lost_count);
+            if link.segment_loss.is_lossless() {
+                link.bulk.revert_spurious_cap();
+            }
         }
     }
 
