@@ -11,7 +11,7 @@ use crate::{
     enrollment::check_enrollment,
     error::{Error, refuse_input},
     identities::check_unreserved,
-    records::{Enrollment, Kind, Record, Subject, load_record, save_enrollments},
+    records::{Enrollment, Kind, Record, Restoration, Subject, load_record, save_enrollments},
     transaction::Transaction,
 };
 
@@ -43,18 +43,24 @@ impl Controller {
             }
         };
         let (admin, snapshot) = (certificate.to_enrollment(self.get_admin_expiry(issued_at)), self.get_snapshot());
-        let result =
-            check_enrollment(&snapshot, &admin, &load_record(&mut connection, &admin.subject.name).await?).err();
+        // Until the catch-up ends, a restoration may be unrecorded.
+        let is_caught_up = self.check_caught_up().is_ok();
+        let record = load_record(&mut connection, &admin.subject.name).await?;
+        let (stored, now) = (check_enrollment(&snapshot, &admin, &record)?, get_unix_seconds());
+        let mut is_expired = now >= admin.expires_at;
+        // The row has the expiry under an earlier lifetime, unless a restoration has lost a renewal.
+        if is_caught_up && stored.is_some_and(|row| (issued_at.max(1)..=now).contains(&row.expires_at)) {
+            let network = sqlx::query("SELECT * FROM network").fetch_one(&mut *connection).await?;
+            is_expired |= !Restoration::new(&network, &self.config)?.is_recent(now);
+        }
         // Unlike a node's, it cannot be renewed afterwards: a stolen copy would have every right again.
         let oldest_key_index = snapshot.authority.oldest_key_index;
         let is_retired = admin.key_index < oldest_key_index
             && (certificate.issued_at.is_some()
                 || !was_retired_before_upgrade(&mut connection, oldest_key_index).await?);
-        match result.or(is_retired.then_some(AdmissionError::RetiredKey)) {
-            None if get_unix_seconds() < admin.expires_at => Ok(admin),
-            None => Err(create_renewal_refusal(AdmissionError::Expired).into()),
-            Some(error @ AdmissionError::RetiredKey) => Err(create_renewal_refusal(error).into()),
-            Some(error) => Err(error.into()),
+        match is_retired.then_some(AdmissionError::RetiredKey).or(is_expired.then_some(AdmissionError::Expired)) {
+            Some(error) => Err(create_renewal_refusal(error).into()),
+            None => Ok(admin),
         }
     }
 
@@ -73,14 +79,19 @@ impl Controller {
         transaction.commit().await.map(drop)
     }
 
-    /// Returns a new certificate if `certificate` is undated, due, or signed by a key that is no longer the newest.
+    /// Returns a new certificate if `certificate` is undated, due, or signed by a key that is no longer the newest,
+    /// or if its row expires before it.
     pub(super) async fn renew_admin(&self, certificate: &AdminCertificate) -> Result<Option<AdminCertificate>, Error> {
         let renewal_age = self.config.admin_credential_lifetime.as_secs() / RENEWAL_DIVISOR;
         let is_due = certificate.issued_at.is_none_or(|issued_at| get_unix_seconds() > issued_at + renewal_age);
         let is_rotated = certificate.body.key_index < self.get_snapshot().authority.chain().newest_index();
-        if !is_due && !is_rotated {
+        let record = load_record(&mut *self.database.pool.acquire().await?, &certificate.body.name).await?;
+        let expiries = record.enrollment.zip(certificate.issued_at.map(|issued_at| self.get_admin_expiry(issued_at)));
+        if !is_due && !is_rotated && expiries.is_none_or(|(row, expires_at)| row.expires_at >= expires_at) {
             return Ok(None);
         }
+        // `check_admin` ignores the row's expiry during a catch-up.
+        self.check_caught_up()?;
         self.record_admin(self.check_admin(certificate).await?).await?;
         let (body, name) = (&certificate.body, certificate.body.name.as_str());
         let mut transaction = self.begin_urgent_transaction(name).await?;

@@ -6,12 +6,15 @@ use weir_directory::write_private_file;
 
 use crate::error::Error;
 
+/// An empty file also fits on a full disk. This is larger than an admin's credential.
+const PROBE_SIZE: usize = 4096;
+
 /// Fails a command before it changes anything, if `path` cannot be created.
 pub(super) fn check_creatable(path: &Path) -> Result<(), Error> {
     if path.exists() {
         return Err(Error::FileExists(path.into()));
     }
-    write_file(path, &[])?;
+    write_file(path, &[0; PROBE_SIZE])?;
     fs::remove_file(path).map_err(describe_failure(path))
 }
 

@@ -268,6 +268,35 @@ async fn admin_credential_is_renewed_by_use_and_expires_without_it() {
 }
 
 #[tokio::test]
+async fn raised_lifetime_extends_only_the_admin_credentials_that_have_not_expired() {
+    let network = Network::start().await;
+    let mut context = network.create_admin_context();
+    context.admin.credential = Some(network.get_path("grace"));
+    network.run_admin("add-admin grace --output @grace").await.unwrap();
+    // The rows that a shorter lifetime has left, of which grace's has expired.
+    let statement = "UPDATE enrollments SET expires_at = unixepoch() + (name = 'admin') * 3600";
+    execute_sqlite(&network.get_path("replica-0/controller.db"), statement).await;
+    assert_eq!(network.get_state("grace").await, "expired");
+    assert!(network.run_admin_as(&context, "invite guest").await.unwrap_err().contains("has expired"));
+    assert!(network.run_admin("audit admin").await.unwrap().contains("renew"));
+}
+
+#[tokio::test]
+async fn admin_whose_renewal_a_restoration_lost_has_not_expired() {
+    let mut network = Network::start().await;
+    let mut relay = network.add_node("relay-0").await;
+    network.run_admin("backup @backup.db").await.unwrap();
+    execute_sqlite(
+        &network.get_path("backup.db"),
+        "UPDATE enrollments SET expires_at = unixepoch() WHERE name = 'admin'",
+    )
+    .await;
+    crate::merge::restore_and_fork(&mut network, &mut relay, Some("backup.db")).await;
+    network.run_admin("nodes").await.unwrap();
+    assert_eq!(network.get_state("admin").await, "enrolled");
+}
+
+#[tokio::test]
 async fn retirement_ends_the_admin_credentials_that_were_not_renewed() {
     let network = Network::start().await;
     let [mut active, mut absent] = [(); 2].map(|()| network.create_admin_context());

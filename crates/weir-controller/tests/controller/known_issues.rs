@@ -1,7 +1,12 @@
 //! Open bugs. Each test asserts the right behavior, and is expected to fail.
 
-use std::fs;
+use std::{fs, time::Duration};
 
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    time::timeout,
+};
 use weir_directory::Authority;
 
 use crate::{
@@ -9,7 +14,7 @@ use crate::{
     cutoff::start_with_lost_enrollments,
     merge::restore_and_recover,
     staff::sync_rows,
-    support::*,
+    support::{postgresql::PostgreSql, *},
 };
 
 #[tokio::test]
@@ -79,7 +84,7 @@ async fn directory_that_a_key_signs_after_its_retirement_is_not_merged() {
     contents.regions.insert("forged".parse().unwrap(), ());
     let version = network.get_version().await + 1;
     relay.directory = key_file.unwrap().unwrap().1.sign_directory(contents, version, now, now + 3600);
-    let _ = relay.poll_directory(std::time::Duration::ZERO).await;
+    let _ = relay.poll_directory(Duration::ZERO).await;
     let topology = network.run_admin("topology").await.unwrap();
     assert!(!topology.contains("forged"), "the retired key has changed the directory");
 }
@@ -93,4 +98,59 @@ async fn offline_admin_gets_no_invited_name_without_the_database() {
     context.controller.database = Some(format!("sqlite://{}", network.get_path("absent.db").display()));
     let result = network.run_admin_as(&context, "add-admin bo --offline --output @new").await;
     assert!(result.is_err(), "a technician's name gets an admin credential");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the renewal waits for the frozen replica")]
+async fn renewal_leaves_a_replica_that_freezes_after_its_handshake() {
+    let network = Network::start().await;
+    let (mut ada, address) = (network.add_node("ada").await, network.addresses[0]);
+    let frozen = TcpListener::bind(reserve_address()).await.unwrap();
+    let healthy = TcpListener::bind(reserve_address()).await.unwrap();
+    ada.identity.controllers = [&frozen, &healthy].map(|it| it.local_addr().unwrap().to_string()).into();
+    ada.state_directory = network.get_state_directory("without-directory");
+    ada.state_directory.save_identity(&ada.identity).unwrap();
+    tokio::spawn(async move {
+        let (mut near_reader, mut near_writer) = frozen.accept().await?.0.into_split();
+        let (mut far_reader, mut far_writer) = TcpStream::connect(address).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut far_reader, &mut near_writer).await });
+        let mut buffer = [0; 8192];
+        let hello_size = near_reader.read(&mut buffer).await?;
+        far_writer.write_all(&buffer[..hello_size]).await?;
+        near_reader.read_u8().await?;
+        tokio::io::copy_bidirectional(&mut healthy.accept().await?.0, &mut TcpStream::connect(address).await?).await
+    });
+    let result = timeout(Duration::from_secs(10), ada.renew_identity()).await;
+    assert!(matches!(result, Ok(Ok(()))), "the renewal waits for the frozen replica");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the replica serves from its own database")]
+async fn replica_without_its_database_setting_does_not_serve_beside_another() {
+    let database = PostgreSql::start(reserve_address());
+    let mut network = Network::start_with(2, |config| config.database = Some(database.get_url())).await;
+    let (mut relay, mut context) = (network.add_node("relay-0").await, network.create_admin_context());
+    network.stop_replica(1).await;
+    network.config.database = None;
+    network.start_replica(1).await;
+    context.admin.controllers = vec![network.addresses[1].to_string()];
+    let wait_until_served = async {
+        loop {
+            let _ = relay.poll_directory(Duration::from_secs(1)).await;
+            if network.run_admin_as(&context, "list").await.is_ok() {
+                break;
+            }
+        }
+    };
+    assert!(
+        timeout(Duration::from_secs(120), wait_until_served).await.is_err(),
+        "the replica serves from its own database"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the URL is malformed")]
+async fn database_password_may_hold_the_characters_that_libpq_accepts() {
+    let database = PostgreSql::start(reserve_address());
+    Network::start_with(1, |config| config.database = Some(database.get_url().replace('@', ":Secret#1@"))).await;
 }

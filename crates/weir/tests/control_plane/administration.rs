@@ -192,3 +192,16 @@ fn sighup_ends_neither_a_relay_nor_a_controller() {
     network.run_admin(&["status"]);
     assert_echo(&mut stream, b"after the signals");
 }
+
+#[test]
+fn add_admin_that_cannot_write_its_file_takes_no_name() {
+    let network = start_network(&["--relays=3"]);
+    let path = network.directory().join("grace");
+    let arguments = ["add-admin", "grace", "--output", path.to_str().unwrap()];
+    // As on a full disk, only empty files can be created.
+    let mut command = std::process::Command::new("sh");
+    command.args(["-c", r#"trap '' XFSZ; ulimit -f 0; exec "$0" admin "$@""#, env!("CARGO_BIN_EXE_weir")]);
+    let error = read_error(command.args(arguments).arg("--config").arg(&network.admin_config));
+    assert!(error.contains("File too large"), "{error}");
+    network.run_admin(&arguments);
+}

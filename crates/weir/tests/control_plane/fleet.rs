@@ -147,6 +147,20 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "the connector keeps its revoked keys")]
+    fn running_connector_attaches_or_exits_after_a_new_enrollment() {
+        let network = start_network(&["--relays=3"]);
+        let (connector, version) = (network.get_node(CONNECTOR), network.change_directory(&["revoke", CONNECTOR]));
+        network.select_nodes("relay").iter().for_each(|relay| relay.wait_for_saved_directory(version));
+        wait_until("the connector is detached", || connector.read_role_metric("attached_relays") == 0);
+        let token = network.run_admin(&["invite", CONNECTOR, "--re-enroll"]);
+        read_output(&mut connector.create_command(&["enroll", token.trim()]));
+        std::thread::sleep(std::time::Duration::from_secs(5));
+        let is_detached = connector.is_running() && connector.read_role_metric("attached_relays") == 0;
+        assert!(!is_detached, "the connector keeps its revoked keys");
+    }
+
+    #[test]
     #[should_panic(expected = "the closed address is not reported")]
     fn closed_address_is_reported_by_a_relay_that_enrolled_later() {
         let ((closed_address, _lock), mut network) = (reserve_address(), start_network(&["--relays=3"]));
