@@ -12,7 +12,6 @@ use weir_proto::{
     Instant, Node,
     connector::{Connector, Session, SessionHandle},
     endpoint::{ReportKind, StreamEvent},
-    wire::Reason,
 };
 use weir_runtime::{Clock, LinkDriver, Worker};
 
@@ -70,7 +69,7 @@ impl ConnectorWorker {
     /// Covers the streams of all workers. Returns how many have not told the far end yet.
     pub fn reset_all_streams(&mut self) -> usize {
         let now = self.context.clock.now();
-        self.node.use_all_sessions(|session| _ = session.engine().reset_all_streams(now, Reason::Draining));
+        self.node.use_all_sessions(|session| session.end_draining_streams(now));
         self.node.shared().count_streams()
     }
 

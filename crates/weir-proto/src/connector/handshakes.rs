@@ -38,12 +38,12 @@ impl Connector {
         if request.hop_index != CONNECTOR_HOP_INDEX {
             return Err(CloseReason::Protocol(Violation::UnexpectedFrame));
         }
-        if self.shared.is_refusing_circuits() {
+        let is_available = self.shared.is_synchronized() && self.handshakes.has_room(request);
+        if !is_available && self.shared.is_refusing_circuits() {
             self.links.refuse_circuit(link, id, &self.shared.create_teardown(Reason::Draining));
             return Ok(());
         }
         // A draining connector still takes circuits, because its open streams may need to resume.
-        let is_available = self.shared.is_synchronized() && self.handshakes.has_room(request);
         let create_circuit = |key| {
             let attachment = is_available.then(|| self.links.accept_circuit(link, id, key, request.account)).flatten();
             let (attachment, mut counted) = (attachment.ok_or(())?, self.shared.circuit_count.create_reservation());
@@ -95,6 +95,9 @@ impl Connector {
         let signed_credential = self.admit_client(&directory, &responder, signed_credential)?;
         let verified_credential = (signed_credential.clone(), directory.version());
         let (handle, reservation) = self.find_or_create_session(now, verified_credential, id, is_urgent)?;
+        if self.shared.is_refusing_circuits() {
+            handle.0.lock().admit_draining_circuit(self.worker_index, self.drain_announced_at.unwrap_or(now))?;
+        }
         // The key exchange runs without the session's lock, which the worker of another subflow may need.
         let token = handle.0.lock().token;
         let ended = self.shared.registry.lock().ended_sessions.get(&id);

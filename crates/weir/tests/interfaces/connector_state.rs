@@ -215,3 +215,25 @@ fn second_signal_ends_the_wait_for_a_sleeping_client() {
     // The wait that the signal ends has a timeout of 5 s.
     assert!(signaled_at.elapsed().as_secs() < 4);
 }
+
+#[test]
+fn end_of_a_drain_refuses_a_stream_that_the_service_has_not_accepted() {
+    let target = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = target.local_addr().unwrap();
+    // A full backlog drops further SYNs.
+    rustix::net::listen(&target, 0).unwrap();
+    let _queued = TcpStream::connect(address).unwrap();
+    let fixture = Fixture::start(&[
+        &format!("--service=silent={address}"),
+        "--set=connector.drain_timeout=100ms",
+        "--set=connector.services.silent.connect_timeout=25s",
+    ]);
+    let connector = fixture.network.get_node("connector-0");
+    let mut application = send_request(fixture.client.http, "POST http://silent/ HTTP/1.1\r\n\r\n");
+    wait_until("the connect is pending", || connector.read_metric("weir_connector_streams") == 1.0);
+    connector.send_signal(Signal::TERM);
+    let head = read_head(&mut application);
+    assert!(head.contains("Weir-Reason"), "{head}");
+    connector.wait_for_exit();
+    assert_eq!(connector.read_events("stream_reset").len(), 0);
+}

@@ -83,6 +83,28 @@ fn a_drain_ends_only_after_the_opens_in_transit_have_been_refused() -> TestResul
 }
 
 #[test]
+fn a_drain_refuses_the_open_of_a_client_that_needs_a_new_circuit() -> TestResult {
+    for (seed, worker_count) in [(1, 1), (2, 3), (3, 3), (4, 4)] {
+        let mut topology = create_replicated_topology(6);
+        topology.connector_config.worker_count = worker_count;
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.expectation = Expectation::Safety;
+        complete_request(&mut simulation, client, 0)?;
+        simulation.run_for(seconds(2))?;
+        let connector = complete_request(&mut simulation, client, 0)?;
+        simulation.run_for(seconds(1))?;
+        simulation.inject_fault(Fault::ChangeAddress(client))?;
+        let handle = simulation.add_stream(create_request(client, 0));
+        simulation.run_for(millis(500))?;
+        simulation.inject_fault(Fault::Drain(connector))?;
+        run_until(&mut simulation, seconds(5), |it| it.get_connector(connector).unwrap().finish_drain())?;
+        simulation.inject_fault(Fault::Crash(connector))?;
+        assert_eq!(wait_for_outcome(&mut simulation, handle)?, Outcome::Complete, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_drain_sends_streams_to_a_replica_that_has_just_restarted() -> TestResult {
     for gap in [millis(0), millis(500), seconds(5)] {
         let (mut simulation, client, first) = start_idle_session(create_replicated_topology(6), 1)?;
@@ -1026,6 +1048,27 @@ fn held_streams_need_a_controller_soon_after_a_sleep_if_no_dial_is_answered() ->
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "not refused: Some(Reset(")]
+    fn a_silent_service_is_refused_at_an_rtt_above_one_second() {
+        for (rtt_ms, connect_seconds) in [(1300, 10), (1300, 3), (1600, 10), (1600, 3)] {
+            let mut topology = create_topology(6);
+            (1..5).for_each(|_| _ = topology.add_connector(0, 0));
+            topology
+                .set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(10_000_000, millis(rtt_ms)));
+            let (mut simulation, client) = start_simulation(topology, 1).unwrap();
+            simulation.expectation = Expectation::Safety;
+            let plan =
+                StreamPlan { accept_delay: seconds(connect_seconds), refusal_count: 5, ..create_request(client, 0) };
+            let plans = (0..40).map(|index| StreamPlan { start_delay: millis(250 * index), ..plan.clone() });
+            let handles: Vec<_> = plans.map(|plan| simulation.add_stream(plan)).collect();
+            simulation.run_for(seconds(60)).unwrap();
+            for outcome in handles.into_iter().map(|handle| get_outcome(&simulation, handle)) {
+                assert!(matches!(outcome, Some(Outcome::Refused(_))), "not refused: {outcome:?} at {rtt_ms} ms");
+            }
+        }
+    }
 
     #[test]
     #[should_panic(expected = "not refused as offline")]
