@@ -1,6 +1,6 @@
 # failover-109: streams are reset if a region hangs beside a dead one
 
-Status: partly fixed
+Status: fixed
 
 Found by a model tester of the core.
 
@@ -16,6 +16,6 @@ Found by a model tester of the core.
 
 **Rerun.** The tester's `second_region_failure.py` passed 8 of 8 runs with both changes.
 
-**Still open.** The simulator still loses a stream at the eighth seed of that test, and lost 3 of 400 in two similar networks. The cause was not traced. `failure::known_issues::every_stream_survives_a_region_that_hangs_beside_a_dead_one` is an expected failure.
+**Remainder.** The simulator still lost a stream at the eighth seed of that test, when all four dials hung. [failover-118](bug-failover-118.md) fixed that, and the test has 60 seeds.
 
 **Cost.** After the loss of both entries, the second new dial may go to a farther region.

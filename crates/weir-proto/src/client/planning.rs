@@ -312,10 +312,16 @@ impl Client {
         let (session, implicated) = (&self.engine.sessions[key], self.list_implicated_relays(now, key));
         let get_risk = self.create_risk_function(now, session.outage.is_some());
         let is_unexplained = session.outage.is_none() && session.is_in_use(now) && !implicated.is_empty();
-        let may_be_degraded = is_unexplained || self.is_session_degraded(now, key);
+        let (silent_regions, late_dials) = (self.list_silent_regions(now), self.list_late_dials(now));
+        let may_be_degraded = silent_regions.is_empty() && (is_unexplained || self.is_session_degraded(now, key));
         move |name: &Name| {
             let (count, mut risk) = (implicated.iter().filter(|it| **it == name).count() as u8, get_risk(name));
             risk.suspect_count += 2 * count;
+            // Relays find their idle links to a hung region silent only after the connector's deadline.
+            if silent_regions.iter().any(|&region| self.get_region(name) == Some(region) || late_dials.contains(&name))
+            {
+                risk.failed_count = 1;
+            }
             if may_be_degraded {
                 let is_just_reported = risk.remaining_penalty > FAILURE_PENALTY - SHORT_PENALTY;
                 // Each report shortens the earlier penalties, so two failed relays would otherwise take turns.

@@ -29,10 +29,14 @@ const RESTART_DIAL_STAGGER: Duration = Duration::from_secs(3);
 /// For one relay. Whatever made a new link unnecessary would otherwise do so again, once per handshake.
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_DIALS: usize = 4;
+/// See [`Client::count_exempt_dials`].
+const MAX_EXEMPT_DIALS: usize = 6;
 /// A dial is replaced after this long and four round trips.
 const STALE_DIAL_AGE: Duration = Duration::from_secs(3);
 /// The same for a dial that began before a user's request, since the network may have changed in between.
 const OUTDATED_DIAL_AGE: Duration = Duration::from_secs(1);
+/// How long a refused dial counts against its region. Over a satellite link, this covers two dials to each of 8 regions.
+const REFUSED_DIAL_LIFETIME: Duration = Duration::from_secs(10);
 /// Sessions share links, so beyond this many they make do with those that exist.
 const MAX_RESPONSIVE_COUNT: usize = 4;
 const MAX_ENTRY_COUNT: usize = 8;
@@ -95,7 +99,8 @@ impl Client {
         }
         // A dial that began during an outage waits out doubled timeouts, and a new one does not. A small network
         // has no relay left to dial before `MAX_CONCURRENT_DIALS` is reached.
-        let max_dial_count = self.directory.enrolled_relays().take(MAX_CONCURRENT_DIALS).count();
+        let dial_limit = MAX_CONCURRENT_DIALS + self.count_exempt_dials(now);
+        let max_dial_count = self.directory.enrolled_relays().take(dial_limit).count();
         let has_candidate = || self.directory.enrolled_relays().any(|(name, _)| self.may_dial(now, name));
         if dials.len() >= max_dial_count || !(self.is_online() || has_candidate()) {
             self.replace_stale_dial(now);
@@ -115,11 +120,28 @@ impl Client {
             let mut rng = self.fork_rng();
             let paths = self.sessions.keys().take(1).filter_map(|key| self.get_subflow_path(key, 0)).collect();
             let model = self.create_model(now, paths, false, good_rtts.is_empty());
-            let other_relay = self.select_relay_to_dial(now, &model, &mut rng).map(|(name, _)| name);
+            let avoided_regions = self.list_refusing_regions(now);
+            let other_relay = self.select_relay_to_dial(now, &model, &avoided_regions, &mut rng).map(|(name, _)| name);
             drop(model);
             lost_relay.into_iter().chain(other_relay).for_each(|name| self.dial_entry(now, name, good_rtts.is_empty()));
         }
         self.poll_timer.get_next_time(now)
+    }
+
+    /// Counts the overdue dials that `MAX_CONCURRENT_DIALS` does not apply to. If the entry relays have failed, connectors
+    /// hold the streams only for `RESUME_TIMEOUT`, which ends before a dial to another failed relay is stale.
+    fn count_exempt_dials(&self, now: Instant) -> usize {
+        let lost = self.links.iter().filter(|&(id, _)| self.is_link_lost(now, id));
+        if lost.map(|(_, link)| link.get_ping_age(now)).all(|silence| silence >= RESUME_TIMEOUT)
+            || self.entries.list.iter().any(|entry| self.is_good(now, entry))
+            || self.engine.sessions.values().all(|session| session.streams.is_empty())
+        {
+            return 0;
+        }
+        // On a slow link or at busy relays, a further handshake would delay the pending ones.
+        let timeout = 2 * self.get_dial_time().max(self.entries.last_dial_time) + self.overload.get_delay(now);
+        let overdue = self.links.iter().filter(|(_, link)| !link.is_connected() && now - link.created_at() >= timeout);
+        overdue.take(MAX_EXEMPT_DIALS).count()
     }
 
     /// Cancels a stale dial, which makes room for another. The oldest runs until its own timeout, as a slower network
@@ -215,11 +237,29 @@ impl Client {
         self.select_closed_relays(now).count() >= 2
     }
 
-    /// Returns the best relay to which there is no link, and its cost.
+    pub(super) fn record_refused_dial(&mut self, now: Instant, relay: &Name) {
+        self.entries.refused_dials.retain(|_, refused_at| now - *refused_at < REFUSED_DIAL_LIFETIME);
+        self.entries.refused_dials.insert(relay.clone(), now);
+        if self.get_region(relay).is_some_and(|region| self.list_refusing_regions(now).contains(&region)) {
+            self.entries.next_dial_at = now;
+        }
+    }
+
+    /// The regions that the successor of a refused dial avoids. On a long path, the first backoffs end before each relay
+    /// of a region has refused a dial, so they alone never lead to another region. Later dials may find it restarted.
+    fn list_refusing_regions(&self, now: Instant) -> Vec<&Name> {
+        if self.entries.refused_dials.values().all(|&refused_at| now - refused_at > MIN_REDIAL_INTERVAL) {
+            return Vec::new();
+        }
+        self.list_failed_regions(now, self.entries.refused_dials.keys())
+    }
+
+    /// Returns the best relay to which there is no link, and its cost. Those of `avoided_regions` rank last.
     fn select_relay_to_dial(
         &self,
         now: Instant,
         model: &PathModel<'_>,
+        avoided_regions: &[&Name],
         rng: &mut impl Rng,
     ) -> Option<(Name, PathCost)> {
         let candidates = self.directory.enrolled_relays().map(|(name, _)| name);
@@ -230,16 +270,16 @@ impl Client {
         let prefers_closed = self.may_relays_have_restarted(now)
             && !dials.is_empty()
             && !self.select_closed_relays(now).any(|closed| dials.contains(&closed));
-        // The redials of lost links leave only two dials for all regions that may have failed.
+        // Without a good entry, any region may have failed, so the dials are spread evenly.
         let has_lost_link = self.entries.list.iter().any(|entry| self.is_link_lost(now, entry.link));
         let is_cut_off = has_lost_link && !self.entries.list.iter().any(|entry| self.is_good(now, entry));
-        let max_region_dial_count = if is_cut_off { 1 } else { 2 };
         let rank = |(name, cost): &(&Name, PathCost)| {
             let load_percent = self.statuses.get(name.as_str()).map_or(0, |status| status.load_percent);
-            let is_region_silent =
-                dials.iter().filter(|it| self.get_region(it) == self.get_region(name)).count() >= max_region_dial_count;
+            let dial_count = dials.iter().filter(|it| self.get_region(it) == self.get_region(name)).count();
+            let region_rank = if is_cut_off { dial_count } else { usize::from(dial_count >= 2) };
             let is_untried = prefers_closed && !self.select_closed_relays(now).any(|closed| closed == *name);
-            (is_region_silent, is_untried, cost.risk, cost.delay + draw_load_cost(load_percent, rng))
+            let is_avoided = self.get_region(name).is_some_and(|region| avoided_regions.contains(&region));
+            (is_avoided, region_rank, is_untried, cost.risk, cost.delay + draw_load_cost(load_percent, rng))
         };
         candidates
             .map(|name| (name, self.rate_entry(model, name)))
@@ -270,7 +310,7 @@ impl Client {
         {
             return None;
         }
-        self.select_relay_to_dial(now, model, rng)
+        self.select_relay_to_dial(now, model, &[], rng)
             .filter(|(_, cost)| cost.is_clearly_lower(&current))
             .map(|(name, _)| name)
     }

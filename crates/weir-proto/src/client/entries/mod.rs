@@ -24,7 +24,11 @@ use super::{
 };
 use crate::{
     Instant,
-    endpoint::{CircuitKey, expiry::RESUME_TIMEOUT, timeouts::UNKNOWN_RTT},
+    endpoint::{
+        CircuitKey,
+        expiry::RESUME_TIMEOUT,
+        timeouts::{DIAL_TIMEOUT, UNKNOWN_RTT},
+    },
     link::{Link, LinkHealth, LinkId},
     time::Backoff,
     wire::CloseReason,
@@ -47,6 +51,8 @@ pub(super) struct Entries {
     /// When a user last made a request while no relay could be heard.
     requested_at: Instant,
     recent_dials: Vec<(Name, Instant)>,
+    /// By relay: when a recent dial failed before its timeout.
+    refused_dials: BTreeMap<Name, Instant>,
     /// See [`Client::defer_replacement`].
     pub replace_at: Instant,
     pub third_needed_until: Instant,
@@ -218,6 +224,35 @@ impl Client {
         };
         let late = self.entries.list.iter().filter(|entry| self.get_health(now, entry.link) >= LinkHealth::Late);
         late.map(|entry| &entry.name).filter(|name| !has_health(name, LinkHealth::Responsive)).collect()
+    }
+
+    /// The relays to which a dial is late.
+    pub(super) fn list_late_dials(&self, now: Instant) -> Vec<&Name> {
+        let dials = self.links.iter().map(|(_, link)| link).filter(|link| !link.is_connected());
+        dials.filter(|link| now - link.created_at() > self.get_dial_time()).map(|link| &link.peer().name).collect()
+    }
+
+    /// The regions in which several relays are late and none answers, while a relay of another region does.
+    pub(super) fn list_silent_regions(&self, now: Instant) -> Vec<&Name> {
+        if self.links.iter().all(|(_, link)| link.get_health(now) != LinkHealth::Responsive) {
+            return Vec::new();
+        }
+        self.list_failed_regions(
+            now,
+            self.select_unresponsive_entries(now).into_iter().chain(self.list_late_dials(now)),
+        )
+    }
+
+    /// The regions that have several of `failed_relays`, and no relay with a responsive link.
+    fn list_failed_regions<'a>(&'a self, now: Instant, failed_relays: impl Iterator<Item = &'a Name>) -> Vec<&'a Name> {
+        let mut relays_by_region = BTreeMap::<_, BTreeSet<_>>::new();
+        for relay in failed_relays {
+            relays_by_region.entry(self.get_region(relay)).or_default().insert(relay);
+        }
+        for (_, link) in self.links.iter().filter(|(_, link)| link.get_health(now) == LinkHealth::Responsive) {
+            relays_by_region.remove(&self.get_region(&link.peer().name));
+        }
+        relays_by_region.into_iter().filter(|(_, relays)| relays.len() > 1).filter_map(|(region, _)| region).collect()
     }
 
     pub(super) fn get_region(&self, relay: &Name) -> Option<&Name> {
@@ -424,9 +459,12 @@ impl Client {
             tracing::warn!(event = "link_closed", peer = %name, %reason, is_remote, circuits = link.circuit_count());
             self.check_all_links(now);
             self.defer_replacement(now);
-        } else if !self.is_online() && !matches!(reason, CloseReason::Unavailable { .. }) {
+        } else if !matches!(reason, CloseReason::Unavailable { .. }) {
             // A relay that refuses a dial as busy has been reached.
-            self.entries.failed_dial_count += 1;
+            self.entries.failed_dial_count += usize::from(!self.is_online());
+            if now - link.created_at() < DIAL_TIMEOUT {
+                self.record_refused_dial(now, name);
+            }
         }
         if link.is_welcomed() && matches!(reason, CloseReason::ConnectionLost | CloseReason::Silent) {
             self.entries.closed_links.retain(|(closed, _)| closed != name);

@@ -118,15 +118,3 @@ fn transfers_among_three_relays_survive_12_seconds_without_large_packets() {
 fn a_relay_among_three_that_reaches_no_other_relay_resets_within_5_seconds() {
     super::degraded::assert_reset_after_relay_partition(seconds(5)).unwrap();
 }
-
-#[test]
-#[should_panic(expected = "Reset(StreamUnknown)")]
-fn every_stream_survives_a_region_that_hangs_beside_a_dead_one() {
-    super::roaming::assert_survival_of_second_region_failure(60).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "the condition was not met within 4s")]
-fn data_resumes_within_5_seconds_if_half_of_8_relays_hang_just_after_an_outage() {
-    super::roaming::assert_resumption_after_outage_and_region_failure(8).unwrap();
-}

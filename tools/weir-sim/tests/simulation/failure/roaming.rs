@@ -512,8 +512,13 @@ fn a_stream_survives_a_region_that_hangs_just_after_an_outage() -> TestResult {
     assert_resumption_after_outage_and_region_failure(12)
 }
 
-/// With 8 relays some seeds fail, which `known_issues` shows.
-pub(super) fn assert_resumption_after_outage_and_region_failure(relay_count: usize) -> TestResult {
+/// Every path that avoids the hung region shares a relay with the session's late circuits.
+#[test]
+fn data_resumes_within_5_seconds_if_half_of_8_relays_hang_just_after_an_outage() -> TestResult {
+    assert_resumption_after_outage_and_region_failure(8)
+}
+
+fn assert_resumption_after_outage_and_region_failure(relay_count: usize) -> TestResult {
     assert_stream_survives(
         create_two_regions(relay_count),
         create_access_link(100),
@@ -579,11 +584,6 @@ fn a_connector_that_dies_just_after_a_resumption_resets_within_5_seconds() -> Te
 
 #[test]
 fn a_stream_survives_a_region_that_hangs_beside_a_dead_one() -> TestResult {
-    assert_survival_of_second_region_failure(7)
-}
-
-/// Seed 7 fails, which `known_issues` shows.
-pub(super) fn assert_survival_of_second_region_failure(seed_count: u64) -> TestResult {
     let mut topology = Topology::default();
     topology.inter_region_rtt = millis(20);
     topology.set_region_rtt(0, 2, millis(40));
@@ -591,11 +591,35 @@ pub(super) fn assert_survival_of_second_region_failure(seed_count: u64) -> TestR
     topology.add_connector(2, 0);
     topology.add_client(0, AccessLink::BROADBAND);
     topology.client_config.standby_circuits = false;
-    assert_stream_survives(topology, create_access_link(100), seed_count, |simulation, _, _| {
+    assert_stream_survives(topology, create_access_link(100), 60, |simulation, _, _| {
         let relays = simulation.topology().select_hosts(Role::Relay);
         relays[5..10].iter().try_for_each(|&relay| simulation.inject_fault(Fault::Cut(relay, Direction::Both)))?;
         simulation.run_for(seconds(28))?;
         relays[..5].iter().try_for_each(|&relay| simulation.inject_fault(Fault::Pause(relay)))
+    })
+}
+
+#[test]
+fn a_stream_survives_a_region_that_hangs_beside_dead_relays_of_the_other() -> TestResult {
+    assert_stream_survives(create_two_regions(14), create_access_link(80), 200, |simulation, _, _| {
+        let relays = simulation.topology().select_hosts(Role::Relay);
+        [1, 3].iter().try_for_each(|&index| simulation.inject_fault(Fault::Cut(relays[index], Direction::Both)))?;
+        simulation.run_for(seconds(15))?;
+        relays.into_iter().step_by(2).try_for_each(|relay| simulation.inject_fault(Fault::Pause(relay)))
+    })
+}
+
+/// Seven refusals take longer than the longest backoff of a relay.
+#[test]
+fn a_client_on_a_long_path_leaves_a_region_that_refuses_dials() -> TestResult {
+    let mut topology = create_two_regions(14);
+    topology.inter_region_rtt = millis(70);
+    topology.client_config.standby_circuits = false;
+    assert_stream_survives(topology, create_access_link(300), 10, |simulation, _, handle| {
+        let relays = simulation.topology().select_hosts(Role::Relay);
+        relays.into_iter().step_by(2).try_for_each(|relay| simulation.inject_fault(Fault::Crash(relay)))?;
+        simulation.run_for(seconds(1))?;
+        wait_for_data(simulation, handle, seconds(4))
     })
 }
 
@@ -604,12 +628,31 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "Reset(")]
-    fn a_stream_survives_a_region_that_hangs_beside_dead_relays_of_the_other() {
-        assert_stream_survives(create_two_regions(14), create_access_link(80), 200, |simulation, _, _| {
+    fn a_stream_survives_a_region_that_crashes_beside_dead_relays_of_the_other() {
+        let mut topology = create_two_regions(14);
+        topology.client_config.standby_circuits = false;
+        assert_stream_survives(topology, create_access_link(100), 100, |simulation, _, _| {
             let relays = simulation.topology().select_hosts(Role::Relay);
-            [1, 3].iter().try_for_each(|&index| simulation.inject_fault(Fault::Cut(relays[index], Direction::Both)))?;
+            [1, 3, 5].iter().try_for_each(|&it| simulation.inject_fault(Fault::Cut(relays[it], Direction::Both)))?;
             simulation.run_for(seconds(15))?;
-            relays.into_iter().step_by(2).try_for_each(|relay| simulation.inject_fault(Fault::Pause(relay)))
+            relays.into_iter().step_by(2).try_for_each(|relay| simulation.inject_fault(Fault::Crash(relay)))
+        })
+        .unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "Reset(")]
+    fn a_client_that_reaches_only_one_region_survives_the_hang_of_its_entries() {
+        let mut topology = Topology::default();
+        let relays: Vec<_> = (0..25).map(|index| topology.add_relay(index / 5)).collect();
+        topology.add_connector(0, 0);
+        topology.add_client(0, AccessLink::BROADBAND);
+        assert_stream_survives(topology, create_access_link(60), 20, |simulation, client, _| {
+            relays[5..].iter().try_for_each(|&relay| simulation.inject_fault(Fault::CutPair(client, relay)))?;
+            simulation.run_for(seconds(15))?;
+            let mut entries = relays[..5].to_vec();
+            entries.retain(|&relay| !simulation.find_connections(client, relay).is_empty());
+            entries.into_iter().take(2).try_for_each(|relay| simulation.inject_fault(Fault::Pause(relay)))
         })
         .unwrap();
     }
