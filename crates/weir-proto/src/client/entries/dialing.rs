@@ -69,6 +69,7 @@ impl Client {
             && !has_surplus
             && self.links.iter().all(|(_, link)| link.get_health(now) == LinkHealth::Responsive);
         if good_rtts.len() >= needed_count {
+            self.entries.unanswered_dial_counts.clear();
             let unrequested: Vec<_> = dials.iter().filter(|it| !it.is_requested).map(|it| it.link).collect();
             unrequested.into_iter().for_each(|id| self.links.close(id, CloseReason::Idle));
             // Sessions find better entries by themselves. Without any, the first circuit should not start far away.
@@ -237,6 +238,23 @@ impl Client {
         self.select_closed_relays(now).count() >= 2
     }
 
+    pub(super) fn record_unfinished_dial(&mut self, relay: &Name, age: Duration) {
+        if age > OUTDATED_DIAL_AGE {
+            *self.entries.unanswered_dial_counts.entry(relay.clone()).or_default() += 1;
+        }
+    }
+
+    /// Sums the unanswered dials by region, so that regions take turns. The nearest is left out and so always has a dial
+    /// pending, because this client's own network may be at fault.
+    fn count_unanswered_dials(&self) -> BTreeMap<Option<&Name>, usize> {
+        let mut counts = BTreeMap::new();
+        for (relay, count) in &self.entries.unanswered_dial_counts {
+            *counts.entry(self.get_region(relay)).or_default() += count;
+        }
+        counts.remove(&self.entries.region_rtts.iter().min_by_key(|(_, rtt)| **rtt).map(|(region, _)| region));
+        counts
+    }
+
     pub(super) fn record_refused_dial(&mut self, now: Instant, relay: &Name) {
         self.entries.refused_dials.retain(|_, refused_at| now - *refused_at < REFUSED_DIAL_LIFETIME);
         self.entries.refused_dials.insert(relay.clone(), now);
@@ -273,13 +291,17 @@ impl Client {
         // Without a good entry, any region may have failed, so the dials are spread evenly.
         let has_lost_link = self.entries.list.iter().any(|entry| self.is_link_lost(now, entry.link));
         let is_cut_off = has_lost_link && !self.entries.list.iter().any(|entry| self.is_good(now, entry));
+        let unanswered_counts = self.count_unanswered_dials();
         let rank = |(name, cost): &(&Name, PathCost)| {
             let load_percent = self.statuses.get(name.as_str()).map_or(0, |status| status.load_percent);
             let dial_count = dials.iter().filter(|it| self.get_region(it) == self.get_region(name)).count();
             let region_rank = if is_cut_off { dial_count } else { usize::from(dial_count >= 2) };
             let is_untried = prefers_closed && !self.select_closed_relays(now).any(|closed| closed == *name);
             let is_avoided = self.get_region(name).is_some_and(|region| avoided_regions.contains(&region));
-            (is_avoided, region_rank, is_untried, cost.risk, cost.delay + draw_load_cost(load_percent, rng))
+            let delay = cost.delay + draw_load_cost(load_percent, rng);
+            let (region_count, relay_count) =
+                (unanswered_counts.get(&self.get_region(name)), self.entries.unanswered_dial_counts.get(*name));
+            (is_avoided, region_rank, is_untried, region_count, cost.risk, relay_count, delay)
         };
         candidates
             .map(|name| (name, self.rate_entry(model, name)))

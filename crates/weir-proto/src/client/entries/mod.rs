@@ -53,6 +53,8 @@ pub(super) struct Entries {
     recent_dials: Vec<(Name, Instant)>,
     /// By relay: when a recent dial failed before its timeout.
     refused_dials: BTreeMap<Name, Instant>,
+    /// By relay: how many dials have ended without an answer since there were last enough links.
+    unanswered_dial_counts: BTreeMap<Name, usize>,
     /// See [`Client::defer_replacement`].
     pub replace_at: Instant,
     pub third_needed_until: Instant,
@@ -448,6 +450,9 @@ impl Client {
     ) {
         let name = &link.peer().name;
         self.entries.list.retain(|entry| entry.link != id);
+        if !link.is_connected() {
+            self.record_unfinished_dial(name, now - link.created_at());
+        }
         if reason == CloseReason::Idle && !is_remote {
             // A stale dial has been canceled. Its replacement may connect too quickly to show the outage.
             if !link.is_connected() && !self.is_online() {

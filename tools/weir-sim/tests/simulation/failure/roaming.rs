@@ -623,6 +623,20 @@ fn a_client_on_a_long_path_leaves_a_region_that_refuses_dials() -> TestResult {
     })
 }
 
+#[test]
+fn a_stream_survives_the_loss_of_the_route_to_all_regions_but_the_farthest() -> TestResult {
+    let mut topology = Topology::default();
+    let relays: Vec<_> = (0..24).map(|index| topology.add_relay(index / 3)).collect();
+    (1..8).for_each(|region| topology.set_region_rtt(0, region, millis(20 * region as u64)));
+    topology.add_connector(7, 0);
+    topology.add_client(0, AccessLink::BROADBAND);
+    assert_stream_survives(topology, create_access_link(20), 5, |simulation, client, handle| {
+        relays[..21].iter().try_for_each(|&relay| simulation.inject_fault(Fault::CutPair(client, relay)))?;
+        simulation.run_for(seconds(1))?;
+        wait_for_data(simulation, handle, seconds(15))
+    })
+}
+
 mod known_issues {
     use super::*;
 
