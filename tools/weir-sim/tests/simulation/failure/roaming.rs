@@ -629,10 +629,12 @@ fn a_stream_survives_the_loss_of_the_route_to_all_regions_but_the_farthest() -> 
     let relays: Vec<_> = (0..24).map(|index| topology.add_relay(index / 3)).collect();
     (1..8).for_each(|region| topology.set_region_rtt(0, region, millis(20 * region as u64)));
     topology.add_connector(7, 0);
+    topology.client_config.standby_circuits = false;
     topology.add_client(0, AccessLink::BROADBAND);
     assert_stream_survives(topology, create_access_link(20), 5, |simulation, client, handle| {
+        // The outage defeats the first dial to each region.
+        run_outage(simulation, client)?;
         relays[..21].iter().try_for_each(|&relay| simulation.inject_fault(Fault::CutPair(client, relay)))?;
-        simulation.run_for(seconds(1))?;
         wait_for_data(simulation, handle, seconds(15))
     })
 }
@@ -655,6 +657,26 @@ fn keystrokes_pass_the_small_writes_that_queued_during_an_outage() -> TestResult
         run_until(&mut simulation, seconds(8), |it| it.get_client(client).unwrap().is_online())?;
         let sent_count = simulation.get_elapsed().as_secs() / 2;
         run_until(&mut simulation, seconds(5), |it| it.get_stream(keystrokes).latency_micros.len() >= sent_count)?;
+    }
+    Ok(())
+}
+
+/// The links of the previous address expire about 2 s after the network's return.
+#[test]
+fn a_link_that_expires_after_an_outage_cancels_no_build() -> TestResult {
+    for seed in 0..20 {
+        let mut topology = create_topology(4);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], create_access_link(300));
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        simulation.expectation = Expectation::Safety;
+        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(1), 90));
+        simulation.run_for(seconds(8) + millis(170 * seed))?;
+        simulation.inject_fault(Fault::ChangeAddress(client))?;
+        simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+        simulation.run_for(seconds(59) + millis(50 * seed))?;
+        simulation.inject_fault(Fault::Recover(client))?;
+        run_until(&mut simulation, seconds(8), |it| it.get_client(client).unwrap().is_online())?;
+        wait_for_data(&mut simulation, handle, millis(1800))?;
     }
     Ok(())
 }
