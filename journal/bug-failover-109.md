@@ -1,6 +1,6 @@
 # failover-109: streams are reset if a region hangs beside a dead one
 
-Status: fixed
+Status: partly fixed
 
 Found by a model tester of the core.
 
@@ -17,5 +17,7 @@ Found by a model tester of the core.
 **Rerun.** The tester's `second_region_failure.py` passed 8 of 8 runs with both changes.
 
 **Remainder.** The simulator still lost a stream at the eighth seed of that test, when all four dials hung. [failover-118](bug-failover-118.md) fixed that, and the test has 60 seeds.
+
+**Still open.** With that fix, the tester's script reset 1 of 300 streams in six runs on a busy machine, against none of 270 without it. That run kept no log, and 300 simulated runs lose no stream, so no test shows it.
 
 **Cost.** After the loss of both entries, the second new dial may go to a farther region.

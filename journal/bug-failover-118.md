@@ -17,6 +17,6 @@ Found by a model tester of the fix for [failover-109](bug-failover-109.md).
 
 **Test.** The simulator's `failure::roaming::a_stream_survives_a_region_that_hangs_beside_dead_relays_of_the_other` fails without the fix.
 
-**Rerun.** RERUN118
+**Rerun.** The tester's script reset none of 80 streams in seven runs, against 0 to 17 in four runs without the fix. Two further runs shared their CPUs with five or more other networks, and reset 1 and 30.
 
 **Cost.** If all relays or the client's own network stall for 2 to 4 s, a client starts up to ten dials instead of four.

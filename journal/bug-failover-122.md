@@ -14,8 +14,8 @@ Found by a model developer, in the simulator.
 
 **Test.** The simulator's `failure::roaming::a_client_on_a_long_path_leaves_a_region_that_refuses_dials` fails without the fix.
 
-**Rerun.** RERUN122
+**Rerun.** In five runs, all 180 streams resumed within 3.6 s. In two further runs that shared their CPUs with five or more other networks, every stream was late.
 
-**Still open.** After several closed links, a client spaces its dials by up to 3 s. If those to the next region meet relays that are cut off, a stream can be reset. `failure::roaming::known_issues::a_stream_survives_a_region_that_crashes_beside_dead_relays_of_the_other` is an expected failure.
+**Still open.** After several closed links, a client spaces its dials by up to 3 s. If those to the next region meet relays that are cut off, a stream can be reset. At an RTT of 600 ms, data resumes after 5.7 s. `failure::roaming::known_issues::a_stream_survives_a_region_that_crashes_beside_dead_relays_of_the_other` is an expected failure.
 
 **Cost.** After a restart of its region, or a short outage in which dials fail at once, a client may use a farther entry until its next review.

@@ -14,6 +14,6 @@ Found by a model tester of the core.
 
 **Test.** The simulator's `failure::roaming::keystrokes_pass_the_small_writes_that_queued_during_an_outage` fails without the fix.
 
-**Rerun.** RERUN123
+**Rerun.** In the tester's `feeds_after_outage.py`, no keystroke waited 5 s after the return, against 11 s without the fix.
 
 **Cost.** Input beyond 1 KiB that is typed during a long outage takes turns with the session's other backlogs.
