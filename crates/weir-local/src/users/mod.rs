@@ -118,7 +118,16 @@ mod tests {
     fn own_socket_is_trusted_until_it_has_closed() {
         let (native, portable) = (OwnerFinder::new().unwrap(), portable::OwnerFinder::new().unwrap());
         let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-        let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        // The portable finder matches only the local address, and Linux gives connections to different destinations the
+        // same source port. So the socket gets a source address that no other process uses.
+        let source_ip = match cfg!(target_os = "linux") {
+            true => Ipv4Addr::new(127, 128, 0, 0) | Ipv4Addr::from(std::process::id()),
+            false => Ipv4Addr::LOCALHOST,
+        };
+        let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        socket.bind(&std::net::SocketAddr::from((source_ip, 0)).into()).unwrap();
+        socket.connect(&listener.local_addr().unwrap().into()).unwrap();
+        let socket = std::net::TcpStream::from(socket);
         let (local, remote) = (socket.local_addr().unwrap(), socket.peer_addr().unwrap());
         let find_owners = || [native.find_owner(local, remote), portable.find_owner(local, remote)];
         assert_eq!(find_owners(), [Owner::Trusted; 2]);
