@@ -12,4 +12,6 @@ Status: fixed
 
 **Test.** `failure::an_idle_session_removes_every_circuit_from_a_draining_relay` fails without the fix.
 
+**Rerun.** Both rolling restart tests passed twice beside the other fault tests. None of 4,000 seeds from 9128000 fails.
+
 **Cost.** One more round trip for such a session.

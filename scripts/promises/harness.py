@@ -38,17 +38,23 @@ def has_caught_up(stream: Stream) -> bool:
     return max(backlogs, default=math.inf) <= MAX_BACKLOG_BYTES
 
 
+def select_unrelated_changes(changes: list[PathChange], fault: Fault, stop: float) -> list[PathChange]:
+    """Returns the changes before `fault`, and the planned ones that directly follow them before `stop`."""
+    return list(itertools.takewhile(lambda it: it.time < (stop if it.is_planned else fault.started_at), changes))
+
+
 def has_left_relay(changes: list[PathChange], fault: Fault) -> bool:
     """Whether the session left the relay before the fault, or in a planned move before it noticed anything."""
-    detected_at = fault.started_at + DETECTION_SECONDS
-    unrelated = itertools.takewhile(lambda it: it.time < (detected_at if it.is_planned else fault.started_at), changes)
-    return any(fault.node not in change.relays for change in list(unrelated)[-1:])
+    unrelated = select_unrelated_changes(changes, fault, fault.started_at + DETECTION_SECONDS)
+    return any(fault.node not in change.relays for change in unrelated[-1:])
 
 
-def has_used_relay(changes: list[PathChange], fault: Fault) -> bool:
-    """Whether the relay was on the session's path at about the time of the fault."""
+def has_used_relay(changes: list[PathChange], fault: Fault, interruption_times: list[float]) -> bool:
+    """Whether the session used the relay just before the fault, or after a planned move before its interruption."""
     start, stop = fault.started_at - MOVE_ACKNOWLEDGEMENT_SECONDS, fault.started_at + MAX_ANSWER_AGE_SECONDS
-    used = [it for it in changes if it.time < start][-1:] + [it for it in changes if start <= it.time < stop]
+    stop = min([stop, *(it for it in interruption_times if it >= fault.started_at)])
+    changes = select_unrelated_changes(changes, fault, stop)
+    used = [it for it in changes if it.time < start][-1:] + [it for it in changes if it.time >= start]
     return any(fault.node in change.relays for change in used)
 
 
@@ -139,8 +145,10 @@ class Harness:
         faults = [it for it in self.record.faults if it.node in relay_names and it.outcome is Outcome.RESUMED]
         for client in self.get_clients():
             changes = self.network.nodes[client].read_path_changes()
+            events = self.network.nodes[client].read_stream_events()
+            times = [event.time for event in events if event.name == "stream_interrupted"]
             for fault in faults:
-                if has_left_relay(changes, fault) if client in fault.clients else has_used_relay(changes, fault):
+                if has_left_relay(changes, fault) if client in fault.clients else has_used_relay(changes, fault, times):
                     fault.moved_clients.append(client)
         missed = [set(fault.clients) <= set(fault.moved_clients) for fault in faults if fault.has_report]
         self.add_bound("no_coverage", "relay faults that raced a move", sum(missed), math.ceil(len(missed) / 4))

@@ -1,18 +1,21 @@
 //! A connector's workers change threads under load, and no stream notices.
 
-use std::fs;
+use std::{
+    fs,
+    time::{Duration, SystemTime},
+};
 
 use rustix::process::Signal;
 
 use crate::{load::Load, scenario::*, support::*};
 
-/// Ends `load`, asserts that every stream that opened ran to its end, and returns how many were refused.
-fn count_refused_streams(load: Load) -> u64 {
+/// Ends `load`, asserts that every stream that opened ran to its end, and returns how many did and were refused.
+fn count_stream_outcomes(load: Load) -> (u64, u64) {
     let report = load.finish();
     let refused_count = report.classes.values().filter_map(|it| it.errors.get("open: SOCKS5 reply code 1")).sum();
     let outcomes: Vec<_> = report.classes.iter().map(|(class, it)| (class, it.aborted, &it.errors)).collect();
     assert!(report.count_errors() == refused_count && outcomes.iter().all(|it| it.1 == 0), "{outcomes:?}");
-    refused_count
+    (report.classes.values().map(|it| it.finished).sum(), refused_count)
 }
 
 #[test]
@@ -29,7 +32,7 @@ fn streams_continue_while_workers_leave_the_first_thread_and_return() {
             fs::write(&connector.config, text).unwrap();
             connector.send_signal(Signal::HUP);
         };
-        let mut refused_counts = [0; 3];
+        let (mut refused_counts, started_at) = ([0; 3], SystemTime::now());
         for _ in 0..2 {
             let options = "--open-loops 32 --bulk 2 --direction both --circuits 4";
             let loads = [1, 2, 3].map(|client_index| scenario.start_load(client_index, options));
@@ -37,7 +40,10 @@ fn streams_continue_while_workers_leave_the_first_thread_and_return() {
             set_sharing(false);
             wait_until("each worker has a thread", || count_threads() == 4.0);
             set_sharing(true);
-            refused_counts.iter_mut().zip(loads).for_each(|(count, load)| *count += count_refused_streams(load));
+            let counts = loads.map(count_stream_outcomes);
+            let (completed_count, refused_count) = counts.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+            assert!(completed_count > refused_count, "completed and refused streams of each client: {counts:?}");
+            refused_counts.iter_mut().zip(counts).for_each(|(total, (_, count))| *total += count);
             wait_until("the workers share a thread", || count_threads() == 1.0);
         }
         lasting_load.assert_success();
@@ -46,6 +52,7 @@ fn streams_continue_while_workers_leave_the_first_thread_and_return() {
         for (client_index, count) in (1..).zip(refused_counts) {
             for refusal in scenario.get_client(client_index).wait_for_events("stream_refused", count as usize) {
                 assert!(refusal["reason"] == "busy" && refusal["age_ms"].as_u64() >= Some(2000), "{refusal}");
+                assert!(paths::parse_timestamp(&refusal) >= started_at + Duration::from_secs(5), "{refusal}");
             }
         }
         assert_eq!(connector.read_events("link_closed").len() + connector.read_events("stream_interrupted").len(), 0);

@@ -3,10 +3,7 @@
 //! A client may move to a shorter path at any time, also between `weir status` and the fault, and a move is no break.
 //! The client must have one session and `log.level = "debug"`.
 
-use std::{
-    ops::Range,
-    time::{Duration, SystemTime},
-};
+use std::time::{Duration, SystemTime};
 
 use super::{Node, wait_for_value};
 
@@ -28,10 +25,20 @@ pub struct PathChange {
     reason: String,
 }
 
+impl PathChange {
+    fn is_planned(&self) -> bool {
+        self.reason == "Some(Planned)"
+    }
+}
+
+pub fn parse_timestamp(line: &serde_json::Value) -> SystemTime {
+    humantime::parse_rfc3339(line["timestamp"].as_str().unwrap()).unwrap()
+}
+
 impl Node {
     fn read_path_changes(&self) -> Vec<PathChange> {
         let parse_line = |line: serde_json::Value| PathChange {
-            time: humantime::parse_rfc3339(line["timestamp"].as_str().unwrap()).unwrap(),
+            time: parse_timestamp(&line),
             relays: serde_json::from_str(line["relays"].as_str().unwrap()).unwrap(),
             reason: line["reason"].as_str().unwrap().into(),
         };
@@ -43,7 +50,7 @@ impl Node {
     #[track_caller]
     pub fn wait_for_interruption(&self, relay: &Node, failed_at: SystemTime) -> Result<(), PathChange> {
         let is_unrelated = |change: &PathChange| {
-            change.time < failed_at || (change.reason == "Some(Planned)" && change.time < failed_at + DETECTION_TIME)
+            change.time < failed_at || (change.is_planned() && change.time < failed_at + DETECTION_TIME)
         };
         wait_for_value(&format!("{} logs an interruption after the fault of {}", self.name, relay.name), || {
             let last_change = self.read_path_changes().into_iter().take_while(is_unrelated).last();
@@ -55,21 +62,19 @@ impl Node {
     }
 
     /// Asserts that the client has logged no interruption. The error is a move that put `relay` on its path at about
-    /// `failed_at`.
+    /// `failed_at`: before it, or a planned one before the first interruption.
     #[track_caller]
     pub fn assert_no_interruption(&self, relay: &Node, failed_at: SystemTime) -> Result<(), PathChange> {
         let interruptions = self.read_events("stream_interrupted");
         if interruptions.is_empty() {
             return Ok(());
         }
-        let change = self.find_path_through(relay, failed_at - MOVE_ACKNOWLEDGEMENT_TIME..failed_at + MAX_ANSWER_AGE);
+        let period_end = parse_timestamp(&interruptions[0]).min(failed_at + MAX_ANSWER_AGE);
+        let is_unrelated = |it: &PathChange| it.time < period_end && (it.time < failed_at || it.is_planned());
+        let changes: Vec<_> = self.read_path_changes().into_iter().take_while(is_unrelated).collect();
+        let first_index = changes.iter().rposition(|it| it.time < failed_at - MOVE_ACKNOWLEDGEMENT_TIME).unwrap_or(0);
+        let change = changes.into_iter().skip(first_index).find(|it| it.relays.contains(&relay.name));
         Err(change.unwrap_or_else(|| panic!("{} avoided {}, but logged {interruptions:?}", self.name, relay.name)))
-    }
-
-    fn find_path_through(&self, relay: &Node, period: Range<SystemTime>) -> Option<PathChange> {
-        let changes = self.read_path_changes();
-        let first_index = changes.iter().rposition(|it| it.time < period.start).unwrap_or(0);
-        changes.into_iter().skip(first_index).find(|it| it.time < period.end && it.relays.contains(&relay.name))
     }
 }
 
