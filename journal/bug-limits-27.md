@@ -32,7 +32,7 @@ Found by CI: on a loaded machine, `windows_grow_on_a_satellite_link` and `downlo
 |---|---|---|
 | A relay with 40 ms of extra delay moved a download at an RTT of 700 ms into a new slow start | From an RTT of 400 ms, a growing or fast transfer makes no planned move that saves less than a fifth of the measured RTT, unless the relay publishes loss, saturation or a high load | `rate_control::a_download_on_a_long_path_is_not_moved_for_a_small_extra_delay` |
 | After a move, acknowledgements of what the old subflow delivered counted for the new one. Its slow start then looked like a stall, and the session moved back | A subflow is established only once data from after the move is acknowledged | `data_from_before_a_restart_does_not_establish_the_new_subflow` |
-| Late records set a policer's cap of 230 kB/s, and further ones confirmed it for the rest of the download | A relay lifts a cap if those records have arrived and its kernel has retransmitted nothing on the link | `a_spurious_cap_is_reverted_only_after_the_late_records_have_arrived`, which does not cover the kernel's query |
+| Late records set a policer's cap of 230 kB/s, and further ones confirmed it for the rest of the download | On a long path, a relay lifts a link's first cap if those records have arrived and its kernel has retransmitted nothing on the link | `a_spurious_cap_is_reverted_only_after_the_late_records_have_arrived`, which does not cover the kernel's query |
 | One delayed train cut a new link to 10 kB/s and ended its slow start for 10 s | In the first 8 rounds on a long path, a fast train restores the initial rate and the growth | `a_delayed_first_train_does_not_end_the_start_on_a_long_path` |
 
 **Failed attempts.** Keeping every transfer on a relay that publishes only a small delay cut the throughput to a third at a lossy entry relay, and to a sixth at a narrow one: their statuses show no more than that. Hence the session measures its own rate, which `a_download_on_a_long_path_leaves_a_lossy_narrow_or_much_slower_relay` guards. Asking for the further bulk connections before the first is open did not shorten the pause of 2 to 3 s in the slow start.
@@ -46,11 +46,11 @@ Found by CI: on a loaded machine, `windows_grow_on_a_satellite_link` and `downlo
 | 18 copies, beside two test suites | Before | 34 | 65 s | Over 65 s | Over 65 s | 18 |
 | | After | 36 | 52 s | Over 65 s | Over 65 s | 10 |
 
-**Cost.** Keystrokes beside such a transfer keep the relay's extra delay. In the simulator, a download through an entry relay that stutters every 100 ms stays there, and delivers 29 MB instead of 35 MB in 52 s. A second stall just after a move can need two timeouts. If a TCP proxy lies between a relay and a policer, the relay keeps lifting that policer's cap, which was not measured. At a plain policer, the keystrokes' p99 was 123 and 127 ms against 113 and 122 ms, on a busy machine.
+**Cost.** Keystrokes beside such a transfer keep the relay's extra delay. In the simulator, a download through an entry relay that stutters every 100 ms stays there, and delivers 29 MB instead of 35 MB in 52 s. A second stall just after a move can need two timeouts. The measured version lifted every such cap, which caused [limits-35](bug-limits-35.md). At a plain policer, the keystrokes' p99 was 123 and 127 ms against 113 and 122 ms, on a busy machine.
 
 ## Still open
 
 - At an RTT of 700 ms, a move still costs 9 to 12 s, which `rate_control::known_issues::a_move_on_a_long_path_keeps_the_rate` shows. 19 of the 102 runs made a planned move, against 30 of 34 before.
 - The download still misses 60 s if the CPUs stay saturated throughout.
 - In the run of 57 s, the entry link stayed at about 1 MB in flight for 30 s, with a pacer that allowed three times that. The limit was not found. It is about the short lane's largest window.
-- Connectors and clients do not ask their kernels, so they keep a spurious cap.
+- Connectors and clients do not ask their kernels, so they keep a spurious cap. So does a relay on a short path, or after a link's first.

@@ -218,8 +218,8 @@ impl BulkTransport {
         Ok(())
     }
 
-    pub fn has_recovered_cap(&self) -> bool {
-        self.outbound.as_ref().is_some_and(|outbound| outbound.controller.has_recovered_cap())
+    pub fn may_revert_cap(&self) -> bool {
+        self.outbound.as_ref().is_some_and(|outbound| outbound.controller.may_revert_cap())
     }
 
     pub fn revert_spurious_cap(&mut self) {

@@ -80,6 +80,7 @@ pub(super) struct RateController {
     baseline: Baseline,
     estimator: Estimator,
     loss_limit: LossLimit,
+    has_reverted_cap: bool,
     pacer: Pacer,
     window: f64,
 
@@ -98,6 +99,7 @@ impl RateController {
             baseline: Baseline::default(),
             estimator: Estimator::new(rtt.as_secs_f64()),
             loss_limit: LossLimit::default(),
+            has_reverted_cap: false,
             pacer: Pacer::new(),
             window: INITIAL_WINDOW_BYTES,
             last_sent: SentRecord::default(),
@@ -281,14 +283,16 @@ impl RateController {
         tracing::trace!(event = "loss", ?record, limit = ?self.loss_limit);
     }
 
-    pub fn has_recovered_cap(&self) -> bool {
-        self.loss_limit.has_recovered_cap()
+    /// A TCP proxy hides a real policer's losses from the kernel. So a link reverts only one cap, and only on a long path,
+    /// where a spurious one lasts for tens of seconds.
+    pub fn may_revert_cap(&self) -> bool {
+        !self.has_reverted_cap && self.is_path_long() && self.loss_limit.has_recovered_cap()
     }
 
-    /// The kernel has retransmitted nothing, so the records that have set a cap and have since arrived were only late.
+    /// The kernel has retransmitted nothing, so the records that have set a cap and have since arrived may only have been late.
     pub fn revert_spurious_cap(&mut self) {
-        if self.has_recovered_cap() {
-            self.loss_limit = LossLimit::default();
+        if self.may_revert_cap() {
+            (self.loss_limit, self.has_reverted_cap) = (LossLimit::default(), true);
             self.estimator.start_probing();
             tracing::trace!(event = "cap_reverted");
         }
@@ -369,20 +373,39 @@ impl RateController {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_spurious_cap_is_reverted_only_after_the_late_records_have_arrived() {
-        let (mut controller, mut now) = (RateController::new(Duration::from_millis(700)), Instant::ZERO);
+    /// Records two losses after `now` that set a cap, and returns the time of the second.
+    fn record_policer_losses(controller: &mut RateController, mut now: Instant) -> Instant {
         for end_offset in [50_000, 100_000] {
-            now = now + Duration::from_secs(1);
+            now = now + Duration::from_millis(500);
             let mut record = SentRecord { sent_at: now, end_offset, size: 1000, ..SentRecord::default() };
             (record.sending_rate, record.was_bottleneck_hidden) = (5e5, true);
             controller.record_loss(now, &record);
         }
+        now
+    }
+
+    #[test]
+    fn a_spurious_cap_is_reverted_only_after_the_late_records_have_arrived() {
+        let mut controller = RateController::new(Duration::from_millis(700));
+        let now = record_policer_losses(&mut controller, Instant::ZERO);
         controller.revert_spurious_cap();
         assert!(controller.is_capped(now));
         controller.record_delivery(now, 100_000, now);
         controller.revert_spurious_cap();
         assert!(!controller.is_capped(now) && controller.estimator.is_probing());
+    }
+
+    #[test]
+    fn only_the_first_cap_on_a_long_path_is_reverted() {
+        for (rtt_ms, expected_caps) in [(80, [true, true]), (700, [false, true])] {
+            let (mut controller, mut now) = (RateController::new(Duration::from_millis(rtt_ms)), Instant::ZERO);
+            for is_cap_expected in expected_caps {
+                now = record_policer_losses(&mut controller, now);
+                controller.record_delivery(now, 100_000, now);
+                controller.revert_spurious_cap();
+                assert_eq!(controller.is_capped(now), is_cap_expected, "rtt_ms = {rtt_ms}");
+            }
+        }
     }
 
     #[test]

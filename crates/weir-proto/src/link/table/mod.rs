@@ -241,7 +241,7 @@ impl<T: Copy> LinkTable<T> {
 
     /// Whether the link has a cap on its rate that [`Self::record_segments`] could refute.
     pub fn needs_segment_counts(&self, id: LinkId) -> bool {
-        self.links.get(id).is_some_and(|link| link.bulk.has_recovered_cap() && !link.segment_loss.has_loss())
+        self.links.get(id).is_some_and(|link| link.bulk.may_revert_cap() && !link.segment_loss.has_loss())
     }
 
     /// The driver reports the TCP segments of all of the link's connections. `lost_count` is negative if earlier
