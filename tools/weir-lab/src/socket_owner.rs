@@ -18,8 +18,9 @@ const PROBE_DEPTH: u64 = 16;
 
 pub(crate) struct OwnerFinder {
     netlink: File,
-    /// The start of the last scan of all candidates.
+    /// The start of the last scan, and the candidates that it covered.
     scanned_at: Instant,
+    scanned_candidates: Vec<u32>,
     owners_by_inode: HashMap<u32, u32>,
 }
 
@@ -29,7 +30,12 @@ impl OwnerFinder {
         let netlink =
             socket(AddressFamily::Netlink, SockType::Raw, SockFlag::SOCK_CLOEXEC, SockProtocol::NetlinkSockDiag)
                 .with_operation("open a sock_diag socket")?;
-        Ok(Self { netlink: netlink.into(), scanned_at: Instant::now(), owners_by_inode: HashMap::new() })
+        Ok(Self {
+            netlink: netlink.into(),
+            scanned_at: Instant::now(),
+            scanned_candidates: Vec::new(),
+            owners_by_inode: HashMap::new(),
+        })
     }
 
     /// Returns the owner of the socket at `local`, if it is one of `candidates`. Until a connection is accepted, that
@@ -47,7 +53,8 @@ impl OwnerFinder {
         }
         let no_remote = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
         let inode = self.query_inode(local, remote).or_else(|| self.query_inode(local, no_remote))?;
-        let is_settled = self.owners_by_inode.contains_key(&inode) || self.scanned_at > known_at;
+        let is_scan_current = self.scanned_at > known_at && self.scanned_candidates == candidates;
+        let is_settled = self.owners_by_inode.contains_key(&inode) || is_scan_current;
         if !is_settled && !self.probe_newest_descriptors(inode, candidates) {
             self.scan_descriptors(candidates);
         }
@@ -95,7 +102,7 @@ impl OwnerFinder {
     }
 
     fn scan_descriptors(&mut self, candidates: &[u32]) {
-        self.scanned_at = Instant::now();
+        (self.scanned_at, self.scanned_candidates) = (Instant::now(), candidates.to_vec());
         self.owners_by_inode.clear();
         for &process_id in candidates {
             // Processes exit and descriptors close during a scan, so errors only shorten the list.
@@ -107,4 +114,23 @@ impl OwnerFinder {
 
 fn read_socket_inode(path: impl AsRef<Path>) -> Option<u32> {
     fs::read_link(path).ok()?.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    /// A look-up that was queued before a rule named the process can scan after that.
+    #[test]
+    fn scan_of_earlier_candidates_does_not_hide_a_new_one() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let addresses = [stream.local_addr().unwrap(), stream.peer_addr().unwrap()];
+        let (mut finder, process_id) = (OwnerFinder::new().unwrap(), std::process::id());
+        let known_at = Instant::now();
+        assert_eq!(finder.find_owner(addresses, &[], known_at), None);
+        assert_eq!(finder.find_owner(addresses, &[process_id], known_at), Some(process_id));
+    }
 }
