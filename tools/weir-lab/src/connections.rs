@@ -64,21 +64,38 @@ impl LoopbackState {
             }
             entry => Some(entry.map(|entry| entry.owners).unwrap_or_default()),
         };
-        let (requested_at, candidates) = (Instant::now(), rules.list_process_ids());
+        let requested_at = Instant::now();
         let known_at = previous_owners.map_or(requested_at, |_| self.candidates_changed_at);
         let owners = previous_owners.unwrap_or_default();
         self.connections.insert(connection, Ownership { owners, requested_at, packets: vec![(header, bytes)] });
-        let lookup = Lookup { connection, candidates, known_at, requested_at };
-        self.lookup_requests.send(lookup).expect("the look-up thread outlives the router");
+        self.request_lookup(connection, rules, known_at, requested_at);
         None
     }
 
     /// Returns the owners of `connection`, and the packets that were held for it. An earlier owner stays, because the
-    /// socket of a process that has exited still sends.
-    pub fn record_owners(&mut self, connection: Connection, owners: Owners) -> (Owners, Vec<(Header, Vec<u8>)>) {
+    /// socket of a process that has exited still sends. If a rule has named a further process since the request, the
+    /// packets stay held for another look-up.
+    pub fn record_owners(
+        &mut self,
+        connection: Connection,
+        owners: Owners,
+        rules: &Rules,
+    ) -> (Owners, Vec<(Header, Vec<u8>)>) {
         let entry = self.connections.get_mut(&connection).expect("a look-up has an entry");
         entry.owners = [0, 1].map(|index| owners[index].or(entry.owners[index]));
-        (entry.owners, std::mem::take(&mut entry.packets))
+        let owners = entry.owners;
+        if entry.requested_at >= self.candidates_changed_at {
+            return (owners, std::mem::take(&mut entry.packets));
+        }
+        let requested_at = Instant::now();
+        entry.requested_at = requested_at;
+        self.request_lookup(connection, rules, requested_at, requested_at);
+        (owners, Vec::new())
+    }
+
+    fn request_lookup(&self, connection: Connection, rules: &Rules, known_at: Instant, requested_at: Instant) {
+        let lookup = Lookup { connection, candidates: rules.list_process_ids(), known_at, requested_at };
+        self.lookup_requests.send(lookup).expect("the look-up thread outlives the router");
     }
 
     /// Delivers a packet and stops the diversion of its connection.
@@ -91,5 +108,27 @@ impl Connection {
     /// Reorders `owners` from the connection's address order to (source, destination) of `header`.
     pub fn orient_owners(&self, header: &Header, [first, second]: Owners) -> Owners {
         if header.source == self.0[0] { [first, second] } else { [second, first] }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Routing the packet without its owner would exempt the connection from the new rule.
+    #[test]
+    fn lookup_that_a_new_candidate_overtakes_is_repeated() {
+        let (sender, requests) = std::sync::mpsc::channel();
+        let mut state = LoopbackState::new(Arc::new(File::open("/dev/null").unwrap()), sender);
+        let [source, destination] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let (header, rules) =
+            (Header { protocol: crate::packet::TCP, source, destination, is_initial_syn: false }, Rules::default());
+        assert!(state.classify_packet(header, vec![0], &rules).is_none());
+        let connection = requests.try_recv().unwrap().connection;
+        state.candidates_changed_at = Instant::now();
+        assert!(state.record_owners(connection, [None; 2], &rules).1.is_empty());
+        assert!(requests.try_recv().is_ok());
+        let (owners, packets) = state.record_owners(connection, [Some(7), None], &rules);
+        assert_eq!((owners, packets.len()), ([Some(7), None], 1));
     }
 }

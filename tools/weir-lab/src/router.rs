@@ -127,7 +127,7 @@ impl Router {
     pub fn resolve_connection(&mut self, host_index: usize, connection: Connection, owners: Owners, held_at: Instant) {
         self.statistics.lookup_time.record(held_at.elapsed());
         let loopback = self.hosts[host_index].loopback.as_mut().expect("only loopback hosts look up owners");
-        let (owners, packets) = loopback.record_owners(connection, owners);
+        let (owners, packets) = loopback.record_owners(connection, owners, &self.rules);
         for (header, bytes) in packets {
             self.route_loopback_packet(host_index, &header, connection.orient_owners(&header, owners), bytes);
         }
