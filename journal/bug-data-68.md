@@ -8,10 +8,12 @@ Found by a model tester of the clients and connectors. The fix for [failover-117
 
 **Cause.** Later servers were asked for the search name, and any address that they gave counted.
 
-**Fix.** They are asked for the alias's target. If the aliases form a loop, that can still be the search name.
+**Fix.** A later server's addresses count only if its aliases lead through the same target. An alias of itself is its own target, so any address replaces it.
 
-**Test.** `networks::targets::later_server_resolves_the_target_of_an_alias_and_does_not_replace_it`, which fails without the fix.
+**Failed attempts.** Asking later servers for the target caused [data-69](bug-data-69.md).
+
+**Test.** `networks::targets::later_server_without_the_alias_does_not_replace_it`, which fails without the fix.
 
 **Rerun.** All 50 streams of the finder's script reach the right host. The scripts of data-65 (15 cases), data-67 (60) and failover-117 (2) hold.
 
-**Cost.** None.
+**Cost.** As with glibc, a connector with no known address refuses streams while the alias fails, even if a later server has the right address without an alias.

@@ -8,7 +8,7 @@ Found by a model tester of the fix for [data-67](bug-data-67.md), which caused i
 
 **Cause.** The first alias ended the lookup, as in glibc.
 
-**Fix.** Later servers are asked for the alias's target, and only their addresses count. Asking them for the search name caused [data-68](bug-data-68.md).
+**Fix.** Later servers are asked again, and only their addresses count. Accepting those of a server without the alias caused [data-68](bug-data-68.md).
 
 **Test.** The case `second` of `networks::targets::alias_without_an_address_leads_to_no_other_search_domain`, which fails without the fix.
 

@@ -311,15 +311,15 @@ struct ServerResolver {
 /// The state that the queries for one search name share, across servers and families.
 struct NameLookup {
     absolute_name: String,
-    /// The target and TTL of the first alias that a server returned and could not resolve. Later servers are asked for
-    /// that target, because their view may have another host under `absolute_name`.
-    unresolved_alias: OnceLock<(Name, Duration)>,
+    /// The target of the first alias that a server returned and could not resolve. A later server's addresses count only
+    /// if its aliases lead through that target too, because another view may have another host under either name.
+    unresolved_target: OnceLock<Name>,
 }
 
 impl ServerResolver {
     async fn query_addresses(&self, lookup: &NameLookup, record_type: RecordType) -> Result<Answer, NetError> {
-        let (mut name, mut ttl) =
-            lookup.unresolved_alias.get().cloned().unwrap_or((lookup.absolute_name.parse()?, MAX_TTL));
+        let (mut name, mut ttl) = (lookup.absolute_name.parse::<Name>()?, MAX_TTL);
+        let mut missing_target = lookup.unresolved_target.get().filter(|target| **target != name);
         for query_index in 0..MAX_ALIAS_QUERY_COUNT {
             let query = Query::query(name.clone(), record_type);
             let records = match self.send_query(&query).await.and_then(|response| Ok(check_response(response)?)) {
@@ -336,17 +336,21 @@ impl ServerResolver {
                     && record.name == name
                 {
                     name = alias.0.clone();
+                    missing_target.take_if(|target| **target == name);
                 }
             }
             let matches = records.iter().filter(|record| record.name == name && record.record_type() == record_type);
             let addresses: Vec<_> = matches.filter_map(|record| record.data.ip_addr()).collect();
             if !addresses.is_empty() {
+                if missing_target.is_some() {
+                    break;
+                }
                 return Ok(Answer { addresses, ttl });
             } else if records.iter().all(|record| record.record_type() != RecordType::CNAME) {
                 return Err(NoRecords::new(query, ResponseCode::NoError).into());
             }
         }
-        lookup.unresolved_alias.get_or_init(|| (name, ttl));
+        lookup.unresolved_target.get_or_init(|| name);
         Err(NetError::Message(UNRESOLVED_ALIAS))
     }
 
@@ -407,7 +411,7 @@ impl NameServers {
 
     /// Returns the results of the first server that knows, for both families.
     async fn query_name(&self, name: &str, has_ipv6: bool) -> Option<Vec<Result<Answer, NetError>>> {
-        let lookup = Arc::new(NameLookup { absolute_name: name.into(), unresolved_alias: OnceLock::new() });
+        let lookup = Arc::new(NameLookup { absolute_name: name.into(), unresolved_target: OnceLock::new() });
         let mut last_reply = vec![Err(NetError::Timeout)];
         for _ in 0..self.attempt_count {
             for resolver in &self.resolvers {

@@ -606,19 +606,18 @@ fn alias_without_an_address_leads_to_no_other_search_domain() {
 }
 
 #[test]
-fn later_server_resolves_the_target_of_an_alias_and_does_not_replace_it() {
+fn later_server_without_the_alias_does_not_replace_it() {
     require_lab!();
     let mut deployment = start_deployment(3);
     serve_truncating_dns(&deployment.connector, Duration::ZERO, list_unresolvable_alias);
-    // The second server has a view without the alias. The service listens on 127.0.0.1 only.
-    serve_dns(&deployment.connector, "127.0.0.9", |name, is_ipv4| {
-        let last_byte = if name == b"\x04real\x04test" { 1 } else { 2 };
-        Some((0, if is_ipv4 { vec![127, 0, 0, last_byte] } else { Vec::new() }))
+    // The second server's view has a listening host under the alias's name, and under its target.
+    serve_dns(&deployment.connector, "127.0.0.9", |_, is_ipv4| {
+        Some((0, if is_ipv4 { vec![127, 0, 0, 1] } else { Vec::new() }))
     });
     let settings = "nameserver 127.0.0.1\nnameserver 127.0.0.9\nsearch site.test\n";
     deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
     set_echo_target(&mut deployment, &format!("echo:{ECHO_PORT}"));
-    open_echo_stream(&deployment.start_client("laptop"));
+    assert_eq!(deployment.start_client("laptop").open_stream("echo", ECHO_PORT).err(), Some(SERVICE_DOWN_CODE));
 }
 
 /// Every name is an alias of `real.test`, which therefore does not resolve.
