@@ -8,7 +8,7 @@ Found by a model tester of the operator's tools.
 
 **Cause.** The parser took the first name column and every group column.
 
-**Fix.** `sync` and `invite --csv` refuse a list in which a second name column has other names and looks like a table's. That is so if each name column has its own group column. With the same title twice, it is also so if an empty header separates them, or if the list has no group column.
+**Fix.** `sync` and `invite --csv` refuse a list in which a second name column has other names and looks like a table's. That is so if each name column has its own group column. With the same title twice, it is also so if an empty header separates them, or if a list without a group column repeats the neighbouring title too. [access-57](bug-access-57.md) has further layouts.
 
 **Failed attempts.** None.
 

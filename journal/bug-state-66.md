@@ -8,7 +8,7 @@ Found by a model tester of the operator's tools.
 
 **Cause.** A row was refused only for a value beyond the header's last field, even if that field was empty.
 
-**Fix.** Trailing delimiters and notes without a header are common, so the command joins adjacent fields of a suspect row, and refuses it if that gives another valid row whose groups all exist. A row is suspect if it has more fields than the header and another full row, more than the header and a space after the joined delimiter, or a value in an untitled column right after the groups.
+**Fix.** Trailing delimiters and notes without a header are common, so the command joins adjacent fields of a suspect row, and refuses it if that gives another valid row whose groups all exist. A row is suspect if it has more fields than the header and most full rows, more than the header and a space after the joined delimiter, or a value in an untitled column right after the groups. [interface-59](bug-interface-59.md) exempts the rows of current technicians, and the figures below precede it.
 
 **Remainder.** A shifted row with none of these signs equals a well-formed one, and is read as written. An example is a row that also omits its last field. The preview of `sync` shows the result.
 

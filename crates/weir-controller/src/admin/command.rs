@@ -34,7 +34,7 @@ use crate::{
     config::{ControllerConfig, DatabaseLocation},
     controller::{Controller, load_stored_key_file},
     error::{Error, refuse_input},
-    identities::join_names,
+    identities::{IdentityState, join_names},
     key_file::{self, KeyFile},
     topology::Change,
 };
@@ -47,6 +47,7 @@ const KEY_FILE_FALLBACK_TIMEOUT: Duration = Duration::from_secs(5);
 const KEY_FILE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a failed `sync` waits for the list of its committed changes.
 const PROGRESS_QUERY_TIMEOUT: Duration = Duration::from_secs(20);
+const PROGRESS_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const UNGROUPED_WARNING: &str = "In no group, and so unable to reach any service";
 
 /// The `[admin]` table.
@@ -359,11 +360,20 @@ impl Session<'_> {
 
     /// Adds the changes that a refused `sync` request has committed. Any dry run of this command returns them.
     async fn fetch_committed_changes(&mut self) {
-        let roster = Roster { invitees: Vec::new(), errors: Vec::new() };
-        if let Ok(Ok(AdminReply::PartlySynced(changes))) =
-            timeout(PROGRESS_QUERY_TIMEOUT, self.preview_sync(roster)).await
-        {
-            self.committed_changes.extend(changes);
+        let wait_for_database = async {
+            loop {
+                match self.preview_sync(Roster { invitees: Vec::new(), errors: Vec::new() }).await {
+                    Err(Error::Request(weir_enrollment::Error::Refused(Refusal::Unavailable))) => {
+                        sleep(PROGRESS_QUERY_INTERVAL).await
+                    }
+                    result => return result,
+                }
+            }
+        };
+        match timeout(PROGRESS_QUERY_TIMEOUT, wait_for_database).await {
+            Ok(Ok(AdminReply::PartlySynced(changes))) => self.committed_changes.extend(changes),
+            Ok(_) => {}
+            Err(_) => eprintln!("This command may have made changes, which `weir admin audit` lists."),
         }
     }
 
@@ -382,7 +392,13 @@ impl Session<'_> {
                 return Err(Error::UnexpectedReply);
             };
             let groups: HashSet<_> = entries.into_iter().filter(|it| it.kind == "group").map(|it| it.name).collect();
-            rows.retain(|row| row.groups.iter().all(|group| groups.contains(group)));
+            let request = AdminRequest::List { kind: Some(Kind::Technician) };
+            let AdminReply::Identities(staff) = self.send_request(request).await?.reply else {
+                return Err(Error::UnexpectedReply);
+            };
+            let staff = staff.into_iter().filter(|it| it.state != IdentityState::Revoked);
+            let staff = staff.map(|it| (it.name, it.groups)).collect();
+            rows.retain(|row| row.is_plausible(&groups, &staff, &args.groups));
             rows.dedup_by_key(|row| row.error.line);
             roster.errors.extend(rows.into_iter().map(|row| row.error));
         }

@@ -67,27 +67,38 @@ impl Layout {
         self.header.iter().find(|header| is_generic && is_rival(normalize_header(header)))
     }
 
-    /// Returns the name column of what may be a second table beside the first.
+    /// Returns a column of what may be a second table beside the first.
     fn find_second_table(&self, text: &str) -> Option<usize> {
         let titles: Vec<_> = self.header.iter().map(normalize_header).collect();
         // A spreadsheet may number a repeated header.
         let get_stem = |column: usize| titles[column].trim_end_matches(char::is_numeric);
-        (0..titles.len()).filter(|column| *column != self.name_column).find(|&column| {
+        let is_repeated = |column: &usize| titles[..*column].contains(&titles[*column]);
+        let name_column = (0..titles.len()).filter(|column| *column != self.name_column).find(|&column| {
             let between = column.min(self.name_column)..column.max(self.name_column);
             let inner_count = self.group_columns.iter().filter(|it| between.contains(it)).count();
             let has_own_groups = (1..self.group_columns.len()).contains(&inner_count);
             let is_table = if get_stem(column) == get_stem(self.name_column) {
+                let has_same_neighbor = [-1, 1].into_iter().any(|offset| {
+                    let get_neighbor = |column: usize| titles.get(column.wrapping_add_signed(offset));
+                    get_neighbor(column) == get_neighbor(self.name_column)
+                });
+                let is_copy = between.len() == 1 || (self.group_columns.is_empty() && has_same_neighbor);
                 has_own_groups
                     || titles[between].iter().any(String::is_empty)
-                    || (self.group_columns.is_empty() && titles[column] == titles[self.name_column])
+                    || (is_copy && titles[column] == titles[self.name_column])
             } else {
-                has_own_groups && NAME_HEADERS.contains(&get_stem(column))
+                has_own_groups && NAME_HEADERS.contains(&get_stem(column)) && self.group_columns.iter().any(is_repeated)
             };
             let has_other_name = |row: StringRecord| {
                 row.get(column).is_some_and(|name| !name.is_empty() && Some(name) != row.get(self.name_column))
             };
             is_table && read_rows(text, self.delimiter).skip(self.header_index + 1).flatten().any(has_other_name)
-        })
+        });
+        // A table with any other name title, or a legend, shows only by its group column.
+        let is_separate = |pair: &&[usize]| {
+            titles[pair[0]..pair[1]].iter().any(String::is_empty) && pair.iter().all(|&it| get_stem(it) == titles[it])
+        };
+        name_column.or_else(|| self.group_columns.windows(2).find(is_separate).map(|pair| pair[1]))
     }
 }
 
@@ -101,7 +112,7 @@ pub(super) fn parse_roster(text: &str, name_header: Option<&str>, common_groups:
     }
     if let Some(column) = layout.find_second_table(text) {
         let message = format!(
-            "column {}, {:?}, may hold the names of a second table; move its rows below the first, or rename the column",
+            "column {}, {:?}, may belong to a second table; move its rows below the first, or rename the column",
             column + 1,
             &layout.header[column]
         );

@@ -185,8 +185,12 @@ async fn tables_side_by_side_are_refused() {
         "User,Group,User2,Group2\nada,field,bo,ops\n",
         "user,groups,,user\nada,field,,bo\n",
         "user,user\nada,bo\n",
+        "id,user,id,user\n1,ada,2,bo\n",
+        "Group,Technician,Technician\nfield,ada,bo\n",
+        "User,Groups,,Contractor,Groups\nada,field,,bo,ops\n",
+        "User,Groups,,Group,Description\nada,field,,ops,Operators\n",
     ] {
-        assert_list_is_refused(&network, text, "may hold the names of a second table").await;
+        assert_list_is_refused(&network, text, "may belong to a second table").await;
     }
 }
 
@@ -214,6 +218,10 @@ async fn repeated_headers_trailing_delimiters_and_notes_without_a_header_are_acc
     for text in [
         "user,email,group,group\nada,a@x.org,field,\nbo,b@x.org,,field\n",
         "id,user,groups,id,user\n1,ada,field,3,cy\n2,bo,field,3,cy\n",
+        "person,email,manager,email\nAda,ada,Cy,cy\nBo,bo,Cy,cy\n",
+        "user,group,email,group 2\nada,field,a@x.org,\nbo,field,b@x.org,\n",
+        "user,groups,team\nada,field,Ops,\nbo,field,Ops,\nTotal,2,\n",
+        "person,user,groups\nAda Byron, ada,field,\nBo Li,bo,field,\n",
         "email,email 2\nada,a@x.org\nbo,\n",
         "user,user\nada,ada\nbo,bo\n",
         "user,groups,\nada,field,on leave\nbo,field,new\n",
@@ -226,6 +234,40 @@ async fn repeated_headers_trailing_delimiters_and_notes_without_a_header_are_acc
     ] {
         assert_eq!(submit_list(&network, "sync --dry-run", text).await.as_ref(), Ok(&expected), "{text:?}");
     }
+}
+
+#[tokio::test]
+async fn trailing_delimiter_is_accepted_in_the_row_of_a_current_technician() {
+    let network = Network::start().await;
+    network.run_admin("invite ada bo --group field").await.unwrap();
+    for text in [
+        "person,user,office\nAda Byron,ada,York,\nBo Li,bo,Leeds\n",
+        "user,groups,team\nada,field,Ops,\nbo,field,Ops\n",
+        "user,office,groups\nada,York, field,\nbo,York,field,\n",
+    ] {
+        assert!(submit_list(&network, "sync --dry-run", text).await.unwrap().contains("No changes"), "{text:?}");
+    }
+    let text = "person,user,phone\nLi, Ada,bo,\nByron,ada,123\n";
+    assert_list_is_refused(&network, text, "line 2: this may be the row of \"bo\"").await;
+}
+
+/// A trigger fails the second batch and damages the record of the first, until the test repairs it.
+#[tokio::test]
+async fn sync_reports_its_revocation_once_the_database_is_readable_again() {
+    let network = Network::start().await;
+    network.run_admin("invite ada bo --group field").await.unwrap();
+    let path = network.get_path("replica-0/controller.db");
+    let statements = "CREATE TABLE saved (changes BLOB); CREATE TRIGGER fault AFTER INSERT ON sync_progress BEGIN \
+                      SELECT RAISE(FAIL, 'I/O error') FROM saved; INSERT INTO saved VALUES (NEW.changes); \
+                      UPDATE sync_progress SET changes = x'ff'; END";
+    execute_sqlite(&path, statements).await;
+    let repair_database = async {
+        wait_until("bo is revoked", async || network.get_state("bo").await == "revoked").await;
+        tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+        execute_sqlite(&path, "UPDATE sync_progress SET changes = (SELECT changes FROM saved)").await;
+    };
+    let error = tokio::join!(sync_rows(&network, "ada,ops", "--yes"), repair_database).0.unwrap_err();
+    assert!(error.contains("- technician bo"), "{error}");
 }
 
 /// A trigger on the record of the revocation's batch causes the fault.
@@ -265,6 +307,14 @@ async fn sync_that_cannot_write_its_output_reports_its_changes_in_the_error() {
 
 mod known_issues {
     use super::*;
+
+    /// The second name could also be a deputy's.
+    #[tokio::test]
+    #[should_panic(expected = "+ technician ada")]
+    async fn numbered_second_name_column_is_refused() {
+        let text = "van,technician,technician 2\n1,ada,bo\n";
+        assert_list_is_refused(&Network::start().await, text, "second table").await;
+    }
 
     /// The row omits its last field, so it is also a well-formed row of `Ada`.
     #[tokio::test]
