@@ -9,7 +9,7 @@ use sqlx::{
     sqlite::SqliteConnectOptions,
 };
 use tokio::{sync::watch, task::JoinSet};
-use weir_directory::{Name, StateDirectory};
+use weir_directory::{Name, StateDirectory, write_private_file};
 
 use crate::{
     config::{ControllerConfig, DatabaseLocation},
@@ -20,6 +20,8 @@ use crate::{
 pub(crate) type Query<'q> = sqlx::query::Query<'q, Any, AnyArguments>;
 
 pub(crate) const SQLITE_FILE: &str = "controller.db";
+/// Exists in the state directory of a replica whose last start was on PostgreSQL.
+const POSTGRESQL_MARKER_FILE: &str = "uses-postgresql";
 const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 60000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL";
 /// The timeout frees the write lock of a replica that is frozen or cut off. Commits are flushed whatever the server's
 /// default is, and a stronger default, such as waiting for a standby, is kept.
@@ -52,6 +54,20 @@ pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Rows per statement.
 const BATCH_SIZE: usize = 128;
 
+/// Refuses the default SQLite file to a replica of a PostgreSQL database. It would take the file for a lost database,
+/// and diverge from the other replicas.
+pub(crate) fn check_database_setting(config: &ControllerConfig, state_directory: &StateDirectory) -> Result<(), Error> {
+    let path = state_directory.path().join(POSTGRESQL_MARKER_FILE);
+    if config.database.is_none() && path.exists() {
+        return Err(Error::InvalidConfig(format!(
+            "controller.database is not set, but this controller last used PostgreSQL; set it, or, to abandon that \
+             database, stop every other replica and delete {}",
+            path.display()
+        )));
+    }
+    Ok(())
+}
+
 pub(crate) struct Database {
     pub pool: AnyPool,
     pub is_sqlite: bool,
@@ -70,6 +86,20 @@ impl Database {
         let database = Self::connect(config, state_directory).await?;
         database.preempt_writers_after(STALL_TIMEOUT, database.migrate_schema()).await?;
         Ok(database)
+    }
+
+    /// Updates the file that [`check_database_setting`] reads. A full disk must not prevent a start, so a failure is
+    /// only logged.
+    pub fn record_backend(&self, state_directory: &StateDirectory) {
+        let path = state_directory.path().join(POSTGRESQL_MARKER_FILE);
+        let result = match (self.is_sqlite, path.exists()) {
+            (true, true) => std::fs::remove_file(&path),
+            (false, false) => write_private_file(&path, &[]),
+            _ => Ok(()),
+        };
+        if let Err(error) = result {
+            tracing::warn!(event = "database_backend_not_saved", %error);
+        }
     }
 
     async fn migrate_schema(&self) -> Result<(), Error> {

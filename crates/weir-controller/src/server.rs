@@ -30,6 +30,7 @@ use crate::{
     admin::api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminRequest, AdminResponse, RequestOptions},
     config::ControllerConfig,
     controller::Controller,
+    database::check_database_setting,
     enrollment_queue::EnrollmentQueue,
     error::{Error, refuse_input},
     maintenance::Maintenance,
@@ -72,7 +73,9 @@ impl Server {
         metrics: Metrics,
     ) -> Result<Self, Error> {
         let listener_config = ListenerConfig::new([config.listen]);
+        check_database_setting(&config, &state_directory)?;
         let controller = Arc::new(Controller { is_serving: true, ..Controller::open(config, state_directory).await? });
+        controller.database.record_backend(&controller.state_directory);
         let maintenance = Maintenance::start(controller.clone(), metrics.clone()).await?;
         Ok(Self { listener: Listener::bind(listener_config).await?, controller, maintenance, metrics })
     }

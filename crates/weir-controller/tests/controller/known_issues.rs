@@ -131,6 +131,8 @@ async fn replica_without_its_database_setting_does_not_serve_beside_another() {
     let mut network = Network::start_with(2, |config| config.database = Some(database.get_url())).await;
     let (mut relay, mut context) = (network.add_node("relay-0").await, network.create_admin_context());
     network.stop_replica(1).await;
+    // As on a new disk.
+    fs::remove_file(network.get_path("replica-1/uses-postgresql")).unwrap();
     network.config.database = None;
     network.start_replica(1).await;
     context.admin.controllers = vec![network.addresses[1].to_string()];

@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use weir_controller::admin::AdminContext;
+use weir_controller::{ControllerConfig, Metrics, Server, admin::AdminContext};
 use weir_directory::AdmissionError;
 use weir_enrollment::{Error, Token, api::Refusal};
 
@@ -23,6 +23,25 @@ fn create_context_for_replica(network: &Network, index: usize) -> AdminContext {
     let mut context = network.create_admin_context();
     context.admin.controllers = vec![network.addresses[index].to_string()];
     context
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replica_that_lost_its_database_setting_refuses_to_start() {
+    let (mut network, _database) = start_replicas().await;
+    network.stop_replica(1).await;
+    let config = ControllerConfig { listen: network.addresses[1], database: None, ..network.config.clone() };
+    let result = Server::bind(config, network.get_state_directory("replica-1"), Metrics::default()).await;
+    let error = result.err().expect("the replica starts on SQLite").to_string();
+    assert!(error.contains("controller.database is not set"), "{error}");
+    let sqlite_path = network.get_path("replica-1/controller.db");
+    assert!(!sqlite_path.exists());
+
+    // An explicit SQLite URL is accepted, and so is the default after it.
+    for database in [network.config.database.clone(), Some(format!("sqlite://{}", sqlite_path.display())), None] {
+        network.config.database = database;
+        network.start_replica(1).await;
+        network.stop_replica(1).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
