@@ -110,6 +110,11 @@ impl Relay {
         metrics::collect_metrics(self).await
     }
 
+    /// Returns once `weir enroll` has replaced this relay's keys. It then serves again only after a restart.
+    pub async fn wait_for_new_keys(&self) {
+        self.control_plane.wait_for_new_keys(&self.state).await;
+    }
+
     /// Asks clients to move their circuits away, and returns when they have or when the drain timeout has passed.
     pub async fn shutdown(&self) {
         tracing::info!(event = "drain_started");

@@ -215,6 +215,17 @@ impl ControlPlane {
         is_admitted && has_contact && identity.credential().keys == self.keys
     }
 
+    /// Returns once `weir enroll` has replaced the keys that the node started with. That revokes them, so the identity
+    /// file is read only while the node is no member.
+    pub async fn wait_for_new_keys(&self, state: &NodeState) {
+        while self.identity.borrow().credential().keys == self.keys {
+            tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+            if let Some(cache) = self.cache.as_ref().filter(|_| !self.is_member(true)) {
+                state.reload_identity(&cache.state_directory);
+            }
+        }
+    }
+
     /// Writes the newest directory if it is not on disk yet. A node calls it before it exits.
     pub async fn flush_directory(&self) {
         let directory = self.directories.borrow().clone();

@@ -14,7 +14,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(crate) struct DirectoryCache {
-    state_directory: StateDirectory,
+    pub state_directory: StateDirectory,
     role: Role,
     /// Locked during a write, so that an older version never replaces a newer one.
     saved_version: Arc<Mutex<u64>>,

@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, future::pending, pin::pin};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use prometheus_client::{
     encoding::text::{encode, encode_registry},
     registry::Registry,
@@ -17,6 +17,7 @@ use crate::{
 };
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const NEW_KEYS_ERROR: &str = "`weir enroll` has replaced the node's keys; start the node again to use them";
 
 pub async fn run_client(config: Config) -> Result<()> {
     let mut reload_signal = ReloadSignal::new()?;
@@ -83,8 +84,16 @@ pub async fn run_connector(config: Config) -> Result<()> {
             }
         }
     };
+    let serve_until_enrolled = async {
+        tokio::select! {
+            result = reload_services => return result,
+            () = connector.wait_for_new_keys() => {}
+        }
+        connector.reset_streams().await;
+        bail!(NEW_KEYS_ERROR)
+    };
     let collect_metrics = async || connector.collect_metrics().await;
-    process.run(collect_metrics, reload_services, connector.drain_streams(), connector.reset_streams()).await
+    process.run(collect_metrics, serve_until_enrolled, connector.drain_streams(), connector.reset_streams()).await
 }
 
 #[cfg(feature = "server")]
@@ -98,7 +107,11 @@ pub async fn run_relay(config: Config) -> Result<()> {
         drain_timeout: config.relay.drain_timeout,
     })
     .await?;
-    process.run(async || relay.collect_metrics().await, pending(), relay.shutdown(), async {}).await
+    let serve_until_enrolled = async {
+        relay.wait_for_new_keys().await;
+        bail!(NEW_KEYS_ERROR)
+    };
+    process.run(async || relay.collect_metrics().await, serve_until_enrolled, relay.shutdown(), async {}).await
 }
 
 #[cfg(feature = "server")]

@@ -164,6 +164,11 @@ impl Connector {
         registry
     }
 
+    /// Returns once `weir enroll` has replaced this connector's keys. It then serves again only after a restart.
+    pub async fn wait_for_new_keys(&self) {
+        self.control_plane.wait_for_new_keys(&self.state).await;
+    }
+
     /// Sends new streams to other replicas, lets open ones finish for the drain timeout, and resets the rest.
     pub async fn shutdown(&self) {
         self.drain_streams().await;

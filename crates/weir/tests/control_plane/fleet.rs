@@ -143,22 +143,29 @@ fn closed_address_of_a_new_relay_is_reported() {
     wait_until("the report ends", || !has_problem(&network));
 }
 
+#[test]
+fn running_relay_and_connector_exit_after_a_new_enrollment_and_serve_after_a_restart() {
+    let mut network = start_network(&["--relays=3"]);
+    for (name, is_revoked) in [(CONNECTOR, true), ("relay-0", true), (CONNECTOR, false), ("relay-1", false)] {
+        let node = network.get_node(name).clone();
+        if is_revoked {
+            network.run_admin(&["revoke", name]);
+            wait_until("the node is refused", || node.read_role_metric("synchronized") == 0);
+        }
+        let token = network.run_admin(&["invite", name, "--re-enroll"]);
+        assert!(node.is_running());
+        read_output(&mut node.create_command(&["enroll", token.trim()]));
+        node.wait_for_exit();
+        let failure = node.read_events("failed").pop().unwrap();
+        assert!(failure["error"].as_str().unwrap().contains("replaced the node's keys"), "{failure}");
+        network.restart_node(name);
+        wait_until("the node is admitted", || network.get_node(name).read_role_metric("synchronized") == 1);
+    }
+    network.wait_for_echo_stream(0);
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "the connector keeps its revoked keys")]
-    fn running_connector_attaches_or_exits_after_a_new_enrollment() {
-        let network = start_network(&["--relays=3"]);
-        let (connector, version) = (network.get_node(CONNECTOR), network.change_directory(&["revoke", CONNECTOR]));
-        network.select_nodes("relay").iter().for_each(|relay| relay.wait_for_saved_directory(version));
-        wait_until("the connector is detached", || connector.read_role_metric("attached_relays") == 0);
-        let token = network.run_admin(&["invite", CONNECTOR, "--re-enroll"]);
-        read_output(&mut connector.create_command(&["enroll", token.trim()]));
-        std::thread::sleep(std::time::Duration::from_secs(5));
-        let is_detached = connector.is_running() && connector.read_role_metric("attached_relays") == 0;
-        assert!(!is_detached, "the connector keeps its revoked keys");
-    }
 
     #[test]
     #[should_panic(expected = "the closed address is not reported")]
