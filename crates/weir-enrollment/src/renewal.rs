@@ -158,10 +158,10 @@ async fn request_renewal(
     Ok(Renewal { state_directory: state_directory.clone(), identity, directory, received_at: get_unix_seconds() })
 }
 
-/// Keeps `reply_address` and the node's `previous` addresses, unless both they and `grant` have `reply_address`. A node
-/// with only a mistyped address could never receive the correction.
+/// Keeps `reply_address` and the node's `previous` addresses, unless `grant` has `reply_address` and no new address.
+/// A new address may be mistyped, and the node must still be able to receive the correction.
 pub(crate) fn add_fallback_addresses(grant: &mut Grant, previous: &[String], reply_address: &String) {
-    if grant.controllers.contains(reply_address) && previous.contains(reply_address) {
+    if grant.controllers.contains(reply_address) && grant.controllers.iter().all(|it| previous.contains(it)) {
         return;
     }
     let addresses = std::iter::once(reply_address).chain(previous.iter().filter(|address| *address != reply_address));

@@ -175,3 +175,16 @@ async fn mistyped_controller_address_can_be_corrected_after_enrollments_and_rene
         assert_eq!(node.identity.controllers, [network.addresses[0].to_string()]);
     }
 }
+
+#[tokio::test]
+async fn renewal_that_brings_a_new_controller_address_keeps_the_replaced_one() {
+    let network = Network::start().await;
+    let mut connector = network.add_node("york-0").await;
+    let addresses = [network.addresses[0], reserve_address(), reserve_address()].map(|it| it.to_string());
+    let [first, second, mistyped] = addresses.each_ref().map(String::as_str);
+    for address in [second, mistyped] {
+        network.apply_topology(&format!("controllers = ['{first}', '{address}']\n{TOPOLOGY}")).await.unwrap();
+        connector.renew_identity().await.unwrap();
+    }
+    assert_eq!(connector.identity.controllers, [first, mistyped, second]);
+}
