@@ -55,7 +55,11 @@ impl MeteredDatabase {
                 ));
             }
         });
-        Self { server: PostgreSql::start(address), url, traffic, _proxy: proxy }
+        let server = PostgreSql::start(address);
+        // These tests time the link, and `fsync` would add the host's disk stalls.
+        server.execute_sql("ALTER SYSTEM SET fsync = off");
+        server.execute_sql("SELECT pg_reload_conf()");
+        Self { server, url, traffic, _proxy: proxy }
     }
 }
 

@@ -108,8 +108,7 @@ impl PostgreSql {
     }
 
     fn start_server(&self) {
-        // No test cuts the power, so `fsync` would only add the host's disk stalls to the tests' deadlines.
-        let options = format!("--options=-c fsync=off -h {} -p {} -k ''", self.address.ip(), self.address.port());
+        let options = format!("--options=-h {} -p {} -k ''", self.address.ip(), self.address.port());
         self.run_program("pg_ctl", &["start", "--pgdata=data", "--log=server.log", "--wait", &options]);
     }
 
