@@ -1,6 +1,6 @@
 # access-55: raising `admin_credential_lifetime` readmits an expired admin
 
-Status: fixed
+Status: partly fixed
 
 Found by a model tester of the operator's tools.
 
@@ -16,4 +16,6 @@ Found by a model tester of the operator's tools.
 
 **Rerun.** `expired_admin.py` holds.
 
-**Cost.** Each command reads its admin's rows once more. An admin whose renewal a restoration lost, and who runs no command in that period, expires at the backup's date.
+**Cost.** Each command reads its admin's rows once more. It caused [state-71](bug-state-71.md).
+
+**Still open.** [access-58](bug-access-58.md).

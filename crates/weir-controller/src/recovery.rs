@@ -248,7 +248,7 @@ impl Transaction<'_> {
 }
 
 /// `skip-catch-up` counts too, because it leaves the same directories unmerged.
-async fn was_restored_after(connection: &mut AnyConnection, time: UnixSeconds) -> Result<bool, Error> {
+pub(crate) async fn was_restored_after(connection: &mut AnyConnection, time: UnixSeconds) -> Result<bool, Error> {
     let statement = "SELECT 1 FROM network WHERE restored_at > $1 \
                      OR EXISTS (SELECT 1 FROM audit_log WHERE action = 'skip-catch-up' AND recorded_at > $1)";
     Ok(sqlx::query(statement).bind(time as i64).fetch_optional(connection).await?.is_some())

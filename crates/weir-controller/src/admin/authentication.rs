@@ -12,6 +12,7 @@ use crate::{
     error::{Error, refuse_input},
     identities::check_unreserved,
     records::{Enrollment, Kind, Record, Restoration, Subject, load_record, save_enrollments},
+    recovery::was_restored_after,
     transaction::Transaction,
 };
 
@@ -51,7 +52,8 @@ impl Controller {
         // The row has the expiry under an earlier lifetime, unless a restoration has lost a renewal.
         if is_caught_up && stored.is_some_and(|row| (issued_at.max(1)..=now).contains(&row.expires_at)) {
             let network = sqlx::query("SELECT * FROM network").fetch_one(&mut *connection).await?;
-            is_expired |= !Restoration::new(&network, &self.config)?.is_recent(now);
+            is_expired |= !Restoration::new(&network, &self.config)?.is_recent(now)
+                && !was_restored_after(&mut connection, issued_at.saturating_sub(1)).await?;
         }
         // Unlike a node's, it cannot be renewed afterwards: a stolen copy would have every right again.
         let oldest_key_index = snapshot.authority.oldest_key_index;

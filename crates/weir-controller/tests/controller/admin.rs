@@ -297,6 +297,18 @@ async fn admin_whose_renewal_a_restoration_lost_has_not_expired() {
 }
 
 #[tokio::test]
+async fn admin_whose_renewal_was_lost_is_accepted_a_credential_lifetime_after_the_restoration() {
+    let lifetime = std::time::Duration::from_secs(10);
+    let network = Network::start_with(1, |config| config.credential_lifetime = lifetime).await;
+    let path = network.get_path("replica-0/controller.db");
+    execute_sqlite(&path, "UPDATE enrollments SET expires_at = unixepoch() WHERE name = 'admin'").await;
+    execute_sqlite(&path, "UPDATE network SET restored_at = unixepoch()").await;
+    tokio::time::sleep(lifetime + std::time::Duration::from_secs(1)).await;
+    network.run_admin("nodes").await.unwrap();
+    assert_eq!(network.get_state("admin").await, "enrolled");
+}
+
+#[tokio::test]
 async fn retirement_ends_the_admin_credentials_that_were_not_renewed() {
     let network = Network::start().await;
     let [mut active, mut absent] = [(); 2].map(|()| network.create_admin_context());

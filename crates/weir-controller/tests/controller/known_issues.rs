@@ -101,6 +101,23 @@ async fn offline_admin_gets_no_invited_name_without_the_database() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the expired admin is readmitted")]
+async fn admin_that_expired_under_a_lowered_lifetime_stays_expired() {
+    let mut network = Network::start().await;
+    let short_lifetime = Duration::from_secs(10);
+    let long_lifetime = std::mem::replace(&mut network.config.admin_credential_lifetime, short_lifetime);
+    network.stop_replica(0).await;
+    network.start_replica(0).await;
+    tokio::time::sleep(short_lifetime + Duration::from_secs(1)).await;
+    network.run_admin("nodes").await.unwrap_err();
+    network.config.admin_credential_lifetime = long_lifetime;
+    network.stop_replica(0).await;
+    network.start_replica(0).await;
+    let result = network.run_admin("nodes").await;
+    assert!(result.as_ref().is_err_and(|it| it.contains("has expired")), "the expired admin is readmitted: {result:?}");
+}
+
+#[tokio::test]
 #[should_panic(expected = "the renewal waits for the frozen replica")]
 async fn renewal_leaves_a_replica_that_freezes_after_its_handshake() {
     let network = Network::start().await;
