@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     Instant,
-    endpoint::{Engine, StreamKey, expiry::RECONNECT_TIMEOUT, timeouts::get_ack_delay},
+    endpoint::{Engine, StreamKey, timeouts::get_ack_delay},
 };
 
 /// The interval between checks of a socket that has not confirmed everything doubles from the first to the second.
@@ -21,9 +21,6 @@ const HEAD_SIZE: usize = 896;
 const MIN_WRITE_COST: usize = 128;
 /// Writes up to this size do not draw on the session's allowance, so a burst of requests cannot demote keystrokes.
 const KEYSTROKE_SIZE: usize = 256;
-/// Once an outage has outlasted `RECONNECT_TIMEOUT`, a stream with more unconfirmed bytes continues on a paced lane.
-/// The interactive lane would send its whole backlog at once, ahead of all keystrokes.
-const MAX_INTERACTIVE_BACKLOG: u64 = 1 << 10;
 
 impl Engine {
     fn get_attached_stream(&mut self, key: StreamKey) -> Option<&mut Stream> {
@@ -70,12 +67,8 @@ impl Engine {
         let cost = size.max(MIN_WRITE_COST);
         let session = stream.session.and_then(|session| self.sessions.get_mut(session));
         let has_room = cost <= KEYSTROKE_SIZE || session.as_ref().is_none_or(|it| it.has_interactive_room(size));
-        let outage = session.as_ref().and_then(|it| it.outage.as_ref());
-        let is_backlogged = outage.is_some_and(|it| now - it.failed_at > RECONNECT_TIMEOUT)
-            && stream.send.end() - stream.send.confirmed_offset() > MAX_INTERACTIVE_BACKLOG;
         let mut session_allowance = session.map(|it| &mut it.interactive_allowance).filter(|_| cost > KEYSTROKE_SIZE);
         let is_sparse = has_room
-            && !is_backlogged
             && !stream.send.has_bulk_backlog()
             && stream.interactive_allowance.refill(now) >= cost
             && session_allowance.as_mut().is_none_or(|allowance| allowance.refill(now) >= cost);
