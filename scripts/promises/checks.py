@@ -30,6 +30,11 @@ def select_faults(record: Record, stream: Stream, margin_seconds: float = 0.0) -
     """The nodes can hold a stream after both applications have closed it."""
     times = [end.closed_at for end in stream.get_ends()] + [event.time for event in stream.client_events]
     times += [event.time for event in stream.connector_events]
+    # A node can be killed before the outcome of an interruption is due.
+    for event in stream.client_events[-1:] + stream.connector_events[-1:]:
+        if event.name == "stream_interrupted":
+            causes = [it for it in record.faults if it.affects(stream) and it.overlaps(event.time, event.time)]
+            times += [fault.get_deadline(stream, event.time) for fault in causes]
     ended_at = max(times) + margin_seconds
     return [fault for fault in record.faults if fault.overlaps(stream.client_end.opened_at, ended_at)]
 

@@ -271,11 +271,13 @@ def run_revocation_and_disks(harness: Harness) -> None:
         relay.restart_process()
         relay.wait_until_ready()
     controller.stop_process()
+    # Only the connector can refuse the streams of client-2, which has no group but is not revoked.
+    connected_clients = ["client-0", "client-2"]
     stale_relays = [node for node in network.select_nodes("relay") if node is not relay]
-    with harness.record_fault("kill", connector.name, Outcome.UNSPECIFIED, ["client-0"]):
+    with harness.record_fault("kill", connector.name, Outcome.UNSPECIFIED, connected_clients):
         restore_disks([connector, *generator.sample(stale_relays, 3)])
     # The controller, the connector and all relays but one have old disks, and everything starts at once.
-    with harness.record_fault("kill", connector.name, Outcome.UNSPECIFIED, ["client-0"]):
+    with harness.record_fault("kill", connector.name, Outcome.UNSPECIFIED, connected_clients):
         relay.stop_process()
         for node in [connector, *stale_relays]:
             node.stop_process()
