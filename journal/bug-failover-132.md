@@ -12,4 +12,4 @@ Found by a model tester of the fix for [failover-123](bug-failover-123.md), whic
 
 **Failed attempts.** None.
 
-**Test.** None was added, since the code is gone.
+**Test.** The simulator's `failure::roaming::a_stream_of_small_writes_beside_downloads_clears_its_backlog_after_an_outage` fails if that fix is applied again.

@@ -8,7 +8,7 @@ Found by a model tester of the operator's tools.
 
 **Cause.** The probe of [interface-20](bug-interface-20.md) covered only a change of addresses.
 
-**Fix.** A relay's enrollment counts as such a change. A relay still probes only what it has seen change, so an address goes unchecked if the relay's predecessor on the ring enrolled later, as it may in a new network. A probe at each first start was not tried: relays that start together would report each other.
+**Fix.** A relay's enrollment counts as such a change. A relay still probes only what it has seen change, so an address goes unchecked if the relay's predecessor on the ring enrolled later, as it may in a new network. A relay that is re-enrolled without `revoke` is not probed either, because the directory lists it as enrolled throughout. A probe at each first start was not tried: relays that start together would report each other.
 
 **Failed attempts.** None.
 

@@ -659,8 +659,56 @@ fn a_link_that_expires_after_an_outage_cancels_no_build() -> TestResult {
     Ok(())
 }
 
+/// The stream's 4,000 bytes per second are about its share of the bulk lane, where its backlog would persist.
+#[test]
+fn a_stream_of_small_writes_beside_downloads_clears_its_backlog_after_an_outage() -> TestResult {
+    for seed in 0..4 {
+        let mut topology = create_topology(6);
+        topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(500_000, millis(80)));
+        let (mut simulation, client) = start_simulation(topology, seed)?;
+        (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 1000);
+        let source = Source::Periodic { size: 200, interval: millis(50), count: 2000 };
+        let handle = simulation.add_stream(StreamPlan::new(client, 0, Source::Bytes(0), source));
+        simulation.run_for(seconds(2))?;
+        (0..12).for_each(|_| _ = simulation.add_stream(StreamPlan::download(client, 0, 10 << 20)));
+        simulation.run_for(seconds(10))?;
+        run_outage(&mut simulation, client)?;
+        simulation.run_for(seconds(15))?;
+        let written_bytes = 4000 * simulation.get_elapsed().as_secs();
+        let backlog_bytes = written_bytes.saturating_sub(simulation.get_stream(handle).count_read_bytes());
+        assert!(backlog_bytes < 12_000, "seed {seed}: backlog_bytes is {backlog_bytes}");
+    }
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "Reset(")]
+    fn a_stream_survives_a_proxy_restart_while_an_unused_region_hangs() {
+        let mut topology = Topology::default();
+        topology.inter_region_rtt = millis(20);
+        topology.set_region_rtt(0, 2, millis(40));
+        let relays: Vec<_> = (0..15).map(|index| topology.add_relay(index / 5)).collect();
+        topology.add_connector(2, 0);
+        topology.add_client(0, AccessLink::BROADBAND);
+        assert_stream_survives(topology, create_access_link(60), 60, |simulation, client, _| {
+            relays[5..10].iter().try_for_each(|&relay| simulation.inject_fault(Fault::Pause(relay)))?;
+            simulation.run_for(seconds(28))?;
+            // The simulator has no proxy, so each link of the client is reset for 1.8 s.
+            for _ in 0..30 {
+                for &relay in &relays {
+                    let sockets =
+                        [simulation.find_connections(client, relay), simulation.find_connections(relay, client)];
+                    sockets.concat().into_iter().for_each(|(it, _)| simulation.reset_socket(it));
+                }
+                simulation.run_for(millis(60))?;
+            }
+            Ok(())
+        })
+        .unwrap();
+    }
 
     #[test]
     #[should_panic(expected = "the condition was not met within 5s")]
