@@ -139,6 +139,7 @@ fn download_proceeds_after_the_path_gets_longer() {
 #[test]
 fn windows_grow_on_a_satellite_link() {
     require_lab!();
+    isolation::reserve_machine();
     let deployment = start_deployment(6);
     let client = deployment.start_client("ship");
     add_access_link(&deployment, &client, LinkConfig::default().with_rate_mbit(50.0).with_delay(SATELLITE_DELAY));

@@ -209,6 +209,8 @@ fn chromium_follows_the_pac_file_and_survives_a_relay_kill() {
 #[test]
 fn smbclient_survives_a_relay_kill() {
     require_lab!();
+    // smbclient requests the whole payload at once, with a timeout of 20 s.
+    isolation::reserve_machine();
     let mut scenario = Scenario::start();
     let (site, share) = (&scenario.deployment.connector, scenario.deployment.directory().to_owned());
     let config = format!(

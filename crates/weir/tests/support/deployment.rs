@@ -13,7 +13,10 @@ use serde_json::Value;
 use tempfile::TempDir;
 use weir_lab::{AddressFamilies, Firewall, Host, Lab};
 
-use super::{Node, Process, connect_socks, fetch_document, print_log_tail, read_output, wait_for_value, wait_until};
+use super::{
+    Node, Process, connect_socks, fetch_document, isolation::share_machine, print_log_tail, read_output,
+    wait_for_value, wait_until,
+};
 
 /// A client's default listeners, on its own host.
 pub const SOCKS_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 1080));
@@ -51,6 +54,7 @@ impl Deployment {
     /// Returns once the connector is attached. The controller and the relays have both address families, and each is
     /// known as `NAME.example`.
     pub fn start(options: DeploymentOptions) -> Self {
+        share_machine();
         let (lab, directory) = (Lab::new().unwrap(), TempDir::with_prefix("weir-deployment-").unwrap());
         let targets =
             options.services.iter().map(|(name, port)| format!("connector.services.{name} = '127.0.0.1:{port}'\n"));

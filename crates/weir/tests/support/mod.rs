@@ -5,6 +5,7 @@
 
 #[cfg(target_os = "linux")]
 pub mod deployment;
+pub mod isolation;
 mod node;
 pub mod paths;
 pub mod raw_client;
