@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import mmap
 import os
 import select
 import shutil
@@ -100,7 +101,12 @@ class Node:
         wait_until(f"{self.name} is {metric}", lambda: self.read_metrics().get(metric))
 
     def read_log(self) -> list[dict[str, Any]]:
-        return [json.loads(line) for line in self.log.read_text().splitlines()]
+        """Omits a line that SIGKILL has cut, which Linux does only between two pages of the file."""
+        data = bytearray(self.log.read_bytes())
+        for offset in reversed(range(mmap.PAGESIZE, len(data) + 1, mmap.PAGESIZE)):
+            if offset == len(data) or data.startswith(b'{"timestamp"', offset):
+                del data[data.rfind(b"\n", 0, offset) + 1 : offset]
+        return [json.loads(line) for line in data.splitlines()]
 
     def read_path_changes(self) -> list[PathChange]:
         """A client logs them at the level `debug`."""

@@ -316,6 +316,27 @@ mod known_issues {
         assert_list_is_refused(&Network::start().await, text, "second table").await;
     }
 
+    #[tokio::test]
+    #[should_panic(expected = "+ technician ada")]
+    async fn adjacent_table_with_other_titles_is_refused() {
+        let text = "user,groups,technician,group\nada,field,bo,field\n";
+        assert_list_is_refused(&Network::start().await, text, "second table").await;
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "+ technician ada")]
+    async fn list_whose_rows_are_all_shifted_is_refused() {
+        let text = "person,user,phone\nByron,Ada,abyron,\nNg,Bo,bng,\n";
+        assert_list_is_refused(&Network::start().await, text, "line 2").await;
+    }
+
+    /// The list is valid, so this refusal is interface-60.
+    #[tokio::test]
+    async fn number_column_between_group_columns_is_mistaken_for_a_second_table() {
+        assert_list_is_refused(&Network::start().await, "user,group,#,group\nada,field,1,field\n", "second table")
+            .await;
+    }
+
     /// The row omits its last field, so it is also a well-formed row of `Ada`.
     #[tokio::test]
     #[should_panic(expected = "+ technician ada")]

@@ -164,4 +164,19 @@ mod tests {
         file.write(b"after\n").unwrap_err();
         assert_eq!(fs::read_to_string(&rotated_path).unwrap(), "before\n");
     }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "the new line continues the partial one")]
+        fn line_after_a_partial_line_is_whole() {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("log");
+            fs::write(&path, "parti").unwrap();
+            open_file(&path).unwrap().write_all(b"after\n").unwrap();
+            let text = fs::read_to_string(&path).unwrap();
+            assert_eq!(text.lines().last(), Some("after"), "the new line continues the partial one");
+        }
+    }
 }

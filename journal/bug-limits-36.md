@@ -1,0 +1,13 @@
+# limits-36: tests that need throughput fail beside the other tests
+
+Status: fixed
+
+Found by CI and a model developer.
+
+**How it showed.** In four runs of the `networks` tests on a machine whose host withheld CPU time, `smbclient_survives_a_relay_kill` always hit smbclient's timeout of 20 s, and `windows_grow_on_a_satellite_link` took 51 to 63 s. `revocations_beside_enrollments` missed its deadline when the disk stalled.
+
+**Cause.** 32 deployments at once, each with up to six relays of eight workers, leave a transfer too little CPU time. The product's own part in that is [limits-27](bug-limits-27.md), which is only partly fixed.
+
+**Fix.** Only the tests changed. The first two run while no other deployment does, with the same limits and workloads. The PostgreSQL server of the two `database_traffic` tests runs with `fsync=off`, so their deadlines cover the link and no longer the disk.
+
+**Cost.** CI takes over a minute longer.
