@@ -54,8 +54,10 @@ class Node:
     # A pidfd, so that no signal can reach a process that has reused the id.
     process_descriptor: int
     group_id: int | None = None
+    kill_count: int = 0
 
     def send_signal(self, number: signal.Signals) -> None:
+        self.kill_count += number == signal.SIGKILL
         with contextlib.suppress(ProcessLookupError):
             signal.pidfd_send_signal(self.process_descriptor, number)
 
@@ -101,11 +103,13 @@ class Node:
         wait_until(f"{self.name} is {metric}", lambda: self.read_metrics().get(metric))
 
     def read_log(self) -> list[dict[str, Any]]:
-        """Omits a line that SIGKILL has cut, which Linux does only between two pages of the file."""
-        data = bytearray(self.log.read_bytes())
+        """Omits at most one partial line per SIGKILL (state-73). Linux cuts a write only between two pages."""
+        data, allowed_count = bytearray(self.log.read_bytes()), self.kill_count
         for offset in reversed(range(mmap.PAGESIZE, len(data) + 1, mmap.PAGESIZE)):
-            if offset == len(data) or data.startswith(b'{"timestamp"', offset):
-                del data[data.rfind(b"\n", 0, offset) + 1 : offset]
+            start = data.rfind(b"\n", 0, offset) + 1
+            if allowed_count and start < offset and (offset == len(data) or data.startswith(b'{"timestamp"', offset)):
+                del data[start:offset]
+                allowed_count -= 1
         return [json.loads(line) for line in data.splitlines()]
 
     def read_path_changes(self) -> list[PathChange]:
