@@ -1,7 +1,7 @@
 //! Recognizes subflows that answer but do not carry a session well.
 //!
 //! A lossy or stuttering relay ends each suspicion with a late reply, so a subflow's present state says little about it.
-//! See `journal/bug-failover-73.md`.
+//! See `journal/bugs/failover-73.md`.
 
 use std::time::Duration;
 

@@ -1,13 +1,0 @@
-# access-59: a side table with other titles gives a technician its groups
-
-Status: open
-
-Found by a model tester of the fix for [interface-59](bug-interface-59.md).
-
-**How it showed.** Below `User,Groups,Technician,Group`, `sync --yes` gave the left table's technician the right one's group, with real access, and revoked the right one. cdf109b does the same. The fix for [access-51](bug-access-51.md) refused such lists until that for interface-59.
-
-**Cause.** `find_second_table` needs a repeated title or a separating column.
-
-**Why it is open.** No further fix was tried. The stricter rule refused valid lists, and missed other side tables ([access-57](bug-access-57.md)).
-
-**Test.** `staff::known_issues::adjacent_table_with_other_titles_is_refused` of weir-controller is expected to fail.

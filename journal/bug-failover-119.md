@@ -1,19 +1,0 @@
-# failover-119: nine of 200,000 random scenarios fail outside the known classes
-
-Status: open
-
-Found by a model developer, with the simulator's seeds from 700000000. None was shown on real processes.
-
-| Seed | Failure | Cause, from its trace |
-|---|---|---|
-| 700052862 | A reset | The last relay, limited to 64 kbit/s, reports the connector's link lost before the connector notices and announces its survival. At an RTT of 700 ms, no build refutes the report before the deadline |
-| 700192602 | A reset | A relay that drops large packets takes two circuits, and 30 ms later the client closes a replaced third as `Finished`. The connector takes that for the end of the session, and does not wait for the build at an RTT of over 600 ms |
-| 700158766 | A reset | [failover-70](bug-failover-70.md), with `ClientLinkLost` as the reason |
-| 700040292, 700136302 | Data is 11 s late | One of three relays drops large packets for 13 s, so each new circuit fails too: [failover-32](bug-failover-32.md) beyond its class's bound |
-| 700144730, 700176142 | Data is 6 to 7 s late | At 128 kbit/s, the session has a circuit again, and one stream waits beside other transfers. Probably [failover-33](bug-failover-33.md); the queues were not traced |
-| 700160966 | An interruption is 0.1 s too long | At 128 kbit/s and 600 ms, the failure takes all circuits and builds of a session, and the next build needs over 2.7 s |
-| 700090445 | 26 dials in 10 s, where 25 are allowed | A connector that holds a session probes a crashed relay every 0.3 to 0.4 s |
-
-**No fix was tried.** For the first, a client would have to wait beyond the 5 s in which it must report a dead connector. The second needs a teardown reason that tells a replaced circuit from an ended session.
-
-**Test.** The simulator's `seeds::known_issues::no_random_scenario_fails_outside_the_known_classes` is an expected failure.

@@ -1,13 +1,0 @@
-# failover-123: small writes that queue during an outage delay keystrokes afterwards
-
-Status: open
-
-Found by a model tester of the core.
-
-**How it showed.** Eight streams received 200 bytes every 50 ms over 1 Mbit/s. After an outage of 45 s, another stream's keystrokes stalled for 20 to 30 s, and streams were interrupted again.
-
-**Cause.** Each write was small enough for the interactive lane, which nothing paces, so the whole backlog left at once when the session resumed.
-
-**Failed attempts.** Moving a stream with over 1 KiB of unconfirmed data to a paced lane during an interruption failed two tests of failover at 128 kbit/s. Doing so only after 8 s passed the tester's `feeds_after_outage.py`, but caused [failover-132](bug-failover-132.md) and was undone. [limits-31](bug-limits-31.md) is related.
-
-**Test.** The simulator's `failure::roaming::known_issues::keystrokes_pass_the_small_writes_that_queued_during_an_outage` is an expected failure.

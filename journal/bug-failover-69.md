@@ -1,16 +1,0 @@
-# failover-69: data waits for more than 5 s behind a degraded relay
-
-Status: open
-
-**Found by.** The simulator, once its checks timed the data itself and no longer excused every loss among three relays.
-
-**Symptom.** In 28 of 6,000 random seeds, data that was sent waits beyond 5 s while one relay is degraded, by up to 5.7 s. No report is late.
-
-On saturated CPUs, streams in the `degraded_relays` and `double_degradations` scenarios of `scripts/check-promises` resume up to 5.4 s late. With 4 jobs on 5 CPUs, 2 of 9 runs of each showed that.
-
-**Cause.** Of 26 such seeds, 20 have a client at an RTT of 600 ms or more, and five others have only three relays. In those that were traced, a relay's
-idle connections were found dead one after another, and each cost a detection of over 2 s and a build of nearly 3 s.
-
-**Fix.** None. The changes for [failover-73](bug-failover-73.md) left the count at 26. Streams that [failover-70](bug-failover-70.md) no longer loses are late instead, which raised it to 37.
-
-**Test.** `seeds::known_issues::data_flows_within_5_seconds_of_a_degradation`. With four relays or more, a wait beyond 15 s, or an interruption beyond 5 s, fails every run.

@@ -1,15 +1,0 @@
-# limits-36: tests that need throughput fail beside the other tests
-
-Status: partly fixed
-
-Found by CI and a model developer.
-
-**How it showed.** In four runs of the `networks` tests on a machine whose host withheld CPU time, `smbclient_survives_a_relay_kill` always hit smbclient's timeout of 20 s, and `windows_grow_on_a_satellite_link` took 51 to 63 s. `revocations_beside_enrollments` missed its deadline when the disk stalled.
-
-**Cause.** Not traced, but both pass alone. Probably 32 deployments at once, each with up to six relays of eight workers, leave a transfer too little CPU time. The product's own part in that is [limits-27](bug-limits-27.md), which is only partly fixed.
-
-**Fix.** Only the tests changed. The first two run while no other deployment does, with the same limits and workloads. The PostgreSQL server of the two `database_traffic` tests runs with `fsync=off`, so their deadlines cover the link and no longer the disk.
-
-**Test.** The isolated tests no longer cover a rate that collapses under load, which is the product's open part. `networks::access::known_issues::satellite_download_keeps_its_rate_beside_other_deployments` keeps that case as an expected failure, which may pass.
-
-**Cost.** CI takes over a minute longer.

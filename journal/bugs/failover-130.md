@@ -1,0 +1,13 @@
+# failover-130: a client that reaches only one region loses streams if both entries hang
+
+Status: open
+
+Found by a model tester of the fix for [failover-109](failover-109.md).
+
+**How it showed.** A firewall dropped the clients' packets to four of five regions, and two relays of the fifth hung. Streams were reset on real processes, and in 83 of 100 simulated runs in which those two were the client's entries.
+
+**Cause.** A client cannot tell this from the failure of its region, and dials the other regions until the connector's deadline has passed.
+
+**Failed attempts.** The additional dials of [failover-118](failover-118.md) left the count at 83.
+
+**Test.** The simulator's `failure::roaming::known_issues::a_client_that_reaches_only_one_region_survives_the_hang_of_its_entries` is an expected failure.

@@ -1,0 +1,24 @@
+# failover-43: transfers that fill a site's link reset streams
+
+Status: partly fixed
+
+Found by a model tester of core: 40 clients download through a site link of 2 Mbit/s, and the connector's 48 links go silent in turn.
+
+**Cause.** Nothing limits the sum of the links' minimum rates, so the queue overflows. The connector then counted every relay that had lost one link as failed.
+
+**Fix.** A relay with any admitted link works, and failures at several relays that are back count as the site's own. The overload and its interruptions remain,
+and need a limit across links, which is not implemented. One lead is that links take each other's queue for other TCP traffic (link/rate/baseline.rs).
+
+**Tests.** `a_stream_survives_the_loss_of_a_link_from_its_connector_to_every_relay` failed before the fix. `known_issues::many_links_that_share_one_slow_port_interrupt_no_stream` shows the rest.
+
+**Rerun.** `core/busy_site_link.py`: 0 resets and 228 interruptions in one run, after 16 and 180 in one just before the fix.
+
+**Cost.** None known.
+
+**Failed attempt.** A limit on the sum of a connector's links, set by the delay of their pings, passed the expected-failure test and that of [limits-22](limits-22.md). No rule within one link was enough. On real processes the limit ends the interruptions, but it leaves the downloads a sixth of the port, and also slows sites that have no such fault. It was therefore left out. One run each, on a busy host:
+
+| Site link | Without the limit | With it |
+|---|---|---|
+| 2 Mbit/s, 40 clients that type and download | 134 interruptions, downloads of 0.54 Mbit/s | None, 0.32 Mbit/s |
+| 20 Mbit/s with 60 ms of jitter, 20 clients | 13.4 Mbit/s | 8.4 Mbit/s |
+| 10 Mbit/s beside a CUBIC flow, 20 clients | 6.7 Mbit/s | 5.7 Mbit/s |
