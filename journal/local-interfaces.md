@@ -102,7 +102,7 @@ without hosts keeps its bytes.
 
 ## HTTP through hyper
 
-Replaced since: see [bug-data-2.md](bugs/data-2.md).
+Replaced since: see [data-2](bugs/data-2.md).
 
 | Need | Way |
 |---|---|

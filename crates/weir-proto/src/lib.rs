@@ -9,6 +9,7 @@ pub mod budget;
 pub mod client;
 pub mod connector;
 pub mod endpoint;
+mod gossip;
 pub mod handshake;
 mod handshake_queue;
 pub mod link;

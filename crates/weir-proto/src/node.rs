@@ -2,8 +2,8 @@
 
 use crate::{
     Instant,
-    link::{Connection, Fill, Incoming, LinkEvent, LinkId, LinkTable},
-    wire::{CloseReason, CpuLoad, Lane, Payload},
+    link::{Connection, Incoming, LinkEvent, LinkId, LinkTable},
+    wire::CloseReason,
 };
 
 /// A driver repeats these steps:
@@ -59,16 +59,5 @@ pub trait Node {
         while let Some((link, event)) = self.links().poll_event() {
             self.handle_link_event(now, link, event);
         }
-    }
-}
-
-/// Produces a circuit's cells when its link has room for them, so that scheduling decisions are made late.
-pub(crate) trait CellSource<T> {
-    /// Fills the start of `cells`, which is not empty. The link asks again if it has room left.
-    fn write_cells(&mut self, now: Instant, circuit: T, lane: Lane, cells: &mut [Payload]) -> Fill;
-
-    /// Returns the mark on the latest cells that a relay has received for this side of the circuit.
-    fn get_upstream_load(&self, _circuit: T) -> CpuLoad {
-        CpuLoad::Normal
     }
 }

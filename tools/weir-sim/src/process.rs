@@ -11,7 +11,7 @@ use weir_directory::{Directory, Role, VerifyingKey};
 use weir_proto::{
     Instant,
     client::Client,
-    connector::{Connector, ConnectorShared, Session},
+    connector::{Connector, ConnectorSession, ConnectorShared},
     endpoint::{Engine, StreamEvent, StreamKey, StreamReport},
     link::{Connection, LinkId},
     relay::{Relay, RelayShared},
@@ -68,7 +68,11 @@ impl Machine {
 }
 
 /// Returns `None` if the session has ended.
-pub fn use_session<R>(connector: &mut Connector, number: u64, operation: impl FnOnce(&mut Session) -> R) -> Option<R> {
+pub fn use_session<R>(
+    connector: &mut Connector,
+    number: u64,
+    operation: impl FnOnce(&mut ConnectorSession) -> R,
+) -> Option<R> {
     connector.shared().find_session(number).map(|handle| connector.use_session(&handle, operation))
 }
 

@@ -73,7 +73,7 @@ pub struct AdminContext {
 /// Writes the command's result to `output`, and remarks that a script should not parse to standard error.
 pub async fn run(args: AdminArgs, context: &AdminContext, output: &mut (dyn Write + Send)) -> Result<(), Error> {
     let command_id = rand::random_range(1..=i64::MAX);
-    let mut session = Session {
+    let mut run = AdminRun {
         context,
         is_json: args.json,
         command_id,
@@ -82,23 +82,23 @@ pub async fn run(args: AdminArgs, context: &AdminContext, output: &mut (dyn Writ
         has_failed_over: AtomicBool::new(false),
         has_tokens_in_output: false,
     };
-    let result = session.execute_command(args.command).await.and_then(|text| {
+    let result = run.execute_command(args.command).await.and_then(|text| {
         match output.write_all(text.as_bytes()).and_then(|()| output.flush()) {
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe && !session.has_tokens_in_output => Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe && !run.has_tokens_in_output => Ok(()),
             result => result.map_err(Error::from_io("cannot write the output")),
         }
     });
-    result.map_err(|error| match &session.committed_changes[..] {
+    result.map_err(|error| match &run.committed_changes[..] {
         [] => error,
         changes => Error::FailedAfterChanges { changes: format_changes(changes), error: error.into() },
     })?;
-    if session.has_tokens_in_output {
-        session.confirm_delivery().await;
+    if run.has_tokens_in_output {
+        run.confirm_delivery().await;
     }
     Ok(())
 }
 
-struct Session<'a> {
+struct AdminRun<'a> {
     context: &'a AdminContext,
     is_json: bool,
     command_id: i64,
@@ -109,7 +109,7 @@ struct Session<'a> {
     has_tokens_in_output: bool,
 }
 
-impl Session<'_> {
+impl AdminRun<'_> {
     async fn execute_command(&mut self, command: AdminCommand) -> Result<String, Error> {
         let (request, confirmation) = match command {
             AdminCommand::Init { addresses, name } => return self.create_network(addresses, name).await,

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use weir_directory::{Directory, DirectoryError, Identity, Update};
 use weir_proto::{
     Instant, Node,
-    connector::{Connector, Session, SessionHandle},
+    connector::{Connector, ConnectorSession, SessionHandle},
     endpoint::{ReportKind, StreamEvent},
 };
 use weir_runtime::{Clock, LinkDriver, Worker};
@@ -116,7 +116,7 @@ impl ConnectorWorker {
 }
 
 impl SessionSockets {
-    fn take_from(session: &mut Session) -> Box<Self> {
+    fn take_from(session: &mut ConnectorSession) -> Box<Self> {
         let existing = session.driver_state.take().map(|it| it.downcast().expect("only this type is stored"));
         let create = || Self { pump: StreamPump::default(), waker: session.create_waker(), is_bulk_queued: false };
         existing.unwrap_or_else(|| Box::new(create()))
@@ -125,7 +125,7 @@ impl SessionSockets {
     /// Handles the session's events and the results of its connects. Returns whether there were any.
     fn handle_events(
         &mut self,
-        session: &mut Session,
+        session: &mut ConnectorSession,
         context: &mut PumpContext,
         targets: &Targets,
         thread_index: u8,
@@ -150,7 +150,7 @@ impl SessionSockets {
 
     fn finish_connect(
         &mut self,
-        session: &mut Session,
+        session: &mut ConnectorSession,
         context: &mut PumpContext,
         targets: &Targets,
         result: ConnectResult,

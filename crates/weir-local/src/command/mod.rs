@@ -103,24 +103,24 @@ enum CommandError {
 
 /// Prints errors to standard error. The exit status is 0 only if the command found or did nothing wrong.
 pub async fn run_command(command: Command, context: CommandContext) -> ExitCode {
-    let mut session = Session { context, embedded_client: None };
-    let result = session.execute_command(command).await;
+    let mut run = CommandRun { context, embedded_client: None };
+    let result = run.execute_command(command).await;
     if let Err(error) = &result {
         // Unlike `eprintln`, this does not panic when standard error is closed.
         let _ = writeln!(io::stderr(), "weir: {error}");
     }
-    if let Some(client) = session.embedded_client {
+    if let Some(client) = run.embedded_client {
         client.shutdown().await;
     }
     result.unwrap_or(ExitCode::FAILURE)
 }
 
-struct Session {
+struct CommandRun {
     context: CommandContext,
     embedded_client: Option<Client>,
 }
 
-impl Session {
+impl CommandRun {
     async fn execute_command(&mut self, command: Command) -> Result<ExitCode, CommandError> {
         let is_success = match command {
             Command::Connect { mut service, port } => {

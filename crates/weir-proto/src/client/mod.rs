@@ -229,7 +229,7 @@ impl Client {
         self.apply_directory(now);
         self.penalties.retain(|_, until| now < *until);
         self.offline_sites.retain(|_, until| now < *until);
-        self.statuses.remove_expired(crate::relay::get_uptime(now));
+        self.statuses.remove_expired(crate::gossip::get_uptime(now));
         self.suspects.retain(|_, until| now < *until);
         self.isolation.remove_expired(now);
         self.update_heartbeats(now);

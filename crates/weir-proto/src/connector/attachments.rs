@@ -13,8 +13,8 @@ use crate::{
         expiry::{PATH_RELAY_COUNT, RECONNECT_TIMEOUT, RESUME_TIMEOUT, SURVIVAL_EXTENSION, get_roaming_hold},
         timeouts::UNKNOWN_RTT,
     },
-    link::{Dial, Link, LinkId, LinkOptions, credit::CreditPolicy},
-    relay::{ACTIVE_HEARTBEAT, MAX_GOSSIP_SIZE, STATUS_REFRESH_INTERVAL},
+    gossip::{MAX_GOSSIP_SIZE, STATUS_REFRESH_INTERVAL},
+    link::{Dial, Link, LinkId, LinkOptions, SERVER_HEARTBEAT, credit::CreditPolicy},
     time::Backoff,
     wire::{CloseReason, Gossip, Reason, Teardown},
 };
@@ -301,7 +301,7 @@ impl Connector {
         let dial = Dial { directory_head: Some(directory.get_signed_head()), ..dial };
         let options = LinkOptions {
             credit: CreditPolicy::for_endpoint(),
-            heartbeat_interval: ACTIVE_HEARTBEAT,
+            heartbeat_interval: SERVER_HEARTBEAT,
             silence_grace: Duration::ZERO,
             max_gossip_size: MAX_GOSSIP_SIZE,
             tuning: self.shared.config.tuning,

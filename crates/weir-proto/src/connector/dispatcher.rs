@@ -9,7 +9,7 @@ use std::{
 use parking_lot::Mutex;
 
 use super::{
-    Session, SessionHandle,
+    ConnectorSession, SessionHandle,
     inbox::{LinkCommand, Message},
 };
 use crate::Instant;
@@ -24,7 +24,7 @@ pub(super) struct Dispatcher {
     /// Sessions that the driver must serve.
     pub ready_sessions: VecDeque<SessionHandle>,
     /// By deadline and session number. An entry stays if another worker takes over the timer, and then finds nothing due.
-    timers: BTreeMap<(Instant, u64), Weak<Mutex<Session>>>,
+    timers: BTreeMap<(Instant, u64), Weak<Mutex<ConnectorSession>>>,
 }
 
 impl Dispatcher {
@@ -34,7 +34,7 @@ impl Dispatcher {
     }
 
     /// `operation` must not lock another session.
-    pub fn use_session<R>(&mut self, handle: &SessionHandle, operation: impl FnOnce(&mut Session) -> R) -> R {
+    pub fn use_session<R>(&mut self, handle: &SessionHandle, operation: impl FnOnce(&mut ConnectorSession) -> R) -> R {
         let session = &mut *handle.0.lock();
         let had_events = session.engine.has_events();
         let result = operation(session);
@@ -51,7 +51,7 @@ impl Dispatcher {
         result
     }
 
-    fn route_link_commands(&mut self, session: &mut Session) {
+    fn route_link_commands(&mut self, session: &mut ConnectorSession) {
         let wakes = session.engine.drain_wakes().filter_map(|(key, lane)| {
             let circuit = session.circuits.iter().find(|circuit| circuit.key == key)?;
             Some((circuit.worker_index, LinkCommand::WakeLane(circuit.attachment, lane)))
@@ -65,7 +65,7 @@ impl Dispatcher {
         }
     }
 
-    fn schedule_timer(&mut self, session: &mut Session) {
+    fn schedule_timer(&mut self, session: &mut ConnectorSession) {
         let deadline = session.engine.next_deadline().round_up(TIMER_STEP);
         let (queued_deadline, worker_index) = session.timer;
         if deadline == queued_deadline {

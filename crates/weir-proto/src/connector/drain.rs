@@ -3,7 +3,7 @@
 //! A client cannot repeat an `Open` that got no answer, because the service may have accepted it. So the connector stays
 //! until each client has seen its `Draining` notice, and has acknowledged the refusals of the streams that crossed it.
 
-use super::{Connector, ConnectorShared, Session, find_session};
+use super::{Connector, ConnectorSession, ConnectorShared, find_session};
 use crate::{
     Instant,
     endpoint::CircuitKey,
@@ -48,7 +48,7 @@ impl Connector {
     }
 }
 
-impl Session {
+impl ConnectorSession {
     /// Resets the open streams. Those that the service has not accepted are refused, so that a replica can take them.
     pub fn end_draining_streams(&mut self, now: Instant) {
         for key in self.connect_tickets.keys().copied().collect::<Vec<_>>() {

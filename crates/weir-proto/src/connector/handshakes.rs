@@ -103,7 +103,7 @@ impl Connector {
         let ended = self.shared.registry.lock().ended_sessions.get(&id);
         let (layer, reply) = responder.finish(&weir_directory::encode(&Acceptance { token, ended }))?;
         let worker_index = self.worker_index;
-        let add_circuit = |session: &mut super::Session| {
+        let add_circuit = |session: &mut super::ConnectorSession| {
             if session.has_ended() {
                 return Err(Reason::Busy);
             }

@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::{LinkCircuitKey, Session, SessionHandle};
+use super::{ConnectorSession, LinkCircuitKey, SessionHandle};
 use crate::{
     endpoint::StreamKey,
     link::Attachment,
@@ -26,11 +26,11 @@ pub(super) enum LinkCommand {
 pub(super) enum Message {
     Link(LinkCommand),
     /// A socket of the session is ready.
-    Serve(Weak<Mutex<Session>>),
+    Serve(Weak<Mutex<ConnectorSession>>),
     /// The stream's turn to connect to its service has come.
-    Connect(Weak<Mutex<Session>>, StreamKey),
+    Connect(Weak<Mutex<ConnectorSession>>, StreamKey),
     /// At this time the stream had waited too long for an overloaded path.
-    Refuse(Weak<Mutex<Session>>, StreamKey, crate::Instant),
+    Refuse(Weak<Mutex<ConnectorSession>>, StreamKey, crate::Instant),
     /// Shared state has changed, so the worker should not wait for its next tick.
     Tick,
 }
@@ -64,7 +64,7 @@ impl Inbox {
 
 /// Reaches a session's worker without the session's lock, and does not keep the session alive.
 pub(super) struct SessionAddress {
-    pub session: Weak<Mutex<Session>>,
+    pub session: Weak<Mutex<ConnectorSession>>,
     /// The owner of the preferred subflow's link.
     pub worker_index: AtomicU8,
     pub inboxes: Arc<[Inbox]>,

@@ -36,7 +36,7 @@ use self::{
 };
 pub use self::{
     services::ServiceLimits,
-    session::{Session, SessionHandle},
+    session::{ConnectorSession, SessionHandle},
     shared::ConnectorShared,
 };
 use crate::{
@@ -44,8 +44,7 @@ use crate::{
     budget::Reservation,
     endpoint::CircuitKey,
     handshake_queue::{HandshakeQueue, HandshakeRequest},
-    link::{Attachment, Connection, Fill, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
-    node::CellSource,
+    link::{Attachment, CellSource, Connection, Fill, Incoming, LinkEvent, LinkId, LinkTable, Tuning},
     wire::{CloseReason, Lane, Notice, Payload, Reason, Teardown},
 };
 
@@ -160,12 +159,12 @@ impl Connector {
     }
 
     /// Runs `operation` under the session's lock.
-    pub fn use_session<R>(&mut self, handle: &SessionHandle, operation: impl FnOnce(&mut Session) -> R) -> R {
+    pub fn use_session<R>(&mut self, handle: &SessionHandle, operation: impl FnOnce(&mut ConnectorSession) -> R) -> R {
         self.dispatcher.use_session(handle, operation)
     }
 
     /// Does the same for the sessions of all workers, one at a time.
-    pub fn use_all_sessions(&mut self, mut operation: impl FnMut(&mut Session)) {
+    pub fn use_all_sessions(&mut self, mut operation: impl FnMut(&mut ConnectorSession)) {
         self.shared.list_sessions().iter().for_each(|handle| self.use_session(handle, &mut operation));
     }
 

@@ -9,7 +9,7 @@ use std::{
 use weir_directory::Name;
 
 use super::{
-    CircuitState, Connector, ConnectorShared, LinkCircuitKey, Session,
+    CircuitState, Connector, ConnectorSession, ConnectorShared, LinkCircuitKey,
     inbox::{LinkCommand, SessionAddress},
 };
 use crate::{
@@ -187,7 +187,7 @@ fn may_be_asleep(outage: &Outage, state: SubflowState, answered_at: Instant) -> 
     }
 }
 
-impl Session {
+impl ConnectorSession {
     pub(super) fn handle_silent_client(&mut self, now: Instant, circuit: CircuitKey) {
         let cause = Teardown { silence_ms: CLIENT_SILENCE_MS, ..Teardown::new(Reason::ClientLinkSilent) };
         self.report_failure(now, circuit, &cause);

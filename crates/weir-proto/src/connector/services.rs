@@ -9,7 +9,7 @@ use std::{
 use weir_directory::{AdmissionError, Destination, Name, ServiceHealth};
 
 use super::{
-    ConnectorShared, Session,
+    ConnectorSession, ConnectorShared,
     inbox::{Message, SessionAddress},
     open_throttle::OpenThrottle,
 };
@@ -106,7 +106,7 @@ impl Services {
     }
 }
 
-impl Session {
+impl ConnectorSession {
     /// Returns the reason if the stream is refused.
     pub(super) fn handle_open(
         &mut self,
@@ -338,7 +338,7 @@ mod tests {
         });
         connector.use_session(&handle, |session| while session.poll_stream_event().is_some() {});
         connector.advance(NOW);
-        let event = connector.use_session(&handle, Session::poll_stream_event);
+        let event = connector.use_session(&handle, ConnectorSession::poll_stream_event);
         assert!(matches!(event, Some(StreamEvent::Connect(key, _)) if key == waiting));
     }
 }

@@ -34,9 +34,9 @@ use crate::{
 
 /// Names a session for [`super::Connector::use_session`].
 #[derive(Clone)]
-pub struct SessionHandle(pub(super) Arc<Mutex<Session>>);
+pub struct SessionHandle(pub(super) Arc<Mutex<ConnectorSession>>);
 
-pub struct Session {
+pub struct ConnectorSession {
     pub(super) shared: Arc<ConnectorShared>,
     pub(super) address: Arc<SessionAddress>,
     /// It has no other session, so that the session's lock covers nothing else.
@@ -98,7 +98,7 @@ impl SessionHandle {
         let key = engine.create_session(id, Some(signed_credential.credential.name.clone()), client.account.clone())?;
         let (worker_index, inboxes) = (AtomicU8::new(0), shared.inboxes.clone());
         Some(Self(Arc::new_cyclic(|session| {
-            Mutex::new(Session {
+            Mutex::new(ConnectorSession {
                 shared: shared.clone(),
                 address: Arc::new(SessionAddress { session: session.clone(), worker_index, inboxes }),
                 engine,
@@ -121,7 +121,7 @@ impl SessionHandle {
     }
 }
 
-impl Session {
+impl ConnectorSession {
     pub fn engine(&mut self) -> &mut Engine {
         &mut self.engine
     }
@@ -272,7 +272,7 @@ impl Session {
     }
 }
 
-impl SignalHandler for Session {
+impl SignalHandler for ConnectorSession {
     fn get_engine(&mut self) -> &mut Engine {
         &mut self.engine
     }

@@ -27,8 +27,8 @@ use crate::{
     allowance::AllowanceSource,
     budget::Budget,
     endpoint::MemoryAccount,
+    gossip::Synchronization,
     handshake::StaticKey,
-    relay::Synchronization,
     wire::{Reason, Teardown},
 };
 

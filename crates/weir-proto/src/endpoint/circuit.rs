@@ -5,8 +5,7 @@ use std::collections::VecDeque;
 use super::{CircuitKey, Engine, SessionKey};
 use crate::{
     Instant,
-    link::{Attachment, Fill, LinkTable},
-    node::CellSource,
+    link::{Attachment, CellSource, Fill, LinkTable},
     onion::{Body, LayerStack, ReceivedRun},
     wire::{
         BodyWriter, CELL_SIZE, Lane, MAX_CHUNK_LENGTH, Message, Payload, Reason, Teardown, encode_item, get_body_mut,

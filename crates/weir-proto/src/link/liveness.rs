@@ -11,6 +11,8 @@ use std::time::Duration;
 use super::Link;
 use crate::{Instant, time::WindowedMinimum};
 
+/// For a busy link between servers. With the liveness timeout, this finds a silent neighbor within 2.3 s.
+pub(crate) const SERVER_HEARTBEAT: Duration = Duration::from_millis(500);
 /// Long enough for a lost packet to be retransmitted twice, and short enough to resume a stream within 4 s.
 const MIN_TIMEOUT: Duration = Duration::from_millis(1700);
 const MAX_TIMEOUT: Duration = Duration::from_millis(3000);

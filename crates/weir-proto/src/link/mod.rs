@@ -6,6 +6,7 @@
 
 mod accounts;
 mod bulk;
+mod cell_source;
 mod cpu_load;
 pub mod credit;
 mod gossip_buffer;
@@ -34,12 +35,12 @@ pub(crate) use self::table::ENDPOINT_GOSSIP_BUDGET;
 pub use self::{
     accounts::BandwidthPool,
     bulk::ConnectionSet,
+    cell_source::Fill,
     gossip_buffer::UpdateSlot,
     liveness::LinkHealth,
     rate::LinkEstimate,
     receive::Incoming,
     table::{Action, Dial, LinkEvent, LinkTable},
-    transmit::Fill,
     urgency::OutputUrgency,
 };
 use self::{
@@ -55,7 +56,9 @@ use self::{
     update_transfer::{UpdateReceiver, UpdateSender},
 };
 pub(crate) use self::{
+    cell_source::CellSource,
     gossip_buffer::{MEMORY_REFUSAL, SMALL_GOSSIP_SIZE},
+    liveness::SERVER_HEARTBEAT,
     outgoing_gossip::{EncodedUpdate, OutgoingGossip},
     update_transfer::MIN_UPDATE_WINDOW,
 };

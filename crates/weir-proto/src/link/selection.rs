@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Instant,
-    node::CellSource,
+    link::CellSource,
     scheduler::QUANTUM,
     wire::{CELL_SIZE, Lane, RecordWriter, RunHeader},
 };

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     Instant,
-    node::CellSource,
+    link::CellSource,
     time::to_u32,
     wire::{CELL_SIZE, Frame, RUN_HEADER_SIZE, RecordWriter},
 };
@@ -19,18 +19,6 @@ const MAX_IDS_PER_DESTROY: usize = 128;
 const MAX_GOSSIP_FRAGMENT_SIZE: usize = 4096;
 /// A quarter of the first window, so that credit returns before it is used up.
 const MAX_UPDATE_FRAGMENT_SIZE: usize = super::MIN_UPDATE_WINDOW as usize / 4;
-
-/// What a node did when it was asked for cells.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Fill {
-    pub cell_count: usize,
-    /// It may be true only if `cell_count` is not 0.
-    pub has_more: bool,
-}
-
-impl Fill {
-    pub const NOTHING: Self = Self { cell_count: 0, has_more: false };
-}
 
 impl<T: Copy> Link<T> {
     pub(super) fn write_record(

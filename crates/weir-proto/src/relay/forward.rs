@@ -5,8 +5,7 @@ use slotmap::SlotMap;
 use super::{Circuit, CircuitKey, CircuitSide, Relay, Side, queue::BlockPool};
 use crate::{
     Instant,
-    link::{Attachment, Connection, Fill, LinkId, LinkTable},
-    node::CellSource,
+    link::{Attachment, CellSource, Connection, Fill, LinkId, LinkTable},
     onion::{Layer, Recipient},
     wire::{CpuLoad, Lane, Payload, Reason, Violation},
 };

@@ -7,13 +7,14 @@
 
 use std::time::Duration;
 
-use weir_directory::{Directory, DirectoryError, Name, Role, Scope, StatusTable};
+use weir_directory::{DirectoryError, Name, Role, Scope};
 
 use super::{
     Relay, neighbors::LinkState, renewal::RenewedCredential, statuses::Insertion, updates::get_gossip_headroom,
 };
 use crate::{
     Instant, TokenBucket,
+    gossip::get_uptime,
     link::{LinkId, MIN_UPDATE_WINDOW, OutgoingGossip},
     wire::Gossip,
 };
@@ -84,17 +85,6 @@ impl GossipState {
         self.announced == Some((announcement, self.is_subscribed))
             && self.peer_version.is_none_or(|version| version >= announcement.directory_version)
             && (!self.is_peer_subscribed || self.status_cursor == change_count)
-    }
-}
-
-pub(crate) fn get_uptime(now: Instant) -> Duration {
-    now - Instant::ZERO
-}
-
-/// Stores the statuses of a gossip that are new and authentic.
-pub(crate) fn insert_statuses(table: &mut StatusTable, directory: &Directory, gossip: &mut Gossip, now: Instant) {
-    for (signed, age_ms) in gossip.statuses.drain(..) {
-        table.insert_answer(directory, signed, Duration::from_millis(age_ms.into()), get_uptime(now));
     }
 }
 

@@ -12,7 +12,6 @@ mod renewal;
 mod shared;
 mod shedding;
 mod statuses;
-mod synchronization;
 mod updates;
 
 use std::{
@@ -25,6 +24,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use slotmap::{SecondaryMap, SlotMap};
 use weir_directory::{Directory, Name, Status, StatusBody};
 
+pub use self::shared::RelayShared;
 use self::{
     circuits::Circuit,
     forward::Forwarder,
@@ -32,13 +32,6 @@ use self::{
     neighbors::{ClientLinks, LinkState, Neighbor},
     publication::Publication,
 };
-pub(crate) use self::{
-    gossip::{get_uptime, insert_statuses},
-    neighbors::{ACTIVE_HEARTBEAT, MAX_GOSSIP_SIZE},
-    publication::STATUS_REFRESH_INTERVAL,
-    synchronization::Synchronization,
-};
-pub use self::{shared::RelayShared, synchronization::CatchUpEvidence};
 use crate::{
     Instant, Node,
     handshake_queue::{HandshakeQueue, HandshakeRequest},

@@ -12,16 +12,15 @@ use super::{CircuitSide, Relay, gossip::GossipState};
 use crate::{
     Instant, Node,
     budget::Reservation,
+    gossip::MAX_GOSSIP_SIZE,
     link::{
-        Dial, Link, LinkId, LinkOptions, LinkTable, MEMORY_REFUSAL, Peer,
+        Dial, Link, LinkId, LinkOptions, LinkTable, MEMORY_REFUSAL, Peer, SERVER_HEARTBEAT,
         credit::{CreditPolicy, FLOOR_COST},
     },
     time::Backoff,
     wire::{AccountId, CloseReason, Purpose, Reason, Teardown},
 };
 
-/// With the liveness timeout, this finds a silent neighbor within 2.3 s.
-pub(crate) const ACTIVE_HEARTBEAT: Duration = Duration::from_millis(500);
 const IDLE_HEARTBEAT: Duration = Duration::from_secs(5);
 const MAX_CLIENT_HEARTBEAT: Duration = Duration::from_secs(60);
 /// Shorter than a stream's resume deadline, so that a client learns in time that it must choose another relay.
@@ -42,7 +41,6 @@ const GUARANTEED_LINKS_PER_IDENTITY: usize = 16;
 /// New client links leave memory for this many circuits for each link. Otherwise they would fill a relay while a site is
 /// offline, and no circuit would fit afterwards.
 const CIRCUITS_PER_CLIENT_LINK: usize = 2;
-pub(crate) const MAX_GOSSIP_SIZE: usize = 64 << 20;
 const MAX_CLIENT_GOSSIP_SIZE: usize = 1 << 10;
 
 pub(super) struct LinkState {
@@ -153,7 +151,7 @@ impl Relay {
         let (config, is_client) = (&self.shared.config, role == Role::Client);
         LinkOptions {
             credit: CreditPolicy::for_relay(self.shared.credit_pool.clone(), config.circuit_buffer_limit, is_client),
-            heartbeat_interval: if role == Role::Connector { ACTIVE_HEARTBEAT } else { IDLE_HEARTBEAT },
+            heartbeat_interval: if role == Role::Connector { SERVER_HEARTBEAT } else { IDLE_HEARTBEAT },
             silence_grace: if is_client { config.client_link_timeout } else { Duration::ZERO },
             max_gossip_size: if is_client { MAX_CLIENT_GOSSIP_SIZE } else { MAX_GOSSIP_SIZE },
             tuning: config.tuning,
@@ -277,15 +275,15 @@ impl Relay {
 
     pub(super) fn note_circuit_added(&mut self, id: LinkId) {
         if self.links.get(id).is_some_and(|link| link.peer().role == Role::Relay) {
-            self.links.set_heartbeat_interval(id, ACTIVE_HEARTBEAT, false);
+            self.links.set_heartbeat_interval(id, SERVER_HEARTBEAT, false);
         }
     }
 
     /// A client sets the pace, since it pays for the bytes. The margin lets its own pings come first.
     pub(super) fn handle_peer_heartbeat(&mut self, id: LinkId, interval: Duration) {
         if self.links.get(id).is_some_and(|link| link.peer().role == Role::Client) {
-            let interval = interval.clamp(ACTIVE_HEARTBEAT, MAX_CLIENT_HEARTBEAT);
-            self.links.set_heartbeat_interval(id, interval + (interval / 10).max(ACTIVE_HEARTBEAT), false);
+            let interval = interval.clamp(SERVER_HEARTBEAT, MAX_CLIENT_HEARTBEAT);
+            self.links.set_heartbeat_interval(id, interval + (interval / 10).max(SERVER_HEARTBEAT), false);
         }
     }
 

@@ -12,13 +12,15 @@ use weir_directory::{
 
 use super::{
     Relay,
-    gossip::get_uptime,
     health::{HealthMonitor, LinkSample, Workload},
     statuses::StatusQuota,
 };
-use crate::{Instant, TokenBucket, time::to_u32};
+use crate::{
+    Instant, TokenBucket,
+    gossip::{STATUS_REFRESH_INTERVAL, get_uptime},
+    time::to_u32,
+};
 
-pub(crate) const STATUS_REFRESH_INTERVAL: Duration = Duration::from_secs(45);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_CHANGE_INTERVAL: Duration = Duration::from_secs(3);
 /// Bounds the statuses that changes of one kind cause in the whole network to 33 a second.

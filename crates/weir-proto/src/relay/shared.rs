@@ -16,17 +16,11 @@ use weir_directory::{
     health::{HealthView, Impairment},
 };
 
-use super::{
-    RelayConfig,
-    health::LinkSample,
-    placement::Placements,
-    statuses::StatusStore,
-    synchronization::{MAJORITY_DELAY, Synchronization},
-    updates::UpdateCache,
-};
+use super::{RelayConfig, health::LinkSample, placement::Placements, statuses::StatusStore, updates::UpdateCache};
 use crate::{
     Instant,
     budget::Budget,
+    gossip::{MAJORITY_DELAY, Synchronization},
     handshake::StaticKey,
     link::{BandwidthPool, EncodedUpdate, UpdateSlot, credit::CreditPool},
     wire::{CloseReason, Hello},

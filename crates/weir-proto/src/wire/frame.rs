@@ -222,12 +222,22 @@ pub struct Gossip {
     /// To a client: the sender's wall clock, so that the client can report a wrong one of its own.
     pub unix_time: u64,
     /// To a relay or connector that has not caught up.
-    pub catch_up: Option<Box<crate::relay::CatchUpEvidence>>,
+    pub catch_up: Option<Box<CatchUpEvidence>>,
     /// From the relay or connector that dialed: its credential, if it has renewed since it started.
     pub credential: Option<Arc<SignedCredential>>,
     /// From a client: leave out a large update, and send this many bytes of it separately. It may be absent on the wire.
     #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
     pub update_window: Option<u32>,
+}
+
+/// What a relay tells a neighbor that has not caught up.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CatchUpEvidence {
+    /// Proves that the version exists, so that a relay cannot keep others closed by claiming one.
+    pub head: SignedHead,
+    /// One bit for each enrolled relay of that version, in name order: the sender holds all that the relay started with.
+    /// A relay links to few others, so a majority is counted through its neighbors.
+    pub reporters: Vec<u8>,
 }
 
 impl Gossip {

@@ -18,8 +18,8 @@ pub use chunk::{
     MAX_BODY_SIZE, MAX_CHUNK_LENGTH, MIN_BODY_SIZE, TAG_SIZE, count_chunk_cells, get_body_mut, get_body_size,
 };
 pub use frame::{
-    AccountId, Frame, Gossip, Hello, Item, MAX_RECORD_SIZE, MIN_RECORD_CAPACITY, Notice, Purpose, RecordWriter,
-    read_item,
+    AccountId, CatchUpEvidence, Frame, Gossip, Hello, Item, MAX_RECORD_SIZE, MIN_RECORD_CAPACITY, Notice, Purpose,
+    RecordWriter, read_item,
 };
 pub use message::{
     Acceptance, BodyWriter, Break, EndedSession, Introduction, LENGTH_SIZE, Message, Progress, Routing, Signal,

@@ -19,8 +19,8 @@ use crate::{
         expiry::{REDIAL_ROUND_TRIPS, RESUME_TIMEOUT},
         timeouts::{DIAL_TIMEOUT, UNKNOWN_RTT},
     },
+    gossip::MAX_GOSSIP_SIZE,
     link::{Dial, LinkHealth, LinkId, LinkOptions, credit::CreditPolicy},
-    relay::MAX_GOSSIP_SIZE,
     wire::CloseReason,
 };
 

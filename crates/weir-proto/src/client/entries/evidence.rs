@@ -18,8 +18,8 @@ use crate::{
             has_enough_relays,
         },
     },
+    gossip::get_uptime,
     link::{Link, LinkHealth, LinkId},
-    relay::get_uptime,
     wire::{Reason, Teardown},
 };
 

@@ -8,8 +8,8 @@ use super::Entries;
 use crate::{
     Instant,
     client::{Client, builder::has_connector},
+    gossip::insert_statuses,
     link::{Link, LinkId, MIN_UPDATE_WINDOW},
-    relay::insert_statuses,
     wire::Gossip,
 };
 

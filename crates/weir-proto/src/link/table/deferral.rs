@@ -91,8 +91,7 @@ impl<T: Copy> LinkTable<T> {
 mod tests {
     use super::*;
     use crate::{
-        link::{Connection, Fill, test_support::create_unpaced_link},
-        node::CellSource,
+        link::{CellSource, Connection, Fill, test_support::create_unpaced_link},
         wire::{AccountId, CircuitId, Frame, Item, MAX_RECORD_SIZE, Payload, read_item},
     };
 

@@ -21,7 +21,7 @@ use crate::{
     Instant,
     allowance::AllowanceSource,
     budget::Budget,
-    node::CellSource,
+    link::CellSource,
     round_quota::RoundQuota,
     time::{TimerQueue, to_u32},
     wire::{

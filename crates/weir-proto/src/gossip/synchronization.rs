@@ -6,30 +6,19 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use serde::{Deserialize, Serialize};
-use weir_directory::{Directory, KeyChain, Name, SignedHead};
+use weir_directory::{Directory, KeyChain, Name};
 
 use crate::{
     Instant,
-    wire::{Gossip, HOP_COUNT},
+    wire::{CatchUpEvidence, Gossip, HOP_COUNT},
 };
 
 /// How long a node waits for a controller or a newer directory before it accepts one peer's confirmation.
 const PEER_DELAY: Duration = Duration::from_secs(1);
 /// How long a majority waits for the other relays, one of which may hold a revocation that the majority has lost.
-pub(super) const MAJORITY_DELAY: Duration = Duration::from_secs(4);
+pub(crate) const MAJORITY_DELAY: Duration = Duration::from_secs(4);
 /// The last hop of a circuit is the connector.
 const MIN_RELAY_COUNT: usize = HOP_COUNT - 1;
-
-/// What a relay tells a neighbor that has not caught up.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct CatchUpEvidence {
-    /// Proves that the version exists, so that a relay cannot keep others closed by claiming one.
-    head: SignedHead,
-    /// One bit for each enrolled relay of that version, in name order: the sender holds all that the relay started with.
-    /// A relay links to few others, so a majority is counted through its neighbors.
-    reporters: Vec<u8>,
-}
 
 pub(crate) struct Synchronization {
     started_at: Instant,
