@@ -131,6 +131,11 @@ impl Attached {
         self.0.0.borrow().clone()
     }
 
+    /// Follows the stream's reports. A slow reader sees the latest.
+    pub fn watch_reports(&self) -> watch::Receiver<Option<Box<StreamReport>>> {
+        self.0.0.clone()
+    }
+
     /// Resolves when the stream has ended. `Ok` means that both applications got all data and both FINs.
     pub async fn wait_closed(mut self) -> Result<StreamReport, StreamError> {
         self.0.wait_closed().await

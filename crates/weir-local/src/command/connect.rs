@@ -16,6 +16,7 @@ use weir_transport::platform;
 
 use super::{
     CommandError,
+    breaks::BreakPrinter,
     read_ahead::ReadAhead,
     stdio::{OutputSocket, ResetFlag, StandardStream, wait_for_error, wait_for_lost_reader},
 };
@@ -70,7 +71,7 @@ pub async fn copy_standard_streams(
     let (output_socket, mut hangup) = (OutputSocket::reset_on_close(&output), pin!(hangup));
     let OpenTunnel { socket, initial_data, report, report_id } = tokio::select! {
         tunnel = control.open_tunnel(service) => tunnel?,
-        () = &mut hangup => return Err(CommandError::Hangup(format_offset("hangup", Some(0)))),
+        () = &mut hangup => return Err(CommandError::Hangup(format_offset("hangup", 0))),
     };
     // The socket must outlive both threads: closing it is a reset, which discards the unsent end of the upload.
     let socket = Arc::new(TunnelSocket { socket: OutputSocket(socket.into()), reset_flag: ResetFlag::default() });
@@ -87,10 +88,14 @@ pub async fn copy_standard_streams(
         let read_ahead = read_ahead.clone();
         move || download_output(initial_data.chain(read_ahead.wrap_source(&*download_socket)), &download_socket, output)
     });
-    let last_offset = Cell::new(None);
+    let last_offset = Cell::new(0);
     let mut read_ahead = Some((read_ahead, socket.clone()));
+    let mut break_printer = BreakPrinter::start(is_embedded);
     let report = report.receive_report(|progress| {
-        last_offset.set(Some(progress.confirmed_offset));
+        last_offset.set(progress.confirmed_offset);
+        if let Some((printer, event)) = break_printer.as_mut().zip(progress.last_break) {
+            printer.print_event(event);
+        }
         // The client would take a slow output for a reader that has stopped, and discard the remaining data.
         if let Some((read_ahead, socket)) = read_ahead.take_if(|_| progress.is_resetting) {
             std::thread::spawn(move || read_ahead.buffer_source(&*socket));
@@ -121,7 +126,7 @@ pub async fn copy_standard_streams(
             (None, Some(output_socket), _) => output_socket.wait_for_stall().await,
             (Some(size), _, socket) => {
                 // A silent service causes no write that could fail.
-                let lost_reader = wait_for_lost_reader(size, || last_offset.get().unwrap_or(0) == size);
+                let lost_reader = wait_for_lost_reader(size, || last_offset.get() == size);
                 return Err(CommandError::Output(match socket {
                     Some(socket) => {
                         tokio::select! { error = wait_for_error(socket) => error, error = lost_reader => error }
@@ -176,7 +181,7 @@ pub async fn copy_standard_streams(
         result = transfer => result.map_err(|error| match error {
             CommandError::Output(error) => {
                 let final_offset = report.peek().and_then(|report| report.as_ref()?.confirmed_offset);
-                CommandError::OutputClosed(error, format_offset("application_reset", final_offset.or(last_offset.get())))
+                CommandError::OutputClosed(error, format_offset("application_reset", final_offset.unwrap_or(last_offset.get())))
             }
             error => error,
         })?,
@@ -200,9 +205,7 @@ pub async fn copy_standard_streams(
     })
 }
 
-/// A client of an earlier release gives no `confirmed_offset` before the stream has ended.
-fn format_offset(reason: &str, confirmed_offset: Option<u64>) -> String {
-    let confirmed_offset = confirmed_offset.map_or("unknown".into(), |offset| offset.to_string());
+fn format_offset(reason: &str, confirmed_offset: u64) -> String {
     format!("[reason={reason} confirmed_offset={confirmed_offset}]")
 }
 

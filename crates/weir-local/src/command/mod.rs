@@ -1,5 +1,6 @@
 //! The commands that a technician runs. Each is a caller of the control API.
 
+mod breaks;
 mod connect;
 mod output;
 mod read_ahead;
@@ -16,7 +17,7 @@ use std::{
 use http_body_util::BodyExt;
 use serde::Serialize;
 use weir_directory::{Destination, StateDirectory};
-use weir_endpoint::{Client, ClientConfig, ClientOptions, Event, ReportKind};
+use weir_endpoint::{Client, ClientConfig, ClientOptions};
 use weir_transport::Dialer;
 
 pub use self::stdio::protect_output_socket;
@@ -126,10 +127,6 @@ impl CommandRun {
             Command::Connect { mut service, port } => {
                 service.port = port.or(service.port);
                 let control = self.locate_or_start_client().await?;
-                if let Some(client) = self.embedded_client.as_ref().filter(|_| !tracing::enabled!(tracing::Level::INFO))
-                {
-                    tokio::spawn(print_breaks(client.subscribe().await));
-                }
                 connect::copy_standard_streams(&control, &service, self.embedded_client.is_some(), wait_for_hangup())
                     .await?;
                 true
@@ -196,20 +193,6 @@ impl CommandRun {
         tokio::spawn(Arc::new(ControlServer::new(gateway, &file, addresses, None)).serve(listener));
         self.embedded_client = Some(client);
         Ok(ControlClient { file })
-    }
-}
-
-/// A reset or a refusal is left to the command's own error.
-async fn print_breaks(mut events: tokio::sync::mpsc::Receiver<Event>) {
-    let names = [ReportKind::Interrupted, ReportKind::Resumed].map(ReportKind::event_name);
-    while let Some(Event { event, reason, stream_id, confirmed_offset, .. }) = events.recv().await {
-        if names.contains(&event.as_str()) {
-            let reason = reason.unwrap_or_default();
-            let line =
-                format!("weir: {event} [reason={reason} stream_id={stream_id} confirmed_offset={confirmed_offset}]\n");
-            // A blocked standard error must not stop the client's thread.
-            let _ = tokio::task::spawn_blocking(move || io::stderr().write_all(line.as_bytes())).await;
-        }
     }
 }
 

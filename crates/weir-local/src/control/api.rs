@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_directory::{DOMAIN_SUFFIX, Destination, Name, UnixSeconds, path::Path};
-use weir_endpoint::{Client, ClientStatus, ReportKind};
+use weir_endpoint::{Client, ClientStatus, Event, ReportKind};
 use weir_transport::Mode;
 
 use crate::{
@@ -28,8 +28,8 @@ pub const REPORT_PATH: &str = "/v1/reports";
 pub const REPORT_HEADER: &str = "weir-report";
 /// A POST with [`REPORT_HEADER`] says that the caller will reset that CONNECT once its remaining data has been read.
 pub const RESET_PATH: &str = "/v1/resets";
-/// With this query, a report's body has a [`ReportLine`] for each rise of the confirmed offset, and for the service's
-/// reset.
+/// With this query, a report's body has a [`ReportLine`] for each rise of the confirmed offset, for each interruption
+/// and resumption, and for the service's reset.
 pub const PROGRESS_QUERY: &str = "progress";
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -39,12 +39,15 @@ pub enum ReportLine {
     Progress(Progress),
 }
 
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Progress {
     pub confirmed_offset: u64,
     /// The service has reset, and the stream ends once its remaining data has been read.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_resetting: bool,
+    /// The stream's latest interruption or resumption.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub last_break: Option<Event>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -23,7 +23,7 @@ use tokio::{
     sync::{Notify, oneshot, watch},
 };
 use weir_directory::Destination;
-use weir_endpoint::StreamError;
+use weir_endpoint::{Event, ReportKind, StreamError, StreamReport};
 
 use super::{
     ControlFile, Diagnosis, Ping, Status,
@@ -102,7 +102,9 @@ impl ControlServer {
         let report = match self.gateway.attach_socket(tunnel).await.map_err(|error| (error.reason, error.report)) {
             Ok(mut attached) => {
                 let sources = attached.watch_confirmed_offset().zip(attached.take_peer_reset());
-                let progress = sources.zip(channel.as_ref()).map(|(sources, it)| send_progress(sources, &it.sender));
+                let progress = sources.zip(channel.as_ref());
+                let progress =
+                    progress.map(|(sources, it)| send_progress(sources, attached.watch_reports(), &it.sender));
                 let announcement = attached.take_reset_announcer().zip(channel.as_ref()).map(forward_announcement);
                 tokio::select! {
                     Some(never) = OptionFuture::from(progress) => match never {},
@@ -243,16 +245,24 @@ impl ControlServer {
 
 async fn send_progress(
     (mut offsets, mut peer_reset): (watch::Receiver<u64>, oneshot::Receiver<()>),
+    mut reports: watch::Receiver<Option<Box<StreamReport>>>,
     sender: &ReportSender,
 ) -> Infallible {
     let mut progress = Progress::default();
+    reports.mark_changed();
     loop {
         tokio::select! {
             Ok(()) = offsets.changed() => progress.confirmed_offset = *offsets.borrow_and_update(),
             Ok(()) = &mut peer_reset, if !peer_reset.is_terminated() => progress.is_resetting = true,
+            Ok(()) = reports.changed() => match reports.borrow_and_update().as_deref() {
+                Some(report) if matches!(report.kind, ReportKind::Interrupted | ReportKind::Resumed) => {
+                    progress.last_break = Some(Event::from(report));
+                }
+                _ => continue,
+            },
             else => return pending().await,
         }
-        sender.send_replace(ReportLine::Progress(progress));
+        sender.send_replace(ReportLine::Progress(progress.clone()));
         tokio::time::sleep(MIN_PROGRESS_INTERVAL).await;
     }
 }

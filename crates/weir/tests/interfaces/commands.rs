@@ -39,7 +39,11 @@ impl ConnectProcess {
     }
 
     fn start_command(fixture: &Fixture, mut command: Command) -> Self {
-        let mut process = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()));
+        Self::spawn(fixture, command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()))
+    }
+
+    fn spawn(fixture: &Fixture, command: &mut Command) -> Self {
+        let mut process = Process::spawn(command);
         let (input, output) = (process.0.stdin.take(), process.0.stdout.take().unwrap());
         Self { process, input, output, service: fixture.app.accept_connection() }
     }
@@ -592,6 +596,34 @@ fn embedded_client_reports_a_break_in_its_log_or_on_standard_error() {
     fixture.network.get_node("connector-0").kill();
     assert_eq!(connects.map(|connect| connect.wait_for_exit().1.contains("stream_interrupted")), [false, true]);
     fixture.get_client_node().wait_for_events("stream_interrupted", 1);
+}
+
+#[test]
+fn connect_reports_an_interruption_and_its_resumption_on_a_terminal() {
+    use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+    let fixture = Fixture::start(&[]);
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let terminal = openpt(flags).unwrap();
+    unlockpt(&terminal).unwrap();
+    let mut command = fixture.client.create_command(&["connect", "app"]);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(ioctl_tiocgptpeer(&terminal, flags).unwrap());
+    let mut connect = ConnectProcess::spawn(&fixture, &mut command);
+    connect.exchange_data();
+    wait_until("the request is confirmed", || fixture.client.get_status()["streams"][0]["confirmed_offset"] == 7);
+
+    let (sender, lines) = std::sync::mpsc::channel();
+    let terminal = BufReader::new(std::fs::File::from(terminal));
+    thread::spawn(move || terminal.lines().map_while(Result::ok).try_for_each(|line| sender.send(line)));
+    let relays = fixture.network.select_nodes("relay");
+    relays.iter().for_each(|relay| relay.pause());
+    let line = lines.recv_timeout(TIMEOUT).unwrap();
+    assert!(line.contains("The stream to app was interrupted") && line.contains("confirmed_offset=7]"), "{line}");
+    relays.iter().for_each(|relay| relay.resume());
+    let line = lines.recv_timeout(TIMEOUT).unwrap();
+    assert!(line.contains("The stream to app has resumed"), "{line}");
+    connect.upload_and_close(b"after");
+    connect.download_and_close(b"after");
+    assert!(connect.process.wait_for_exit().success());
 }
 
 #[test]
