@@ -41,8 +41,10 @@ const DIAL_MODE_FILE: &str = "dial-mode";
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(60);
 /// A client that hears no relay asks a controller for the directory this often while it is in use.
 const DIRECTORY_FETCH_DELAY: Duration = Duration::from_secs(15);
-/// The delay after a failed fetch for held streams, which expire 8 s after the longest outage.
+/// The first delay after a failed fetch for held streams.
 const FETCH_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// While all relays are down, 40,000 clients with held streams then send the controllers 450 requests a second.
+const MAX_FETCH_DELAY: Duration = Duration::from_secs(120);
 /// Short, because no replica serves new streams meanwhile.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
@@ -508,7 +510,7 @@ async fn poll_controllers(
     identities: watch::Receiver<Arc<Identity>>,
     directories: watch::Sender<Option<Arc<Directory>>>,
 ) {
-    let mut fetcher = DirectoryFetcher::default();
+    let (mut fetcher, started_at) = (DirectoryFetcher::default(), tokio::time::Instant::now());
     loop {
         let (identity, Some(current)) = (identities.borrow().clone(), directories.borrow().clone()) else { return };
         let delay = match fetcher.fetch_directory(&dialer, &identity, &current).await {
@@ -521,6 +523,7 @@ async fn poll_controllers(
                 FETCH_RETRY_DELAY
             }
         };
+        let delay = (started_at.elapsed() / 4).clamp(delay, MAX_FETCH_DELAY);
         tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
     }
 }
