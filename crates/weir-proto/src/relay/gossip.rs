@@ -69,7 +69,7 @@ pub(super) struct GossipState {
     status_cursor: u64,
     /// A client's unanswered query.
     query_sites: Option<Vec<Name>>,
-    update_window: Option<u32>,
+    update_window: u32,
     /// The link is in `Relay::unanswered_links`.
     is_answer_queued: bool,
     forgeries: Option<Box<TokenBucket>>,
@@ -207,11 +207,8 @@ impl Relay {
             && !link.is_sending_update()
         {
             update = self.shared.get_update(directory, peer_version, scope);
-            if update.is_none() && peer.role == Role::Client && state.update_window.is_none() {
-                return;
-            }
         }
-        let is_separate = state.update_window.is_some();
+        let is_separate = peer.role == Role::Client;
         let separate_update = update.take_if(|it| is_separate && it.bytes.len() > MIN_UPDATE_WINDOW as usize);
         let mut has_news = state.announced != Some((announcement, is_subscribed));
         if let (Some(sites), Some(directory), Some(signed)) =
@@ -255,7 +252,7 @@ impl Relay {
             self.links.send_encoded_gossip(id, gossip);
         }
         let state = &mut self.link_states[id].gossip;
-        if let (Some(update), Some(window @ 1..)) = (separate_update, state.update_window) {
+        if let (Some(update), window @ 1..) = (separate_update, state.update_window) {
             self.links.send_update(id, OutgoingGossip::new(&Gossip::default(), Some(update)), window);
         }
         (state.peer_version, state.status_cursor) = (peer_version, status_cursor);

@@ -35,13 +35,13 @@ pub enum Purpose {
 
 impl Hello {
     pub fn encode(&self) -> Vec<u8> {
-        weir_directory::encode(&(super::PROTOCOL_VERSION, self))
+        self.encode_with_head(None)
     }
 
-    /// Appends the head of the dialer's directory, unless its key chain is too long for a record.
+    /// Includes the head of the dialer's directory, unless its key chain is too long for a record.
     pub fn encode_with_head(&self, head: Option<&SignedHead>) -> Vec<u8> {
-        let record = head.map(|head| [self.encode(), weir_directory::encode(head)].concat());
-        record.filter(|record| record.len() <= MAX_RECORD_SIZE).unwrap_or_else(|| self.encode())
+        let record = weir_directory::encode(&(super::PROTOCOL_VERSION, self, head));
+        if head.is_some() && record.len() > MAX_RECORD_SIZE { self.encode() } else { record }
     }
 
     pub fn decode(record: &[u8]) -> Result<Self, CloseReason> {
@@ -51,9 +51,7 @@ impl Hello {
     pub fn decode_with_head(record: &[u8]) -> Result<(Self, Option<SignedHead>), CloseReason> {
         match record.split_first() {
             Some((&super::PROTOCOL_VERSION, rest)) => {
-                let (hello, rest) =
-                    postcard::take_from_bytes(rest).or(Err(CloseReason::Protocol(Violation::MalformedFrame)))?;
-                Ok((hello, decode_prefix(rest)))
+                decode_prefix(rest).ok_or(CloseReason::Protocol(Violation::MalformedFrame))
             }
             _ => Err(CloseReason::UnsupportedVersion),
         }
@@ -225,9 +223,8 @@ pub struct Gossip {
     pub catch_up: Option<Box<CatchUpEvidence>>,
     /// From the relay or connector that dialed: its credential, if it has renewed since it started.
     pub credential: Option<Arc<SignedCredential>>,
-    /// From a client: leave out a large update, and send this many bytes of it separately. It may be absent on the wire.
-    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
-    pub update_window: Option<u32>,
+    /// From a client: how many bytes of a large update, which the answer leaves out, the relay may send separately.
+    pub update_window: u32,
 }
 
 /// What a relay tells a neighbor that has not caught up.
@@ -242,8 +239,7 @@ pub struct CatchUpEvidence {
 
 impl Gossip {
     pub(crate) fn decode(bytes: &[u8]) -> Option<Box<Self>> {
-        let (gossip, rest) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Box::new(Self { update_window: decode_prefix(rest).flatten(), ..gossip }))
+        decode_prefix(bytes)
     }
 
     /// Returns the offset of the byte that says whether the encoded gossip has an update.

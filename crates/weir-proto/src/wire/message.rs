@@ -3,7 +3,7 @@
 //! Both are sequences of items. An item is a 16-bit length, an encoded enumeration and raw bytes. A receiver skips an
 //! item of an unknown kind and the unknown fields at the end of a known one.
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use weir_directory::{Destination, Name, SignedCredential};
 
 use super::{Lane, Outcome, Teardown, Violation};
@@ -78,13 +78,10 @@ pub enum Signal {
         service: Name,
         granted: u64,
         /// What the application asked for, if a directory can give that to another service.
-        #[serde(deserialize_with = "deserialize_appended")]
         destination: Option<Box<Destination>>,
         /// Allows a refusal with `Reason::ServiceUnhealthy`.
-        #[serde(deserialize_with = "deserialize_appended")]
         has_replica: bool,
         /// The connector refuses the stream if the service has not accepted it within this time. 0 sets no limit.
-        #[serde(deserialize_with = "deserialize_appended")]
         timeout_ms: u16,
     },
     End {
@@ -114,17 +111,8 @@ pub enum Signal {
         offset: u64,
         is_repeated: bool,
     },
-    /// Answers `Flush`. The sender of this signal will send `End` if its application stops reading.
-    FlushAck {
-        stream: u64,
-    },
     #[serde(other)]
     Unknown,
-}
-
-/// Decodes a field before which the item of an earlier release ends.
-fn deserialize_appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(input: D) -> Result<T, D::Error> {
-    Ok(T::deserialize(input).unwrap_or_default())
 }
 
 /// The client's choice among a session's subflows, which both ends follow.
@@ -162,7 +150,6 @@ pub struct Introduction {
 pub struct Acceptance {
     pub token: u64,
     /// The connector's earlier state of the same session, if it remembers one.
-    #[serde(deserialize_with = "deserialize_appended")]
     pub ended: Option<EndedSession>,
 }
 

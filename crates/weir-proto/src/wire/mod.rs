@@ -29,7 +29,7 @@ pub use paced::{Delays, MAX_BULK_CONNECTION_COUNT, RecordHeader};
 pub use reason::{CloseReason, Outcome, Reason, Teardown, Violation};
 pub use run::{CpuLoad, MAX_RUN_LENGTH, RUN_HEADER_SIZE, RunHeader};
 
-pub const PROTOCOL_VERSION: u8 = 2;
+pub const PROTOCOL_VERSION: u8 = 3;
 
 /// Decodes the fields that this release knows, and ignores any bytes after them.
 pub fn decode_prefix<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {

@@ -163,11 +163,10 @@ fn a_frame_of_a_later_release_is_skipped_or_mapped() {
 }
 
 #[test]
-fn fields_that_an_earlier_release_omits_take_their_defaults() {
-    let service = "app".parse().unwrap();
-    let open = Signal::Open { stream: 1, service, granted: 2, destination: None, has_replica: false, timeout_ms: 0 };
-    assert_eq!(decode_prefix(&encode(&(3u8, 1u8, "app", 2u8))), Some(open));
-    assert!(matches!(decode_prefix(&[7]), Some(Acceptance { token: 7, ended: None })));
+fn an_open_with_a_missing_or_malformed_field_is_refused() {
+    assert_eq!(decode_prefix::<Signal>(&encode(&(3u8, 1u8, "app", 2u8))), None);
+    assert_eq!(decode_prefix::<Signal>(&encode(&(3u8, 1u8, "app", 2u8, [1u8, 99, 0, 0, 0]))), None);
+    assert!(decode_prefix::<Acceptance>(&[7]).is_none());
 }
 
 #[test]

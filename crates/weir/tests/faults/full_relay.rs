@@ -117,7 +117,8 @@ fn stall_directory_fetches(check: impl FnOnce(&Node, u64) + Send) {
             source.open_connection(Purpose::Link { worker_index: None }).unwrap();
         }
         let initial_bytes = relay.get_resident_bytes();
-        let query = Frame::Gossip { is_last: true, fragment: &encode(&Gossip::default()) }.encode_record();
+        let query = encode(&Gossip { update_window: u32::MAX, ..Gossip::default() });
+        let query = Frame::Gossip { is_last: true, fragment: &query }.encode_record();
         for connection in &mut source.connections {
             source.runtime.block_on(async {
                 connection.write_record(&query).await.unwrap();

@@ -3,13 +3,10 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use weir_directory::Role;
-use weir_proto::{
-    relay::{Relay, RelayConfig},
-    wire::{Frame, Gossip},
-};
+use weir_proto::relay::{Relay, RelayConfig};
 use weir_sim::{AccessLink, Expectation, Failure, Fault, HostId, Simulation, StreamPlan};
 
-use crate::support::{raw_client::RawClient, *};
+use crate::support::*;
 
 const TLS_RECORD_OVERHEAD: usize = 22;
 
@@ -87,24 +84,6 @@ fn a_revocation_behind_a_large_update_does_not_wait() -> TestResult {
     let version = simulation.enrollment().directory.version();
     let is_behind = |relay: &Relay| relay.shared().get_directory().unwrap().version() < version;
     run_until(&mut simulation, seconds(1), |it| sum_over_relays(it, |relay| is_behind(relay).into()) == 0)
-}
-
-/// Such a client's failover waits for the statuses behind the update.
-#[test]
-fn an_answer_to_a_query_without_an_update_window_does_not_wait() -> TestResult {
-    let (mut simulation, clients) = start_network(50_000, 1, 1)?;
-    add_sites(&mut simulation, 4000)?;
-    let mut peer = RawClient::connect_as_host(&mut simulation, clients[0]);
-    peer.await_replies(&mut simulation);
-    let query = weir_directory::encode(&Gossip::default());
-    peer.send_frame(&mut simulation, &Frame::Gossip { is_last: true, fragment: &query });
-    let mut byte_count = 0;
-    for _ in 0..10 {
-        simulation.run_for(millis(100))?;
-        byte_count += std::iter::from_fn(|| simulation.read_raw_record(peer.socket)).map(|it| it.len()).sum::<usize>();
-    }
-    assert!(byte_count > 200_000, "byte_count = {byte_count}");
-    Ok(())
 }
 
 #[test]

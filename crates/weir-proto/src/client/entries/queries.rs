@@ -69,7 +69,7 @@ impl Client {
                 entry.next_query = Some(sites).filter(|rest| !rest.is_empty());
                 entry.sent_query = Some((query_sites.clone(), now));
                 let directory_version = self.directory.version();
-                let update_window = Some(if update_link == Some(entry.link) { MIN_UPDATE_WINDOW } else { 0 });
+                let update_window = if update_link == Some(entry.link) { MIN_UPDATE_WINDOW } else { 0 };
                 self.links.send_gossip(
                     entry.link,
                     &Gossip { directory_version, query_sites, update_window, ..Gossip::default() },

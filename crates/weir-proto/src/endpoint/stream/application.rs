@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{
-    INTERACTIVE_BURST, MIN_SEND_BUFFER, Phase, RemoteReaderMonitor, Stream,
+    INTERACTIVE_BURST, MIN_SEND_BUFFER, Phase, Stream,
     web_protocol::{may_be_web_greeting, may_be_web_protocol},
 };
 use crate::{
@@ -207,7 +207,6 @@ impl Engine {
     pub fn start_flush(&mut self, now: Instant, key: StreamKey) {
         let Some(stream) = self.get_attached_stream(key).filter(|stream| !stream.is_flushing) else { return };
         (stream.is_flushing, stream.pending.flush) = (true, true);
-        stream.remote_reader = Some(Box::new(RemoteReaderMonitor::new(now, stream.send.confirmed_offset())));
         self.advance_stream(now, key);
     }
 

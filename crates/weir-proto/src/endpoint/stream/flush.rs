@@ -1,8 +1,7 @@
 //! Decides how long a reset waits for an application to take the data that precedes it.
 //!
 //! The receiving end decides, because only it can tell an application that has stopped reading from a slow path, an
-//! outage or a rate limit. Time counts only while the application's socket has data that it does not accept. The sending
-//! end has a timeout only until a `FlushAck` says that the receiving end has one.
+//! outage or a rate limit. Time counts only while the application's socket has data that it does not accept.
 //!
 //! Only a reset can fail an application's write, and it discards the remaining data. Writes do not shorten the timeout,
 //! because an application that writes may still read later.
@@ -11,7 +10,7 @@ use std::time::Duration;
 
 use crate::{
     Instant,
-    endpoint::{Engine, StreamKey, send_half::SendHalf},
+    endpoint::{Engine, StreamKey},
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -101,74 +100,9 @@ impl ReaderMonitor {
     }
 }
 
-/// Infers the far application's reads from confirmations, for a far end that has sent no `FlushAck`.
-#[derive(Debug)]
-pub(super) struct RemoteReaderMonitor {
-    reader: ReaderMonitor,
-    /// As of the last check.
-    confirmed_offset: u64,
-}
-
-impl RemoteReaderMonitor {
-    pub fn new(now: Instant, confirmed_offset: u64) -> Self {
-        let mut reader = ReaderMonitor { is_progress_coarse: true, ..ReaderMonitor::default() };
-        reader.start_flush(now);
-        Self { reader, confirmed_offset }
-    }
-
-    pub fn next_deadline(&self) -> Instant {
-        self.reader.next_deadline()
-    }
-
-    /// Like [`ReaderMonitor::handle_timeout`]. A check counts only if `is_connected`, and `send` has sent all of its
-    /// data and lacks a confirmation.
-    pub fn handle_timeout(&mut self, now: Instant, send: &SendHalf, is_connected: bool) -> bool {
-        if std::mem::replace(&mut self.confirmed_offset, send.confirmed_offset()) != send.confirmed_offset() {
-            self.reader.record_progress(now);
-        }
-        if !is_connected || send.unsent() > 0 || send.is_confirmed() {
-            self.reader.check_at = Some(now + CHECK_INTERVAL);
-            return false;
-        }
-        self.reader.record_blocked(now);
-        self.reader.handle_timeout(now)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        budget::Budget,
-        endpoint::{Engine, Phase},
-        wire::{Lane, Signal},
-    };
-
-    /// Aborts a stream that has sent `sent_size` of 1,000 bytes. `get_signal` returns what the far end sends in a given
-    /// second. Returns the second in which the stream ends, if it is one of the first 600.
-    fn measure_flush(sent_size: usize, get_signal: impl Fn(u64) -> Option<Signal>) -> Option<u64> {
-        let mut engine = Engine::new(Budget::new(1 << 20), false);
-        let (account, mut now) = (engine.create_account(), Instant::ZERO);
-        let session = engine.create_session([0; 16], None, account.clone()).unwrap();
-        let key = engine.create_stream(now, "echo".parse().unwrap(), Phase::Open, &account).unwrap();
-        engine.attach_stream(now, key, session, 0);
-        assert!(engine.reserve_send_capacity(key) >= 1000);
-        engine.write_stream(now, key, &[0; 1000]);
-        engine.streams[key].send.mark_sent(sent_size);
-        engine.abort_stream(now, key);
-        (1..=600).find(|&second| {
-            if let Some(signal) = get_signal(second) {
-                engine.handle_stream_signal(now, session, Lane::Interactive, signal, &[]).unwrap();
-            }
-            for _ in 0..2 {
-                now = now + Duration::from_millis(500);
-                if now >= engine.streams[key].queued_deadline {
-                    engine.handle_stream_timeout(now, key);
-                }
-            }
-            !engine.streams[key].is_live()
-        })
-    }
 
     /// `get_read_offset` takes the index of a check of a full socket. Returns the seconds until the reset, if they are
     /// at most 600.
@@ -195,23 +129,5 @@ mod tests {
         }
         // 2 kB/s through a buffer of 128 KiB.
         assert_eq!(measure_timeout(|index| (index / 131 + 1) * (128 << 10)), None);
-    }
-
-    #[test]
-    fn sender_times_out_a_flush_without_a_flush_ack() {
-        assert_eq!(measure_flush(1000, |_| None), Some(30));
-    }
-
-    #[test]
-    fn flush_ack_cancels_the_timeout_of_the_sender() {
-        assert_eq!(measure_flush(1000, |second| (second == 1).then_some(Signal::FlushAck { stream: 0 })), None);
-    }
-
-    #[test]
-    fn sender_waits_for_unsent_data_and_for_slow_confirmations() {
-        assert_eq!(measure_flush(500, |_| None), None);
-        let get_ack =
-            |second| (second % 25 == 0).then_some(Signal::Ack { stream: 0, confirmed: 4 * second, granted: 0 });
-        assert_eq!(measure_flush(1000, get_ack), Some(250));
     }
 }

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use weir_directory::{Destination, Name};
 
+use self::flush::ReaderMonitor;
 pub use self::flush::get_reader_timeout;
-use self::flush::{ReaderMonitor, RemoteReaderMonitor};
 use super::{
     Engine, MemoryAccount, SessionKey, StreamEvent, StreamId, StreamKey,
     memory::{Holding, INITIAL_WINDOW, MIN_WINDOW},
@@ -57,7 +57,6 @@ pub(crate) struct Pending {
     /// The `total` of a `Returned`.
     pub returned: Option<u64>,
     pub flush: bool,
-    pub flush_ack: bool,
     pub end: bool,
 }
 
@@ -88,8 +87,6 @@ pub(crate) struct Stream {
     /// Also, that socket has been read to its end.
     pub(super) is_aborting: bool,
     reader: ReaderMonitor,
-    /// Exists from the start of a flush until its `FlushAck`.
-    remote_reader: Option<Box<RemoteReaderMonitor>>,
     pub(super) created_at: Instant,
 
     pub(super) memory: Holding,
@@ -243,7 +240,6 @@ impl Engine {
             is_aborting: false,
             is_flushing: false,
             reader: ReaderMonitor::default(),
-            remote_reader: None,
             created_at: now,
             memory,
             read_capacity: 0,
@@ -293,7 +289,6 @@ impl Engine {
         stream.phase = Phase::Ended(outcome);
         stream.pending = Pending { end: true, ..Pending::default() };
         (stream.deadline, stream.ack_at, stream.reader) = (None, Instant::NEVER, ReaderMonitor::default());
-        stream.remote_reader = None;
         stream.send.discard_buffer();
         stream.receive.discard_buffer();
         stream.memory.shrink_to(0);

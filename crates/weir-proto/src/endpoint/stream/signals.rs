@@ -18,9 +18,8 @@ impl Stream {
             return false;
         }
         let pending = &self.pending;
-        let has_ack =
-            (pending.ack || pending.urgent_ack || pending.flush || pending.flush_ack || pending.reclaim.is_some())
-                && self.phase == Phase::Open;
+        let has_ack = (pending.ack || pending.urgent_ack || pending.flush || pending.reclaim.is_some())
+            && self.phase == Phase::Open;
         let has_control =
             lane == Lane::Interactive && (pending.open || pending.end || pending.returned.is_some() || has_ack);
         has_control || (self.is_live() && self.send.get_pending_lane() == Some(lane))
@@ -61,9 +60,6 @@ impl Stream {
                 sender.push_signal(&Signal::Flush { stream });
                 is_urgent = true;
             }
-            if std::mem::take(&mut self.pending.flush_ack) {
-                sender.push_signal(&Signal::FlushAck { stream });
-            }
             if let Some(keep) = self.pending.reclaim.take() {
                 sender.push_signal(&Signal::Reclaim { stream, keep: keep as u64 });
             }
@@ -103,7 +99,6 @@ impl Engine {
         | Signal::Fin { stream: index, .. }
         | Signal::End { stream: index, .. }
         | Signal::Flush { stream: index }
-        | Signal::FlushAck { stream: index }
         | Signal::Reclaim { stream: index, .. }
         | Signal::Returned { stream: index, .. }) = signal
         else {
@@ -152,10 +147,9 @@ impl Engine {
             }
             Signal::Flush { .. } => {
                 stream.reader.start_flush(now);
-                (stream.ack_at, stream.pending.flush_ack) = (now, true);
+                stream.ack_at = now;
                 self.advance_stream(now, key);
             }
-            Signal::FlushAck { .. } => stream.remote_reader = None,
             Signal::Reclaim { keep, .. } => {
                 stream.pending.returned = Some(stream.send.return_credit(keep.max(stream.read_capacity as u64)));
                 self.enqueue_stream(now, key);

@@ -30,12 +30,7 @@ impl Engine {
             return self.end_stream(now, key, Outcome::Refused(reason));
         }
         let mut needs_check = now >= stream.reader.next_deadline();
-        let session = stream.session.and_then(|session| self.sessions.get(session));
-        let is_connected = stream.phase == Phase::Open && session.is_some_and(|session| session.outage.is_none());
-        let remote_reader = stream.remote_reader.as_mut().filter(|reader| now >= reader.next_deadline());
-        if (needs_check && stream.reader.handle_timeout(now))
-            || remote_reader.is_some_and(|reader| reader.handle_timeout(now, &stream.send, is_connected))
-        {
+        if needs_check && stream.reader.handle_timeout(now) {
             return self.end_stream(now, key, Outcome::Reset(Reason::ApplicationReset));
         }
         stream.held_until.take_if(|until| now >= *until);
@@ -93,7 +88,6 @@ impl Stream {
             .min(self.ack_at)
             .min(self.check_at)
             .min(self.reader.next_deadline())
-            .min(self.remote_reader.as_ref().map_or(Instant::NEVER, |reader| reader.next_deadline()))
             .min(self.held_until.unwrap_or(Instant::NEVER))
     }
 

@@ -71,9 +71,9 @@ fn a_reader_whose_kernel_accepts_data_every_few_seconds_gets_all_of_it() -> Test
     assert_data_precedes_reset(&mut simulation, handle, 200_000)
 }
 
-/// Only the receiver has seen the pauses before the reset, so its `FlushAck` must cancel the sender's 30 s.
+/// Only the receiver has seen the pauses before the reset, so only it can set the timeout.
 #[test]
-fn the_timeout_of_the_receiver_replaces_that_of_the_sender() -> TestResult {
+fn the_reset_timeout_covers_the_earlier_pauses_of_the_reader() -> TestResult {
     let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
     let mut plan = StreamPlan::download(client, 0, 1 << 40);
     (plan.service.abort_after, plan.client.read_interval) = (Some(seconds(82)), Some(seconds(40)));
