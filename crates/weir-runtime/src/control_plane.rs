@@ -66,6 +66,7 @@ pub struct NodeState {
 
 impl NodeState {
     pub fn load(state_directory: &StateDirectory, role: Role, dialer: &Dialer) -> Result<Self, StartError> {
+        dialer.set_state_directory(state_directory);
         let path = state_directory.path().to_owned();
         let identity = state_directory.load_identity()?.ok_or_else(|| StartError::NotEnrolled(path.clone()))?;
         if identity.credential().role != role {

@@ -18,8 +18,8 @@ mod tls;
 mod websocket;
 
 pub use dialer::{
-    Address, Answer, ConfigError, DialError, Dialer, DialerConfig, Interception, Mode, ModeSetting, PROXY_VARIABLES,
-    ProxyException, Resolver,
+    Address, Answer, ConfigError, DialError, Dialer, DialerConfig, FIRST_LOGIN_RETRY_DELAY, Interception,
+    LOGIN_RETRY_INTERVAL, Mode, ModeSetting, PROXY_LOGIN_FILE, PROXY_VARIABLES, ProxyException, Resolver,
 };
 pub use listener::{
     HandshakePermit, Incoming, ListenError, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes,

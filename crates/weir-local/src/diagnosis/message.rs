@@ -5,7 +5,7 @@ use std::{fmt::Display, time::Duration};
 use serde::{Deserialize, Serialize};
 use weir_directory::{AdmissionError, Destination, Name, PortError};
 use weir_endpoint::{Reason, StartError, StreamError, StreamReport};
-use weir_transport::{DialError, Interception};
+use weir_transport::{DialError, FIRST_LOGIN_RETRY_DELAY, Interception, LOGIN_RETRY_INTERVAL, PROXY_LOGIN_FILE};
 
 const OK_CODE: &str = "ok";
 
@@ -151,9 +151,13 @@ impl Diagnosis {
                     (false, _) => {
                         "Weir supports only Basic, so run a local authenticating proxy and set HTTPS_PROXY to it".into()
                     }
-                    (true, true) => {
-                        "it rejected the configured one, so correct USER:PASSWORD in the proxy's URL".into()
-                    }
+                    (true, true) => format!(
+                        "it rejected the configured one, so correct USER:PASSWORD in the proxy's URL and restart the \
+                         client. To avoid locking the account, Weir repeats a rejected password once after {} and then \
+                         every {}; to repeat it now, delete {PROXY_LOGIN_FILE} in the state directory",
+                        humantime::format_duration(FIRST_LOGIN_RETRY_DELAY),
+                        humantime::format_duration(LOGIN_RETRY_INTERVAL),
+                    ),
                     (true, false) => format!("set HTTPS_PROXY=http://USER:PASSWORD@{proxy}"),
                 };
                 let schemes = if schemes.is_empty() { "no scheme named".into() } else { schemes.join(", ") };

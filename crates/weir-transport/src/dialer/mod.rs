@@ -2,6 +2,7 @@
 
 mod config;
 mod error;
+mod login;
 mod proxy;
 mod race;
 mod resolver;
@@ -16,10 +17,12 @@ use std::{
 
 use socket2::SockRef;
 use tokio::{net::TcpSocket, time::Instant};
+use weir_directory::StateDirectory;
 
 pub use self::{
     config::{ConfigError, DialerConfig, Mode, ModeSetting, PROXY_VARIABLES},
     error::{DialError, Interception},
+    login::{FIRST_LOGIN_RETRY_DELAY, LOGIN_RETRY_INTERVAL, PROXY_LOGIN_FILE},
     proxy::ProxyException,
     resolver::{Address, Answer, Resolver},
 };
@@ -82,6 +85,13 @@ impl Dialer {
         let config = config.clone().with_environment(get_variable);
         let set_variable = PROXY_VARIABLES.into_iter().find(|name| get_variable(name).is_some());
         Ok(Self { ignored_proxy_variable: set_variable.filter(|_| config.proxy.is_none()), ..Self::new(&config)? })
+    }
+
+    /// Shares the record of rejected proxy logins with the other processes that use `state_directory`.
+    pub fn set_state_directory(&self, state_directory: &StateDirectory) {
+        if let Some(login) = self.proxy.as_ref().and_then(|proxy| proxy.login.as_ref()) {
+            login.set_state_directory(state_directory.path());
+        }
     }
 
     /// Returns the variable whose value would be the proxy if it were valid.

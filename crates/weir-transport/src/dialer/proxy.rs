@@ -1,21 +1,27 @@
 //! The HTTP proxy: its URL, its exceptions and the CONNECT exchange.
 
-use std::net::IpAddr;
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ipnet::IpNet;
 use percent_encoding::percent_decode_str;
-use tokio::{io::AsyncWriteExt, net::TcpStream};
+use tokio::{
+    io::AsyncWriteExt,
+    net::TcpStream,
+    time::{Instant, timeout},
+};
 use url::{Host, Url};
 
-use super::{ConfigError, DialError, Interception, resolver::Address};
+use super::{
+    ConfigError, DialError, Interception,
+    login::{Login, LoginResult},
+    resolver::Address,
+};
 use crate::http;
 
-/// It has no `Debug`, so that `authorization` cannot reach a log.
 pub struct Proxy {
     pub address: Address,
-    /// The Base64 of `USER:PASSWORD`.
-    authorization: Option<String>,
+    pub login: Option<Login>,
     pub exceptions: Vec<ProxyException>,
 }
 
@@ -37,10 +43,11 @@ impl Proxy {
         let has_suffix = url.path() != "/" || url.query().is_some() || url.fragment().is_some();
         let host = url.host().filter(|_| url.scheme() == "http" && !has_suffix).ok_or(ConfigError::InvalidProxy)?;
         let credentials = format!("{}:{}", url.username(), url.password().unwrap_or_default());
+        let address = Address { host: host.to_owned(), port: url.port().unwrap_or(80) };
+        let authorization = BASE64_STANDARD.encode(percent_decode_str(&credentials).collect::<Vec<_>>());
         Ok(Self {
-            address: Address { host: host.to_owned(), port: url.port().unwrap_or(80) },
-            authorization: (credentials != ":")
-                .then(|| BASE64_STANDARD.encode(percent_decode_str(&credentials).collect::<Vec<_>>())),
+            login: (credentials != ":").then(|| Login::new(address.to_string(), authorization)),
+            address,
             exceptions: no_proxy.iter().filter_map(|entry| ProxyException::parse(entry.trim())).collect(),
         })
     }
@@ -53,29 +60,71 @@ impl Proxy {
         DialError::ProxyUnreachable { proxy: self.address.to_string(), reason: reason.to_string() }
     }
 
-    /// Turns `stream`, which is connected to the proxy, into a connection to `target`.
-    pub async fn request_tunnel(&self, stream: &mut TcpStream, target: &Address) -> Result<(), DialError> {
+    /// Turns `stream`, which is connected to the proxy, into a connection to `target`. Also returns the reply time.
+    pub async fn open_connection(
+        self: &Arc<Self>,
+        mut stream: TcpStream,
+        target: &Address,
+        reply_timeout: Duration,
+    ) -> Result<(TcpStream, Duration), DialError> {
+        let permit = match &self.login {
+            Some(login) => login.acquire_permit().await,
+            None => None,
+        };
+        let (proxy, target) = (self.clone(), target.clone());
+        let exchange = async move {
+            let (login, start) = (proxy.login.as_ref().zip(permit), Instant::now());
+            let request = proxy.request_tunnel(&mut stream, &target, login.map(|(login, _)| login));
+            let result = timeout(reply_timeout, request).await;
+            let (result, reply_time) =
+                (result.unwrap_or_else(|_| Err(DialError::TimedOut { address: target.to_string() })), start.elapsed());
+            if let Some((login, permit)) = login {
+                let login_result = match result {
+                    Ok(()) => LoginResult::Accepted,
+                    Err(DialError::ProxyAuthentication { .. }) => LoginResult::Rejected,
+                    Err(_) => LoginResult::Unknown,
+                };
+                login.record_result(permit, login_result).await;
+            }
+            result.map(|()| (stream, reply_time))
+        };
+        match permit {
+            // The proxy counts a failed login even if this dial is cancelled, so a task of its own reads the reply.
+            Some(_) => tokio::spawn(exchange).await.unwrap_or_else(|error| Err(self.build_unreachable_error(error))),
+            None => exchange.await,
+        }
+    }
+
+    async fn request_tunnel(
+        &self,
+        stream: &mut TcpStream,
+        target: &Address,
+        login: Option<&Login>,
+    ) -> Result<(), DialError> {
         let mut request = format!("CONNECT {target} HTTP/1.1\r\nHost: {target}\r\n");
-        if let Some(authorization) = &self.authorization {
-            request += &format!("Proxy-Authorization: Basic {authorization}\r\n");
+        if let Some(login) = login {
+            request += &format!("Proxy-Authorization: Basic {}\r\n", login.authorization);
         }
         request += "\r\n";
         stream.write_all(request.as_bytes()).await.map_err(|error| self.build_unreachable_error(error))?;
         let response = http::read_response(stream).await.map_err(|error| self.build_unreachable_error(error))?;
         let (proxy, address) = (self.address.to_string(), target.to_string());
-        match response.start_line {
+        let challenge_header = match response.start_line {
             // The dialer speaks first in every mode, so bytes after the head are the body of a web page.
-            200..300 => match response.into_remainder().is_empty() {
-                true => Ok(()),
-                false => Err(DialError::Intercepted { address, evidence: Interception::PlainHttp }),
-            },
-            407 => Err(DialError::ProxyAuthentication {
-                proxy,
-                schemes: response.get_headers("proxy-authenticate").into_iter().flat_map(parse_schemes).collect(),
-                has_credentials: self.authorization.is_some(),
-            }),
-            status => Err(DialError::ProxyRefused { proxy, address, status }),
-        }
+            200..300 => {
+                let error = DialError::Intercepted { address, evidence: Interception::PlainHttp };
+                return if response.into_remainder().is_empty() { Ok(()) } else { Err(error) };
+            }
+            407 => "proxy-authenticate",
+            // Older releases of Tinyproxy answer a wrong password with this status.
+            401 if login.is_some() => "www-authenticate",
+            status => return Err(DialError::ProxyRefused { proxy, address, status }),
+        };
+        Err(DialError::ProxyAuthentication {
+            proxy,
+            schemes: response.get_headers(challenge_header).into_iter().flat_map(parse_schemes).collect(),
+            has_credentials: self.login.is_some(),
+        })
     }
 }
 

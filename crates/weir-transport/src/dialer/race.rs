@@ -4,7 +4,7 @@
 //! running step fails or is overdue, and no step is cancelled before the race ends. A handshake costs far more bytes
 //! than a SYN, so a connection that comes up while another handshake is on schedule waits in the queue too.
 
-use std::{collections::VecDeque, io, net::SocketAddr, time::Duration};
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use socket2::SockRef;
@@ -181,7 +181,7 @@ async fn run_step<T, Handshake>(
 where
     Handshake: Future<Output = Result<T, HandshakeError>>,
 {
-    let proxy = dialer.proxy.as_deref().filter(|_| attempt.mode.uses_proxy());
+    let proxy = dialer.proxy.as_ref().filter(|_| attempt.mode.uses_proxy());
     let target = &attempt.target;
     match step {
         // A proxy resolves the target itself: its clients often have no DNS for outside names.
@@ -214,20 +214,19 @@ where
 /// Returns a connection to `target`, and the duration of the last round trip that it took.
 async fn connect_target(
     dialer: &Dialer,
-    proxy: Option<&Proxy>,
+    proxy: Option<&Arc<Proxy>>,
     target: &Address,
     endpoint: SocketAddr,
 ) -> Result<(TcpStream, Duration), DialError> {
-    let mut start = Instant::now();
-    let mut stream = connect_endpoint(dialer, endpoint).await.map_err(|error| match proxy {
+    let start = Instant::now();
+    let stream = connect_endpoint(dialer, endpoint).await.map_err(|error| match proxy {
         Some(proxy) => proxy.build_unreachable_error(error),
         None => DialError::from_connect_error(target.to_string(), &error),
     })?;
-    if let Some(proxy) = proxy {
-        start = Instant::now();
-        run_with_timeout(dialer, target, proxy.request_tunnel(&mut stream, target)).await?;
+    match proxy {
+        Some(proxy) => proxy.open_connection(stream, target, dialer.step_timeout).await,
+        None => Ok((stream, start.elapsed())),
     }
-    Ok((stream, start.elapsed()))
 }
 
 async fn connect_endpoint(dialer: &Dialer, endpoint: SocketAddr) -> io::Result<TcpStream> {

@@ -127,7 +127,7 @@ impl Config {
 
     /// Checks what the parser of a single value cannot.
     fn validate(&self) -> Result<(), KeyError> {
-        match self.create_dialer() {
+        match Dialer::from_environment(&self.dialer) {
             Ok(_) => {}
             Err(error @ ConfigError::InvalidProxy) => return Err(KeyError::new("dialer.proxy", error)),
             Err(error @ ConfigError::MissingProxy) => return Err(KeyError::new("dialer.mode", error)),
@@ -177,7 +177,9 @@ impl Config {
     }
 
     pub fn create_dialer(&self) -> Result<Dialer, ConfigError> {
-        Dialer::from_environment(&self.dialer)
+        let dialer = Dialer::from_environment(&self.dialer)?;
+        self.get_state_directory().iter().for_each(|state_directory| dialer.set_state_directory(state_directory));
+        Ok(dialer)
     }
 }
 

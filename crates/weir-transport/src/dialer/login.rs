@@ -1,0 +1,298 @@
+//! Decides when the proxy's password may be sent, so that an outdated one does not lock its account.
+//!
+//! A directory locks an account after as few as three failed logins, and resets that count up to 30 minutes after the
+//! last one. All dials of a process share one record of the proxy's answers, and so do all processes of a state directory.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Read, Seek, Write},
+    num::NonZeroU32,
+    path::{Path, PathBuf},
+    sync::{Mutex, OnceLock},
+    time::{Duration, SystemTime},
+};
+
+use aws_lc_rs::pbkdf2;
+use serde::{Deserialize, Serialize};
+
+/// The file in the state directory. Deleting it permits a login at once.
+pub const PROXY_LOGIN_FILE: &str = "proxy-logins";
+/// After the first rejection, which may come from a login backend that is restarting.
+pub const FIRST_LOGIN_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// After each further rejection.
+pub const LOGIN_RETRY_INTERVAL: Duration = Duration::from_secs(31 * 60);
+/// For this long after an accepted login, requests do not wait for each other.
+const ACCEPTANCE_LIFETIME: Duration = Duration::from_secs(2);
+/// How long an unanswered request delays the next one. A proxy rejects a login before it connects, so a longer silence
+/// means an unreachable target.
+const NEW_PASSWORD_REPLY_TIMEOUT: Duration = Duration::from_secs(4);
+/// The same for a password that the proxy accepted last time, when a failover may be waiting.
+const KNOWN_PASSWORD_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A process that is stopped while it holds the file's lock delays others by this many intervals.
+const MAX_LOCK_ATTEMPT_COUNT: usize = 50;
+const MAX_RECORD_COUNT: usize = 16;
+const KEY_ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
+
+/// Identifies a proxy and credentials in the file.
+type LoginKey = [u8; 4];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LoginResult {
+    Accepted,
+    Rejected,
+    /// No reply, or a status that a proxy may send before it checks the password.
+    Unknown,
+}
+
+/// Permits one request with the password.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LoginPermit {
+    issued_at: Duration,
+    /// Issued within [`ACCEPTANCE_LIFETIME`], without waiting for other requests.
+    is_concurrent: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Decision {
+    Send(LoginPermit),
+    Wait,
+    Withhold,
+}
+
+/// Times are since the Unix epoch, since processes share them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct LoginRecord {
+    /// `None` after a rejection.
+    accepted_at: Option<Duration>,
+    rejected_at: Duration,
+    /// Since the last acceptance.
+    rejection_count: u32,
+    /// The start of the request that others wait for.
+    pending_since: Option<Duration>,
+}
+
+impl LoginRecord {
+    fn decide_login(&mut self, now: Duration) -> Decision {
+        // A clock that was set back must not extend the delay.
+        self.rejected_at = self.rejected_at.min(now);
+        let is_within = |start: Option<Duration>, duration| start.is_some_and(|it| (it..it + duration).contains(&now));
+        let reply_timeout = match self.accepted_at {
+            Some(_) => KNOWN_PASSWORD_REPLY_TIMEOUT,
+            None => NEW_PASSWORD_REPLY_TIMEOUT,
+        };
+        let is_concurrent = is_within(self.accepted_at, ACCEPTANCE_LIFETIME);
+        if now < self.rejected_at + self.get_retry_delay() {
+            return Decision::Withhold;
+        }
+        if !is_concurrent {
+            if is_within(self.pending_since, reply_timeout) {
+                return Decision::Wait;
+            }
+            self.pending_since = Some(now);
+        }
+        Decision::Send(LoginPermit { issued_at: now, is_concurrent })
+    }
+
+    fn record_result(&mut self, now: Duration, permit: LoginPermit, result: LoginResult) {
+        self.pending_since.take_if(|start| *start == permit.issued_at);
+        match result {
+            LoginResult::Accepted => *self = Self { accepted_at: Some(now), ..Self::default() },
+            // One failure of the login backend rejects all concurrent requests, and must leave the early retry.
+            LoginResult::Rejected if permit.is_concurrent && self.rejection_count > 0 => {}
+            LoginResult::Rejected => {
+                (self.accepted_at, self.rejected_at) = (None, now);
+                self.rejection_count = self.rejection_count.saturating_add(1);
+            }
+            LoginResult::Unknown => {}
+        }
+    }
+
+    fn get_retry_delay(&self) -> Duration {
+        match self.rejection_count {
+            0 => Duration::ZERO,
+            1 => FIRST_LOGIN_RETRY_DELAY,
+            _ => LOGIN_RETRY_INTERVAL,
+        }
+    }
+}
+
+/// It has no `Debug`, so that `authorization` cannot reach a log.
+pub struct Login {
+    /// The Base64 of `USER:PASSWORD`.
+    pub authorization: String,
+    proxy: String,
+    file: OnceLock<(PathBuf, LoginKey)>,
+    /// The latest record, which applies if the file cannot be used.
+    record: Mutex<LoginRecord>,
+}
+
+impl Login {
+    pub fn new(proxy: String, authorization: String) -> Self {
+        Self { authorization, proxy, file: OnceLock::new(), record: Mutex::default() }
+    }
+
+    pub fn set_state_directory(&self, state_directory: &Path) {
+        self.file.get_or_init(|| {
+            let (mut key, salt, secret) = (LoginKey::default(), self.proxy.as_bytes(), self.authorization.as_bytes());
+            pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, KEY_ITERATION_COUNT, salt, secret, &mut key);
+            (state_directory.join(PROXY_LOGIN_FILE), key)
+        });
+    }
+
+    /// Waits for the answer to another request. Returns `None` if the password must not be sent now.
+    pub async fn acquire_permit(&self) -> Option<LoginPermit> {
+        loop {
+            match self.update_record(LoginRecord::decide_login).await {
+                Decision::Send(permit) => return Some(permit),
+                Decision::Withhold => return None,
+                Decision::Wait => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    pub async fn record_result(&self, permit: LoginPermit, result: LoginResult) {
+        let update = |record: &mut LoginRecord, now| {
+            record.record_result(now, permit, result);
+            record.get_retry_delay()
+        };
+        let retry_delay = self.update_record(update).await;
+        if result == LoginResult::Rejected {
+            tracing::warn!(event = "proxy_login_rejected", proxy = self.proxy, retry_seconds = retry_delay.as_secs());
+        }
+    }
+
+    async fn update_record<R>(&self, update: impl FnOnce(&mut LoginRecord, Duration) -> R) -> R {
+        let mut file = match self.file.get() {
+            Some((path, key)) => LoginFile::open(path, *key).await.inspect_err(log_file_error).ok(),
+            None => None,
+        };
+        let mut record = self.record.lock().expect("no code panics while it holds the record");
+        let previous = file.as_ref().map_or(*record, LoginFile::get_record);
+        *record = previous;
+        let result = update(&mut record, SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        if let Some(file) = file.as_mut().filter(|_| *record != previous) {
+            let _ = file.save_record(*record).inspect_err(log_file_error);
+        }
+        result
+    }
+}
+
+fn log_file_error(error: &io::Error) {
+    tracing::debug!(event = "proxy_logins_not_shared", %error);
+}
+
+/// Holds the file's lock until it is dropped.
+struct LoginFile {
+    file: File,
+    key: LoginKey,
+    /// The most recently changed one is first.
+    records: Vec<(LoginKey, LoginRecord)>,
+}
+
+impl LoginFile {
+    async fn open(path: &Path, key: LoginKey) -> io::Result<Self> {
+        path.parent().map(fs::create_dir_all).transpose()?;
+        let mut options = File::options();
+        #[cfg(unix)]
+        std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+        let mut file = options.read(true).write(true).create(true).truncate(false).open(path)?;
+        for attempt_count in 1.. {
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) if attempt_count < MAX_LOCK_ATTEMPT_COUNT => {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+                Err(error) => return Err(error.into()),
+                Ok(()) => break,
+            }
+        }
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        let records = weir_directory::decode(&bytes);
+        let mut file = Self { file, key, records: records.clone().unwrap_or_default() };
+        // On a full disk this fails, and the file must not then stand for an empty record.
+        if records.is_none() {
+            file.save_record(LoginRecord::default())?;
+        }
+        Ok(file)
+    }
+
+    fn get_record(&self) -> LoginRecord {
+        self.records.iter().find(|(key, _)| *key == self.key).map(|(_, record)| *record).unwrap_or_default()
+    }
+
+    fn save_record(&mut self, record: LoginRecord) -> io::Result<()> {
+        self.records.retain(|(key, _)| *key != self.key);
+        self.records.insert(0, (self.key, record));
+        self.records.truncate(MAX_RECORD_COUNT);
+        let bytes = weir_directory::encode(&self.records);
+        self.file.rewind()?;
+        self.file.write_all(&bytes)?;
+        self.file.set_len(bytes.len() as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Duration = Duration::from_secs(1_800_000_000);
+
+    /// Dials once a second, and returns the seconds at which the password was sent.
+    fn list_login_times(record: &mut LoginRecord, seconds: u64, get_result: impl Fn(u64) -> LoginResult) -> Vec<u64> {
+        let is_sent = |&second: &u64| {
+            let now = START + Duration::from_secs(second);
+            let Decision::Send(permit) = record.decide_login(now) else { return false };
+            record.record_result(now, permit, get_result(second));
+            true
+        };
+        (0..seconds).filter(is_sent).collect()
+    }
+
+    fn take_permit(record: &mut LoginRecord, now: Duration) -> LoginPermit {
+        match record.decide_login(now) {
+            Decision::Send(permit) => permit,
+            decision => panic!("the decision is {decision:?}"),
+        }
+    }
+
+    #[test]
+    fn wrong_password_never_reaches_a_threshold_of_three_with_a_reset_after_30_minutes() {
+        let times = list_login_times(&mut LoginRecord::default(), 86_400, |_| LoginResult::Rejected);
+        assert_eq!(times[..3], [0, 30, 1890]);
+        assert!(times[1..].windows(2).all(|pair| pair[1] - pair[0] > 1800), "{times:?}");
+    }
+
+    #[test]
+    fn login_recovers_after_each_outage_of_the_backend() {
+        let get_result = |second| if second % 100 < 20 { LoginResult::Rejected } else { LoginResult::Accepted };
+        let expected: Vec<_> = [0].into_iter().chain(30..=100).chain(130..200).collect();
+        assert_eq!(list_login_times(&mut LoginRecord::default(), 200, get_result), expected);
+    }
+
+    #[test]
+    fn request_waits_for_an_unanswered_one_unless_a_login_has_just_succeeded() {
+        let mut record = LoginRecord::default();
+        take_permit(&mut record, START);
+        assert_eq!(record.decide_login(START + NEW_PASSWORD_REPLY_TIMEOUT / 2), Decision::Wait);
+        let now = START + NEW_PASSWORD_REPLY_TIMEOUT;
+        let permit = take_permit(&mut record, now);
+        record.record_result(now, permit, LoginResult::Accepted);
+
+        let mut idle_record = record;
+        take_permit(&mut idle_record, now + ACCEPTANCE_LIFETIME);
+        assert_eq!(idle_record.decide_login(now + ACCEPTANCE_LIFETIME), Decision::Wait);
+
+        for permit in [(); 3].map(|()| take_permit(&mut record, now)) {
+            record.record_result(now, permit, LoginResult::Rejected);
+        }
+        assert_eq!(record.decide_login(now), Decision::Withhold);
+        take_permit(&mut record, now + FIRST_LOGIN_RETRY_DELAY);
+    }
+
+    #[test]
+    fn clock_that_is_set_back_does_not_extend_the_delay() {
+        let mut record = LoginRecord { rejected_at: 2 * START, rejection_count: 1, ..LoginRecord::default() };
+        assert_eq!(list_login_times(&mut record, 31, |_| LoginResult::Accepted), [30]);
+    }
+}

@@ -1,0 +1,115 @@
+//! How often a proxy sees a password that it rejects.
+
+mod support;
+
+use std::sync::{Arc, Mutex};
+
+use futures_util::future::join_all;
+use support::{mock::*, *};
+use tokio::{io::AsyncWriteExt, sync::watch};
+use weir_directory::StateDirectory;
+use weir_transport::{DialError, Dialer, ModeSetting, PROXY_LOGIN_FILE};
+
+/// A proxy that accepts `user:new` while its login backend is up.
+struct LoginProxy {
+    mock: Mock,
+    backend: Arc<Mutex<Backend>>,
+    /// Replies wait while this is false.
+    is_replying: watch::Sender<bool>,
+    state_directory: tempfile::TempDir,
+}
+
+#[derive(Default)]
+struct Backend {
+    is_down: bool,
+    failure_count: usize,
+}
+
+impl LoginProxy {
+    async fn start(rejection: &'static str) -> Self {
+        let (node, backend) = (start_node().await.address, Arc::<Mutex<Backend>>::default());
+        let (shared_backend, (is_replying, receiver)) = (backend.clone(), watch::channel(true));
+        let mock = start_mock(move |mut stream| {
+            let (backend, mut receiver) = (shared_backend.clone(), receiver.clone());
+            async move {
+                let head = read_head(&mut stream).await?;
+                let is_accepted = head.contains("Basic dXNlcjpuZXc=") && !backend.lock().unwrap().is_down;
+                let has_password = head.contains("Proxy-Authorization");
+                backend.lock().unwrap().failure_count += usize::from(has_password && !is_accepted);
+                receiver.wait_for(|&is_replying| is_replying).await.unwrap();
+                if !is_accepted {
+                    return stream.write_all(if has_password { rejection } else { CHALLENGE }.as_bytes()).await;
+                }
+                stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+                forward_stream(stream, node).await
+            }
+        });
+        Self { mock: mock.await, backend, is_replying, state_directory: tempfile::tempdir().unwrap() }
+    }
+
+    /// Each dialer shares only the state directory with the others, as another process would.
+    fn build_dialer(&self, password: &str) -> Dialer {
+        let dialer = build_dialer(ModeSetting::Proxy, Some(format!("user:{password}@{}", self.mock.address)));
+        dialer.set_state_directory(&StateDirectory::new(self.state_directory.path()));
+        dialer
+    }
+
+    fn count_failures(&self) -> usize {
+        self.backend.lock().unwrap().failure_count
+    }
+}
+
+const CHALLENGE: &str = "HTTP/1.1 407 Denied\r\nProxy-Authenticate: Basic\r\n\r\n";
+
+async fn assert_rejected(dialer: &Dialer) {
+    let error = dial_node(dialer, &[PROXY_TARGET; 3]).await.unwrap_err();
+    assert!(matches!(error, DialError::ProxyAuthentication { has_credentials: true, .. }), "{error}");
+}
+
+#[tokio::test]
+async fn concurrent_processes_send_a_wrong_password_once_and_a_corrected_one_at_once() {
+    for rejection in [CHALLENGE, "HTTP/1.1 401 Unauthorized\r\nWWW-Authenticate: Basic\r\n\r\n"] {
+        let proxy = LoginProxy::start(rejection).await;
+        let dialers = [(); 8].map(|()| proxy.build_dialer("old"));
+        join_all(dialers.iter().map(assert_rejected)).await;
+        dialers[0].measure_rtt(&[PROXY_TARGET.into()]).await.unwrap_err();
+        dial_node(&proxy.build_dialer("new"), &[PROXY_TARGET]).await.unwrap();
+        assert_rejected(&proxy.build_dialer("old")).await;
+        assert_eq!(proxy.count_failures(), 1);
+    }
+}
+
+#[tokio::test]
+async fn process_without_a_usable_state_directory_sends_a_wrong_password_once() {
+    let proxy = LoginProxy::start(CHALLENGE).await;
+    std::fs::create_dir(proxy.state_directory.path().join(PROXY_LOGIN_FILE)).unwrap();
+    let dialer = proxy.build_dialer("old");
+    join_all([&dialer; 8].map(assert_rejected)).await;
+    assert_eq!(proxy.count_failures(), 1);
+}
+
+#[tokio::test]
+async fn rejection_of_a_cancelled_dial_is_recorded() {
+    let proxy = LoginProxy::start(CHALLENGE).await;
+    let (dialer, addresses) = (proxy.build_dialer("old"), [PROXY_TARGET.to_owned()]);
+    proxy.is_replying.send_replace(false);
+    tokio::select! {
+        result = dialer.measure_rtt(&addresses) => panic!("the dial ended with {result:?}"),
+        () = wait_until(|| proxy.count_failures() == 1) => {}
+    }
+    proxy.is_replying.send_replace(true);
+    assert_rejected(&dialer).await;
+    assert_eq!(proxy.count_failures(), 1);
+}
+
+#[tokio::test]
+async fn deleting_the_file_permits_a_login_in_a_running_process() {
+    let proxy = LoginProxy::start(CHALLENGE).await;
+    let dialer = proxy.build_dialer("new");
+    proxy.backend.lock().unwrap().is_down = true;
+    assert_rejected(&dialer).await;
+    proxy.backend.lock().unwrap().is_down = false;
+    assert_rejected(&dialer).await;
+    std::fs::remove_file(proxy.state_directory.path().join(PROXY_LOGIN_FILE)).unwrap();
+    dial_node(&dialer, &[PROXY_TARGET]).await.unwrap();
+}
