@@ -18,6 +18,9 @@ pub struct Diagnosis {
     /// How many bytes of a complete stream the service has received.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub confirmed_offset: Option<u64>,
+    /// How many bytes of a complete stream the client has written to the application.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub received_offset: Option<u64>,
 }
 
 impl Diagnosis {
@@ -31,6 +34,7 @@ impl Diagnosis {
             code: code.into(),
             message: message.as_ref().replace(char::is_control, "\u{fffd}"),
             confirmed_offset: None,
+            received_offset: None,
         }
     }
 
@@ -240,7 +244,11 @@ impl Diagnosis {
         let StreamError { reason, report } = match end {
             Ok(report) => {
                 let diagnosis = Self::new(OK_CODE, format!("The stream to {service} is complete."));
-                return Self { confirmed_offset: Some(report.confirmed_offset), ..diagnosis };
+                return Self {
+                    confirmed_offset: Some(report.confirmed_offset),
+                    received_offset: Some(report.received_offset),
+                    ..diagnosis
+                };
             }
             Err(error) => error,
         };
