@@ -13,6 +13,7 @@ pub mod http;
 pub mod link;
 pub mod record;
 pub mod socks;
+pub mod staff_list;
 pub mod websocket;
 
 pub struct Target {
@@ -28,7 +29,7 @@ macro_rules! list_targets {
 }
 
 pub const TARGETS: &[Target] =
-    list_targets!(cell_backward, cell_forward, directory, http, link, record, socks, websocket);
+    list_targets!(cell_backward, cell_forward, directory, http, link, record, socks, staff_list, websocket);
 
 #[cfg(test)]
 mod tests {

@@ -1,6 +1,6 @@
 # access-57: a side table with other titles gives a technician its groups
 
-Status: partly fixed
+Status: fixed
 
 Found by a model tester of the controller's fixes. It is a remainder of [access-51](access-51.md).
 
@@ -19,3 +19,5 @@ Found by a model tester of the controller's fixes. It is a remainder of [access-
 **Rerun.** `staff_lists.py` has 5 of its 12 risky lists misread, against 9 before. None gives a technician another table's group.
 
 **Cost.** A single table with such a header is refused until the second column is renamed.
+
+**Final fix.** The reader above and its tests were replaced by a [schema](../staff-lists.md). Two columns that could hold names or groups, a second header and text in an untitled column are refused. The test is `admin::staff_list::tests::two_columns_for_one_role_need_an_option` of weir-controller.

@@ -1,6 +1,6 @@
 # access-59: a side table with other titles gives a technician its groups
 
-Status: open
+Status: fixed
 
 Found by a model tester of the fix for [interface-59](interface-59.md).
 
@@ -11,3 +11,5 @@ Found by a model tester of the fix for [interface-59](interface-59.md).
 **Why it is open.** No further fix was tried. The stricter rule refused valid lists, and missed other side tables ([access-57](access-57.md)).
 
 **Test.** `staff::known_issues::adjacent_table_with_other_titles_is_refused` of weir-controller is expected to fail.
+
+**Final fix.** The reader above and its tests were replaced by a [schema](../staff-lists.md). Two columns that could hold names or groups are refused until an option selects one, and `--yes` limits grants. The test is `admin::staff_list::tests::two_columns_for_one_role_need_an_option` of weir-controller.

@@ -17,3 +17,5 @@ Found by a model tester of the controller's fixes. The fixes of [state-66](state
 **Rerun.** `staff_lists.py` has all 19 valid lists accepted. The three cases of `staff_list_columns.py` hold, and 24 generated lists that were misread before state-66's fix are still refused.
 
 **Cost.** A list with a suspect row also fetches the technicians. An ambiguous row of a joiner, or one that changes groups, is still refused.
+
+**Superseded.** The [schema](../staff-lists.md) refuses a row whose field count differs from the header's, since accepting it caused [state-72](state-72.md).

@@ -17,3 +17,5 @@ Found by a model tester of the operator's tools.
 **Rerun.** There was no script.
 
 **Cost.** None.
+
+**Final fix.** The reader above and its tests were replaced by a [schema](../staff-lists.md). A final row with only a capitalized word or a number is refused as a footer if its name is new. The test is `admin::staff_list::tests::footer_is_not_invited` of weir-controller.

@@ -1,6 +1,6 @@
 # state-63: `sync` revokes a lost enrollment whose row quotes hide
 
-Status: partly fixed
+Status: fixed
 
 Found by a model tester of the controller's fixes.
 
@@ -19,3 +19,5 @@ The controller knows no name for a lost enrollment without a session ([state-44]
 **Rerun.** `cases.py case=hidden_lost_enrollment` holds.
 
 **Cost.** A list with such words is sent twice.
+
+**Final fix.** The reader above and its tests were replaced by a [schema](../staff-lists.md). A record is refused if a line inside a quoted field also reads as a row, whoever is enrolled. The test is `admin::staff_list::tests::quotes_hide_no_row` of weir-controller.

@@ -1,6 +1,6 @@
 # state-66: an unquoted comma shifts a staff list's columns unnoticed
 
-Status: partly fixed
+Status: fixed
 
 Found by a model tester of the operator's tools.
 
@@ -26,3 +26,5 @@ Found by a model tester of the operator's tools.
 | 2,400 with awkward cells or stray quotes: refused | 1,099 | The same |
 
 **Cost.** A stray trailing delimiter is refused if it makes its row ambiguous, as when the groups precede a department that has a group's name. A list with a suspect row costs one more request.
+
+**Final fix.** The reader above and its tests were replaced by a [schema](../staff-lists.md). Every row must have the header's field count, and a name with a leading space before another valid name is refused. A shifted row that has neither sign, such as `Li,Cy,bo` without its last field, is byte for byte a valid row, which is a documented limit. The test is `admin::staff_list::tests::rows_that_do_not_match_the_header_are_refused` of weir-controller.

@@ -1,6 +1,6 @@
 # state-72: a shifted row with a trailing delimiter is read as written
 
-Status: open
+Status: fixed
 
 Found by a model tester of the fix for [interface-59](interface-59.md).
 
@@ -11,3 +11,5 @@ Found by a model tester of the fix for [interface-59](interface-59.md).
 **Why it is open.** No further fix was tried. The stricter rule refused valid lists.
 
 **Test.** `staff::known_issues::list_whose_rows_are_all_shifted_is_refused` of weir-controller is expected to fail.
+
+**Final fix.** The reader above and its tests were replaced by a [schema](../staff-lists.md). Every row must have the header's field count. The test is `admin::staff_list::tests::rows_that_do_not_match_the_header_are_refused` of weir-controller.

@@ -104,7 +104,7 @@ async fn measure_sync(network: &Network, technician_count: usize) {
     let rows: String = (0..technician_count * 11 / 10).map(|index| format!("client-{index},field\n")).collect();
     fs::write(network.get_path("sync.csv"), format!("name,groups\n{rows}")).unwrap();
     for label in ["sync", "sync again"] {
-        let command = "sync @sync.csv --yes --max-revocations 1000000 --json";
+        let command = "sync @sync.csv --yes --max-revocations 1000000 --max-grants 1000000 --json";
         let reply: serde_json::Value = measure_step(label, network.run_admin(command)).await.unwrap().parse().unwrap();
         println!("    changes: {}", reply["changes"].as_array().unwrap().len());
     }

@@ -28,7 +28,7 @@ use crate::{
 /// Each batch signs the whole directory, which grows with the batches before it.
 const MAX_BATCH_COUNT: usize = 40;
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct SyncRequest {
     pub roster: Roster,
     pub lifetime: Option<Duration>,
@@ -36,6 +36,10 @@ pub struct SyncRequest {
     pub allow_reinstatement: bool,
     /// Protects a run that nobody watches from a truncated list.
     pub max_revocations: Option<usize>,
+    /// Protects it from a wrong list or column. It counts the names that gain a group, joiners included.
+    pub max_grants: Option<usize>,
+    /// `max_grants` does not apply if every technician is a joiner, as with a network's first list.
+    pub is_first_list_unlimited: bool,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -62,6 +66,10 @@ struct Plan {
     leavers: Vec<Name>,
     still_revoked: Vec<Invitee>,
     cutoff: Option<Cutoff>,
+    /// How many joiners and regrouped technicians gain a group.
+    grant_count: usize,
+    /// Every technician who is not revoked is a joiner.
+    is_first_list: bool,
     reply: SyncReply,
 }
 
@@ -73,7 +81,8 @@ impl Controller {
         request: SyncRequest,
         is_approved: impl FnOnce(&Vec<Change>) -> bool,
     ) -> Result<AdminReply, Error> {
-        let SyncRequest { roster, lifetime, allow_reinstatement, max_revocations } = request;
+        let SyncRequest { roster, lifetime, allow_reinstatement, max_revocations, max_grants, is_first_list_unlimited } =
+            request;
         let terms = Terms {
             keeps_groups: false,
             includes_reinstated: true,
@@ -101,6 +110,12 @@ impl Controller {
                 if has_cutoff { format!(" and {CUTOFF_DESCRIPTION}, which counts as 1") } else { String::new() };
             let message =
                 format!("the file would revoke {leaver_count} technicians{cutoff}, and --max-revocations is {limit}");
+            return Err(refuse_input(None, message).into());
+        }
+        let max_grants = max_grants.filter(|_| !(is_first_list_unlimited && plan.is_first_list));
+        if let Some(limit) = max_grants.filter(|limit| plan.grant_count > *limit) {
+            let message =
+                format!("the file would grant groups to {} technicians, and --max-grants is {limit}", plan.grant_count);
             return Err(refuse_input(None, message).into());
         }
         let mut changed_count = 0;
@@ -246,8 +261,15 @@ impl Controller {
             };
             let after = describe_groups(&invitee.groups);
             plan.reply.changes.extend(create_change("technician", invitee.name.as_str(), before, after));
+            let current_groups =
+                identity.filter(|it| it.state != IdentityState::Revoked).map_or(&[][..], |it| &it.groups);
+            let has_grant = invitee.groups.iter().any(|group| !current_groups.contains(group));
             list.push(invitee);
+            plan.grant_count += usize::from(has_grant);
         }
+        let joiners: HashSet<_> = plan.joiners.iter().map(|it| &it.name).collect();
+        plan.is_first_list =
+            identities.iter().all(|it| it.state == IdentityState::Revoked || joiners.contains(&it.name));
         for identity in
             identities.into_iter().filter(|it| it.state != IdentityState::Revoked && !listed.contains(&it.name))
         {

@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use clap::{Args, Subcommand};
 use weir_directory::Name;
 
-use super::api::Kind;
+use super::{api::Kind, staff_list::ColumnOptions};
 
 /// Manage a network's topology, identities and keys
 #[derive(Debug, Clone, Args)]
@@ -115,7 +115,7 @@ pub struct ApprovalArgs {
 
 #[derive(Debug, Clone, Args)]
 pub struct InviteArgs {
-    #[arg(required_unless_present = "csv", conflicts_with_all = ["csv", "name_column"])]
+    #[arg(required_unless_present = "csv", conflicts_with_all = ["csv", "ColumnOptions"])]
     pub names: Vec<Name>,
     /// A file with the columns `name` and `groups`
     #[arg(long, value_name = "FILE")]
@@ -142,15 +142,18 @@ pub struct SyncArgs {
     /// Change nothing if more would be revoked [default with --yes: 10, or 5% of the rows if that is more]
     #[arg(long, value_name = "COUNT")]
     pub max_revocations: Option<usize>,
+    /// Change nothing if more would gain a group, joiners included [default with --yes: the same, except for the
+    /// network's first list]
+    #[arg(long, value_name = "COUNT")]
+    pub max_grants: Option<usize>,
     #[command(flatten)]
     pub approval: ApprovalArgs,
 }
 
 #[derive(Debug, Clone, Args)]
 pub struct RosterArgs {
-    /// The header of the CSV column that holds the names
-    #[arg(long, value_name = "HEADER")]
-    pub name_column: Option<String>,
+    #[command(flatten)]
+    pub columns: ColumnOptions,
     /// A group for every name; repeat it or separate groups with commas
     #[arg(long = "group", alias = "groups", value_name = "GROUP", value_delimiter = ',')]
     pub groups: Vec<Name>,

@@ -1,7 +1,7 @@
 //! Runs `weir admin` commands.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashSet,
     io::{self, IsTerminal, Write},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 use weir_directory::{Authority, Name, SigningKey, StateDirectory, VerifyingKey};
-use weir_enrollment::api::{LineError, Refusal};
+use weir_enrollment::api::Refusal;
 use weir_transport::Dialer;
 
 use super::{
@@ -22,19 +22,19 @@ use super::{
     },
     arguments::{AdminArgs, AdminCommand, ApprovalArgs, InviteArgs, RosterArgs, SyncArgs},
     credential::AdminCredential,
-    csv_file::{format_tokens, list_alternative_rows, list_quoted_names, parse_roster},
     offline::check_offline_name,
     output::{
         abbreviate_names, format_change_count, format_changes, format_json, format_losses, format_rows,
-        format_staff_totals, format_status, format_time,
+        format_staff_totals, format_status, format_time, format_tokens,
     },
     output_file::{check_creatable, create_file, write_file},
+    staff_list::StaffList,
 };
 use crate::{
     config::{ControllerConfig, DatabaseLocation},
     controller::{Controller, load_stored_key_file},
     error::{Error, refuse_input},
-    identities::{IdentityState, join_names},
+    identities::join_names,
     key_file::{self, KeyFile},
     topology::Change,
 };
@@ -247,7 +247,7 @@ impl AdminRun<'_> {
         let file = args.csv.as_deref().unwrap_or(Path::new(""));
         let create_invitee = |name: &Name| Invitee { name: name.clone(), groups: groups.clone(), line: None };
         let roster = match &args.csv {
-            Some(file) => self.parse_roster_file(file, &read_text(file)?, &args.common).await?,
+            Some(file) => self.read_staff_list(file, &args.common).await?,
             None => Roster { invitees: args.names.iter().map(create_invitee).collect(), errors: Vec::new() },
         };
         let allow_reissue = args.reissue || args.csv.is_none();
@@ -304,10 +304,15 @@ impl AdminRun<'_> {
             UNGROUPED_WARNING,
             roster.invitees.iter().filter(|it| it.groups.is_empty()).map(|it| &it.name),
         );
-        let max_revocations =
-            args.max_revocations.or(args.approval.yes.then_some((roster.invitees.len() / 20).max(10)));
-        let mut request =
-            SyncRequest { max_revocations, roster, lifetime: *lifetime, allow_reinstatement: args.reinstate };
+        let default_limit = args.approval.yes.then_some((roster.invitees.len() / 20).max(10));
+        let mut request = SyncRequest {
+            roster,
+            lifetime: *lifetime,
+            allow_reinstatement: args.reinstate,
+            max_revocations: args.max_revocations.or(default_limit),
+            max_grants: args.max_grants.or(default_limit),
+            is_first_list_unlimited: args.max_grants.is_none(),
+        };
         let mut reply = loop {
             let response =
                 self.send_request(AdminRequest::Sync { request: request.clone(), approval: approval.clone() }).await;
@@ -362,7 +367,8 @@ impl AdminRun<'_> {
     async fn fetch_committed_changes(&mut self) {
         let wait_for_database = async {
             loop {
-                match self.preview_sync(Roster { invitees: Vec::new(), errors: Vec::new() }).await {
+                let request = AdminRequest::Sync { request: SyncRequest::default(), approval: Approval::DryRun };
+                match self.send_request(request).await.map(|response| response.reply) {
                     Err(Error::Request(weir_enrollment::Error::Refused(Refusal::Unavailable))) => {
                         sleep(PROGRESS_QUERY_INTERVAL).await
                     }
@@ -377,58 +383,18 @@ impl AdminRun<'_> {
         }
     }
 
-    async fn preview_sync(&self, roster: Roster) -> Result<AdminReply, Error> {
-        let request = SyncRequest { roster, lifetime: None, allow_reinstatement: false, max_revocations: None };
-        Ok(self.send_request(AdminRequest::Sync { request, approval: Approval::DryRun }).await?.reply)
-    }
-
-    /// Adds an error for each row that an unquoted delimiter may have shifted.
-    async fn parse_roster_file(&self, path: &Path, text: &str, args: &RosterArgs) -> Result<Roster, Error> {
-        let roster = parse_roster(text, args.name_column.as_deref(), &args.groups);
-        let mut roster = roster.map_err(|refusal| Error::InvalidFile { path: path.into(), refusal })?;
-        let mut rows = list_alternative_rows(text, args.name_column.as_deref());
-        if !rows.is_empty() {
-            let AdminReply::Topology(entries) = self.send_request(AdminRequest::GetTopology).await?.reply else {
-                return Err(Error::UnexpectedReply);
-            };
-            let groups: HashSet<_> = entries.into_iter().filter(|it| it.kind == "group").map(|it| it.name).collect();
-            let request = AdminRequest::List { kind: Some(Kind::Technician) };
-            let AdminReply::Identities(staff) = self.send_request(request).await?.reply else {
-                return Err(Error::UnexpectedReply);
-            };
-            let staff = staff.into_iter().filter(|it| it.state != IdentityState::Revoked);
-            let staff = staff.map(|it| (it.name, it.groups)).collect();
-            rows.retain(|row| row.is_plausible(&groups, &staff, &args.groups));
-            rows.dedup_by_key(|row| row.error.line);
-            roster.errors.extend(rows.into_iter().map(|row| row.error));
-        }
-        Ok(roster)
-    }
-
-    /// Adds an error for each technician who would be revoked although stray quotes may have hidden their row.
     async fn read_staff_list(&self, path: &Path, args: &RosterArgs) -> Result<Roster, Error> {
-        let text = read_text(path)?;
-        let mut roster = self.parse_roster_file(path, &text, args).await?;
-        let mut lines: HashMap<_, _> = list_quoted_names(&text, args.name_column.as_deref()).into_iter().collect();
-        for invitee in &roster.invitees {
-            lines.remove(&invitee.name);
+        let list = StaffList::parse(&read_text(path)?, &args.columns, &args.groups);
+        let mut list = list.map_err(|refusal| Error::InvalidFile { path: path.into(), refusal })?;
+        if list.has_titles_or_footers() {
+            let AdminReply::Identities(identities) = self.send_request(AdminRequest::List { kind: None }).await?.reply
+            else {
+                return Err(Error::UnexpectedReply);
+            };
+            list.check_titles_and_footers(&identities.into_iter().map(|it| (it.name, it.kind)).collect());
         }
-        if lines.is_empty() || !roster.errors.is_empty() {
-            return Ok(roster);
-        }
-        let AdminReply::Synced(preview) = self.preview_sync(roster.clone()).await.map_err(name_file(path))? else {
-            return Err(Error::UnexpectedReply);
-        };
-        for name in preview.changes.iter().filter(|change| change.after.is_none()).map(|change| change.name.as_str()) {
-            roster.errors.extend(lines.get(name).map(|&line| LineError {
-                line,
-                message: format!(
-                    "a quoted field of several lines may hold the row of {name:?}, who would be revoked; \
-                     remove the quotes, or run `weir admin revoke` first if the name has left"
-                ),
-            }));
-        }
-        Ok(roster)
+        warn_about_names("Inactive in the file, and so treated as not listed", list.inactive_names.iter());
+        Ok(list.roster)
     }
 
     async fn save_tokens(&self, path: &Path, tokens: &[IssuedToken]) -> Result<(), Error> {

@@ -6,13 +6,11 @@ mod authentication;
 mod certificate;
 mod command;
 mod credential;
-mod csv_delimiters;
-mod csv_file;
-mod csv_quotes;
 mod handler;
 mod offline;
 mod output;
 mod output_file;
+pub mod staff_list;
 
 pub use arguments::{AdminArgs, AdminCommand};
 pub use command::{AdminConfig, AdminContext, run};

@@ -71,6 +71,14 @@ pub(super) fn abbreviate_names<'a>(names: impl ExactSizeIterator<Item = &'a Name
     if omitted_count == 0 { listed } else { format!("{listed} and {omitted_count} more") }
 }
 
+/// No field needs quoting or can start a spreadsheet formula, because names start with a letter or digit.
+pub(super) fn format_tokens(tokens: &[IssuedToken]) -> String {
+    let format_row = |IssuedToken { name, kind, groups, expires_at, token }: &IssuedToken| {
+        format!("{name},{},{},{},{token}\n", kind.as_str(), join_names(groups), format_time(*expires_at))
+    };
+    std::iter::once("name,kind,groups,expires_at,token\n".into()).chain(tokens.iter().map(format_row)).collect()
+}
+
 pub(super) fn format_staff_totals(changes: &[Change]) -> String {
     let [invited, regrouped, revoked] =
         ["add", "change", "remove"].map(|action| changes.iter().filter(|change| change.action == action).count());

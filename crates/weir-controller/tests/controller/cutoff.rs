@@ -201,10 +201,18 @@ async fn lost_enrollment_between_quotes_is_not_revoked() {
     network.add_node("york-0").await.report_sessions(&["bo"]).await;
     fs::write(network.get_path("staff.csv"), "user,groups,note\nada,field,\"away\nbo,field\"\n").unwrap();
     let error = network.run_admin("sync @staff.csv --yes").await.unwrap_err();
-    assert!(error.contains("line 2: a quoted field of several lines may hold the row of \"bo\""), "{error}");
+    assert!(error.contains("line 2: a quoted field") && error.contains("line 3 also reads as a row"), "{error}");
     relay.synchronize_directory().await;
     assert_eq!(relay.admit_node(&laptop), Ok(()));
 
-    network.run_admin("revoke bo --force").await.unwrap();
-    network.run_admin("sync @staff.csv --yes").await.unwrap();
+    network.run_admin("sync @staff.csv --yes --ignore-column note").await.unwrap();
+}
+
+#[tokio::test]
+async fn lost_enrollment_without_a_session_between_quotes_is_not_revoked() {
+    let (network, mut relay, [laptop]) = start_with_lost_enrollments(["bo"]).await;
+    fs::write(network.get_path("staff.csv"), "user,groups,note\nada,field,\"away\nbo,field\"\n").unwrap();
+    let _ = network.run_admin("sync @staff.csv --yes").await;
+    relay.synchronize_directory().await;
+    assert!(relay.admit_node(&laptop).is_ok(), "the enrollment of the hidden row is revoked");
 }

@@ -153,7 +153,8 @@ async fn sync_that_starts_again_reports_all_of_its_changes() {
         network.run_admin("revoke --force user-9999").await.unwrap();
     };
     network.run_admin("revoke --force user-9999").await.unwrap();
-    let (reply, ()) = tokio::join!(network.query_admin("sync @list.csv --yes --reinstate"), revoke_last_name);
+    let (reply, ()) =
+        tokio::join!(network.query_admin("sync @list.csv --yes --reinstate --max-grants 10000"), revoke_last_name);
     assert_eq!(reply["changes"].as_array().unwrap().len(), 10_001);
 }
 

@@ -59,16 +59,6 @@ async fn lost_enrollments_without_a_session_count_against_the_revocation_limit()
 }
 
 #[tokio::test]
-#[should_panic(expected = "the enrollment of the hidden row is revoked")]
-async fn lost_enrollment_without_a_session_between_quotes_is_not_revoked() {
-    let (network, mut relay, [laptop]) = start_with_lost_enrollments(["bo"]).await;
-    fs::write(network.get_path("staff.csv"), "user,groups,note\nada,field,\"away\nbo,field\"\n").unwrap();
-    let _ = network.run_admin("sync @staff.csv --yes").await;
-    relay.synchronize_directory().await;
-    assert!(relay.admit_node(&laptop).is_ok(), "the enrollment of the hidden row is revoked");
-}
-
-#[tokio::test]
 #[should_panic(expected = "the retired key has changed the directory")]
 async fn directory_that_a_key_signs_after_its_retirement_is_not_merged() {
     let mut network = Network::start().await;

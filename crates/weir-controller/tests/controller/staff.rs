@@ -123,7 +123,7 @@ async fn row_of_totals_is_not_invited() {
     for text in ["name;groups\nada;field\nSum;\n;\n", "ship,user,groups\nAurora,ada,field\nTotal,1,\n"] {
         std::fs::write(network.get_path("staff.csv"), text).unwrap();
         let error = network.run_admin("sync @staff.csv --yes").await.unwrap_err();
-        assert!(error.contains("line 3: this row may hold totals"), "{error}");
+        assert!(error.contains("line 3: ") && error.contains("may be a footer"), "{error}");
     }
 }
 
@@ -136,119 +136,62 @@ async fn empty_groups_column_removes_no_group() {
 }
 
 #[tokio::test]
-async fn name_between_quotes_is_not_revoked() {
+async fn ambiguous_list_changes_nothing() {
     let network = Network::start().await;
     network.run_admin("invite ada bo --group field").await.unwrap();
-    fs::write(network.get_path("staff.csv"), "user,groups,note\nada,field,\"away\nbo,field\"\n").unwrap();
-    let error = network.run_admin("sync @staff.csv --yes").await.unwrap_err();
-    assert!(error.contains("line 2: a quoted field of several lines may hold the row of \"bo\""), "{error}");
-    assert_eq!(network.get_state("bo").await, "invited");
-
-    network.run_admin("revoke bo").await.unwrap();
-    network.run_admin("sync @staff.csv --yes").await.unwrap();
+    let expected = network.query_admin("list technicians").await;
+    for (text, line) in [
+        ("User,Groups,Technician,Group\nada,field,bo,ops\n", 1),
+        ("Groups,Technician,Technician 2\nfield,ada,bo\n", 1),
+        ("Groups,Person,User,Phone\nfield,Ada L,ada,1\nops,Ng, Bo,bng,\n", 3),
+        ("Groups,Person,User,Phone\nfield,Ada L,ada,1\nops,Li, Cy,bo\n", 3),
+        ("user,groups,note\nada,field,\"away\nbo,field\"\n", 2),
+        ("bo,ops\nuser,groups\nada,field\n", 1),
+        ("user;groups\nada;field\nbo;field\nConfidential;\n", 4),
+        ("user,groups,status\nada,field,active\nbo,field,staged\n", 3),
+    ] {
+        fs::write(network.get_path("staff.csv"), text).unwrap();
+        for command in ["sync --yes", "invite --reissue --csv"] {
+            let result = network.run_admin(&format!("{command} @staff.csv")).await;
+            assert!(result.as_ref().is_err_and(|it| it.contains(&format!("line {line}: "))), "{text:?}: {result:?}");
+        }
+    }
+    assert_eq!(network.query_admin("list technicians").await, expected);
 }
 
 #[tokio::test]
-async fn row_of_only_a_name_between_quotes_is_not_revoked() {
+async fn inactive_row_is_revoked_and_not_invited() {
     let network = Network::start().await;
     network.run_admin("invite ada bo --group field").await.unwrap();
-    let text = "user,groups,note\nada,field,\"away\nbo\"\n";
+    let text = "login,accountEnabled\nada,True\nbo,False\ncy,False\n";
     fs::write(network.get_path("staff.csv"), text).unwrap();
-    let error = network.run_admin("sync @staff.csv --yes").await.unwrap_err();
-    assert!(error.contains("may hold the row of \"bo\""), "{error}");
-
-    fs::write(network.get_path("staff.csv"), format!("{text}bo,field,\n")).unwrap();
-    network.run_admin("sync @staff.csv --yes").await.unwrap();
-    assert_eq!(network.get_state("bo").await, "invited");
-}
-
-/// `command` is `sync --dry-run` or `invite --csv`. A list without a groups column gets `--group`.
-async fn submit_list(network: &Network, command: &str, text: &str) -> Result<String, String> {
-    fs::write(network.get_path("staff.csv"), text).unwrap();
-    let option = if text.to_lowercase().contains("group") { "" } else { " --group field" };
-    network.run_admin(&format!("{command} @staff.csv{option}")).await
-}
-
-async fn assert_list_is_refused(network: &Network, text: &str, expected: &str) {
-    for command in ["sync --dry-run", "invite --csv"] {
-        let result = submit_list(network, command, text).await;
-        assert!(result.as_ref().is_err_and(|error| error.contains(expected)), "{text:?}: {result:?}");
+    for (command, expected) in [("invite --csv", "invited"), ("sync --yes", "revoked")] {
+        network.run_admin(&format!("{command} @staff.csv --name-column login --group field")).await.unwrap();
+        let states = [network.get_state("ada").await, network.get_state("bo").await, network.get_state("cy").await];
+        assert_eq!(states, ["invited", expected, "absent"]);
     }
 }
 
 #[tokio::test]
-async fn tables_side_by_side_are_refused() {
+async fn unattended_run_grants_groups_to_a_limited_number_of_technicians() {
     let network = Network::start().await;
-    for text in [
-        "Field team,,,Ops team,\nUser,Groups,,User,Groups\nada,field,,bo,ops\n",
-        "Groups;User;Groups;Email\nfield;ada;ops;bo@x.org\n",
-        "User,Group,User2,Group2\nada,field,bo,ops\n",
-        "user,groups,,user\nada,field,,bo\n",
-        "user,user\nada,bo\n",
-        "id,user,id,user\n1,ada,2,bo\n",
-        "Group,Technician,Technician\nfield,ada,bo\n",
-        "User,Groups,,Contractor,Groups\nada,field,,bo,ops\n",
-        "User,Groups,,Group,Description\nada,field,,ops,Operators\n",
-    ] {
-        assert_list_is_refused(&network, text, "may belong to a second table").await;
+    let create_rows =
+        |count, groups: &str| (0..count).map(|index| format!("user-{index},{groups}\n")).collect::<String>();
+    let error = sync_rows(&network, &create_rows(11, "field"), "--yes --max-grants 10").await.unwrap_err();
+    assert!(error.contains("would grant groups to 11 technicians, and --max-grants is 10"), "{error}");
+    sync_rows(&network, &create_rows(11, "field"), "--yes").await.unwrap();
+    let expected = network.query_admin("list technicians").await;
+    for rows in [create_rows(11, "field ops"), create_rows(11, "ops"), create_rows(22, "field")] {
+        assert!(sync_rows(&network, &rows, "--yes").await.unwrap_err().contains("would grant groups to 11"), "{rows}");
     }
-}
+    assert_eq!(network.query_admin("list technicians").await, expected);
 
-#[tokio::test]
-async fn row_that_an_unquoted_delimiter_shifts_is_refused() {
-    let network = Network::start().await;
-    for (text, name, groups) in [
-        ("user,groups,\r\nada,field,ops\r\nbo,field,\r\n", "ada", "field ops"),
-        ("user,groups,phone\nada,field,ops,\nbo,field,123\n", "ada", "field ops"),
-        ("groups;user;phone\nfield;ops;ada;\nfield;bo;123\n", "ada", "field ops"),
-        ("user,team,groups\nada,North, Ops,\n", "ada", ""),
-        ("person,user,phone\nByron,Ada,abyron,\nBo Li,bo,123\n", "abyron", ""),
-        ("person,user,phone\nByron, Ada,abyron,\nLi, Bo,bli,\n", "abyron", ""),
-        ("person,user,phone,note\nByron, Ada, Jr,abyron,,\n", "abyron", ""),
-    ] {
-        let expected = format!("line 2: this may be the row of {name:?} with groups [{groups}]");
-        assert_list_is_refused(&network, text, &expected).await;
-    }
-}
-
-#[tokio::test]
-async fn repeated_headers_trailing_delimiters_and_notes_without_a_header_are_accepted() {
-    let network = Network::start().await;
-    let expected = submit_list(&network, "sync --dry-run", "user\nada\nbo\n").await.unwrap();
-    for text in [
-        "user,email,group,group\nada,a@x.org,field,\nbo,b@x.org,,field\n",
-        "id,user,groups,id,user\n1,ada,field,3,cy\n2,bo,field,3,cy\n",
-        "person,email,manager,email\nAda,ada,Cy,cy\nBo,bo,Cy,cy\n",
-        "user,group,email,group 2\nada,field,a@x.org,\nbo,field,b@x.org,\n",
-        "user,groups,team\nada,field,Ops,\nbo,field,Ops,\nTotal,2,\n",
-        "person,user,groups\nAda Byron, ada,field,\nBo Li,bo,field,\n",
-        "email,email 2\nada,a@x.org\nbo,\n",
-        "user,user\nada,ada\nbo,bo\n",
-        "user,groups,\nada,field,on leave\nbo,field,new\n",
-        "user,groups,team,\nada,field,Ops,new\nbo,field,Ops,\n",
-        "user,groups,team\nada,field,Ops,\nbo,field,Ops,\n",
-        "person,user,groups,phone\nByron,ada,field,123,\nLi,bo,field,456\n",
-        "person,user,groups\nByron,ada,field,\nLi,bo,field\n",
-        "person, user, phone\nByron, ada, 123,\nLi, bo, 456,\n",
-        "person,user,phone\nByron,ada,123,\nLi,bo,456,\nTotal,,,\n",
-    ] {
-        assert_eq!(submit_list(&network, "sync --dry-run", text).await.as_ref(), Ok(&expected), "{text:?}");
-    }
-}
-
-#[tokio::test]
-async fn trailing_delimiter_is_accepted_in_the_row_of_a_current_technician() {
-    let network = Network::start().await;
-    network.run_admin("invite ada bo --group field").await.unwrap();
-    for text in [
-        "person,user,office\nAda Byron,ada,York,\nBo Li,bo,Leeds\n",
-        "user,groups,team\nada,field,Ops,\nbo,field,Ops\n",
-        "user,office,groups\nada,York, field,\nbo,York,field,\n",
-    ] {
-        assert!(submit_list(&network, "sync --dry-run", text).await.unwrap().contains("No changes"), "{text:?}");
-    }
-    let text = "person,user,phone\nLi, Ada,bo,\nByron,ada,123\n";
-    assert_list_is_refused(&network, text, "line 2: this may be the row of \"bo\"").await;
+    sync_rows(&network, &create_rows(11, "field ops"), "--yes --max-grants 11").await.unwrap();
+    // The withdrawal of `ops` is no grant, so only the 10 joiners count.
+    sync_rows(&network, &create_rows(21, "field"), "--yes --lifetime 1s").await.unwrap();
+    wait_until("the tokens expire", async || network.get_state("user-20").await == "token-expired").await;
+    let reply = sync_rows(&network, &create_rows(21, "field"), "--yes --max-grants 0").await.unwrap();
+    assert_eq!(reply["tokens"].as_array().unwrap().len(), 10);
 }
 
 /// A trigger fails the second batch and damages the record of the first, until the test repairs it.
@@ -303,45 +246,4 @@ async fn sync_that_cannot_write_its_output_reports_its_changes_in_the_error() {
     let error = admin::run(args.unwrap(), &network.create_admin_context(), &mut full_output).await.unwrap_err();
     let error = error.to_string();
     assert!(error.contains("- technician bo") && error.contains("cannot write the output"), "{error}");
-}
-
-mod known_issues {
-    use super::*;
-
-    /// The second name could also be a deputy's.
-    #[tokio::test]
-    #[should_panic(expected = "+ technician ada")]
-    async fn numbered_second_name_column_is_refused() {
-        let text = "van,technician,technician 2\n1,ada,bo\n";
-        assert_list_is_refused(&Network::start().await, text, "second table").await;
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "+ technician ada")]
-    async fn adjacent_table_with_other_titles_is_refused() {
-        let text = "user,groups,technician,group\nada,field,bo,field\n";
-        assert_list_is_refused(&Network::start().await, text, "second table").await;
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "+ technician ada")]
-    async fn list_whose_rows_are_all_shifted_is_refused() {
-        let text = "person,user,phone\nByron,Ada,abyron,\nNg,Bo,bng,\n";
-        assert_list_is_refused(&Network::start().await, text, "line 2").await;
-    }
-
-    /// The list is valid, so this refusal is interface-60.
-    #[tokio::test]
-    async fn number_column_between_group_columns_is_mistaken_for_a_second_table() {
-        assert_list_is_refused(&Network::start().await, "user,group,#,group\nada,field,1,field\n", "second table")
-            .await;
-    }
-
-    /// The row omits its last field, so it is also a well-formed row of `Ada`.
-    #[tokio::test]
-    #[should_panic(expected = "+ technician ada")]
-    async fn shifted_row_without_a_surplus_field_is_refused() {
-        let text = "person,user,phone\nByron, Ada,abyron\nBo Li,bo,123\n";
-        assert_list_is_refused(&Network::start().await, text, "line 2").await;
-    }
 }

@@ -1,0 +1,206 @@
+//! Reads the columns that say whether a person's account is active.
+//!
+//! A known title with known values is honored. Any other sign of a status is refused until an option explains it.
+
+use std::str::FromStr;
+
+use super::{
+    schema::{ColumnOptions, Schema, select_columns},
+    table::{Row, normalize_text},
+};
+
+/// Words that may precede a title, as in `accountEnabled` or `Employment Status`.
+const QUALIFIERS: [&str; 13] = [
+    "is",
+    "has",
+    "account",
+    "user",
+    "signin",
+    "login",
+    "employee",
+    "employment",
+    "worker",
+    "staff",
+    "technician",
+    "currently",
+    "current",
+];
+/// Each is a status, and the title of a column in which `true` means active.
+const ACTIVE_WORDS: [&str; 3] = ["active", "enabled", "employed"];
+/// Each is a status, and the title of a column in which `true` means inactive.
+const INACTIVE_WORDS: [&str; 15] = [
+    "inactive",
+    "disabled",
+    "suspended",
+    "deactivated",
+    "deprovisioned",
+    "terminated",
+    "blocked",
+    "blockcredential",
+    "archived",
+    "deleted",
+    "left",
+    "leaver",
+    "resigned",
+    "retired",
+    "offboarded",
+];
+/// Further statuses of a person who still works for the company.
+const OTHER_ACTIVE_STATUSES: [&str; 5] = ["fulltime", "parttime", "recovery", "passwordreset", "passwordexpired"];
+/// Parts of the titles of columns that may hold a status in a form that is not known.
+const UNKNOWN_STATUS_TITLES: [&str; 10] = [
+    "status",
+    "accountcontrol",
+    "accountexpir",
+    "termination",
+    "deletion",
+    "enddate",
+    "exitdate",
+    "leavedate",
+    "leavingdate",
+    "lastday",
+];
+const TRUE_WORDS: [&str; 4] = ["true", "yes", "y", "1"];
+const FALSE_WORDS: [&str; 4] = ["false", "no", "n", "0"];
+
+/// The argument of `--active-if`.
+#[derive(Debug, Clone)]
+pub struct ActiveCondition {
+    column: String,
+    values: Vec<String>,
+}
+
+impl FromStr for ActiveCondition {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (column, values) = text.split_once('=').ok_or("expected COLUMN=VALUE[,VALUE...]")?;
+        Ok(Self {
+            column: column.trim().into(),
+            values: values.split(',').map(|it| it.trim().to_lowercase()).collect(),
+        })
+    }
+}
+
+enum Format {
+    /// Words such as `Active` and `Suspended`.
+    Status,
+    /// The value `true` means that the account is active, or that it is not.
+    Flag { is_true_active: bool },
+    /// The lowercase values of `--active-if`. Any other value is inactive.
+    ActiveValues(Vec<String>),
+}
+
+pub(super) struct StatusColumns<'a> {
+    header: &'a Row,
+    columns: Vec<(usize, Format)>,
+}
+
+impl<'a> StatusColumns<'a> {
+    pub fn new(header: &'a Row, rows: &[&Row], schema: &Schema, options: &ColumnOptions) -> Result<Self, String> {
+        let mut active_values = vec![Vec::new(); header.fields.len()];
+        for ActiveCondition { column, values } in &options.active_conditions {
+            for column in select_columns(header, "--active-if", column)? {
+                active_values[column].extend_from_slice(values);
+            }
+        }
+        let mut columns = Vec::new();
+        for (column, values) in active_values.into_iter().enumerate() {
+            let is_explained = column == schema.name_column
+                || schema.group_columns.contains(&column)
+                || schema.ignored_columns.contains(&column);
+            if !values.is_empty() {
+                if !rows.is_empty() && !rows.iter().any(|row| values.contains(&row.get(column).to_lowercase())) {
+                    let column = header.describe_column(column);
+                    return Err(format!("no row has any of the values {values:?} of --active-if in {column}"));
+                }
+                columns.push((column, Format::ActiveValues(values)));
+            } else if !is_explained && rows.iter().any(|row| !row.get(column).is_empty()) {
+                match find_format(header.get(column)) {
+                    Some(format) => columns.push((column, format)),
+                    None => check_unrelated_column(header, rows, column)?,
+                }
+            }
+        }
+        Ok(Self { header, columns })
+    }
+
+    /// A row is active only if every status column says so.
+    pub fn is_active(&self, row: &Row) -> Result<bool, String> {
+        let mut result = Ok(true);
+        for (column, format) in &self.columns {
+            let value = row.get(*column);
+            match format.is_active(value) {
+                Some(true) => {}
+                Some(false) => return Ok(false),
+                None => {
+                    let (title, advice) =
+                        (self.header.describe_column(*column), describe_options(self.header, *column));
+                    result = Err(format!("{value:?} in {title} is not a known status; {advice}"));
+                }
+            }
+        }
+        result
+    }
+}
+
+impl Format {
+    fn is_active(&self, value: &str) -> Option<bool> {
+        let word = normalize_text(value);
+        match self {
+            Self::ActiveValues(values) => Some(values.contains(&value.to_lowercase())),
+            Self::Status => parse_status(&word),
+            Self::Flag { is_true_active } if TRUE_WORDS.contains(&word.as_str()) => Some(*is_true_active),
+            Self::Flag { is_true_active } if FALSE_WORDS.contains(&word.as_str()) => Some(!is_true_active),
+            Self::Flag { is_true_active: false } if value.is_empty() => Some(true),
+            Self::Flag { .. } => parse_status(&word),
+        }
+    }
+}
+
+fn parse_status(word: &str) -> Option<bool> {
+    let is_active = ACTIVE_WORDS.contains(&word) || OTHER_ACTIVE_STATUSES.contains(&word);
+    (is_active || INACTIVE_WORDS.contains(&word)).then_some(is_active)
+}
+
+fn find_format(title: &str) -> Option<Format> {
+    let title = normalize_text(title);
+    let mut stem = title.as_str();
+    while let Some(remainder) = QUALIFIERS.iter().find_map(|qualifier| stem.strip_prefix(qualifier)) {
+        stem = remainder;
+    }
+    // `State` alone is part of an address.
+    if stem == "status" || (stem == "state" && stem != title) {
+        return Some(Format::Status);
+    }
+    let stem = stem.trim_end_matches("flag");
+    let is_true_active = ACTIVE_WORDS.contains(&stem);
+    (is_true_active || INACTIVE_WORDS.contains(&stem)).then_some(Format::Flag { is_true_active })
+}
+
+/// Refuses a column whose title or values suggest a status, unless all of its values are active.
+fn check_unrelated_column(header: &Row, rows: &[&Row], column: usize) -> Result<(), String> {
+    let title = normalize_text(header.get(column));
+    let has_status_title = UNKNOWN_STATUS_TITLES.iter().any(|part| title.contains(part));
+    let may_be_inactive = |row: &&&Row| {
+        let word = normalize_text(row.get(column));
+        parse_status(&word).map_or(has_status_title && !word.is_empty(), |is_active| !is_active)
+    };
+    let Some(row) = rows.iter().find(may_be_inactive) else { return Ok(()) };
+    Err(format!(
+        "{} may be a status, since it has {:?} on line {}; {}",
+        header.describe_column(column),
+        row.get(column),
+        row.line,
+        describe_options(header, column)
+    ))
+}
+
+fn describe_options(header: &Row, column: usize) -> String {
+    let title = header.get(column);
+    let is_plain = !title.is_empty() && title.chars().all(|it| it.is_alphanumeric() || " _-[]".contains(it));
+    let selector = if is_plain { title.into() } else { (column + 1).to_string() };
+    format!(
+        "list the values that have access with --active-if '{selector}=VALUE,...', or pass --ignore-column '{selector}'"
+    )
+}
