@@ -13,8 +13,8 @@ SERVICE = "check"
 OPEN_TIMEOUT_SECONDS = 60
 UPGRADE_HEADERS = "Connection: upgrade\r\nUpgrade: check\r\n"
 HTTP_REQUESTS = {
-    Interface.HTTP: (f"CONNECT {SERVICE}.weir:1 HTTP/1.1\r\n", 200),
-    Interface.HTTP_UPGRADE: (f"GET http://{SERVICE}.weir:1/ HTTP/1.1\r\n{UPGRADE_HEADERS}", 101),
+    Interface.HTTP: (f"CONNECT {SERVICE}.weir:80 HTTP/1.1\r\n", 200),
+    Interface.HTTP_UPGRADE: (f"GET http://{SERVICE}.weir:80/ HTTP/1.1\r\n{UPGRADE_HEADERS}", 101),
 }
 
 Address = tuple[str, int]
@@ -83,14 +83,14 @@ def negotiate_socks(connection: socket.socket, username: bytes | None) -> None:
         connection.sendall(bytes([1, len(username)]) + username + b"\x01x")
         read_exactly(connection, 2)
     host = f"{SERVICE}.weir".encode()
-    connection.sendall(bytes([5, 1, 0, 3, len(host)]) + host + b"\x00\x01")
+    connection.sendall(bytes([5, 1, 0, 3, len(host)]) + host + (80).to_bytes(2, "big"))
     if reply := read_exactly(connection, 10)[1]:
         raise ConnectionRefusedError(f"SOCKS5 reply {reply}")
 
 
 def negotiate_http(connection: socket.socket, interface: Interface) -> None:
     request, expected_status = HTTP_REQUESTS[interface]
-    connection.sendall(f"{request}Host: {SERVICE}.weir:1\r\n\r\n".encode())
+    connection.sendall(f"{request}Host: {SERVICE}.weir:80\r\n\r\n".encode())
     if (status := int(read_http_head(connection).split()[1])) != expected_status:
         raise ConnectionRefusedError(f"HTTP status {status}")
 

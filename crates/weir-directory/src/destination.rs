@@ -4,10 +4,14 @@ use std::{fmt, net::IpAddr, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Name};
+use crate::{Directory, Name, Service};
 
 pub const DOMAIN_SUFFIX: &str = ".weir";
 const MAX_HOST_LENGTH: usize = 253;
+/// What ssh and an `http://` URL pass on when their user has named no port.
+const IMPLICIT_PORTS: [u16; 2] = [22, 80];
+/// A lower port is assigned to a protocol, so a request for another one means another protocol.
+const FIRST_USER_PORT: u16 = 1024;
 
 /// `HOST[:PORT]`, where `HOST` is a service's `NAME`, `NAME.weir` or one of its `hosts`. Only those need the port.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,12 +29,21 @@ pub enum DestinationError {
     InvalidName,
 }
 
-/// A host name is listed, but the destination's port selects none of its services.
+/// The destination's name exists, but its port selects no service.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("{host} has services on the ports {ports:?}; name one, as in {host}:{}", ports[0])]
 pub struct PortError {
     host: String,
     ports: Vec<u16>,
+}
+
+impl fmt::Display for PortError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { host, ports } = self;
+        match ports[..] {
+            [port] => write!(formatter, "{host} has a service only on port {port}; use {host}:{port}"),
+            _ => write!(formatter, "{host} has services on the ports {ports:?}; name one, as in {host}:{}", ports[0]),
+        }
+    }
 }
 
 impl Destination {
@@ -99,29 +112,36 @@ impl fmt::Display for Destination {
 
 impl Directory {
     /// Returns the service that lists `destination` among its `hosts`. Without a port, it must be the only one, and
-    /// no service may have that name.
+    /// no service may have that name. `None` leaves `destination` to the service of that name, which accepts its port
+    /// or does not exist.
     pub fn find_host(&self, destination: &Destination) -> Result<Option<&Name>, PortError> {
-        let is_service_name = self.contents.services.get(&destination.host).is_some();
-        if destination.host.ends_with(DOMAIN_SUFFIX) || (is_service_name && destination.port.is_none()) {
-            return Ok(None);
-        }
         let listed = self.get_host_entries(&destination.host);
+        let name = destination.host.strip_suffix(DOMAIN_SUFFIX).unwrap_or(&destination.host);
+        let named = self.contents.services.get(name);
         let selected = match destination.port {
             Some(_) => listed.iter().find(|(_, host)| host.port == destination.port),
+            None if named.is_some() => None,
             None => listed.first().filter(|(first, _)| listed.iter().all(|(service, _)| service == first)),
         };
-        if selected.is_some() || listed.is_empty() || is_service_name {
+        let is_named = named.is_some_and(|service| destination.port.is_none_or(|port| accepts_port(service, port)));
+        if selected.is_some() || is_named || (listed.is_empty() && named.is_none()) {
             return Ok(selected.map(|(service, _)| service));
         }
-        Err(PortError {
-            host: destination.host.clone(),
-            ports: listed.iter().flat_map(|(_, host)| host.port).collect(),
-        })
+        let listed_ports = listed.iter().flat_map(|(_, host)| host.port);
+        let own_port = named.map(|service| service.port).filter(|port| !listed_ports.clone().any(|it| it == *port));
+        Err(PortError { host: destination.host.clone(), ports: own_port.into_iter().chain(listed_ports).collect() })
     }
 
     pub fn list_hosts(&self) -> impl Iterator<Item = (&Name, &Destination)> {
         self.contents.services.iter().flat_map(|(name, service)| service.hosts.iter().map(move |host| (name, host)))
     }
+}
+
+/// Whether a program that asks for `port` under the name of `service` means that service. 0 is no port.
+fn accepts_port(service: &Service, port: u16) -> bool {
+    [0, service.port].contains(&port)
+        || service.hosts.iter().any(|host| host.port == Some(port))
+        || (IMPLICIT_PORTS.contains(&port) && service.port >= FIRST_USER_PORT)
 }
 
 #[cfg(test)]
@@ -137,20 +157,39 @@ mod tests {
         assert_eq!(parse_service("weir").as_str(), "weir");
     }
 
-    #[test]
-    fn name_without_a_port_means_the_service_of_that_name() {
+    fn create_directory(services: &[(&str, u16, &[&str])]) -> Directory {
         let mut contents = crate::Contents::default();
-        for (name, hosts) in [("git", &[][..]), ("git-ssh", &["git:22", "code:22"])] {
+        for &(name, port, hosts) in services {
             let hosts = hosts.iter().map(|host| host.parse().unwrap()).collect();
-            let service = crate::Service { site: "york".parse().unwrap(), port: 22, allowed_groups: Vec::new(), hosts };
+            let service = Service { site: "york".parse().unwrap(), port, allowed_groups: Vec::new(), hosts };
             contents.services.insert(name.parse().unwrap(), service);
         }
-        let directory = crate::Authority::new([1; 32].into(), Vec::new()).sign_directory(contents, 1, 0, 0);
+        crate::Authority::new([1; 32].into(), Vec::new()).sign_directory(contents, 1, 0, 0)
+    }
+
+    #[test]
+    fn name_without_a_port_means_the_service_of_that_name() {
+        let directory = create_directory(&[("git", 443, &[]), ("git-ssh", 22, &["git:22", "code:22"])]);
         for (text, expected) in
             [("git", None), ("git:443", None), ("git:22", Some("git-ssh")), ("code", Some("git-ssh"))]
         {
             assert_eq!(directory.find_host(&text.parse().unwrap()).unwrap().map(Name::as_str), expected, "{text}");
         }
+        assert_eq!(directory.find_host(&"git:81".parse().unwrap()).unwrap_err().ports, [443, 22]);
+    }
+
+    #[test]
+    fn service_name_accepts_only_the_ports_of_its_service() {
+        let directory = create_directory(&[("ftp", 21, &[]), ("web", 80, &[]), ("app", 8443, &["app.example:443"])]);
+        for (name, expected) in [("ftp", &[0, 21][..]), ("web", &[0, 80]), ("app", &[0, 22, 80, 443, 8443])] {
+            for host in [name.into(), format!("{name}{DOMAIN_SUFFIX}")] {
+                let resolve = |port| directory.resolve_destination(&Destination::new(&host, port).unwrap());
+                let accepted: Vec<_> = (0..=u16::MAX).filter(|&port| resolve(Some(port)).is_some()).collect();
+                assert_eq!((&accepted[..], resolve(None).unwrap().as_str()), (expected, name), "{host}");
+            }
+        }
+        let error = directory.find_host(&"ftp.weir:50000".parse().unwrap()).unwrap_err();
+        assert_eq!(error.to_string(), "ftp.weir has a service only on port 21; use ftp.weir:21");
     }
 
     #[test]

@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use crate::support::*;
 
-pub const CONNECT_REQUEST: &str = "CONNECT app.weir:443 HTTP/1.1\r\nHost: app.weir:443\r\n\r\n";
+pub const CONNECT_REQUEST: &str = "CONNECT app.weir:80 HTTP/1.1\r\nHost: app.weir:80\r\n\r\n";
 pub const UPGRADE_HEADERS: &str = "Connection: Upgrade\r\nUpgrade: websocket\r\n";
 pub const ENDLESS_LENGTH_HEADER: &str = "Content-Length: 1000000000000\r\n";
 const CONNECT_REPLY: &str = "HTTP/1.1 200 Connection established\r\n\r\n";
@@ -100,7 +100,7 @@ impl Fixture {
     pub fn start_handshake(&self, interface: Interface, early_data: &[u8]) -> (TcpStream, &'static [u8]) {
         let (address, handshake, reply): (_, &[u8], &[u8]) = match interface {
             Interface::Socks => {
-                (self.client.socks, b"\x05\x01\0\x05\x01\0\x03\x09App.WEIR.\0\x01", b"\x05\0\x05\0\0\x01\0\0\0\0\0\0")
+                (self.client.socks, b"\x05\x01\0\x05\x01\0\x03\x09App.WEIR.\0\x50", b"\x05\0\x05\0\0\x01\0\0\0\0\0\0")
             }
             Interface::HttpConnect => (self.client.http, CONNECT_REQUEST.as_bytes(), CONNECT_REPLY.as_bytes()),
             Interface::Forward => (self.client.forwards["app"], b"", b""),

@@ -20,7 +20,7 @@ fn format_response(body: &str) -> String {
 #[test]
 fn pipelined_requests_each_reach_their_own_service() {
     let fixture = Fixture::start(&[]);
-    let targets = [("app.weir", "/1"), ("app.weir", "/2"), ("missing.weir", "/"), ("other.weir:81", "/3?a=b")];
+    let targets = [("app.weir", "/1"), ("app.weir", "/2"), ("missing.weir", "/"), ("other.weir:80", "/3?a=b")];
     let requests = targets.map(|(host, path)| format_request(host, path)).concat() + CONNECT_REQUEST + "tunnel data";
     let mut application = send_request(fixture.client.http, requests);
 
@@ -35,7 +35,7 @@ fn pipelined_requests_each_reach_their_own_service() {
 
     // This response exceeds the socket buffers, so that the CONNECT is parsed while a part of it is unsent.
     let (mut other, body) = (fixture.other.accept_connection(), "x".repeat(16 << 20));
-    assert_eq!(read_head(&mut other), "GET /3?a=b HTTP/1.1\r\nHost: other.weir:81\r\n\r\n");
+    assert_eq!(read_head(&mut other), "GET /3?a=b HTTP/1.1\r\nHost: other.weir:80\r\n\r\n");
     thread::scope(|scope| {
         scope.spawn(|| other.write_all(format_response(&body).as_bytes()).unwrap());
         assert!(read_response(&mut application) == (200, body.clone()));

@@ -82,6 +82,30 @@ fn every_interface_resolves_hosts_by_port() {
     names.iter().for_each(|name| drop(read_output(&mut client.create_command(&["ping", name]))));
 }
 
+#[test]
+fn every_interface_refuses_a_port_that_the_service_does_not_have() {
+    let fixture = Fixture::start(&[]);
+    let (client, port) = (&fixture.client, fixture.app.address().port());
+    for host in ["app", "app.weir"] {
+        let (destination, advice) = (format!("{host}:{}", port - 1), format!("use {host}:{port}"));
+        assert_eq!(connect_socks(client.socks, host, port - 1).err(), Some(4));
+        for request in [format!("CONNECT {destination}"), format!("GET http://{destination}/")] {
+            let (status, page) = read_response(&mut send_request(client.http, format!("{request} HTTP/1.1\r\n\r\n")));
+            assert!(status == 404 && page.contains(&advice), "{request}: {status} {page}");
+        }
+        let error = read_error(&mut client.create_command(&["connect", host, &(port - 1).to_string()]));
+        assert!(error.contains(&advice), "{error}");
+        let output = read_output(&mut client.create_command(&["forward", "add", &destination, "0"]));
+        let forward = connect_tcp(output.split(' ').next().unwrap().parse().unwrap());
+        assert_eq!(forward.map(|mut it| read_until_reset(&mut it)).unwrap_or_default(), b"");
+    }
+    assert!(fixture.app.try_accept_connection().is_none());
+    for port in [port, 22, 80] {
+        let _application = connect_socks(client.socks, "app.weir", port).unwrap();
+        fixture.app.accept_connection();
+    }
+}
+
 /// Returns when every relay and connector has the change. The client is not told.
 fn publish_topology(fixture: &Fixture, edit: impl FnOnce(&mut Vec<toml::Value>)) {
     let nodes =
@@ -204,7 +228,8 @@ fn browser_reaches_a_service_that_the_clients_directory_lacks() {
     rename_service("app", "previous");
     wait_until("the client has the change", || fixture.client.get_status()["services"][0]["name"] != "app");
     rename_service("previous", "app");
-    let request = "GET http://app.weir:8080/ HTTP/1.1\r\nUser-Agent: Mozilla/5.0\r\n\r\n";
+    let port = fixture.app.address().port();
+    let request = format!("GET http://app.weir:{port}/ HTTP/1.1\r\nUser-Agent: Mozilla/5.0\r\n\r\n");
     let _browser = send_request(fixture.client.http, request);
     wait_until("the service has the request", || {
         assert_eq!(fixture.get_client_node().read_events("browser_request_refused").len(), 0);

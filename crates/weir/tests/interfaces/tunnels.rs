@@ -86,7 +86,7 @@ fn usernames_select_circuits() {
     }
     // The credentials are `a:y`.
     streams
-        .push(send_request(fixture.client.http, "CONNECT app:1 HTTP/1.1\r\nProxy-Authorization: Basic YTp5\r\n\r\n"));
+        .push(send_request(fixture.client.http, "CONNECT app:80 HTTP/1.1\r\nProxy-Authorization: Basic YTp5\r\n\r\n"));
     assert_received(streams.last_mut().unwrap(), "HTTP/1.1 200 ");
     let status = fixture.client.get_status();
     let mut counts: Vec<_> = status["sites"].as_array().unwrap().iter().map(|it| it["stream_count"].as_u64()).collect();
