@@ -18,6 +18,7 @@ mod enrollment;
 mod enrollment_queue;
 mod error;
 mod fleet;
+mod http_connection;
 mod identities;
 mod invitation;
 mod key_file;

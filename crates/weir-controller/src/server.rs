@@ -1,15 +1,13 @@
 //! The HTTPS API: accepts connections, authenticates callers and dispatches requests.
 
 use std::{
-    convert::Infallible,
     net::SocketAddr,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
-use http_body_util::{BodyExt, Full, Limited};
-use hyper::{Response, StatusCode, body::Bytes, header::AUTHORIZATION, server::conn::http1, service::service_fn};
-use hyper_util::rt::TokioIo;
+use http_body_util::{BodyExt, Limited};
+use hyper::{Response, StatusCode, body::Bytes, header::AUTHORIZATION};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     sync::{Semaphore, watch},
@@ -20,7 +18,7 @@ use weir_enrollment::{
     accept_caller,
     api::{
         ENROLL_PATH, EnrollRequest, FETCH_PATH, FetchReply, FetchRequest, Grant, MAX_POLL_WAIT, POLL_PATH, PollReply,
-        PollRequest, RENEW_PATH, REPORT_INTERVAL, REPORT_PATH, Refusal, decode_authorization,
+        PollRequest, RENEW_PATH, REPORT_INTERVAL, REPORT_PATH, Refusal, decode_authorization, has_heartbeats,
     },
     get_unix_seconds,
 };
@@ -33,6 +31,7 @@ use crate::{
     database::check_database_setting,
     enrollment_queue::EnrollmentQueue,
     error::{Error, refuse_input},
+    http_connection::{Request, serve_request},
     maintenance::Maintenance,
     metrics::Metrics,
 };
@@ -44,8 +43,6 @@ const MAX_REPORT_SIZE: usize = 32 << 20;
 const NODE_REQUEST_TIMEOUT: Duration = Duration::from_secs(25);
 /// How many of the database's connections reports may occupy.
 const MAX_REPORT_WRITES: usize = 2;
-
-type Request = hyper::Request<hyper::body::Incoming>;
 
 /// Runs a controller until `shutdown` completes.
 pub async fn run(
@@ -141,16 +138,14 @@ async fn serve_connection(shared: &Shared, incoming: Incoming, permit: Handshake
     let Ok((stream, tls_key)) = accept_caller(incoming, &snapshot.authority).await else { return };
     drop(snapshot);
     let caller = &Caller { shared, controller, tls_key, address, permit, write_count };
-    let service = service_fn(|request| async move { Ok::<_, Infallible>(caller.route_request(request).await) });
-    let connection =
-        http1::Builder::new().keep_alive(false).max_buf_size(64 << 10).serve_connection(TokioIo::new(stream), service);
-    if let Err(error) = connection.await {
+    let answer_request = |request: Request| (has_heartbeats(request.uri().path()), caller.route_request(request));
+    if let Err(error) = serve_request(stream, answer_request).await {
         tracing::debug!(event = "connection_failed", %error);
     }
 }
 
 impl Caller<'_> {
-    async fn route_request(&self, request: Request) -> Response<Full<Bytes>> {
+    async fn route_request(&self, request: Request) -> Response<Bytes> {
         match request.uri().path() {
             ENROLL_PATH => self.respond("enroll", NODE_REQUEST_TIMEOUT, self.handle_enroll(request)).await,
             RENEW_PATH => self.respond("renew", NODE_REQUEST_TIMEOUT, self.handle_renew(request)).await,
@@ -158,6 +153,12 @@ impl Caller<'_> {
             FETCH_PATH => self.respond("fetch", NODE_REQUEST_TIMEOUT, self.handle_fetch(request)).await,
             REPORT_PATH => self.respond("report", REPORT_INTERVAL, self.handle_report(request)).await,
             ADMIN_PATH => self.respond("admin", ADMIN_TIMEOUT, self.handle_admin(request)).await,
+            path if path.starts_with("/v1/") => {
+                let message = "this node runs a release with protocol 1 or 2, and the controller uses protocol 3; \
+                               upgrade weir on this node, which keeps its enrollment";
+                let refusal = refuse_input(None, message);
+                self.respond("outdated", NODE_REQUEST_TIMEOUT, async { Err::<(), _>(refusal.into()) }).await
+            }
             _ => {
                 let refusal = refuse_input(None, "the controller does not know this request; it may need an upgrade");
                 self.respond("unknown", NODE_REQUEST_TIMEOUT, async { Err::<(), _>(refusal.into()) }).await
@@ -170,7 +171,7 @@ impl Caller<'_> {
         endpoint: &'static str,
         handler_timeout: Duration,
         handler: impl Future<Output = Result<T, Error>>,
-    ) -> Response<Full<Bytes>> {
+    ) -> Response<Bytes> {
         let result = timeout(handler_timeout, handler).await.unwrap_or(Err(Refusal::Unavailable.into()));
         let result = result.map_err(|error| match error {
             Error::Refused(refusal) => refusal,
@@ -189,7 +190,7 @@ impl Caller<'_> {
             }
         };
         self.shared.metrics.requests.get_or_create(&[("endpoint", endpoint), ("result", label)]).inc();
-        let mut response = Response::new(Full::from(weir_directory::encode(&result)));
+        let mut response = Response::new(Bytes::from(weir_directory::encode(&result)));
         *response.status_mut() = status;
         response
     }

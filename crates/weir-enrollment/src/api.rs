@@ -2,7 +2,7 @@
 //!
 //! Each call is an HTTP POST inside mutual TLS. The request body is a postcard value, and the reply body is a postcard
 //! `Result<_, Refusal>`. A caller's credential travels in the `Authorization` header, so that the controller can
-//! check it before it reads a large body.
+//! check it before it reads a large body. A reply body may start with [`HEARTBEAT`] bytes.
 
 use std::time::Duration;
 
@@ -13,21 +13,25 @@ use weir_directory::{
 };
 
 /// [`EnrollRequest`] to [`Grant`].
-pub const ENROLL_PATH: &str = "/v1/enroll";
+pub const ENROLL_PATH: &str = "/v3/enroll";
 /// `()` to [`Grant`], without a directory.
 /// The request's body is the version of the cached directory, or 0.
-pub const RENEW_PATH: &str = "/v1/renew";
+pub const RENEW_PATH: &str = "/v3/renew";
 /// [`PollRequest`] to [`PollReply`].
-pub const POLL_PATH: &str = "/v1/directory";
+pub const POLL_PATH: &str = "/v3/directory";
 /// [`FetchRequest`] to [`FetchReply`].
-pub const FETCH_PATH: &str = "/v1/public-directory";
+pub const FETCH_PATH: &str = "/v3/public-directory";
 /// [`ReportRequest`] to `()`.
-pub const REPORT_PATH: &str = "/v1/report";
+pub const REPORT_PATH: &str = "/v3/report";
 
 /// A relay or connector reports at least this often.
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// The controller holds a poll for at most this long.
 pub const MAX_POLL_WAIT: Duration = Duration::from_secs(60);
+
+/// Shows that the controller is still working on the request. No encoded `Result` starts with this byte.
+pub const HEARTBEAT: u8 = 0xff;
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 const AUTHORIZATION_SCHEME: &str = "Weir ";
 
@@ -134,6 +138,11 @@ impl Refusal {
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::CatchingUp { .. } | Self::Unavailable)
     }
+}
+
+/// Whether the controller sends a [`HEARTBEAT`] every [`HEARTBEAT_INTERVAL`] until it has the reply for `path`.
+pub fn has_heartbeats(path: &str) -> bool {
+    [ENROLL_PATH, RENEW_PATH, FETCH_PATH].contains(&path)
 }
 
 pub fn encode_authorization(credential: &impl Serialize) -> String {

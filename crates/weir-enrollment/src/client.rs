@@ -7,19 +7,21 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Request, body::Bytes, client::conn::http1, header};
 use hyper_util::rt::TokioIo;
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 use tokio_rustls::client::TlsStream;
 use weir_directory::{Directory, Identity, KeyChain, SigningKey, VerifyingKey};
 use weir_transport::{Dialer, Socket};
 
 use crate::{
     Error,
-    api::{Refusal, encode_authorization},
+    api::{HEARTBEAT, HEARTBEAT_INTERVAL, Refusal, encode_authorization, has_heartbeats},
     tls,
 };
 
 /// The head start of each address over the next.
 const DIAL_STAGGER: Duration = Duration::from_millis(250);
+/// The silence after which a request with heartbeats goes to the next replica, beyond the time that its dial took.
+const HEARTBEAT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 const MAX_REPLY_SIZE: usize = 1 << 30;
 
 type BoxedError = Box<dyn std::error::Error + Send + Sync>;
@@ -55,7 +57,8 @@ impl<'a> Client<'a> {
     }
 
     /// Moves on to another replica after a transient error, so `body` must be safe to repeat. `timeout` limits the
-    /// wait for each part of the reply, so that a large one can cross a slow link.
+    /// wait for each part of the reply, so that a large one can cross a slow link. A replica that misses its heartbeats
+    /// gets that time only after the others have failed.
     pub async fn send_request<T: DeserializeOwned>(
         &self,
         path: &str,
@@ -88,14 +91,23 @@ impl<'a> Client<'a> {
     ) -> Result<(T, String), Error> {
         let body = Bytes::from(weir_directory::encode(body));
         let mut remaining = self.addresses.clone();
-        let mut error = Error::NoController;
+        let (mut error, mut is_repeated) = (Error::NoController, false);
+        // The replicas that have missed heartbeats, which a stalled access link can also cause.
+        let (mut silent_addresses, mut is_last_pass) = (Vec::new(), false);
         loop {
+            let dialed_at = Instant::now();
             let (index, stream, _) = match self.connect_first(&remaining).await {
                 Ok(connection) => connection,
-                Err(dial_error) => return Err(select_error(error, dial_error)),
+                Err(dial_error) if silent_addresses.is_empty() => return Err(select_error(error, dial_error)),
+                Err(_) => {
+                    (remaining, is_last_pass) = (std::mem::take(&mut silent_addresses), true);
+                    continue;
+                }
             };
-            let path = get_path(remaining.len() < self.addresses.len());
+            let path = get_path(std::mem::replace(&mut is_repeated, true));
             let address = remaining.remove(index);
+            let may_fail_over = has_heartbeats(&path) && !is_last_pass && !remaining.is_empty();
+            let timeout = if may_fail_over { timeout.min(HEARTBEAT_TIMEOUT + dialed_at.elapsed()) } else { timeout };
             let progress = Notify::new();
             let record_progress = || {
                 progress.notify_one();
@@ -105,7 +117,10 @@ impl<'a> Client<'a> {
             let reply = tokio::select! {
                 biased;
                 reply = self.exchange_messages(stream, &path, body.clone(), &record_progress) => reply,
-                () = wait_for_silence => Err(format!("no reply within {timeout:?}").into()),
+                () = wait_for_silence => {
+                    silent_addresses.extend(may_fail_over.then(|| address.clone()));
+                    Err(format!("no reply within {timeout:?}").into())
+                }
             };
             let next_error = match reply {
                 Ok(Ok(value)) => return Ok((value, address)),
@@ -158,7 +173,9 @@ impl<'a> Client<'a> {
             std::future::pending().await
         };
         let bytes = tokio::select! { bytes = read_reply => bytes?, never = drive_connection => never };
-        weir_directory::decode(&bytes).ok_or("the reply is malformed; the controller may run another release".into())
+        let heartbeat_count = bytes.iter().take_while(|&&byte| byte == HEARTBEAT).count();
+        weir_directory::decode(&bytes[heartbeat_count..])
+            .ok_or("the reply is malformed; the controller may run another release".into())
     }
 }
 

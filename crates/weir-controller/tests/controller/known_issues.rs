@@ -2,11 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
-    time::timeout,
-};
+use tokio::time::timeout;
 use weir_directory::Authority;
 
 use crate::{
@@ -105,30 +101,6 @@ async fn admin_that_expired_under_a_lowered_lifetime_stays_expired() {
     network.start_replica(0).await;
     let result = network.run_admin("nodes").await;
     assert!(result.as_ref().is_err_and(|it| it.contains("has expired")), "the expired admin is readmitted: {result:?}");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the renewal waits for the frozen replica")]
-async fn renewal_leaves_a_replica_that_freezes_after_its_handshake() {
-    let network = Network::start().await;
-    let (mut ada, address) = (network.add_node("ada").await, network.addresses[0]);
-    let frozen = TcpListener::bind(reserve_address()).await.unwrap();
-    let healthy = TcpListener::bind(reserve_address()).await.unwrap();
-    ada.identity.controllers = [&frozen, &healthy].map(|it| it.local_addr().unwrap().to_string()).into();
-    ada.state_directory = network.get_state_directory("without-directory");
-    ada.state_directory.save_identity(&ada.identity).unwrap();
-    tokio::spawn(async move {
-        let (mut near_reader, mut near_writer) = frozen.accept().await?.0.into_split();
-        let (mut far_reader, mut far_writer) = TcpStream::connect(address).await?.into_split();
-        tokio::spawn(async move { tokio::io::copy(&mut far_reader, &mut near_writer).await });
-        let mut buffer = [0; 8192];
-        let hello_size = near_reader.read(&mut buffer).await?;
-        far_writer.write_all(&buffer[..hello_size]).await?;
-        near_reader.read_u8().await?;
-        tokio::io::copy_bidirectional(&mut healthy.accept().await?.0, &mut TcpStream::connect(address).await?).await
-    });
-    let result = timeout(Duration::from_secs(10), ada.renew_identity()).await;
-    assert!(matches!(result, Ok(Ok(()))), "the renewal waits for the frozen replica");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -94,6 +94,45 @@ async fn reply_that_keeps_arriving_outlasts_the_timeout() {
     assert!(started_at.elapsed() > timeout);
 }
 
+/// The first address passes one TLS handshake and then nothing. The proxy's later connections, to the address with
+/// `working_index`, pass everything. The other address is then closed.
+async fn renew_after_frozen_connection(working_index: usize) {
+    let network = Network::start().await;
+    let (mut ada, address) = (network.add_node("ada").await, network.addresses[0]);
+    let first = TcpListener::bind(reserve_address()).await.unwrap();
+    let second = TcpListener::bind(reserve_address()).await.unwrap();
+    ada.identity.controllers = [&first, &second].map(|it| it.local_addr().unwrap().to_string()).into();
+    ada.state_directory = network.get_state_directory("without-directory");
+    ada.state_directory.save_identity(&ada.identity).unwrap();
+    tokio::spawn(async move {
+        let (mut near_reader, mut near_writer) = first.accept().await?.0.into_split();
+        let (mut far_reader, mut far_writer) = TcpStream::connect(address).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut far_reader, &mut near_writer).await });
+        let mut buffer = [0; 8192];
+        let hello_size = near_reader.read(&mut buffer).await?;
+        far_writer.write_all(&buffer[..hello_size]).await?;
+        near_reader.read_u8().await?;
+        let working = vec![first, second].swap_remove(working_index);
+        // The first connection to `second` may be the loser of the first race.
+        while let Ok((mut near, _)) = working.accept().await {
+            let _ = tokio::io::copy_bidirectional(&mut near, &mut TcpStream::connect(address).await?).await;
+        }
+        std::io::Result::Ok(())
+    });
+    let result = tokio::time::timeout(Duration::from_secs(10), ada.renew_identity()).await;
+    assert!(matches!(result, Ok(Ok(()))), "the renewal waits for the frozen connection: {result:?}");
+}
+
+#[tokio::test]
+async fn renewal_leaves_a_replica_that_freezes_after_its_handshake() {
+    renew_after_frozen_connection(1).await;
+}
+
+#[tokio::test]
+async fn renewal_returns_to_a_silent_replica_if_no_other_answers() {
+    renew_after_frozen_connection(0).await;
+}
+
 #[tokio::test]
 async fn client_whose_directory_has_expired_gets_one_from_a_controller() {
     let network = Network::start_with(1, |config| config.directory_lifetime = Duration::from_secs(2)).await;

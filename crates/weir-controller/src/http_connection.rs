@@ -1,0 +1,94 @@
+//! Serves the one HTTP request of a connection. Heartbeats let a caller tell a slow replica from a frozen one.
+
+use std::{convert::Infallible, future::pending, pin::pin};
+
+use futures_util::stream;
+use http_body_util::{Either, Full, StreamBody};
+use hyper::{
+    Response,
+    body::{Bytes, Frame},
+    server::conn::http1,
+    service::service_fn,
+};
+use hyper_util::rt::TokioIo;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
+use weir_enrollment::api::{HEARTBEAT, HEARTBEAT_INTERVAL};
+
+const MAX_BUFFER_SIZE: usize = 64 << 10;
+
+pub(crate) type Request = hyper::Request<hyper::body::Incoming>;
+
+/// `answer_request` returns whether the request gets heartbeats, and its response. A response that follows a heartbeat
+/// has the status 200, whatever its body says.
+pub(crate) async fn serve_request<Answer: Future<Output = Response<Bytes>>>(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    answer_request: impl FnOnce(Request) -> (bool, Answer),
+) -> hyper::Result<()> {
+    // A response body cannot borrow, so the answer is computed beside the connection and not within it.
+    let (request_sender, mut requests) = mpsc::unbounded_channel();
+    let service = service_fn(|request| {
+        let (head_sender, head) = oneshot::channel();
+        let _ = request_sender.send((request, head_sender));
+        head
+    });
+    let send_response = async {
+        let (request, head_sender) = requests.recv().await?;
+        let (has_heartbeats, answer) = answer_request(request);
+        let mut answer = pin!(answer);
+        let early_response = if has_heartbeats {
+            timeout(HEARTBEAT_INTERVAL, &mut answer).await.ok()
+        } else {
+            Some(answer.as_mut().await)
+        };
+        if let Some(response) = early_response {
+            return head_sender.send(response.map(|body| Either::Left(Full::new(body)))).ok();
+        }
+        let (frame_sender, mut frames) = mpsc::unbounded_channel::<Result<_, Infallible>>();
+        let body = StreamBody::new(stream::poll_fn(move |context| frames.poll_recv(context)));
+        head_sender.send(Response::new(Either::Right(body))).ok()?;
+        let send_bytes = |bytes| frame_sender.send(Ok(Frame::data(bytes))).ok();
+        loop {
+            send_bytes(Bytes::from_static(&[HEARTBEAT]))?;
+            if let Ok(response) = timeout(HEARTBEAT_INTERVAL, &mut answer).await {
+                return send_bytes(response.into_body());
+            }
+        }
+    };
+    let mut builder = http1::Builder::new();
+    builder.keep_alive(false).max_buf_size(MAX_BUFFER_SIZE);
+    tokio::select! {
+        result = builder.serve_connection(TokioIo::new(stream), service) => result,
+        result = async { send_response.await; pending().await } => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt, duplex},
+        time::sleep,
+    };
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_answer_follows_one_heartbeat_for_each_interval() {
+        for (has_heartbeats, interval_count, expected_count) in [(true, 0.5, 0), (true, 20.5, 20), (false, 20.5, 0)] {
+            let (mut caller, stream) = duplex(4096);
+            caller.write_all(b"POST / HTTP/1.1\r\n\r\n").await.unwrap();
+            let answer = async {
+                sleep(HEARTBEAT_INTERVAL.mul_f64(interval_count)).await;
+                Response::new(Bytes::from("answer"))
+            };
+            serve_request(stream, |_| (has_heartbeats, answer)).await.unwrap();
+            let mut response = Vec::new();
+            caller.read_to_end(&mut response).await.unwrap();
+            assert_eq!(response.iter().filter(|&&byte| byte == HEARTBEAT).count(), expected_count);
+            assert!(String::from_utf8_lossy(&response).contains("answer"));
+        }
+    }
+}
