@@ -154,9 +154,12 @@ impl Simulation {
     ) -> SocketId {
         let algorithm = if connection == Connection::Interactive { TcpAlgorithm::Cubic } else { TcpAlgorithm::Reno };
         let socket = self.network.create_connection(&self.topology, dialer, relay, algorithm);
-        let listener = self.processes[relay.0].workers.clone().next();
+        let is_proxy_stopped = self.network.interfaces[dialer.0].is_proxy_stopped;
+        let listener = self.processes[relay.0].workers.clone().next().filter(|_| !is_proxy_stopped);
         self.socket_states.extend([None, listener.map(|worker| (worker, SocketState::AwaitingHello(tls_key)))]);
-        if listener.is_none() {
+        if is_proxy_stopped {
+            self.reset_socket(socket);
+        } else if listener.is_none() {
             let refused_at = self.clock.now + self.topology.get_rtt(dialer, relay) / 2;
             self.clock.schedule(refused_at, Event::RefuseConnection(socket.peer()));
         }

@@ -34,9 +34,11 @@ pub enum Fault {
     ChangeAddress(HostId),
     /// A middlebox drops one of the host's connections, drawn at random, and sends a reset to neither, one or both ends.
     ResetConnection(HostId),
+    /// The host's proxy stops: it closes both ends of every connection, and refuses new ones without a round trip.
+    StopProxy(HostId),
     /// Signs a directory without the identity and gives it to one relay.
     Revoke(HostId),
-    /// Ends the host's cuts and degradations, and wakes or restarts its process.
+    /// Ends the host's cuts and degradations, and wakes or restarts its process and its proxy.
     Recover(HostId),
 }
 
@@ -85,6 +87,13 @@ impl Simulation {
                         self.network.deliver_reset(&mut self.clock, socket);
                     }
                     self.network.sever_connection(socket);
+                }
+            }
+            Fault::StopProxy(host) => {
+                self.record_disturbance(host, DisturbanceKind::Silence);
+                self.network.interfaces[host.0].is_proxy_stopped = true;
+                for socket in self.network.select_sockets(host) {
+                    [socket, socket.peer()].into_iter().for_each(|end| self.reset_socket(end));
                 }
             }
             Fault::Revoke(host) => {
@@ -137,7 +146,7 @@ impl Simulation {
             }
         }
         let interface = &mut self.network.interfaces[host.0];
-        (interface.is_inbound_cut, interface.is_outbound_cut) = (false, false);
+        (interface.is_inbound_cut, interface.is_outbound_cut, interface.is_proxy_stopped) = (false, false, false);
         self.network.cut_pairs.retain(|&(source, _)| source != host);
         if self.processes[host.0].workers.is_empty() {
             self.start_process(host);

@@ -81,6 +81,11 @@ impl Simulation {
         self.network.select_sockets(host).into_iter().filter_map(describe_socket).collect()
     }
 
+    /// Counts the connections that `host` has dialed so far, whether or not they were answered.
+    pub fn count_dials(&self, host: HostId) -> usize {
+        self.network.pipes.iter().step_by(2).filter(|pipe| pipe.source == host).count()
+    }
+
     /// Drops every later packet of the connection, in both directions, and tells neither end.
     pub fn black_hole_connection(&mut self, socket: SocketId) {
         self.network.sever_connection(socket);

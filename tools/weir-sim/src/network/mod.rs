@@ -74,6 +74,7 @@ pub(crate) struct Interface {
     downlink: Port,
     pub is_inbound_cut: bool,
     pub is_outbound_cut: bool,
+    pub is_proxy_stopped: bool,
 }
 
 /// The bytes that one socket sends.
@@ -129,7 +130,13 @@ impl Network {
         for access in topology.hosts.iter().map(|host| host.access) {
             let [uplink, downlink] = [access.uplink_bits_per_second, access.downlink_bits_per_second]
                 .map(|rate| Port::new(create_ideal_config(rate), network.take_seed(), now));
-            network.interfaces.push(Interface { uplink, downlink, is_inbound_cut: false, is_outbound_cut: false });
+            network.interfaces.push(Interface {
+                uplink,
+                downlink,
+                is_inbound_cut: false,
+                is_outbound_cut: false,
+                is_proxy_stopped: false,
+            });
         }
         network
     }
