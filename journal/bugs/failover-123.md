@@ -10,4 +10,4 @@ Found by a model tester of the core.
 
 **Failed attempts.** Moving a stream with over 1 KiB of unconfirmed data to a paced lane during an interruption failed two tests of failover at 128 kbit/s. Doing so only after 8 s passed the tester's `feeds_after_outage.py`, but caused [failover-132](failover-132.md) and was undone. [limits-31](limits-31.md) is related.
 
-**Test.** The simulator's `failure::roaming::known_issues::keystrokes_pass_the_small_writes_that_queued_during_an_outage` is an expected failure.
+**Test.** The simulator's `failure::roaming::known_issues::keystrokes_pass_the_small_writes_that_queued_during_an_outage` is an expected failure on 10 of 12 seeds.

@@ -1,18 +1,22 @@
 # failover-57: simulator tests fail on other random values of the clients
 
-Status: open
+Status: partly fixed
 
-A model found it together with failover-56. With `Topology::client_rng_offset` at 0, `no_stream_waits_5_s_for_data` waited 10.2 s on seed
-123, `scenarios_that_once_failed_keep_every_promise` had an interruption above 5 s, and
-`links_that_share_a_fifo_keep_it_short_and_none_starves` added 157 ms at p99. In an earlier run,
-`a_short_request_does_not_wait_for_its_clients_long_turn` failed instead; it passed after the fix of limits-20.
+A model found it together with failover-56. The simulator had a setting, `client_rng_offset`, that skipped one random value so that recorded seeds replayed. With other values some tests failed, so they passed only by the choice of their seeds.
 
-**Cause.** Not traced. Another offset is in effect another seed.
+**Fix.** The setting is deleted. Each test that then failed now runs many seeds and asserts today's result:
 
-**Fix.** None was tried.
+| Test | Result | Bug | Assertion |
+|---|---|---|---|
+| `failure::narrowband` | 7 of 200 seeds wait 5.1 to 8.3 s | [failover-33](failover-33.md) | At most 12 of 200, and none waits 9 s |
+| `streams_on_a_busy_narrowband_link_resume_within_5_seconds` | 1 of 100 seeds is 0.8 s late | [failover-33](failover-33.md) | At most 6 of 100 |
+| `a_session_that_is_removed_at_the_circuit_limit_has_delivered_its_last_signals` | 3 of 24 seeds log a complete stream as reset | [interface-38](interface-38.md) | At most 4 of 12 |
+| `keystrokes_pass_the_small_writes_that_queued_during_an_outage` | Its one seed passed, but 10 of 12 fail | [failover-123](failover-123.md) | The exact seeds |
+| `a_policer_is_found_and_rarely_exceeded` | 2 of 96 links drop over 4% of their packets, and at most 4.7% | This one | At most 1 of 12, and none drops 5.5% |
+| `scenarios_that_once_failed_keep_every_promise` | On seed 19610, data is 10.8 s late | This one | The exact seed |
 
-**Tests.** `failure::narrowband::known_issues` runs the first case on up to 200 seeds, and prints its result.
+`links_that_share_a_fifo_keep_it_short_and_none_starves`, which once added 157 ms at p99, passes.
 
-**Reruns.** Seed 123 passes now. Among the first 200, another waits 6.2 s, and with the default offset one waits 5.9 s, so this case is probably [failover-33](failover-33.md). The other cases were not rerun.
+**Wrong guess.** Exact sets for the rare races too. An unrelated change of the wire format altered one within minutes, so a race asserts a count.
 
-**Cost.** None.
+**Still open.** The policer's drops and seed 19610 were not traced.

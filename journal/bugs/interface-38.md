@@ -1,6 +1,6 @@
 # interface-38: at a circuit limit, the connector logs complete streams as reset
 
-Status: fixed
+Status: partly fixed
 
 **Found by.** A model tester of the core. cdf109b has it too.
 
@@ -15,5 +15,7 @@ Status: fixed
 **Test.** `a_session_that_is_removed_at_the_circuit_limit_has_delivered_its_last_signals` in the simulator fails without the fix.
 
 **Rerun.** The finder's `session_churn.py` failed 5 of 5 runs before the fix, and passes 3 of 3 with 4,000 requests each.
+
+**Still open.** That test passed only on its four seeds ([failover-57](failover-57.md)). On 3 of 24, one of 300 streams is complete at the client and `Reset(Finished)` at the connector, with 1,000 of 2,000 bytes confirmed. The teardown arrives about 120 ms after the client's completion, so a relay that pauses for 50 ms has probably dropped the last signals with it. A wait of any fixed length has that race: the session's end must be acknowledged, or carry the final offsets. The test allows 4 failures in 12 seeds.
 
 **Cost.** A session's circuits become free one round trip later.

@@ -132,12 +132,6 @@ pub(crate) struct Process {
 }
 
 impl Simulation {
-    fn create_client_rng(&mut self) -> StdRng {
-        let mut rng = StdRng::from_seed(self.rng.random());
-        (0..self.topology.client_rng_offset).for_each(|_| _ = rng.random::<u64>());
-        rng
-    }
-
     pub(crate) fn start_process(&mut self, host: HostId) {
         let (now, first_worker) = (self.clock.now, self.workers.len());
         let (identity, has_controller) = (self.enrollment.get_identity(host).clone(), self.topology.has_controller);
@@ -160,7 +154,7 @@ impl Simulation {
                     directory,
                     self.topology.client_config.clone(),
                     AccountId(first_worker as u64),
-                    self.create_client_rng(),
+                    StdRng::from_seed(self.rng.random()),
                 );
                 client.set_region_rtts(self.topology.measure_region_rtts(host));
                 vec![Machine::Client(Box::new(client))]

@@ -47,8 +47,6 @@ pub(crate) struct Host {
 pub struct Topology {
     pub relay_config: RelayConfig,
     pub client_config: ClientConfig,
-    /// How many values each client's generator skips. Recorded seeds replay their scenarios only with the default of 1.
-    pub client_rng_offset: usize,
     pub connector_config: ConnectorConfig,
     pub intra_region_rtt: Duration,
     /// For pairs of regions without a [`Self::set_region_rtt`].
@@ -70,7 +68,6 @@ impl Default for Topology {
     fn default() -> Self {
         Self {
             relay_config: RelayConfig::default(),
-            client_rng_offset: 1,
             client_config: ClientConfig::default(),
             connector_config: ConnectorConfig::default(),
             intra_region_rtt: Duration::from_millis(2),

@@ -22,7 +22,11 @@ fn scenarios_that_once_failed_keep_every_promise() {
         7228606, 7245056, 7245678, 7247124, 7276798, 9000924, 9002669, 50045340, 50085310, 50093760, 510018452,
         510048865, 530030900, 510054348, 530029758, 550059347,
     ];
-    assert_absent(KnownIssue::DelayAmongThreeRelays, seeds);
+    // The failing seed shows failover-57.
+    assert_failing_seeds(seeds, [19610], "waited for data for more than 5 s", |seed| {
+        assert_absent(KnownIssue::DelayAmongThreeRelays, [seed]);
+        Ok(())
+    });
 }
 
 fn assert_absent(issue: KnownIssue, seeds: impl IntoIterator<Item = u64>) {

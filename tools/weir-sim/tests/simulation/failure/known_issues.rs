@@ -43,11 +43,6 @@ fn a_degraded_relay_among_three_interrupts_for_at_most_5_seconds() {
     }
 }
 
-#[test]
-fn no_narrowband_download_waits_5_s_for_data() {
-    println!("known issue: {:?}", super::narrowband::find_long_waits([124, 148, 153, 187]));
-}
-
 /// The connector cannot tell this from a partition around the client and its entries, which must reset within 5 s.
 #[test]
 #[should_panic(expected = "the stream was lost")]

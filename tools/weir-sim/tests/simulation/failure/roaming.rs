@@ -711,26 +711,31 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic(expected = "the condition was not met within 5s")]
     fn keystrokes_pass_the_small_writes_that_queued_during_an_outage() {
         let (feed, empty) = (Source::Periodic { size: 200, interval: millis(50), count: 1400 }, Source::Bytes(0));
-        for (request, reply) in [(empty, feed), (feed, empty)] {
-            let mut topology = create_topology(6);
-            topology.set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(1_000_000, millis(80)));
-            let (mut simulation, client) = start_simulation(topology, 1).unwrap();
-            (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 1000);
-            (0..8).for_each(|_| _ = simulation.add_stream(StreamPlan::new(client, 0, request, reply)));
-            let keystrokes = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(2), 40));
-            simulation.run_for(seconds(4)).unwrap();
-            simulation.inject_fault(Fault::ChangeAddress(client)).unwrap();
-            simulation.inject_fault(Fault::Cut(client, Direction::Both)).unwrap();
-            simulation.run_for(seconds(45)).unwrap();
-            simulation.inject_fault(Fault::Recover(client)).unwrap();
-            run_until(&mut simulation, seconds(8), |it| it.get_client(client).unwrap().is_online()).unwrap();
-            let sent_count = simulation.get_elapsed().as_secs() / 2;
-            run_until(&mut simulation, seconds(5), |it| it.get_stream(keystrokes).latency_micros.len() >= sent_count)
+        assert_failing_seeds(0..12, [0, 2, 3, 5, 6, 7, 8, 9, 10, 11], "the condition was not met within 5s", |seed| {
+            for (request, reply) in [(empty, feed), (feed, empty)] {
+                let mut topology = create_topology(6);
+                topology
+                    .set_access_link(topology.select_hosts(Role::Client)[0], AccessLink::new(1_000_000, millis(80)));
+                let (mut simulation, client) = start_simulation(topology, seed).unwrap();
+                (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 1000);
+                (0..8).for_each(|_| _ = simulation.add_stream(StreamPlan::new(client, 0, request, reply)));
+                let keystrokes = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(2), 40));
+                simulation.run_for(seconds(4)).unwrap();
+                simulation.inject_fault(Fault::ChangeAddress(client)).unwrap();
+                simulation.inject_fault(Fault::Cut(client, Direction::Both)).unwrap();
+                simulation.run_for(seconds(45)).unwrap();
+                simulation.inject_fault(Fault::Recover(client)).unwrap();
+                run_until(&mut simulation, seconds(8), |it| it.get_client(client).unwrap().is_online()).unwrap();
+                let sent_count = simulation.get_elapsed().as_secs() / 2;
+                run_until(&mut simulation, seconds(5), |it| {
+                    it.get_stream(keystrokes).latency_micros.len() >= sent_count
+                })
                 .unwrap();
-        }
+            }
+            Ok(())
+        });
     }
 
     #[test]

@@ -1,4 +1,5 @@
 pub mod arbitrary;
+mod expected_failure;
 pub mod raw_client;
 pub mod scripted_circuit;
 pub mod scripted_clients;
@@ -13,6 +14,10 @@ use weir_proto::{
     wire::{BodyWriter, Item, Lane, Message, RunHeader, read_item},
 };
 use weir_sim::{AccessLink, Failure, HostId, Interceptor, Route, Simulation, StreamEnd, Topology};
+
+// The fuzz targets include this module, and expect no failures.
+#[allow(unused_imports)]
+pub use self::expected_failure::{assert_failing_seeds, assert_failure_count};
 
 pub type TestResult = Result<(), Failure>;
 
