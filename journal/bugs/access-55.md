@@ -1,6 +1,6 @@
 # access-55: raising `admin_credential_lifetime` readmits an expired admin
 
-Status: partly fixed
+Status: fixed
 
 Found by a model tester of the operator's tools.
 
@@ -18,4 +18,4 @@ Found by a model tester of the operator's tools.
 
 **Cost.** Each command reads its admin's rows once more. It caused [state-71](state-71.md).
 
-**Still open.** [access-58](access-58.md).
+**Superseded.** The fix of [access-58](access-58.md) signs the expiry, and removes this comparison.

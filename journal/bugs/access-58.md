@@ -1,6 +1,6 @@
 # access-58: raising `admin_credential_lifetime` still readmits some expired credentials
 
-Status: open
+Status: fixed
 
 Found by a model tester of the controller. It is the remainder of access-55.
 
@@ -8,6 +8,12 @@ Found by a model tester of the controller. It is the remainder of access-55.
 
 **Cause.** A certificate has only an issue time. The database stores one expiry for each name, that of its latest renewal, and it does not count for a certificate from before a restoration.
 
-**No fix was tried.** The controller would have to store, and recover, the latest issue time that has ever expired. `revoke NAME` ends such a credential for good.
+**Fix.** The certificate has a signed expiry, and the check reads no setting and no row. A command renews a certificate whose period differs from the setting, so a higher or lower value applies from the next use.
 
-**Test.** `known_issues::admin_that_expired_under_a_lowered_lifetime_stays_expired` of weir-controller is an expected failure.
+Stored certificates have no expiry, and would otherwise lock their admins out. Migration 0012 copies each admin's stored expiry, and the first start stores the lifetime. Such a certificate ends at the earlier of the two results, for good. A database that began empty accepts no undated certificate, since it cannot know its age.
+
+**Limits.** The lifetime is fixed again for a database that is restored from before the upgrade, or created by a recovery. If the setting was raised meanwhile, or together with the upgrade, an unrenewed file of an earlier release counts with the higher value, unless the stored expiry ends it. Such a restoration also ends a file at the backup's stored expiry, even if an earlier release renewed it afterwards; `add-admin --offline` replaces it.
+
+**Test.** `admin::changed_lifetime_applies_from_the_next_use_and_readmits_no_copy` and `admin::expiry_of_an_earlier_release_is_fixed_at_the_upgrade` of weir-controller.
+
+**Cost.** Lowering the setting no longer ends an idle credential. `revoke` does.

@@ -84,7 +84,7 @@ impl Database {
     /// Connects and brings the schema up to date.
     pub async fn open(config: &ControllerConfig, state_directory: &StateDirectory) -> Result<Self, Error> {
         let database = Self::connect(config, state_directory).await?;
-        database.preempt_writers_after(STALL_TIMEOUT, database.migrate_schema()).await?;
+        database.preempt_writers_after(STALL_TIMEOUT, database.migrate_schema(config)).await?;
         Ok(database)
     }
 
@@ -102,10 +102,16 @@ impl Database {
         }
     }
 
-    async fn migrate_schema(&self) -> Result<(), Error> {
+    async fn migrate_schema(&self, config: &ControllerConfig) -> Result<(), Error> {
         sqlx::migrate!().run(&self.pool).await.map_err(sqlx::Error::from)?;
-        let query = sqlx::query("UPDATE network SET upgraded_at = $1 WHERE upgraded_at = 0");
+        // A new database cannot know since when an undated admin certificate has been unused, so it accepts none.
+        let query = sqlx::query(
+            "UPDATE network SET upgraded_at = $1 \
+             WHERE upgraded_at = 0 AND directory_version > 0 AND upgrade_admin_lifetime = 0",
+        );
         query.bind(weir_enrollment::get_unix_seconds() as i64).execute(&self.pool).await?;
+        let query = sqlx::query("UPDATE network SET upgrade_admin_lifetime = $1 WHERE upgrade_admin_lifetime = 0");
+        query.bind(config.admin_credential_lifetime.as_secs() as i64).execute(&self.pool).await?;
         if !self.is_sqlite {
             sqlx::raw_sql(STOP_LOGGING_SESSIONS).execute(&self.pool).await?;
         }

@@ -4,15 +4,14 @@ use sqlx::AnyConnection;
 use weir_directory::{AdmissionError, Contents, Name, UnixSeconds, VerifyingKey};
 use weir_enrollment::{api::Refusal, get_unix_seconds};
 
-use super::certificate::AdminCertificate;
+use super::certificate::{AdminCertificate, Validity};
 use crate::{
     controller::Controller,
     database::get_unsigned,
     enrollment::check_enrollment,
     error::{Error, refuse_input},
     identities::check_unreserved,
-    records::{Enrollment, Kind, Record, Restoration, Subject, load_record, save_enrollments},
-    recovery::was_restored_after,
+    records::{Enrollment, Kind, Record, Subject, load_record, save_enrollments},
     transaction::Transaction,
 };
 
@@ -37,28 +36,14 @@ impl Controller {
     /// `certificate` has a valid signature.
     pub(super) async fn check_admin(&self, certificate: &AdminCertificate) -> Result<Enrollment, Error> {
         let mut connection = self.database.pool.acquire().await?;
-        let issued_at = match certificate.issued_at {
-            Some(issued_at) => issued_at,
-            None => {
-                get_unsigned(&sqlx::query("SELECT * FROM network").fetch_one(&mut *connection).await?, "upgraded_at")?
-            }
-        };
-        let (admin, snapshot) = (certificate.to_enrollment(self.get_admin_expiry(issued_at)), self.get_snapshot());
-        // Until the catch-up ends, a restoration may be unrecorded.
-        let is_caught_up = self.check_caught_up().is_ok();
-        let record = load_record(&mut connection, &admin.subject.name).await?;
-        let (stored, now) = (check_enrollment(&snapshot, &admin, &record)?, get_unix_seconds());
-        let mut is_expired = now >= admin.expires_at;
-        // The row has the expiry under an earlier lifetime, unless a restoration has lost a renewal.
-        if is_caught_up && stored.is_some_and(|row| (issued_at.max(1)..=now).contains(&row.expires_at)) {
-            let network = sqlx::query("SELECT * FROM network").fetch_one(&mut *connection).await?;
-            is_expired |= !Restoration::new(&network, &self.config)?.is_recent(now)
-                && !was_restored_after(&mut connection, issued_at.saturating_sub(1)).await?;
-        }
+        let admin = certificate.to_enrollment(load_expiry(&mut connection, certificate).await?);
+        let (record, snapshot) = (load_record(&mut connection, &admin.subject.name).await?, self.get_snapshot());
+        check_enrollment(&snapshot, &admin, &record)?;
+        let is_expired = get_unix_seconds() >= admin.expires_at;
         // Unlike a node's, it cannot be renewed afterwards: a stolen copy would have every right again.
         let oldest_key_index = snapshot.authority.oldest_key_index;
         let is_retired = admin.key_index < oldest_key_index
-            && (certificate.issued_at.is_some()
+            && (certificate.validity != Validity::Undated
                 || !was_retired_before_upgrade(&mut connection, oldest_key_index).await?);
         match is_retired.then_some(AdmissionError::RetiredKey).or(is_expired.then_some(AdmissionError::Expired)) {
             Some(error) => Err(create_renewal_refusal(error).into()),
@@ -66,33 +51,38 @@ impl Controller {
         }
     }
 
-    /// Records the certificate's first use. Later uses take no write lock.
+    /// Records the certificate's first use, for `list`. Later uses take no write lock.
     pub(super) async fn record_admin(&self, admin: Enrollment) -> Result<(), Error> {
         let record = load_record(&mut *self.database.pool.acquire().await?, &admin.subject.name).await?;
-        if check_enrollment(&self.get_snapshot(), &admin, &record)?.is_some_and(|it| it.key_index >= admin.key_index) {
+        let is_recorded = |row: &Enrollment| row.key_index >= admin.key_index && row.expires_at >= admin.expires_at;
+        if check_enrollment(&self.get_snapshot(), &admin, &record)?.is_some_and(is_recorded) {
             return Ok(());
         }
         let mut transaction = self.begin_urgent_transaction(admin.subject.name.as_str()).await?;
         let record = load_record(transaction.connection(), &admin.subject.name).await?;
         match check_enrollment(&transaction.base, &admin, &record)? {
             None => transaction.enroll_admin(admin, &record).await?,
-            Some(_) => save_enrollments(transaction.connection(), &[admin]).await?,
+            Some(row) => {
+                let (key_index, expires_at) =
+                    (row.key_index.max(admin.key_index), row.expires_at.max(admin.expires_at));
+                save_enrollments(transaction.connection(), &[Enrollment { key_index, expires_at, ..admin }]).await?
+            }
         }
         transaction.commit().await.map(drop)
     }
 
-    /// Returns a new certificate if `certificate` is undated, due, or signed by a key that is no longer the newest,
-    /// or if its row expires before it.
+    /// Returns a new certificate if `certificate` is due, has another lifetime than the configured one, or is signed by a
+    /// key that is no longer the newest.
     pub(super) async fn renew_admin(&self, certificate: &AdminCertificate) -> Result<Option<AdminCertificate>, Error> {
-        let renewal_age = self.config.admin_credential_lifetime.as_secs() / RENEWAL_DIVISOR;
-        let is_due = certificate.issued_at.is_none_or(|issued_at| get_unix_seconds() > issued_at + renewal_age);
-        let is_rotated = certificate.body.key_index < self.get_snapshot().authority.chain().newest_index();
-        let record = load_record(&mut *self.database.pool.acquire().await?, &certificate.body.name).await?;
-        let expiries = record.enrollment.zip(certificate.issued_at.map(|issued_at| self.get_admin_expiry(issued_at)));
-        if !is_due && !is_rotated && expiries.is_none_or(|(row, expires_at)| row.expires_at >= expires_at) {
+        let lifetime = self.config.admin_credential_lifetime;
+        if let Validity::Period { issued_at, expires_at } = certificate.validity
+            && expires_at.saturating_sub(issued_at) == lifetime.as_secs()
+            && get_unix_seconds().saturating_sub(issued_at) <= lifetime.as_secs() / RENEWAL_DIVISOR
+            && certificate.body.key_index >= self.get_snapshot().authority.chain().newest_index()
+        {
             return Ok(None);
         }
-        // `check_admin` ignores the row's expiry during a catch-up.
+        // The catch-up may bring its revocation.
         self.check_caught_up()?;
         self.record_admin(self.check_admin(certificate).await?).await?;
         let (body, name) = (&certificate.body, certificate.body.name.as_str());
@@ -103,8 +93,9 @@ impl Controller {
             body.generation,
             body.key,
             transaction.now,
+            lifetime,
         );
-        let admin = renewed.to_enrollment(self.get_admin_expiry(transaction.now));
+        let admin = renewed.to_enrollment(load_expiry(transaction.connection(), &renewed).await?);
         let record = load_record(transaction.connection(), &body.name).await?;
         check_enrollment(&transaction.base, &admin, &record)?;
         transaction.record_audit("renew", name, format!("admin, key {}", admin.key_index));
@@ -112,10 +103,6 @@ impl Controller {
         save_enrollments(transaction.connection(), &[Enrollment { key_index: body.key_index, ..admin }]).await?;
         transaction.commit().await?;
         Ok(Some(renewed))
-    }
-
-    fn get_admin_expiry(&self, issued_at: UnixSeconds) -> UnixSeconds {
-        issued_at.saturating_add(self.config.admin_credential_lifetime.as_secs())
     }
 }
 
@@ -129,8 +116,10 @@ impl Transaction<'_> {
             return Err(refuse_input(None, format!("the name {name:?} is in use; revoke it first")).into());
         }
         let generation = self.create_generation(&name, Some(&record));
-        let certificate = AdminCertificate::new(&self.authority, name, generation, key, self.now);
-        self.enroll_admin(certificate.to_enrollment(self.controller.get_admin_expiry(self.now)), &record).await?;
+        let lifetime = self.controller.config.admin_credential_lifetime;
+        let certificate = AdminCertificate::new(&self.authority, name, generation, key, self.now, lifetime);
+        let expires_at = load_expiry(self.connection(), &certificate).await?;
+        self.enroll_admin(certificate.to_enrollment(expires_at), &record).await?;
         Ok(certificate)
     }
 
@@ -151,6 +140,22 @@ pub(super) fn check_admin_name(contents: &Contents, name: &Name, subject: Option
         None | Some(Kind::Admin) => Ok(()),
         Some(kind) => Err(refuse_input(None, format!("{name:?} is already the name of {}", kind.get_noun_phrase()))),
     }
+}
+
+/// Returns the signed expiry, or the one that the upgrade fixed for a certificate without one.
+async fn load_expiry(connection: &mut AnyConnection, certificate: &AdminCertificate) -> Result<UnixSeconds, Error> {
+    if let Validity::Period { expires_at, .. } = certificate.validity {
+        return Ok(expires_at);
+    }
+    let statement = "SELECT upgraded_at, upgrade_admin_lifetime, COALESCE(upgrade_expires_at, 0) AS stored_expiry \
+                     FROM network LEFT JOIN enrollments ON name = $1 AND generation = $2";
+    let query = sqlx::query(statement).bind(certificate.body.name.as_str()).bind(certificate.body.generation as i64);
+    let (row, issued_at) = (query.fetch_one(connection).await?, certificate.validity.get_issue_time());
+    let start = issued_at.unwrap_or(get_unsigned(&row, "upgraded_at")?);
+    let expires_at = start.saturating_add(get_unsigned(&row, "upgrade_admin_lifetime")?);
+    // A certificate that is newer than the stored expiry is from a renewal that the database lacks.
+    let stored_expiry = Some(get_unsigned(&row, "stored_expiry")?).filter(|it| *it > issued_at.unwrap_or(0));
+    Ok(stored_expiry.map_or(expires_at, |it| it.min(expires_at)))
 }
 
 /// Returns whether version 0.1.0 retired the keys below `oldest_key_index`. Its retirements did not apply to admins, and

@@ -189,7 +189,7 @@ impl AdminRun<'_> {
         let path = self.get_credential_path();
         check_creatable(&path)?;
         let mut is_admin_saved = false;
-        let save_admin = || AdminCredential::issue(state_directory, name)?.save(&path).map(|()| is_admin_saved = true);
+        let save_admin = || self.issue_credential(name)?.save(&path).map(|()| is_admin_saved = true);
         let result =
             Controller::create_network_with(controller.clone(), state_directory.clone(), addresses, save_admin).await;
         if result.is_err() && is_admin_saved {
@@ -418,7 +418,7 @@ impl AdminRun<'_> {
         check_creatable(path)?;
         let credential = if is_offline {
             check_offline_name(self.context, &name).await?;
-            AdminCredential::issue(&self.context.state_directory, name)?
+            self.issue_credential(name)?
         } else {
             let key = SigningKey::generate(&mut rand::rng());
             let response = self.send_request(AdminRequest::AddAdmin { name, key: key.verifying_key() }).await?;
@@ -432,6 +432,11 @@ impl AdminRun<'_> {
         };
         create_file(path, |temporary| credential.save(temporary))?;
         Ok(self.confirm_file("Admin credential", path))
+    }
+
+    fn issue_credential(&self, name: Name) -> Result<AdminCredential, Error> {
+        let AdminContext { controller, state_directory, .. } = self.context;
+        AdminCredential::issue_with_lifetime(state_directory, name, controller.admin_credential_lifetime)
     }
 
     async fn list_audit_entries(&self, name: Option<Name>, limit: u32) -> Result<String, Error> {

@@ -18,9 +18,10 @@ use weir_transport::Dialer;
 
 use super::{
     api::{ADMIN_PATH, ADMIN_TIMEOUT, AdminRequest, AdminResponse},
-    certificate::AdminCertificate,
+    certificate::{AdminCertificate, Validity},
 };
 use crate::{
+    config::ControllerConfig,
     error::{Error, refuse_input},
     identities::check_unreserved,
     key_file::{KeyFile, split_path},
@@ -42,13 +43,28 @@ pub struct AdminCredential {
 }
 
 impl AdminCredential {
+    /// Like [`Self::issue_with_lifetime`], with the default of `controller.admin_credential_lifetime`.
+    pub fn issue(state_directory: &StateDirectory, name: Name) -> Result<Self, Error> {
+        Self::issue_with_lifetime(state_directory, name, ControllerConfig::default().admin_credential_lifetime)
+    }
+
     /// Signs a credential with the key in a controller's `state_directory`, without the database. Its first use
     /// records it and revokes any older credential of that name.
-    pub fn issue(state_directory: &StateDirectory, name: Name) -> Result<Self, Error> {
+    pub(super) fn issue_with_lifetime(
+        state_directory: &StateDirectory,
+        name: Name,
+        lifetime: Duration,
+    ) -> Result<Self, Error> {
         check_unreserved(&name).map_err(|message| refuse_input(None, message))?;
         let (authority, key) = (KeyFile::load(state_directory)?.authority, SigningKey::generate(&mut rand::rng()));
-        let certificate =
-            AdminCertificate::new(&authority, name, create_serial_number(0), key.verifying_key(), get_unix_seconds());
+        let certificate = AdminCertificate::new(
+            &authority,
+            name,
+            create_serial_number(0),
+            key.verifying_key(),
+            get_unix_seconds(),
+            lifetime,
+        );
         Ok(Self { key, certificate, pinned_key: authority.chain().newest_key(), controllers: authority.controllers })
     }
 
@@ -56,7 +72,12 @@ impl AdminCredential {
         let (directory, file_name) = split_path(path)?;
         let load_undated = || {
             let (key, body, pinned_key, controllers) = directory.load_file(file_name).ok()??;
-            Some(Self { key, certificate: AdminCertificate { body, issued_at: None }, pinned_key, controllers })
+            Some(Self {
+                key,
+                certificate: AdminCertificate { body, validity: Validity::Undated },
+                pinned_key,
+                controllers,
+            })
         };
         let credential = directory.load_file(file_name).or_else(|error| load_undated().map(Some).ok_or(error))?;
         credential.ok_or_else(|| Error::NoAdminCredential(path.into()))
@@ -97,7 +118,8 @@ impl AdminCredential {
             current.controllers = controllers;
         }
         if let Some(renewed) = response.renewed_certificate.clone() {
-            current.certificate = max_by_key(current.certificate, renewed, |it| (it.body.key_index, it.issued_at));
+            current.certificate =
+                max_by_key(current.certificate, renewed, |it| (it.body.key_index, it.validity.get_issue_time()));
         }
         current.save(&path)
     }

@@ -267,18 +267,85 @@ async fn admin_credential_is_renewed_by_use_and_expires_without_it() {
     assert_eq!(network.get_state("admin").await, "enrolled");
 }
 
+async fn start_with_admin_lifetime(network: &mut Network, seconds: u64) {
+    network.config.admin_credential_lifetime = Duration::from_secs(seconds);
+    network.start_replica(0).await;
+}
+
 #[tokio::test]
-async fn raised_lifetime_extends_only_the_admin_credentials_that_have_not_expired() {
-    let network = Network::start().await;
-    let mut context = network.create_admin_context();
-    context.admin.credential = Some(network.get_path("grace"));
+async fn changed_lifetime_applies_from_the_next_use_and_readmits_no_copy() {
+    let mut network = Network::start().await;
+    let [mut grace, mut copy] = [(); 2].map(|()| network.create_admin_context());
+    (grace.admin.credential, copy.admin.credential) = (Some(network.get_path("grace")), Some(network.get_path("copy")));
     network.run_admin("add-admin grace --output @grace").await.unwrap();
-    // The rows that a shorter lifetime has left, of which grace's has expired.
-    let statement = "UPDATE enrollments SET expires_at = unixepoch() + (name = 'admin') * 3600";
-    execute_sqlite(&network.get_path("replica-0/controller.db"), statement).await;
-    assert_eq!(network.get_state("grace").await, "expired");
-    assert!(network.run_admin_as(&context, "invite guest").await.unwrap_err().contains("has expired"));
-    assert!(network.run_admin("audit admin").await.unwrap().contains("renew"));
+    network.stop_replica(0).await;
+    start_with_admin_lifetime(&mut network, 4).await;
+    network.run_admin_as(&grace, "nodes").await.unwrap();
+    fs::copy(network.get_path("grace"), network.get_path("copy")).unwrap();
+    let expires_at = weir_enrollment::get_unix_seconds() + 4;
+    // The original is renewed by use, so the name's row never expires.
+    let renew_original = async || {
+        network.run_admin_as(&grace, "nodes").await.unwrap();
+        weir_enrollment::get_unix_seconds() >= expires_at
+    };
+    wait_until("the copy expires", renew_original).await;
+
+    network.stop_replica(0).await;
+    start_with_admin_lifetime(&mut network, 3600).await;
+    network.run_admin_as(&grace, "nodes").await.unwrap();
+    assert!(network.run_admin_as(&copy, "nodes").await.unwrap_err().contains("has expired"));
+    let admins = network.run_admin("list admins --json").await.unwrap().parse::<serde_json::Value>().unwrap();
+    assert!(admins[1]["expires_at"].as_u64().unwrap() >= expires_at + 3600, "{admins}");
+}
+
+/// Runs a command with a file as earlier releases stored it. That of version 0.1.0 has no `issued_at`.
+async fn use_old_credential(
+    network: &Network,
+    key: &SigningKey,
+    name: &str,
+    issued_at: Option<u64>,
+) -> Result<String, String> {
+    let (_, authority): ([u8; 32], Authority) =
+        network.get_state_directory("replica-0").load_file("network-key").unwrap().unwrap();
+    let (signer, directory) = (authority.signing_key(), network.get_state_directory(""));
+    let (subject, pinned_key) = ((name, 1u64, key.verifying_key()), signer.verifying_key());
+    match issued_at {
+        None => {
+            let certificate = (subject, 0u32, signer.sign("weir/1 admin", &subject));
+            directory.save_file("old", &(key, certificate, pinned_key, &authority.controllers)).unwrap();
+        }
+        Some(time) => {
+            let certificate = (subject, 0u32, signer.sign("weir/2 admin", &(subject, time)), issued_at);
+            directory.save_file("old", &(key, certificate, pinned_key, &authority.controllers)).unwrap();
+        }
+    }
+    let mut context = network.create_admin_context();
+    context.admin.credential = Some(network.get_path("old"));
+    network.run_admin_as(&context, "nodes").await
+}
+
+#[tokio::test]
+async fn expiry_of_an_earlier_release_is_fixed_at_the_upgrade() {
+    let (mut network, key) = (Network::start().await, SigningKey::generate(&mut rand::rng()));
+    let now = weir_enrollment::get_unix_seconds();
+    let is_expired = |result: Result<String, String>| result.is_err_and(|error| error.contains("has expired"));
+    assert!(is_expired(use_old_credential(&network, &key, "undated", None).await), "a new database accepts it");
+    use_old_credential(&network, &key, "idle", Some(now - 600)).await.unwrap();
+    network.stop_replica(0).await;
+    // The previous schema, with the row that a lifetime of 300 s has left.
+    let statements = "UPDATE enrollments SET expires_at = unixepoch() - 300 WHERE name = 'idle'; \
+                      ALTER TABLE network DROP COLUMN upgrade_admin_lifetime; \
+                      ALTER TABLE enrollments DROP COLUMN upgrade_expires_at; \
+                      DELETE FROM _sqlx_migrations WHERE version = 12";
+    execute_sqlite(&network.get_path("replica-0/controller.db"), statements).await;
+    for lifetime in [1000, 1_000_000] {
+        start_with_admin_lifetime(&mut network, lifetime).await;
+        use_old_credential(&network, &key, "undated", None).await.unwrap();
+        use_old_credential(&network, &key, "recent", Some(now - 600)).await.unwrap();
+        assert!(is_expired(use_old_credential(&network, &key, "recent", Some(now - 1000)).await));
+        assert!(is_expired(use_old_credential(&network, &key, "idle", Some(now - 600)).await));
+        network.stop_replica(0).await;
+    }
 }
 
 #[tokio::test]
@@ -354,6 +421,7 @@ async fn retirement_by_version_0_1_0_does_not_end_its_admin_credentials() {
         network.get_state_directory("").save_file("grace", &credential).unwrap();
         network.run_admin_as(&context, "list").await
     };
+    execute_sqlite(&network.get_path("replica-0/controller.db"), "UPDATE network SET upgraded_at = unixepoch()").await;
     use_old_file().await.unwrap();
     network.run_admin("rotate-key").await.unwrap();
     network.run_admin("retire-keys --force").await.unwrap();

@@ -86,23 +86,6 @@ async fn offline_admin_gets_no_invited_name_without_the_database() {
     assert!(result.is_err(), "a technician's name gets an admin credential");
 }
 
-#[tokio::test]
-#[should_panic(expected = "the expired admin is readmitted")]
-async fn admin_that_expired_under_a_lowered_lifetime_stays_expired() {
-    let mut network = Network::start().await;
-    let short_lifetime = Duration::from_secs(10);
-    let long_lifetime = std::mem::replace(&mut network.config.admin_credential_lifetime, short_lifetime);
-    network.stop_replica(0).await;
-    network.start_replica(0).await;
-    tokio::time::sleep(short_lifetime + Duration::from_secs(1)).await;
-    network.run_admin("nodes").await.unwrap_err();
-    network.config.admin_credential_lifetime = long_lifetime;
-    network.stop_replica(0).await;
-    network.start_replica(0).await;
-    let result = network.run_admin("nodes").await;
-    assert!(result.as_ref().is_err_and(|it| it.contains("has expired")), "the expired admin is readmitted: {result:?}");
-}
-
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the replica serves from its own database")]
 async fn replica_without_its_database_setting_does_not_serve_beside_another() {
