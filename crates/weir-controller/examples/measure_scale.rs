@@ -122,6 +122,7 @@ async fn measure_views(network: &Network, controller: &Controller, technician_co
         load_percent: 10,
         circuit_count: 0,
         linked_relay_count: 4,
+        address_probes: Default::default(),
         services: directory
             .contents()
             .services

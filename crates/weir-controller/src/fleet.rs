@@ -236,13 +236,17 @@ impl Fleet<'_> {
         }
         let relays = &self.directory.contents().relays;
         let has_too_few_relays = relays.iter().count() < PATH_RELAY_COUNT;
-        for (name, _) in relays.iter() {
+        let open_addresses = self.combine_address_probes();
+        for (name, relay) in relays.iter() {
             if has_too_few_relays {
                 add_problem(format!("fewer relays than the {PATH_RELAY_COUNT} of a path"), name.clone());
             }
-            let unreachable = self.get_recent_report(name).into_iter().flat_map(|(_, state)| &state.report.services);
-            for (other, _) in unreachable.filter(|(other, _)| self.is_serving(other)) {
-                add_problem("relays unreachable at their new addresses".into(), other.clone());
+            for address in relay.addresses.iter().filter(|_| self.is_serving(name)) {
+                match open_addresses.get(&(name, address)) {
+                    Some(true) => {}
+                    Some(false) => add_problem(format!("relays unreachable at {address}"), name.clone()),
+                    None => add_problem("relays with an unverified address".into(), name.clone()),
+                }
             }
         }
         for service in self.list_services() {
@@ -256,6 +260,16 @@ impl Fleet<'_> {
             }
         }
         problems
+    }
+
+    /// Returns, by relay and address, whether any of the relays that have recently probed it has succeeded.
+    fn combine_address_probes(&self) -> BTreeMap<(&Name, &String), bool> {
+        let mut results = BTreeMap::new();
+        let reports = self.directory.contents().relays.iter().filter_map(|(name, _)| self.get_recent_report(name));
+        for ((relay, address), is_open) in reports.flat_map(|(_, state)| &state.report.address_probes) {
+            *results.entry((relay, address)).or_default() |= is_open;
+        }
+        results
     }
 
     fn get_recent_report(&self, name: &Name) -> Option<&(UnixSeconds, ReportedState)> {

@@ -1,6 +1,6 @@
 //! What relays and connectors tell the controller about themselves. Only admins read it, and no traffic depends on it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +17,10 @@ pub struct NodeReport {
     pub circuit_count: usize,
     /// The relays that have admitted the node.
     pub linked_relay_count: usize,
-    /// The services of a connector's site, in name order. A relay lists as down another whose new addresses fail.
+    /// The services of a connector's site, in name order.
     pub services: Vec<(Name, ServiceHealth)>,
+    /// By relay and address, whether this relay's last dial of it has completed a handshake with that relay's key.
+    pub address_probes: BTreeMap<(Name, String), bool>,
 }
 
 /// A client's session, as its connector sees it.

@@ -8,17 +8,17 @@ mod admission;
 mod metrics;
 mod worker;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use prometheus_client::registry::Registry;
-use weir_directory::{DirectoryError, Identity, Name, NodeReport, Role, ServiceHealth, StateDirectory};
+use weir_directory::{DirectoryError, Identity, Name, NodeReport, Role, StateDirectory};
 pub use weir_proto::relay::RelayConfig;
 use weir_proto::relay::RelayShared;
 pub use weir_runtime::StartError;
 use weir_runtime::{Clock, ControlPlane, HeapTrimmer, NodeState, publish_directory};
 use weir_transport::{Dialer, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes};
 
-use self::{address_probe::probe_changed_addresses, admission::Admission, worker::WorkerHandle};
+use self::{address_probe::AddressProber, admission::Admission, worker::WorkerHandle};
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(500);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -83,20 +83,12 @@ impl Relay {
             };
             std::future::ready(result.inspect(|_| relay_state.mark_synchronized()))
         };
-        let (probe_result, unreachable_relay) = tokio::sync::watch::channel(None);
-        let directories = state.directory.subscribe();
-        state.tasks.spawn(probe_changed_addresses(
-            dialer.clone(),
-            identity.clone(),
-            state_directory,
-            directories,
-            probe_result,
-        ));
+        let prober = AddressProber::default();
+        state.tasks.spawn(prober.clone().run_probes(dialer.clone(), identity.clone(), state.directory.subscribe()));
         let control_plane = ControlPlane::new(&state, dialer);
         state.tasks.spawn(control_plane.clone().follow_controller(adopt));
         let (report_shared, report_workers) = (shared.clone(), workers.clone());
-        let get_report =
-            move || create_report(report_shared.clone(), report_workers.clone(), unreachable_relay.borrow().clone());
+        let get_report = move || create_report(report_shared.clone(), report_workers.clone(), prober.collect_results());
         state.tasks.spawn(control_plane.clone().send_reports(get_report, || std::future::ready(None)));
         tracing::info!(event = "relay_started", name = %identity.name(), address = %local_addresses[0], worker_count);
         Ok(Self { shared, workers, state, control_plane, pending_handshakes, local_addresses, drain_timeout })
@@ -149,7 +141,7 @@ async fn forward_renewals(mut identities: tokio::sync::watch::Receiver<Arc<Ident
 async fn create_report(
     shared: Arc<RelayShared>,
     workers: Arc<[WorkerHandle]>,
-    unreachable_relay: Option<Name>,
+    address_probes: BTreeMap<(Name, String), bool>,
 ) -> Option<NodeReport> {
     let (mut circuit_count, mut linked_relay_count) = (0, 0);
     for worker in workers.iter() {
@@ -164,7 +156,8 @@ async fn create_report(
         load_percent: shared.get_load_percent(),
         circuit_count,
         linked_relay_count,
-        services: unreachable_relay.into_iter().map(|name| (name, ServiceHealth::Down)).collect(),
+        services: Vec::new(),
+        address_probes,
     })
 }
 

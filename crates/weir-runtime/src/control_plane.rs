@@ -288,6 +288,7 @@ impl ControlPlane {
                 report.is_accepting,
                 report.linked_relay_count > 0,
                 report.services.clone(),
+                report.address_probes.clone(),
             ));
             if health == last_health && now + HEALTH_CHECK_INTERVAL < report_at {
                 continue;

@@ -17,6 +17,7 @@ impl ConnectorShared {
             circuit_count: self.count_circuits(),
             linked_relay_count: self.get_attached_relays().len(),
             services: self.list_service_health().into_iter().collect(),
+            address_probes: Default::default(),
         }
     }
 

@@ -9,6 +9,10 @@ fn find_row(rows: &Value, name: &str) -> Value {
     rows.as_array().unwrap().iter().find(|row| row["name"] == name).unwrap().clone()
 }
 
+fn format_closed_label(address: std::net::SocketAddr) -> String {
+    format!("relays unreachable at {address}")
+}
+
 #[test]
 fn views_follow_sessions_service_health_and_a_site_that_goes_offline() {
     let (address, _lock) = reserve_address();
@@ -88,7 +92,7 @@ fn status_is_degraded_while_a_topology_leaves_new_clients_no_path() {
         network.apply_topology(|topology| topology["relay"][0]["addresses"] = vec![address.to_string()].into());
     };
     set_address(closed_address);
-    wait_for_problems(json!({ "relays unreachable at their new addresses": ["relay-0"] }));
+    wait_for_problems(json!({ format_closed_label(closed_address): ["relay-0"] }));
     set_address(network.get_node("relay-0").listen.unwrap());
     wait_for_problems(json!({}));
 
@@ -100,7 +104,7 @@ fn status_is_degraded_while_a_topology_leaves_new_clients_no_path() {
 #[test]
 fn closed_address_is_still_reported_after_the_relays_restart() {
     let ((closed_address, _lock), mut network) = (reserve_address(), start_network(&["--relays=3"]));
-    let expected = json!({ "relays unreachable at their new addresses": ["relay-0"] });
+    let expected = json!({ format_closed_label(closed_address): ["relay-0"] });
     network.apply_topology(|topology| topology["relay"][0]["addresses"] = vec![closed_address.to_string()].into());
     wait_until("the address is reported", || network.query_admin(&["status"])["problems"] == expected);
     let restarted_names = ["relay-1", "relay-2"];
@@ -135,7 +139,7 @@ fn closed_address_of_a_new_relay_is_reported() {
     network.get_node("relay-0").kill();
     enroll_relay_at(&mut network, 0, closed_address);
     let has_problem = |network: &DevNetwork| {
-        network.query_admin(&["status"])["problems"]["relays unreachable at their new addresses"] == json!(["relay-0"])
+        network.query_admin(&["status"])["problems"][format_closed_label(closed_address)] == json!(["relay-0"])
     };
     wait_until("the address is reported", || has_problem(&network));
     let address = network.get_node("relay-0").listen.unwrap();
@@ -164,21 +168,51 @@ fn running_relay_and_connector_exit_after_a_new_enrollment_and_serve_after_a_res
     network.wait_for_echo_stream(0);
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the closed address is not reported")]
-    fn closed_address_is_reported_by_a_relay_that_enrolled_later() {
-        let ((closed_address, _lock), mut network) = (reserve_address(), start_network(&["--relays=3"]));
-        ["relay-1", "relay-2"].iter().for_each(|name| network.get_node(name).kill());
-        network.apply_topology(|topology| topology["relay"][0]["addresses"] = vec![closed_address.to_string()].into());
-        for index in [1, 2] {
-            let address = network.get_node(&format!("relay-{index}")).listen.unwrap();
-            enroll_relay_at(&mut network, index, address);
-        }
-        std::thread::sleep(std::time::Duration::from_secs(5));
-        let names = &network.query_admin(&["status"])["problems"]["relays unreachable at their new addresses"];
-        assert_eq!(*names, json!(["relay-0"]), "the closed address is not reported");
+#[test]
+fn closed_address_is_reported_by_a_relay_that_enrolled_later() {
+    let ((closed_address, _lock), mut network) = (reserve_address(), start_network(&["--relays=3"]));
+    ["relay-1", "relay-2"].iter().for_each(|name| network.get_node(name).kill());
+    network.apply_topology(|topology| topology["relay"][0]["addresses"] = vec![closed_address.to_string()].into());
+    for index in [1, 2] {
+        let address = network.get_node(&format!("relay-{index}")).listen.unwrap();
+        enroll_relay_at(&mut network, index, address);
     }
+    wait_until("the closed address is reported", || {
+        network.query_admin(&["status"])["problems"][format_closed_label(closed_address)] == json!(["relay-0"])
+    });
+}
+
+#[test]
+fn closed_address_is_reported_beside_an_open_one_and_when_it_closes_later() {
+    let network = start_network(&["--relays=3"]);
+    let (listen, runtime) = (network.get_node("relay-0").listen.unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let (address, _lock) = reserve_address();
+    let forwarder = runtime.block_on(tokio::net::TcpListener::bind(address)).unwrap();
+    runtime.spawn(async move {
+        while let Ok((mut near, _)) = forwarder.accept().await {
+            tokio::spawn(async move {
+                tokio::io::copy_bidirectional(&mut near, &mut tokio::net::TcpStream::connect(listen).await?).await
+            });
+        }
+    });
+    network
+        .apply_topology(|it| it["relay"][0]["addresses"] = [listen, address].map(|it| it.to_string()).to_vec().into());
+    let wait_for_problems = |expected: Value| {
+        wait_until(&format!("the problems are {expected}"), || {
+            network.query_admin(&["status"])["problems"] == expected
+        });
+    };
+    wait_for_problems(json!({}));
+    drop(runtime);
+    wait_for_problems(json!({ format_closed_label(address): ["relay-0"] }));
+}
+
+#[test]
+fn address_that_no_relay_has_probed_is_reported() {
+    let network = start_network(&["--relays=3"]);
+    ["relay-1", "relay-2"].iter().for_each(|name| network.get_node(name).pause());
+    let address = format!("localhost:{}", network.get_node("relay-0").listen.unwrap().port());
+    network.apply_topology(|topology| topology["relay"][0]["addresses"] = vec![address.clone()].into());
+    let problems = network.query_admin(&["status"])["problems"].take();
+    assert_eq!(problems["relays with an unverified address"], json!(["relay-0"]), "{problems}");
 }

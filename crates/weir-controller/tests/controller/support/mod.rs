@@ -309,6 +309,7 @@ impl Node {
             circuit_count: 0,
             linked_relay_count: 1,
             services: Vec::new(),
+            address_probes: Default::default(),
         };
         let state =
             ReportedState { version: "1".parse().unwrap(), directory_version: self.directory.version(), report };
