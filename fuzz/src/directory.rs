@@ -9,8 +9,8 @@ use std::{
 use rand::{SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 use weir_directory::{
-    Contents, Directory, Identity, IdentityOverride, RelayStatus, Role, Scope, SignedCredential, SignedStatus, Status,
-    StatusBody, StatusTable, Update, decode, encode,
+    Contents, Directory, DirectoryError, Identity, IdentityOverride, Record, RelayStatus, Role, Scope,
+    SignedCredential, SignedStatus, Status, StatusBody, StatusTable, Update, decode, encode,
     path::{PathModel, Risk},
 };
 use weir_sim::{Enrollment, Topology, get_service_name};
@@ -24,7 +24,7 @@ enum Input {
     Update { has_base: bool, scope: Scope, update: Box<Update> },
     Status { signed: SignedStatus, age_ms: u32 },
     Credential(SignedCredential),
-    UnsignedContents(Contents),
+    UnsignedRecords(Vec<(u64, Record)>),
     UnsignedStatuses(Vec<Status>),
 }
 
@@ -63,9 +63,14 @@ impl Network {
         Directory::apply_update(base, self.enrollment.authority.chain(), scope, update).ok()
     }
 
-    fn check_contents(&self, contents: Contents) {
+    fn check_records(&self, records: Vec<(u64, Record)>) {
+        let Ok(contents) = Contents::decode_records(records, Scope::Full) else { return };
         let signed = self.enrollment.authority.sign_directory(contents, u64::MAX, UNIX_TIME, UNIX_TIME);
-        let directory = self.apply_update(None, Scope::Full, signed.create_update(0, Scope::Full)).unwrap();
+        let update = signed.create_update(0, Scope::Full);
+        let directory = match Directory::apply_update(None, self.enrollment.authority.chain(), Scope::Full, update) {
+            Err(DirectoryError::UpgradeRequired(_)) => return,
+            result => result.unwrap(),
+        };
         assert_eq!(directory.contents(), signed.contents());
         let mesh = directory.mesh();
         for (name, _) in directory.enrolled_relays() {
@@ -74,7 +79,7 @@ impl Network {
                 peers.all(|peer| mesh.get_placement(peer).unwrap().is_adjacent(&mesh.get_placement(name).unwrap()))
             );
         }
-        directory.contents().clone().merge_branch(&self.next_directory, &|version| version);
+        directory.contents().clone().merge_branch(self.next_directory.contents(), 2, &|version| version);
     }
 
     fn check_paths(&self, statuses: Vec<Status>) {
@@ -119,7 +124,7 @@ pub fn run_input(input: &[u8]) {
         Input::Credential(signed) => {
             assert_eq!(directory.admit(&signed, UNIX_TIME).is_ok(), signed == identity.signed_credential);
         }
-        Input::UnsignedContents(contents) => network.check_contents(contents),
+        Input::UnsignedRecords(records) => network.check_records(records),
         Input::UnsignedStatuses(statuses) => network.check_paths(statuses),
     }
 }
@@ -132,7 +137,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
         Input::Update { has_base: true, scope: Scope::Public, update: network.create_update(1).into() },
         Input::Status { signed: SignedStatus::new(identity, create_status(identity)), age_ms: 0 },
         Input::Credential(identity.signed_credential.clone()),
-        Input::UnsignedContents(network.next_directory.contents().clone()),
+        Input::UnsignedRecords(network.create_update(0).replace_records(Vec::new())),
         Input::UnsignedStatuses(network.select_identities(Role::Relay).take(4).map(create_status).collect()),
     ];
     inputs.iter().map(encode).collect()

@@ -17,7 +17,7 @@ use crate::{
     error::Error,
     key_file::KeyFile,
     poll_contacts::PollContacts,
-    signed_state::{load_deltas, load_snapshot},
+    signed_state::{load_descendant, load_snapshot},
     snapshot::Snapshot,
 };
 
@@ -45,7 +45,6 @@ pub struct Controller {
     /// The database's, as this replica last saw it. It is written only while `replica` is locked.
     pub(crate) write_count: AtomicU64,
     pub(crate) poll_contacts: PollContacts,
-    pub(crate) started_at: tokio::time::Instant,
     /// The latest step of the maintenance could not use the database.
     pub(crate) has_database_failed: AtomicBool,
     /// Held by the thread that writes the directory's copy, which outlives a cancelled maintenance step.
@@ -91,7 +90,6 @@ impl Controller {
             is_serving: false,
             write_count: AtomicU64::new(0),
             poll_contacts: PollContacts::default(),
-            started_at: tokio::time::Instant::now(),
             has_database_failed: AtomicBool::new(false),
             copy_lock: Arc::default(),
             config,
@@ -163,7 +161,7 @@ impl Controller {
         }
         self.write_count.store(write_count, Ordering::Relaxed);
         if version != snapshot.directory.version() {
-            let snapshot = match load_deltas(connection, &replica.key_file, &snapshot, version).await? {
+            let snapshot = match load_descendant(connection, &replica.key_file, &snapshot).await? {
                 Some(snapshot) => snapshot,
                 None => load_snapshot(connection, &replica.key_file).await?,
             };

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use weir_directory::{Contents, Name, is_reserved_name};
+use weir_directory::{Contents, Name};
 
 use crate::{
     admin::api::RequestOptions,
@@ -52,7 +52,6 @@ impl Cutoff {
         let revocations = contents.identities.iter().filter(|(name, entry)| {
             entry.groups.is_none()
                 && entry.minimum_generation < generation
-                && !is_reserved_name(name)
                 && !reinstated.contains(name)
                 && !records.get(*name).is_some_and(|record| is_active_technician(contents, name, record))
         });
@@ -73,7 +72,6 @@ pub(crate) fn find_lost_names(
     let is_lost = |name: &Name| {
         identities.binary_search_by_key(&name, |identity| &identity.name).is_err()
             && contents.identities.get(name.as_str()).is_none()
-            && !is_reserved_name(name)
     };
     sessions.into_iter().map(|session| session.identity).filter(is_lost).collect()
 }

@@ -22,7 +22,7 @@ const LATEST_KEY: &str = "latest";
 
 #[derive(Clone, Copy)]
 pub(crate) enum Field<'a> {
-    /// Every region, site and service, and the absence of others.
+    /// The settings, every region, site and service, and the absence of others.
     Topology,
     /// The groups of every technician.
     Staff,
@@ -30,6 +30,7 @@ pub(crate) enum Field<'a> {
     Region(&'a Name),
     Site(&'a Name),
     Service(&'a Name),
+    Settings(&'a Name),
     /// Whether the group exists.
     Group(&'a Name),
     /// When this database allocated the group's id.
@@ -66,6 +67,7 @@ impl Field<'_> {
             Self::Region(name) => format!("region {name}"),
             Self::Site(name) => format!("site {name}"),
             Self::Service(name) => format!("service {name}"),
+            Self::Settings(name) => format!("settings {name}"),
             Self::Group(name) => format!("group {name}"),
             Self::GroupCreation(name) => format!("group-creation {name}"),
             Self::GroupId(name) => format!("group-id {name}"),

@@ -13,7 +13,6 @@ use weir_enrollment::{
 };
 
 use crate::{
-    compatibility::{check_nodes_can_read, find_unreadable_entry, find_unreadable_name},
     controller::{CONTROLLER_ACTOR, Controller, LOCAL_ACTOR},
     edit_versions::Field,
     error::Error,
@@ -125,7 +124,7 @@ impl Transaction<'_> {
         if let Err(error @ AdmissionError::Revoked) = self.base.directory.check_revocation(signed) {
             return Err(error.into());
         }
-        let Credential { name, role, keys, groups, generation, expires_at, .. } = signed.credential.clone();
+        let Credential { name, role, keys, groups, generation, expires_at, .. } = Credential::clone(&signed.credential);
         let subject = Subject { name: name.clone(), kind: role.into(), groups, generation };
         let presented = Enrollment { subject, keys, key_index: signed.key_index, expires_at };
         let stored = check_enrollment(&self.base, &presented, record)?;
@@ -159,14 +158,6 @@ impl Transaction<'_> {
             Some(used) if used.subject.generation >= subject.generation => return Err(Refusal::TokenUsed.into()),
             _ if self.now >= invitation.expires_at => return Err(Refusal::TokenExpired.into()),
             _ => {
-                // The commit would refuse the whole batch.
-                if let Some(entry) = find_unreadable_name(name)
-                    && find_unreadable_entry(self.base.directory.contents()).is_none()
-                {
-                    let (base, is_earlier) = (self.base.clone(), self.controller.is_from_earlier_release);
-                    let running_nodes = self.controller.list_running_nodes().await;
-                    check_nodes_can_read(self.connection(), is_earlier, &base.contents, &entry, running_nodes).await?;
-                }
                 let enrollment = self.start_generation(subject, *keys, Some(record));
                 // Only the directory can tell a restored database that the token is used and the credential exists.
                 match enrollment.subject.kind {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use weir_directory::{Contents, GroupId, IdentityOverride, Name, PublicKeys, UnixSeconds, is_reserved_name};
+use weir_directory::{Contents, GroupId, IdentityOverride, Name, PublicKeys, UnixSeconds};
 use weir_enrollment::{
     api::{LineError, Refusal},
     get_unix_seconds,
@@ -237,7 +237,11 @@ pub(crate) fn resolve_invitee(
 }
 
 pub(crate) fn check_unreserved(name: &Name) -> Result<(), String> {
-    if is_reserved_name(name) { Err(format!("{name:?} is reserved for the directory's own entries")) } else { Ok(()) }
+    if name.as_str().starts_with("0+@") {
+        Err(format!("{name:?} is reserved for the directory's own entries"))
+    } else {
+        Ok(())
+    }
 }
 
 fn resolve_groups(contents: &Contents, names: &[Name]) -> Result<Vec<GroupId>, String> {

@@ -18,7 +18,6 @@ use weir_enrollment::{
 };
 
 use crate::{
-    compatibility::{check_nodes_can_read, find_unreadable_name},
     config::check_lifetime,
     controller::Controller,
     edit_versions::Field,
@@ -151,14 +150,6 @@ impl Controller {
                 (None, _) => {}
             }
             distinct.extend((index == distinct.len()).then_some(invitee));
-        }
-        // Such a name enters the directory with its enrollment or revocation, which must then be possible.
-        let names = distinct.iter().map(|invitee| &invitee.name).filter(|name| find_unreadable_name(name).is_some());
-        let names: Vec<_> = names.cloned().collect();
-        let records = load_records(&mut *self.database.pool.acquire().await?, Some(&names)).await?;
-        if let Some(name) = names.iter().filter(|name| !records.contains_key(*name)).find_map(find_unreadable_name) {
-            let (mut connection, contents) = (self.database.pool.acquire().await?, snapshot.directory.contents());
-            check_nodes_can_read(&mut connection, self.is_from_earlier_release, contents, &name, None).await?;
         }
         errors.sort_by_key(|error| error.line);
         if errors.is_empty() { Ok(distinct) } else { Err(Refusal::InvalidLines(errors).into()) }

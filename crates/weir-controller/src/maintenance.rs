@@ -141,6 +141,7 @@ impl Maintenance {
         let remaining = snapshot.directory.head().expires_at.saturating_sub(get_unix_seconds());
         remaining < lifetime - lifetime / 10
             || (remaining > lifetime && !self.has_checked_lifetime)
+            || snapshot.directory.is_format_1()
             || snapshot.authority.chain() != &snapshot.directory.head().chain
             || snapshot.authority.oldest_key_index > snapshot.directory.head().oldest_key_index
     }

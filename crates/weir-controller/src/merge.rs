@@ -174,7 +174,7 @@ impl<'a> Merge<'a, '_> {
         candidates.into_iter().max_by_key(|(rank, _)| *rank)?.1
     }
 
-    /// Also sets the regions and sites, which include those of the merged nodes and services.
+    /// Also sets the settings, and the regions and sites, which include those of the merged nodes and services.
     fn merge_services(&mut self, merged: &mut Contents) {
         let applied_version = self.versions.get_version(Field::Topology, 0);
         let mut services = self.select_later_values(|it| &it.services, Field::Service, applied_version);
@@ -184,6 +184,8 @@ impl<'a> Merge<'a, '_> {
                 names.iter().filter_map(|name| merged.groups.get(name.as_str()).copied()).collect();
         }
         merged.services.replace_all(drop_sources(services));
+        let settings = self.select_later_values(|it| &it.settings, Field::Settings, applied_version);
+        merged.settings.replace_all(drop_sources(settings));
 
         let mut regions = drop_sources(self.select_later_values(|it| &it.regions, Field::Region, applied_version));
         regions.extend(merged.relays.iter().map(|(_, relay)| (relay.region.clone(), ())));
@@ -469,8 +471,8 @@ impl<'a> Merge<'a, '_> {
 
 /// Returns the lowest version of `other` with which a merge compares the edits of a technician.
 pub(crate) fn find_first_difference(own: &Contents, other: &Contents) -> Option<u64> {
-    let identities = other.identities.iter_differences(&own.identities).map(|(_, version, _)| version);
-    identities.chain(other.groups.iter_differences(&own.groups).map(|(_, version, _)| version)).min()
+    let groups = other.groups.iter_differences(&own.groups).map(|(_, version, _)| version);
+    groups.chain(other.find_first_generation_change(own)).min()
 }
 
 /// Returns whether `contents` got their first topology at `version`, as those of a database that started empty do. That

@@ -81,13 +81,6 @@ impl PollContacts {
         self.0.borrow().iter().filter(|(_, contact)| contact.is_polling()).map(|(name, _)| name.clone()).collect()
     }
 
-    /// Returns the nodes that have polled in the last five minutes.
-    pub fn list_recent_nodes(&self) -> HashSet<Name> {
-        let is_recent =
-            |contact: &Contact| contact.is_polling() || contact.expected_by.elapsed() < Duration::from_secs(300);
-        self.0.borrow().iter().filter(|(_, contact)| is_recent(contact)).map(|(name, _)| name.clone()).collect()
-    }
-
     /// Waits until a relay has saved `version`, so that the loss of the controller's disk cannot undo it. It gives up
     /// once no relay is expected to poll, because administration must work without relays.
     pub async fn wait_for_relay(&self, version: u64) {

@@ -79,7 +79,7 @@ impl Controller {
     }
 
     pub(crate) fn load_directory_copy(&self) -> Option<Directory> {
-        let update = self.state_directory.load_file(DIRECTORY_COPY_FILE);
+        let update = self.state_directory.load_update(DIRECTORY_COPY_FILE);
         let update = update.inspect_err(|error| tracing::warn!(event = "directory_copy_ignored", %error));
         self.verify_upload(update.ok()??, false)
     }
@@ -141,7 +141,7 @@ impl Controller {
         let (newer, older) = if is_newer { (other, &base.directory) } else { (&base.directory, other) };
         let mut contents = newer.contents().clone();
         // This makes the result reachable by a delta from either branch, and `Merge` then decides its values.
-        contents.merge_branch(older, &|version| versions.resolve_merge(version));
+        contents.merge_branch(older.contents(), older.version(), &|version| versions.resolve_merge(version));
         let merge = Merge { transaction: &mut transaction, versions: &versions, own: &base, other: &branch };
         merge.merge_fields(&mut contents).await?;
 
@@ -152,7 +152,7 @@ impl Controller {
             || older.head().oldest_key_index > newer.head().oldest_key_index
             || (older.version() == newer.version() && older.head() != newer.head());
         let directory = if is_fork {
-            let merged = transaction.sign_directory(contents, newer.version().max(clock.latest_version));
+            let merged = transaction.sign_directory(&contents, newer.version().max(clock.latest_version));
             let query = sqlx::query("INSERT INTO merges VALUES ($1, $2)");
             query.bind(merged.version() as i64).bind(older.version() as i64).execute(transaction.connection()).await?;
             Some(merged)
@@ -230,7 +230,7 @@ impl Transaction<'_> {
     /// A node that has been down since a restoration may renew before it polls, and must still be able to upload.
     /// Only the first renewal counts, so a replay of `signed` does not extend the trust in a retired key.
     pub async fn record_late_renewal(&mut self, signed: &SignedCredential, record: &Record) -> Result<(), Error> {
-        let Credential { name, role, issued_at, .. } = &signed.credential;
+        let Credential { name, role, issued_at, .. } = &*signed.credential;
         if *role != Role::Client
             && record.enrollment.as_ref().map_or(signed.key_index, |row| row.key_index)
                 < self.authority.oldest_key_index

@@ -3,8 +3,8 @@
 //! In that view, a technician whom nodes know only by an encrypted record has an ordinary entry. Such an entry is
 //! published once it is edited, because nodes must then enforce it.
 //!
-//! An admin's entry has [`ADMIN_GROUPS`] only in that view, because earlier releases take any entry with groups for a
-//! technician's. The directory has a mark instead.
+//! An admin's entry has [`ADMIN_GROUPS`] only in that view. In the directory, an entry with groups is a technician's,
+//! and an admin has a mark instead.
 
 use aws_lc_rs::hmac;
 use weir_directory::{
@@ -37,11 +37,11 @@ pub(crate) struct Snapshot {
 impl Snapshot {
     /// The records that `ancestor` has are not decrypted again.
     pub fn new(authority: Authority, directory: Directory, key_file: &KeyFile, ancestor: Option<&Self>) -> Self {
-        let (base_version, mut enrollments) =
-            ancestor.map(|it| (it.directory.version(), it.enrollments.clone())).unwrap_or_default();
+        let (base, mut enrollments) =
+            ancestor.map(|it| (it.directory.contents().clone(), it.enrollments.clone())).unwrap_or_default();
         let record_key = key_file.derive_record_key();
-        directory.contents().decrypt_records(&record_key, base_version, &mut enrollments);
-        let mut contents = directory.contents().clone_without_records();
+        directory.contents().decrypt_records(&record_key, &base, &mut enrollments);
+        let mut contents = directory.contents().clone();
         for name in contents.list_admins() {
             let minimum_generation = contents.get_minimum_generation(name.as_str());
             let entry = IdentityOverride { minimum_generation, groups: Some(ADMIN_GROUPS.to_vec()) };

@@ -13,7 +13,6 @@ use weir_enrollment::get_unix_seconds;
 
 use crate::{
     audit::{AuditEntry, append_audit_entries},
-    compatibility::{check_nodes_can_read, find_unreadable_entry, find_unreadable_service},
     controller::{Controller, Replica},
     edit_versions::{EditClock, Field},
     error::Error,
@@ -157,31 +156,16 @@ impl Transaction<'_> {
         let mut contents = std::mem::take(self.contents_mut());
         contents.preserve_cutoff(&self.base.contents);
         remove_private_entries(&mut contents, self.base.directory.contents().identities.clone());
-        // A directory that is already unreadable must still take revocations, for the nodes that can read it.
-        if let Some(entry) = find_unreadable_entry(&contents)
-            && find_unreadable_entry(self.base.directory.contents()).is_none()
-        {
-            let running_nodes = match find_unreadable_service(&contents) {
-                Some(_) => None,
-                None => self.controller.list_running_nodes().await,
-            };
-            check_nodes_can_read(
-                &mut self.sql,
-                self.controller.is_from_earlier_release,
-                &contents,
-                &entry,
-                running_nodes,
-            )
-            .await?;
-        }
         let clock = self.load_edit_clock().await?;
-        let directory = self.sign_directory(contents, clock.latest_version);
+        let directory = self.sign_directory(&contents, clock.latest_version);
         self.commit_directory(Some(directory)).await
     }
 
-    pub fn sign_directory(&self, contents: Contents, previous_version: u64) -> Directory {
+    /// `contents` have an entry for each key of the stored directory.
+    pub fn sign_directory(&self, contents: &Contents, previous_version: u64) -> Directory {
         let expires_at = self.now + self.controller.config.directory_lifetime.as_secs();
-        self.authority.sign_directory(contents, create_serial_number(previous_version), self.now, expires_at)
+        let version = create_serial_number(previous_version);
+        self.authority.sign_changes(Some(&self.base.directory), contents, version, self.now, expires_at)
     }
 
     pub async fn commit_directory(mut self, directory: Option<Directory>) -> Result<Arc<Snapshot>, Error> {
@@ -218,9 +202,8 @@ impl Transaction<'_> {
     }
 
     async fn store_directory(&mut self, directory: &Directory) -> Result<(), Error> {
-        let (is_sqlite, authority) =
-            (self.controller.database.is_sqlite, self.key_file().seal_authority(&self.authority));
-        store_signed_state(&mut self.sql, is_sqlite, &authority, &self.base.directory, directory).await?;
+        let authority = self.key_file().seal_authority(&self.authority);
+        store_signed_state(&mut self.sql, &authority, &self.base.directory, directory).await?;
         self.record_known_directory(directory).await
     }
 }

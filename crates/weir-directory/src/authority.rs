@@ -2,10 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Contents, Credential, Directory, Head, KeyChain, SignedCredential, SigningKey, UnixSeconds,
-    credential::CREDENTIAL_CONTEXT, directory::HEAD_CONTEXT,
-};
+use crate::{Contents, Credential, Directory, Head, KeyChain, Signed, SignedCredential, SigningKey, UnixSeconds};
 
 /// Signs credentials and directories with the newest key of its chain.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -38,19 +35,32 @@ impl Authority {
     }
 
     pub fn sign_credential(&self, credential: Credential) -> SignedCredential {
-        let signature = self.key.sign(CREDENTIAL_CONTEXT, &credential);
-        SignedCredential { credential, key_index: self.chain.newest_index(), signature }
+        SignedCredential { credential: Signed::new(&self.key, credential), key_index: self.chain.newest_index() }
     }
 
     /// Signs `contents`, which must be the contents of the previous directory, edited.
     pub fn sign_directory(
         &self,
-        mut contents: Contents,
+        contents: Contents,
         version: u64,
         issued_at: UnixSeconds,
         expires_at: UnixSeconds,
     ) -> Directory {
-        contents.stamp_edits(version);
+        self.sign_changes(None, &contents, version, issued_at, expires_at)
+    }
+
+    /// Like [`Self::sign_directory`], but it hashes only the entries that differ from those of `base`.
+    pub fn sign_changes(
+        &self,
+        base: Option<&Directory>,
+        contents: &Contents,
+        version: u64,
+        issued_at: UnixSeconds,
+        expires_at: UnixSeconds,
+    ) -> Directory {
+        let mut hashed = base.map(Directory::clone_contents).unwrap_or_default();
+        hashed.merge_changes(contents.stamp_changes(&hashed.contents, version));
+        let [public_hash, private_hash] = hashed.compute_hashes();
         let head = Head {
             version,
             issued_at,
@@ -58,15 +68,9 @@ impl Authority {
             controllers: self.controllers.clone(),
             chain: self.chain.clone(),
             oldest_key_index: self.oldest_key_index,
-            public_hash: contents.compute_public_hash(),
-            private_hash: contents.compute_private_hash(),
+            public_hash,
+            private_hash,
         };
-        Directory {
-            signature: self.key.sign(HEAD_CONTEXT, &head),
-            head,
-            contents,
-            mesh: Default::default(),
-            host_index: Default::default(),
-        }
+        Directory::new(Signed::new(&self.key, head), hashed)
     }
 }

@@ -4,9 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyChain, Name, NodeKeys, PublicKeys, Signature, UnixSeconds};
-
-pub(crate) const CREDENTIAL_CONTEXT: &str = "weir/1 credential";
+use crate::{KeyChain, Name, NodeKeys, PublicKeys, Signable, Signed, UnixSeconds};
 
 /// The largest encoded [`SignedCredential`]. A client's credential must fit in one cell beside its handshake.
 pub const MAX_CREDENTIAL_SIZE: usize = 720;
@@ -46,12 +44,15 @@ pub struct Credential {
     pub expires_at: UnixSeconds,
 }
 
+impl Signable for Credential {
+    const CONTEXT: &'static str = "weir/1 credential";
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedCredential {
     /// Not to be trusted until [`SignedCredential::verify`] or [`crate::Directory::admit`] has accepted it.
-    pub credential: Credential,
+    pub credential: Signed<Credential>,
     pub key_index: u32,
-    pub(crate) signature: Signature,
 }
 
 /// Why a credential is not accepted. A relay sends this to the node that it refuses.
@@ -78,10 +79,12 @@ pub enum AdmissionError {
 }
 
 impl SignedCredential {
-    /// Checks the signature alone.
+    /// Checks the signature, and that this release can interpret what it covers.
     pub fn verify(&self, chain: &KeyChain) -> Result<(), AdmissionError> {
         match chain.get_key(self.key_index) {
-            Some(key) if key.verify(CREDENTIAL_CONTEXT, &self.credential, &self.signature) => Ok(()),
+            Some(key) if self.credential.is_signed_by(key) => {
+                self.credential.check_records().or(Err(AdmissionError::UnsupportedVersion))
+            }
             _ => Err(AdmissionError::InvalidSignature),
         }
     }

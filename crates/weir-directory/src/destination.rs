@@ -161,7 +161,7 @@ mod tests {
         let mut contents = crate::Contents::default();
         for &(name, port, hosts) in services {
             let hosts = hosts.iter().map(|host| host.parse().unwrap()).collect();
-            let service = Service { site: "york".parse().unwrap(), port, allowed_groups: Vec::new(), hosts };
+            let service = Service { hosts, ..Service::new("york".parse().unwrap(), port, Vec::new()) };
             contents.services.insert(name.parse().unwrap(), service);
         }
         crate::Authority::new([1; 32].into(), Vec::new()).sign_directory(contents, 1, 0, 0)

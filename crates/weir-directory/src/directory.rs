@@ -1,198 +1,18 @@
-//! The signed, versioned directory, its deltas, and the admission and access rules that it defines.
+//! The verified directory, and the admission and access rules that it defines.
 
-use std::sync::OnceLock;
-
-use aws_lc_rs::digest::{SHA256, digest};
-use serde::{Deserialize, Serialize};
-
-use crate::{
-    AdmissionError, Credential, GroupId, KeyChain, Mesh, Name, PublicKeys, Role, Service, Signature, SignedCredential,
-    Table, UnixSeconds, resolution::HostIndex,
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
 };
 
-pub(crate) const HEAD_CONTEXT: &str = "weir/1 directory";
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Relay {
-    pub region: Name,
-    /// `HOST:PORT` entries, where a host is a DNS name or an IP address.
-    pub addresses: Vec<String>,
-    /// `None` until the relay has enrolled.
-    pub keys: Option<PublicKeys>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Connector {
-    pub site: Name,
-    /// `None` until the connector has enrolled.
-    pub keys: Option<PublicKeys>,
-}
-
-/// What has changed about an identity since credentials were issued for it.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IdentityOverride {
-    /// Credentials of a lower generation are revoked.
-    pub minimum_generation: u64,
-    /// Replaces the groups in the credential.
-    pub groups: Option<Vec<GroupId>>,
-}
-
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Contents {
-    pub regions: Table<()>,
-    pub sites: Table<()>,
-    pub groups: Table<GroupId>,
-    pub relays: Table<Relay>,
-    pub connectors: Table<Connector>,
-    pub services: Table<Service>,
-    /// Withheld from clients. It also holds the encrypted [`crate::EnrollmentRecord`]s.
-    pub identities: Table<IdentityOverride>,
-}
-
-/// Applies one `Table` method to every table, so that the list of tables is written once.
-macro_rules! for_each_table {
-    ($operation:ident) => {
-        $operation!(regions, sites, groups, relays, connectors, services, identities)
-    };
-}
-
-impl Contents {
-    /// Returns whether anything has been edited since the contents were signed.
-    pub fn has_edits(&self) -> bool {
-        macro_rules! check { ($($table:ident),*) => { $(self.$table.has_edits())||* } }
-        for_each_table!(check)
-    }
-
-    /// Credentials for `name` of a lower generation are revoked.
-    pub fn get_minimum_generation(&self, name: &str) -> u64 {
-        self.identities.get(name).map_or(0, |identity| identity.minimum_generation)
-    }
-
-    /// Merges in a directory of a lower version that may not be an ancestor, which a restored controller can cause.
-    ///
-    /// The later edit of each entry wins and every revocation is kept. Once signed, the result is reachable by a delta
-    /// from either input. If `older` is an ancestor, nothing is edited. `get_edit_version` maps the version of an
-    /// earlier merge to the version that was merged, and any other version to itself.
-    pub fn merge_branch(&mut self, older: &Directory, get_edit_version: &dyn Fn(u64) -> u64) {
-        let own_identities = self.identities.clone();
-        macro_rules! merge { ($($table:ident),*) => {
-            $(self.$table.merge_branch(&older.contents.$table, older.version(), get_edit_version);)*
-        } }
-        for_each_table!(merge);
-        for (name, source) in own_identities.iter().chain(older.contents.identities.iter()) {
-            let merged = self.identities.get(name.as_str()).cloned().unwrap_or_default();
-            let minimum_generation = merged.minimum_generation.max(source.minimum_generation);
-            self.identities.insert(name.clone(), IdentityOverride { minimum_generation, ..merged });
-        }
-    }
-
-    fn drops_revocation_of(&self, previous: &Self) -> bool {
-        let mut identities = previous.identities.iter();
-        identities.any(|(name, identity)| self.get_minimum_generation(name.as_str()) < identity.minimum_generation)
-    }
-
-    pub(crate) fn stamp_edits(&mut self, version: u64) {
-        macro_rules! stamp { ($($table:ident),*) => { $(self.$table.stamp_edits(version);)* } }
-        for_each_table!(stamp);
-    }
-
-    pub(crate) fn select_changes(&self, base_version: u64, scope: Scope) -> Self {
-        Self {
-            regions: self.regions.select_changes(base_version),
-            sites: self.sites.select_changes(base_version),
-            groups: self.groups.select_changes(base_version),
-            relays: self.relays.select_changes(base_version),
-            connectors: self.connectors.select_changes(base_version),
-            services: self.services.select_changes(base_version),
-            // It has an entry for each technician, which a relay must not scan for each client.
-            identities: match scope {
-                Scope::Public => Table::default(),
-                Scope::Full => self.identities.select_changes(base_version),
-            },
-        }
-    }
-
-    fn merge_changes(&mut self, changes: Self) {
-        macro_rules! merge { ($($table:ident),*) => { $(self.$table.merge_changes(changes.$table);)* } }
-        for_each_table!(merge);
-    }
-
-    pub(crate) fn compute_public_hash(&self) -> [u8; 32] {
-        compute_hash(&(&self.regions, &self.sites, &self.groups, &self.relays, &self.connectors, &self.services))
-    }
-
-    pub(crate) fn compute_private_hash(&self) -> [u8; 32] {
-        compute_hash(&self.identities)
-    }
-}
-
-pub(crate) fn compute_hash(value: &impl Serialize) -> [u8; 32] {
-    digest(&SHA256, &crate::encode(value)).as_ref().try_into().expect("a SHA-256 digest has 32 bytes")
-}
-
-/// The signed part of a directory. Its hashes cover the contents.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Head {
-    pub version: u64,
-    pub issued_at: UnixSeconds,
-    pub expires_at: UnixSeconds,
-    /// `HOST:PORT` of each controller.
-    pub controllers: Vec<String>,
-    pub chain: KeyChain,
-    /// Credentials signed by a key with a lower index are refused.
-    pub oldest_key_index: u32,
-    pub public_hash: [u8; 32],
-    pub private_hash: [u8; 32],
-}
-
-impl Head {
-    /// Identifies the directory, even among branches that share a version.
-    pub fn compute_digest(&self) -> [u8; 32] {
-        compute_hash(self)
-    }
-
-    fn verify(&self, trusted: &KeyChain, signature: &Signature) -> bool {
-        self.chain.extends(trusted) && self.chain.newest_key().verify(HEAD_CONTEXT, self, signature)
-    }
-}
-
-/// Proof that a version of the directory exists.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SignedHead {
-    /// Not to be trusted until [`SignedHead::verify`] has accepted it.
-    pub head: Head,
-    signature: Signature,
-}
-
-impl SignedHead {
-    /// Returns whether it is signed by the newest key of a chain that extends `trusted`.
-    pub fn verify(&self, trusted: &KeyChain) -> bool {
-        self.head.verify(trusted, &self.signature)
-    }
-}
-
-/// Which tables a copy of the directory holds.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Scope {
-    /// Everything except [`Contents::identities`].
-    Public,
-    Full,
-}
-
-impl From<Role> for Scope {
-    fn from(role: Role) -> Self {
-        if role == Role::Client { Self::Public } else { Self::Full }
-    }
-}
-
-/// The entries that changed after `base_version`. With a `base_version` of 0 it is a whole directory.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Update {
-    pub head: Head,
-    signature: Signature,
-    pub base_version: u64,
-    changes: Contents,
-}
+use crate::{
+    AdmissionError, Contents, Credential, GroupId, Head, KeyChain, Mesh, Name, PublicKeys, Relay, Role, Scope, Service,
+    Signed, SignedCredential, SignedHead, UnixSeconds, UnknownRecordError, Update,
+    hash_tree::{HashTree, Leaf},
+    migration,
+    resolution::HostIndex,
+    update::{Changes, verify_head},
+};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum DirectoryError {
@@ -206,6 +26,10 @@ pub enum DirectoryError {
     HashMismatch,
     #[error("the directory lacks a revocation that an older version has")]
     DroppedRevocation,
+    #[error("a record of kind {kind} in the directory update is malformed")]
+    MalformedRecord { kind: u16 },
+    #[error("the directory is from a later release: {0}")]
+    UpgradeRequired(#[from] UnknownRecordError),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -216,17 +40,52 @@ pub enum AccessError {
     Denied,
 }
 
+/// Contents with their hash trees.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct HashedContents {
+    pub contents: Contents,
+    /// Of the public and of the private records.
+    trees: [HashTree; 2],
+}
+
+impl HashedContents {
+    /// Its cost depends on the size of `changes`, and only logarithmically on that of the contents.
+    pub fn merge_changes(&mut self, changes: Contents) {
+        let mut leaves = [Vec::new(), Vec::new()];
+        changes.visit_records(None, Scope::Full, &mut |version, record| {
+            leaves[usize::from(!Scope::Public.includes_kind(record.kind))].push(Leaf::new(version, &record));
+        });
+        self.trees.iter_mut().zip(leaves).for_each(|(tree, leaves)| tree.insert_leaves(leaves));
+        self.contents.merge_changes(changes);
+    }
+
+    /// Returns the public and the private hash.
+    pub fn compute_hashes(&self) -> [[u8; 32]; 2] {
+        self.trees.each_ref().map(HashTree::compute_root)
+    }
+}
+
 /// A directory whose signature and hashes have been verified.
 #[derive(Debug, Clone)]
 pub struct Directory {
-    pub(crate) head: Head,
-    pub(crate) signature: Signature,
+    head: Signed<Head>,
     pub(crate) contents: Contents,
-    pub(crate) mesh: OnceLock<Mesh>,
+    trees: [HashTree; 2],
+    /// What the head's hashes cover, if an earlier release has signed it.
+    format_1: Option<Arc<migration::Contents>>,
+    mesh: OnceLock<Mesh>,
     pub(crate) host_index: OnceLock<HostIndex>,
 }
 
 impl Directory {
+    pub(crate) fn new(head: Signed<Head>, HashedContents { contents, trees }: HashedContents) -> Self {
+        Self { head, contents, trees, format_1: None, mesh: OnceLock::new(), host_index: OnceLock::new() }
+    }
+
+    pub(crate) fn clone_contents(&self) -> HashedContents {
+        HashedContents { contents: self.contents.clone(), trees: self.trees.clone() }
+    }
+
     /// Verifies `update` and applies it to `current`. Without a current directory, `chain` is the trust anchor.
     pub fn apply_update(
         current: Option<&Self>,
@@ -234,7 +93,7 @@ impl Directory {
         scope: Scope,
         update: Update,
     ) -> Result<Self, DirectoryError> {
-        let Update { head, signature, base_version, changes } = update;
+        let Update { head, base_version, changes } = update;
         let current_version = current.map_or(0, Self::version);
         if head.version <= current_version {
             return Err(DirectoryError::NotNewer { offered: head.version, current: current_version });
@@ -242,38 +101,70 @@ impl Directory {
         if base_version > current_version {
             return Err(DirectoryError::MissingBase { base: base_version, current: current_version });
         }
-        if !head.verify(current.map_or(chain, |directory| &directory.head.chain), &signature) {
+        if !verify_head(&head, current.map_or(chain, |directory| &directory.head.chain)) {
             return Err(DirectoryError::InvalidSignature);
         }
-        let base = current.filter(|_| base_version > 0);
-        let mut contents = base.map(|directory| directory.contents.clone()).unwrap_or_default();
-        contents.merge_changes(changes);
-        if scope == Scope::Public {
-            contents.identities = Table::default();
-        }
-        if contents.compute_public_hash() != head.public_hash
-            || (scope == Scope::Full && contents.compute_private_hash() != head.private_hash)
-        {
+        head.check_records()?;
+        let (base, changes, format_1) = match changes {
+            Changes::Records(records) => {
+                let changes = Contents::decode_records(records, scope);
+                let changes = changes.map_err(|kind| DirectoryError::MalformedRecord { kind })?;
+                (current.filter(|_| base_version > 0), changes, None)
+            }
+            Changes::Format1(tables) => {
+                let tables = Arc::new(tables.select_scope(scope));
+                (None, tables.convert_tables(), Some(tables))
+            }
+        };
+        let record_check = changes.check_unknown_records();
+        let mut hashed = base.map(Self::clone_contents).unwrap_or_default();
+        hashed.merge_changes(changes);
+        let [public_hash, private_hash] =
+            format_1.as_ref().map_or_else(|| hashed.compute_hashes(), |tables| tables.compute_hashes());
+        if public_hash != head.public_hash || (scope == Scope::Full && private_hash != head.private_hash) {
             return Err(DirectoryError::HashMismatch);
         }
-        if scope == Scope::Full && current.is_some_and(|directory| contents.drops_revocation_of(&directory.contents)) {
+        // After the hashes, so that only a controller can make a node ask for an upgrade.
+        record_check?;
+        if scope == Scope::Full && current.is_some_and(|it| hashed.contents.drops_revocation_of(&it.contents)) {
             return Err(DirectoryError::DroppedRevocation);
         }
-        Ok(Self { head, signature, contents, mesh: OnceLock::new(), host_index: OnceLock::new() })
+        Ok(Self { format_1, ..Self::new(head, hashed) })
     }
 
     /// Returns what a node that holds `base_version` needs to reach this version.
     pub fn create_update(&self, base_version: u64, scope: Scope) -> Update {
-        let changes = self.contents.select_changes(base_version, scope);
-        Update { head: self.head.clone(), signature: self.signature, base_version, changes }
+        self.encode_changes(&self.contents, base_version, scope)
     }
 
-    pub fn head(&self) -> &Head {
+    /// Like [`Self::create_update`] for the holder of `base`. It visits only the entries that the two do not share.
+    pub fn create_delta(&self, base: &Self) -> Update {
+        let changes = self.contents.stamp_changes(&base.contents, self.version());
+        Update { base_version: base.version(), ..self.encode_changes(&changes, 0, Scope::Full) }
+    }
+
+    fn encode_changes(&self, contents: &Contents, base_version: u64, scope: Scope) -> Update {
+        if let Some(tables) = &self.format_1 {
+            let changes = Changes::Format1(tables.select_scope(scope).into());
+            return Update { head: self.head.clone(), base_version: 0, changes };
+        }
+        let mut records = Vec::new();
+        contents.visit_records(Some(base_version), scope, &mut |version, record| records.push((version, record)));
+        Update::from_records(self.head.clone(), base_version, records)
+    }
+
+    /// Returns whether an earlier release has signed it, in which case it has no deltas.
+    pub fn is_format_1(&self) -> bool {
+        self.format_1.is_some()
+    }
+
+    /// Its digest identifies the directory, even among branches that share a version.
+    pub fn head(&self) -> &Signed<Head> {
         &self.head
     }
 
     pub fn get_signed_head(&self) -> SignedHead {
-        SignedHead { head: self.head.clone(), signature: self.signature }
+        SignedHead { head: self.head.clone() }
     }
 
     pub fn version(&self) -> u64 {
@@ -282,6 +173,16 @@ impl Directory {
 
     pub fn contents(&self) -> &Contents {
         &self.contents
+    }
+
+    /// Returns the `roaming_timeout` that the topology sets for the whole network.
+    pub fn get_network_roaming_timeout(&self) -> Option<Duration> {
+        self.contents.get_roaming_timeout()
+    }
+
+    /// Returns the `roaming_timeout` that the topology sets for `service` itself, which replaces the network's.
+    pub fn get_service_roaming_timeout(&self, service: &str) -> Option<Duration> {
+        self.contents.services.get(service)?.roaming_timeout
     }
 
     /// The first call derives it from the contents.

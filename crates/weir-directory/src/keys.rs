@@ -4,6 +4,7 @@ use std::{fmt, sync::Arc};
 
 use aws_lc_rs::{
     agreement,
+    digest::{SHA256, digest},
     signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey},
 };
 use serde::{Deserialize, Serialize};
@@ -23,10 +24,26 @@ fn encode_signed_message(context: &str, value: &impl Serialize) -> Vec<u8> {
     crate::encode(&(context, value))
 }
 
+/// Like [`encode_signed_message`], for a value that is already encoded.
+pub(crate) fn encode_signed_bytes(context: &str, bytes: &[u8]) -> Vec<u8> {
+    [&crate::encode(context), bytes].concat()
+}
+
+pub(crate) fn compute_sha256(bytes: &[u8]) -> [u8; 32] {
+    digest(&SHA256, bytes).as_ref().try_into().expect("a SHA-256 digest has 32 bytes")
+}
+
+pub(crate) fn compute_hash(value: &impl Serialize) -> [u8; 32] {
+    compute_sha256(&crate::encode(value))
+}
+
 impl VerifyingKey {
     pub fn verify(&self, context: &str, value: &impl Serialize, signature: &Signature) -> bool {
-        let message = encode_signed_message(context, value);
-        UnparsedPublicKey::new(&ED25519, &self.0).verify(&message, signature.0.as_flattened()).is_ok()
+        self.verify_message(&encode_signed_message(context, value), signature)
+    }
+
+    pub(crate) fn verify_message(&self, message: &[u8], signature: &Signature) -> bool {
+        UnparsedPublicKey::new(&ED25519, &self.0).verify(message, signature.0.as_flattened()).is_ok()
     }
 }
 

@@ -5,41 +5,49 @@
 
 mod account_lease;
 mod authority;
+mod contents;
 mod credential;
 mod destination;
 mod directory;
 mod enrollment_record;
+mod hash_tree;
 pub mod health;
 mod keys;
 mod mesh;
+pub mod migration;
 mod name;
 pub mod path;
+mod record;
 mod report;
 mod resolution;
 mod service;
+mod signed;
 mod status;
 mod store;
 mod table;
+mod update;
 
 pub use account_lease::AccountLease;
 pub use authority::Authority;
+pub use contents::{Connector, Contents, IdentityOverride, Relay, Scope, Settings};
 pub use credential::{AdmissionError, Credential, GroupId, Identity, MAX_CREDENTIAL_SIZE, Role, SignedCredential};
 pub use destination::{DOMAIN_SUFFIX, Destination, DestinationError, PortError, normalize_host};
-pub use directory::{
-    AccessError, Connector, Contents, Directory, DirectoryError, Head, IdentityOverride, Relay, Scope, SignedHead,
-    Update,
-};
-pub use enrollment_record::{EnrollmentRecord, RecordKey, is_reserved_name};
+pub use directory::{AccessError, Directory, DirectoryError};
+pub use enrollment_record::{EnrollmentRecord, RecordKey};
+use enrollment_record::{Fingerprint, SealedEnrollment};
 pub use keys::{KeyChain, NodeKeys, PublicKeys, Signature, SigningKey, VerifyingKey};
 pub use mesh::{Mesh, Placement};
 pub use name::{Name, NameError};
+pub use record::{Record, UnknownRecordError};
 pub use report::{NodeReport, SessionSummary};
 pub use service::{Service, ServiceHealth};
+pub use signed::{Signable, Signed};
 pub use status::{
     ConnectorStatus, Extensions, MAX_STATUS_SIZE, RelayStatus, SignedStatus, Status, StatusBody, StatusTable,
 };
 pub use store::{StateDirectory, StoreError, write_private_file};
-pub use table::Table;
+pub use table::{Key, Table};
+pub use update::{Head, SignedHead, Update};
 
 /// Seconds since the Unix epoch.
 pub type UnixSeconds = u64;

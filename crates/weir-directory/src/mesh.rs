@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Directory, Name, directory::compute_hash};
+use crate::{Directory, Name, keys::compute_hash};
 
 /// Half of them precede a relay's position and half follow it, so that most peers choose each other.
 const PEERS_PER_REGION: usize = 6;

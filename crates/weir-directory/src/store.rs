@@ -8,10 +8,10 @@ use std::{
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Directory, DirectoryError, Identity, KeyChain, Role, Scope, Update};
+use crate::{Directory, DirectoryError, Identity, KeyChain, Role, Scope, Update, migration};
 
 const MAGIC: &[u8; 4] = b"weir";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const IDENTITY_FILE: &str = "identity";
 const DIRECTORY_FILE: &str = "directory";
 
@@ -21,7 +21,7 @@ pub enum StoreError {
     Io { path: PathBuf, error: io::Error },
     #[error("{} is not a valid Weir state file", path.display())]
     Malformed { path: PathBuf },
-    #[error("{} has format version {version}; this release reads version {FORMAT_VERSION}", path.display())]
+    #[error("{} has format version {version}; this release reads versions up to {FORMAT_VERSION}; upgrade it", path.display())]
     UnsupportedVersion { path: PathBuf, version: u8 },
     #[error("{}: {error}", path.display())]
     Directory { path: PathBuf, error: DirectoryError },
@@ -42,7 +42,7 @@ impl StateDirectory {
 
     /// Returns `None` if the node has not enrolled.
     pub fn load_identity(&self) -> Result<Option<Identity>, StoreError> {
-        self.load_file(IDENTITY_FILE)
+        self.load_migrated_file::<_, migration::Identity>(IDENTITY_FILE)
     }
 
     pub fn save_identity(&self, identity: &Identity) -> Result<(), StoreError> {
@@ -53,7 +53,7 @@ impl StateDirectory {
     pub fn load_directory(&self, identity: &Identity) -> Result<Option<Directory>, StoreError> {
         // A renewal can bring a longer key chain than the cached directory has, so only the root is required.
         let root = KeyChain::new(identity.chain.root());
-        self.load_file::<Update>(DIRECTORY_FILE)?
+        self.load_update(DIRECTORY_FILE)?
             .map(|update| Directory::apply_update(None, &root, identity.credential().role.into(), update))
             .transpose()
             .map_err(|error| StoreError::Directory { path: self.0.join(DIRECTORY_FILE), error })
@@ -86,21 +86,34 @@ impl StateDirectory {
         }
     }
 
+    /// Reads a file that holds a whole directory, without verifying it.
+    pub fn load_update(&self, file_name: &str) -> Result<Option<Update>, StoreError> {
+        self.load_migrated_file::<_, migration::Update>(file_name)
+    }
+
     /// Reads a file that [`Self::save_file`] wrote. Returns `None` if it does not exist.
     pub fn load_file<T: DeserializeOwned>(&self, file_name: &str) -> Result<Option<T>, StoreError> {
+        self.load_migrated_file::<T, T>(file_name)
+    }
+
+    /// Like [`Self::load_file`], for a value that format 1 encoded as a `Previous`.
+    pub fn load_migrated_file<T: DeserializeOwned, Previous: DeserializeOwned + Into<T>>(
+        &self,
+        file_name: &str,
+    ) -> Result<Option<T>, StoreError> {
         let path = self.0.join(file_name);
         let bytes = match fs::read(&path) {
             Ok(bytes) => bytes,
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             Err(error) => return Err(StoreError::Io { path, error }),
         };
-        match bytes.strip_prefix(MAGIC) {
-            Some([FORMAT_VERSION, payload @ ..]) => {
-                crate::decode(payload).map(Some).ok_or(StoreError::Malformed { path })
-            }
-            Some([version, ..]) => Err(StoreError::UnsupportedVersion { path, version: *version }),
-            _ => Err(StoreError::Malformed { path }),
-        }
+        let value = match bytes.strip_prefix(MAGIC) {
+            Some([FORMAT_VERSION, payload @ ..]) => crate::decode(payload),
+            Some([1, payload @ ..]) => crate::decode(payload).map(Previous::into),
+            Some(&[version, ..]) => return Err(StoreError::UnsupportedVersion { path, version }),
+            _ => None,
+        };
+        value.map(Some).ok_or(StoreError::Malformed { path })
     }
 
     pub fn save_file(&self, file_name: &str, value: &impl Serialize) -> Result<(), StoreError> {

@@ -1,97 +1,131 @@
 //! A map that records the directory version at which each entry last changed.
 
-use std::{collections::BTreeMap, ops::Bound};
+use std::{borrow::Borrow, collections::BTreeMap};
 
-use serde::{Deserialize, Serialize};
+use imbl::{OrdMap, ordmap::DiffItem};
+use serde::{Serialize, de::DeserializeOwned};
 
-use crate::Name;
+use crate::{Name, Record, decode, encode};
 
 /// Removed entries stay as tombstones, so any node can compute the delta from any older version without a history.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Table<V> {
-    entries: BTreeMap<Name, Entry<V>>,
+/// Copies share the entries that they have in common.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Table<V, K: Key = Name> {
+    entries: OrdMap<K, Entry<V>>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub trait Key: Ord + Clone + Borrow<Self::Borrowed> {
+    /// The type by which entries are looked up.
+    type Borrowed: Ord + ?Sized;
+}
+
+impl Key for Name {
+    type Borrowed = str;
+}
+
+impl Key for () {
+    type Borrowed = ();
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
 struct Entry<V> {
     version: u64,
     value: Option<V>,
+    /// The value as received, if encoding `value` would give other bytes, as when a later release has appended fields.
+    received_bytes: Option<Box<[u8]>>,
 }
 
 /// The version of an entry that has been edited and not yet signed.
 const UNSIGNED_VERSION: u64 = 0;
 
-impl<V> Default for Table<V> {
-    fn default() -> Self {
-        Self { entries: BTreeMap::new() }
+impl<V: Clone> Entry<V> {
+    fn with_version(&self, version: u64) -> Self {
+        Self { version, ..self.clone() }
     }
 }
 
-impl<V: Clone + PartialEq> Table<V> {
-    pub fn get(&self, name: &str) -> Option<&V> {
-        self.entries.get(name)?.value.as_ref()
+impl<V, K: Key> Default for Table<V, K> {
+    fn default() -> Self {
+        Self { entries: OrdMap::new() }
+    }
+}
+
+impl<V: Clone + PartialEq, K: Key> Table<V, K> {
+    pub fn get(&self, key: &K::Borrowed) -> Option<&V> {
+        self.entries.get(key)?.value.as_ref()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&Name, &V)> {
-        self.entries.iter().filter_map(|(name, entry)| Some((name, entry.value.as_ref()?)))
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.entries.iter().filter_map(|(key, entry)| Some((key, entry.value.as_ref()?)))
     }
 
-    /// Iterates over the name, version and value of each entry whose name starts with `prefix`.
-    pub(crate) fn iter_prefix(&self, prefix: &str) -> impl Iterator<Item = (&Name, u64, &V)> {
-        let entries = self.entries.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
-        let entries = entries.take_while(move |(name, _)| name.as_str().starts_with(prefix));
-        entries.filter_map(|(name, entry)| Some((name, entry.version, entry.value.as_ref()?)))
+    /// Iterates over the key, version and value of each entry, including removed ones.
+    pub(crate) fn iter_entries(&self) -> impl Iterator<Item = (&K, u64, Option<&V>)> {
+        self.entries.iter().map(|(key, entry)| (key, entry.version, entry.value.as_ref()))
     }
 
-    /// Returns the version at which `name` was last set or removed, or 0 if it never was.
-    pub fn get_version(&self, name: &Name) -> u64 {
-        self.entries.get(name).map_or(0, |entry| entry.version)
+    /// Returns the version at which `key` was last set or removed, or 0 if it never was.
+    pub fn get_version(&self, key: &K) -> u64 {
+        self.entries.get(key.borrow()).map_or(0, |entry| entry.version)
     }
 
-    /// Iterates over the name, version and value of each entry that `other` does not have in the same form, including
+    /// Iterates over the key, version and value of each entry that `other` does not have in the same form, including
     /// removed ones.
-    pub fn iter_differences<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (&'a Name, u64, Option<&'a V>)> {
-        let entries = self.entries.iter().filter(|(name, entry)| other.entries.get(*name) != Some(entry));
-        entries.map(|(name, entry)| (name, entry.version, entry.value.as_ref()))
+    pub fn iter_differences<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (&'a K, u64, Option<&'a V>)> {
+        self.iter_changed_entries(other).map(|(key, entry)| (key, entry.version, entry.value.as_ref()))
     }
 
-    pub fn insert(&mut self, name: Name, value: V) {
-        self.set_value(name, Some(value));
+    /// It skips the subtrees that the two tables share.
+    fn iter_changed_entries<'a>(&'a self, base: &'a Self) -> impl Iterator<Item = (&'a K, &'a Entry<V>)> {
+        base.entries.diff(&self.entries).filter_map(|item| match item {
+            DiffItem::Add(key, entry) | DiffItem::Update { new: (key, entry), .. } => Some((key, entry)),
+            DiffItem::Remove(..) => None,
+        })
+    }
+
+    pub fn insert(&mut self, key: K, value: V) {
+        self.set_value(key, Some(value));
     }
 
     /// Inserts an entry that was set at `version`, and so does not count as an edit.
-    pub fn insert_with_version(&mut self, name: Name, version: u64, value: V) {
-        self.entries.insert(name, Entry { version, value: Some(value) });
+    pub fn insert_with_version(&mut self, key: K, version: u64, value: V) {
+        self.insert_entry(key, version, Some(value));
+    }
+
+    pub(crate) fn insert_entry(&mut self, key: K, version: u64, value: Option<V>) {
+        self.entries.insert(key, Entry { version, value, received_bytes: None });
     }
 
     /// Copies the entries of `source` that have been edited and not yet signed.
     pub fn copy_edits(&mut self, source: &Self) {
         let edits = source.entries.iter().filter(|(_, entry)| entry.version == UNSIGNED_VERSION);
-        self.entries.extend(edits.map(|(name, entry)| (name.clone(), entry.clone())));
+        self.entries.extend(edits.map(|(key, entry)| (key.clone(), entry.clone())));
     }
 
-    pub fn remove(&mut self, name: &Name) {
-        self.set_value(name.clone(), None);
+    pub fn remove(&mut self, key: &K) {
+        self.set_value(key.clone(), None);
     }
 
     /// Makes the table equal to `values`. Entries that stay the same keep their version.
-    pub fn replace_all(&mut self, values: BTreeMap<Name, V>) {
+    pub fn replace_all(&mut self, values: BTreeMap<K, V>) {
         let removed: Vec<_> =
-            self.iter().map(|(name, _)| name).filter(|name| !values.contains_key(*name)).cloned().collect();
-        removed.iter().for_each(|name| self.remove(name));
-        values.into_iter().for_each(|(name, value)| self.insert(name, value));
+            self.iter().map(|(key, _)| key).filter(|key| !values.contains_key::<K>(key)).cloned().collect();
+        removed.iter().for_each(|key| self.remove(key));
+        values.into_iter().for_each(|(key, value)| self.insert(key, value));
     }
 
-    fn set_value(&mut self, name: Name, value: Option<V>) {
-        if self.get(name.as_str()) != value.as_ref() {
-            self.entries.insert(name, Entry { version: UNSIGNED_VERSION, value });
+    fn set_value(&mut self, key: K, value: Option<V>) {
+        if self.get(key.borrow()) != value.as_ref() {
+            self.insert_entry(key, UNSIGNED_VERSION, value);
         }
     }
 
-    pub(crate) fn stamp_edits(&mut self, version: u64) {
-        for entry in self.entries.values_mut().filter(|entry| entry.version == UNSIGNED_VERSION) {
-            entry.version = version;
-        }
+    /// Returns the entries that differ from those of `base`, where the edited ones get `version`.
+    pub(crate) fn stamp_changes(&self, base: &Self, version: u64) -> Self {
+        let stamp_entry = |(key, entry): (&K, &Entry<V>)| {
+            (key.clone(), entry.with_version(if entry.version == UNSIGNED_VERSION { version } else { entry.version }))
+        };
+        Self { entries: self.iter_changed_entries(base).map(stamp_entry).collect() }
     }
 
     pub(crate) fn has_edits(&self) -> bool {
@@ -100,34 +134,50 @@ impl<V: Clone + PartialEq> Table<V> {
 
     /// See [`crate::Contents::merge_branch`].
     pub(crate) fn merge_branch(&mut self, older: &Self, older_version: u64, get_edit_version: &dyn Fn(u64) -> u64) {
-        for (name, entry) in &mut self.entries {
-            // A delta from `older_version` would leave this entry out, although its receiver does not have it.
-            let is_hidden = entry.version <= older_version && older.entries.get(name) != Some(entry);
-            let later_edit = older.entries.get(name).filter(|other| {
-                other.value != entry.value && get_edit_version(other.version) > get_edit_version(entry.version)
+        let own = self.clone();
+        for (key, entry) in own.iter_changed_entries(older) {
+            let later_edit = older.entries.get(key.borrow()).filter(|other| {
+                (&other.value, &other.received_bytes) != (&entry.value, &entry.received_bytes)
+                    && get_edit_version(other.version) > get_edit_version(entry.version)
             });
-            if is_hidden || later_edit.is_some() {
-                *entry = Entry { version: UNSIGNED_VERSION, value: later_edit.unwrap_or(entry).value.clone() };
+            // A delta from `older_version` would leave this entry out, although its receiver does not have it.
+            if entry.version <= older_version || later_edit.is_some() {
+                self.entries.insert(key.clone(), later_edit.unwrap_or(entry).with_version(UNSIGNED_VERSION));
             }
         }
-        for (name, other) in &older.entries {
-            let create_entry = || Entry { version: UNSIGNED_VERSION, value: other.value.clone() };
-            self.entries.entry(name.clone()).or_insert_with(create_entry);
+        for (key, other) in older.iter_changed_entries(&own).filter(|(key, _)| !own.entries.contains_key::<K>(key)) {
+            self.entries.insert(key.clone(), other.with_version(UNSIGNED_VERSION));
         }
-    }
-
-    pub(crate) fn select_changes(&self, base_version: u64) -> Self {
-        let changes = self.entries.iter().filter(|(_, entry)| entry.version > base_version);
-        Self { entries: changes.map(|(name, entry)| (name.clone(), entry.clone())).collect() }
-    }
-
-    pub(crate) fn select_entries(&self, is_selected: impl Fn(&Name) -> bool) -> Self {
-        let entries = self.entries.iter().filter(|(name, _)| is_selected(name));
-        Self { entries: entries.map(|(name, entry)| (name.clone(), entry.clone())).collect() }
     }
 
     /// Inserts every entry of `changes`, with its version.
     pub fn merge_changes(&mut self, changes: Self) {
-        self.entries.extend(changes.entries);
+        if self.entries.is_empty() {
+            *self = changes;
+        } else {
+            self.entries.extend(changes.entries);
+        }
+    }
+}
+
+impl<V: Clone + Serialize + DeserializeOwned, K: Key + Serialize + DeserializeOwned> Table<V, K> {
+    /// Encodes the entries that changed after `base_version`, each with its version.
+    pub(crate) fn encode_records(
+        &self,
+        (kind, is_critical): (u16, bool),
+        base_version: Option<u64>,
+    ) -> impl Iterator<Item = (u64, Record)> {
+        self.entries.iter().filter(move |(_, entry)| Some(entry.version) > base_version).map(move |(key, entry)| {
+            let value = entry.received_bytes.clone().or_else(|| entry.value.as_ref().map(|it| encode(it).into()));
+            (entry.version, Record { kind, is_critical, key: encode(key).into(), value })
+        })
+    }
+
+    /// Returns `None` if the record's key or value is malformed.
+    pub(crate) fn insert_record(&mut self, version: u64, record: Record) -> Option<()> {
+        let value = record.value.as_deref().map(postcard::take_from_bytes::<V>).transpose().ok()?.map(|it| it.0);
+        let received_bytes = record.value.filter(|bytes| value.as_ref().is_some_and(|it| **bytes != encode(it)));
+        self.entries.insert(decode(&record.key)?, Entry { version, value, received_bytes });
+        Some(())
     }
 }

@@ -262,7 +262,7 @@ mod tests {
         let mut contents = Contents::default();
         for (name, host) in [("git.paris", "git.corp.example:80"), ("wiki", "wiki.corp.example:443")] {
             let (site, hosts) = ("site".parse().unwrap(), vec![host.parse().unwrap()]);
-            contents.services.insert(name.parse().unwrap(), Service { site, port: 80, allowed_groups: vec![], hosts });
+            contents.services.insert(name.parse().unwrap(), Service { hosts, ..Service::new(site, 80, Vec::new()) });
         }
         Authority::new(SigningKey::from([1; 32]), Vec::new()).sign_directory(contents, 1, 0, 0)
     }

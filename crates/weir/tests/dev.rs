@@ -53,6 +53,7 @@ fn options_reach_every_node_and_startup_leaves_services_alone() {
         &second.format_argument("second"),
         "--set=relay.total_buffer_limit=64MiB",
         "--set=relay.workers=2",
+        "--set=topology.roaming_timeout=5s",
     ]);
     assert_eq!(network.services.keys().collect::<Vec<_>>(), ["first", "second"]);
     assert_eq!(network.nodes.len(), 1 + 4 + 2 + 2);
@@ -64,7 +65,9 @@ fn options_reach_every_node_and_startup_leaves_services_alone() {
     for relay in network.select_nodes("relay") {
         assert_eq!(relay.read_metric("weir_relay_buffer_limit_bytes"), f64::from(64 << 20));
     }
-    assert!(network.run_admin(&["topology"]).contains("region-1"));
+    let topology = network.run_admin(&["topology"]);
+    let has_timeout = topology.lines().any(|line| line.contains("roaming_timeout") && line.ends_with(" 5s"));
+    assert!(topology.contains("region-1") && has_timeout, "{topology}");
 }
 
 #[test]
@@ -73,6 +76,8 @@ fn invalid_options_fail_before_any_file_is_written() {
     for (argument, expected) in [
         ("--set=relay.total_buffer_limit=1MiB", "relay.total_buffer_limit = \"1MiB\": expected a size from 4 MiB"),
         ("--set=client.bufer_limit=1", "client.bufer_limit = 1: unknown field"),
+        ("--set=topology.roaming_timeout=5", "invalid roaming_timeout 5: expected a duration from 1s"),
+        ("--set=topology.regions=[]", "only topology.roaming_timeout can be set"),
         ("--set=router.workers=1", "unknown role \"router\""),
         ("--set=relay.listen=127.0.0.1:1", "sets relay.listen itself"),
         ("--service=ssh=localhost", "expected HOST:PORT"),

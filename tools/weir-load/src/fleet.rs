@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use weir_directory::{Identity, StateDirectory};
 use weir_endpoint::ClientConfig;
 
-use crate::deploy::{BUNDLE_FILE, ClientBundle, PathModel};
+use crate::deploy::{BUNDLE_FILE, ClientBundle, Format1Bundle, PathModel};
 use crate::dial::{Dialer, ServiceAddress};
 use crate::generator::{Generator, Shard, get_unix_time};
 use crate::measurements::Measurements;
@@ -39,7 +39,7 @@ pub fn run_fleet(
 ) -> Result<Measurements> {
     workload.validate(usize::MAX)?;
     let state = StateDirectory::new(bundle_directory);
-    let bundle: Option<ClientBundle> = state.load_file(BUNDLE_FILE)?;
+    let bundle = state.load_migrated_file::<ClientBundle, Format1Bundle>(BUNDLE_FILE)?;
     let bundle = bundle.with_context(|| format!("{} has no client bundle", bundle_directory.display()))?;
     let directory = state.load_directory(bundle.identities.first().context("the client bundle is empty")?)?;
     let directory = Arc::new(directory.context("the client bundle has no directory")?);

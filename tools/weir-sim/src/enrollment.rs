@@ -35,7 +35,7 @@ impl Enrollment {
                 let site = create_name("site", site_index);
                 contents.sites.insert(site.clone(), ());
                 contents.connectors.insert(name.clone(), Connector { site: site.clone(), keys: Some(public_keys) });
-                let service = Service { site, port: 7000, allowed_groups: vec![GROUP], hosts: Vec::new() };
+                let service = Service::new(site, 7000, vec![GROUP]);
                 contents.services.insert(get_service_name(site_index), service);
             } else if host.role == Role::Relay {
                 let region = create_name("region", host.region);

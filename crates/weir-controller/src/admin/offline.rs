@@ -41,7 +41,7 @@ pub(super) async fn check_offline_name(context: &AdminContext, name: &Name) -> R
 }
 
 fn load_copied_snapshot(state_directory: &StateDirectory, key_file: &KeyFile) -> Option<Snapshot> {
-    let update = state_directory.load_file(DIRECTORY_COPY_FILE).ok()??;
+    let update = state_directory.load_update(DIRECTORY_COPY_FILE).ok()??;
     let root = KeyChain::new(key_file.authority.chain().root());
     let directory = Directory::apply_update(None, &root, Scope::Full, update).ok()?;
     Some(Snapshot::new(key_file.authority.clone(), directory, key_file, None))

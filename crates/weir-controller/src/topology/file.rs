@@ -4,9 +4,11 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     net::{Ipv6Addr, SocketAddr},
     num::NonZeroU16,
+    ops::RangeInclusive,
+    time::Duration,
 };
 
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de::Error};
 use toml::Spanned;
 use weir_directory::{DOMAIN_SUFFIX, Destination, Name};
 use weir_enrollment::api::Refusal;
@@ -19,6 +21,7 @@ type Names = Vec<Spanned<Name>>;
 #[serde(default, deny_unknown_fields)]
 struct File {
     controllers: Option<Spanned<Vec<String>>>,
+    roaming_timeout: Option<RoamingTimeout>,
     regions: Names,
     groups: Names,
     relay: Vec<RelayEntry>,
@@ -51,6 +54,7 @@ struct ServiceEntry {
     port: NonZeroU16,
     #[serde(default)]
     hosts: Vec<Spanned<Destination>>,
+    roaming_timeout: Option<RoamingTimeout>,
 }
 
 #[derive(Deserialize)]
@@ -61,11 +65,32 @@ struct PolicyEntry {
     sites: Option<Names>,
 }
 
+/// How long an interrupted stream waits for a new path, as the topology file writes it.
+#[derive(Debug, Clone, Copy)]
+pub struct RoamingTimeout(Duration);
+
+impl RoamingTimeout {
+    const RANGE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(7 * 24 * 3600);
+}
+
+impl<'de> Deserialize<'de> for RoamingTimeout {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let value = toml::Value::deserialize(deserializer)?;
+        let duration = value.as_str().and_then(|text| humantime::parse_duration(text).ok());
+        duration.filter(|duration| Self::RANGE.contains(duration)).map(Self).ok_or_else(|| {
+            Error::custom(format!(
+                "invalid roaming_timeout {value}: expected a duration from 1s to 7days, such as \"15m\""
+            ))
+        })
+    }
+}
+
 /// A topology in which every name is unique and every reference resolves.
 #[derive(Default)]
 pub(crate) struct Topology<'a> {
     text: &'a str,
     pub controllers: Option<Vec<String>>,
+    pub roaming_timeout: Option<Duration>,
     pub regions: Declarations,
     pub groups: Declarations,
     pub sites: Declarations,
@@ -86,6 +111,7 @@ pub(crate) struct ServiceDeclaration {
     pub port: u16,
     pub hosts: Vec<Destination>,
     pub groups: BTreeSet<Name>,
+    pub roaming_timeout: Option<Duration>,
 }
 
 impl<'a> Topology<'a> {
@@ -95,6 +121,7 @@ impl<'a> Topology<'a> {
             let line = error.span().map(|span| topology.find_line(span.start));
             refuse_input(line, error.message().trim_end())
         })?;
+        topology.roaming_timeout = file.roaming_timeout.map(|it| it.0);
         topology.regions = topology.declare_names("region", &file.regions)?;
         topology.groups = topology.declare_names("group", &file.groups)?;
         topology.sites = topology.declare_names("site", file.site.iter().map(|site| &site.name))?;
@@ -147,7 +174,8 @@ impl<'a> Topology<'a> {
             let groups =
                 service_groups.get(name).into_iter().chain(site_groups.get(&site)).flatten().cloned().collect();
             let hosts = self.declare_hosts(service, &mut host_offsets)?;
-            Ok((name.clone(), ServiceDeclaration { site, port: service.port.get(), hosts, groups }))
+            let (port, roaming_timeout) = (service.port.get(), service.roaming_timeout.map(|it| it.0));
+            Ok((name.clone(), ServiceDeclaration { site, port, hosts, groups, roaming_timeout }))
         };
         file.service.iter().map(declare_service).collect()
     }

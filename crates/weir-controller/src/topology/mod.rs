@@ -4,10 +4,12 @@ mod file;
 
 use std::collections::BTreeMap;
 
+use humantime::format_duration;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use weir_directory::{Connector, Contents, GroupId, Name, Relay, Service, Table};
 
+pub use file::RoamingTimeout;
 pub(crate) use file::{Topology, check_addresses};
 
 use crate::{
@@ -211,7 +213,9 @@ fn replace_contents(contents: &mut Contents, topology: &Topology<'_>, groups: BT
         port: service.port,
         hosts: service.hosts.clone(),
         allowed_groups: service.groups.iter().map(|group| groups[group]).collect(),
+        roaming_timeout: service.roaming_timeout,
     }));
+    contents.set_roaming_timeout(topology.roaming_timeout);
     contents.groups.replace_all(groups);
 }
 
@@ -254,7 +258,11 @@ pub(crate) fn describe_contents(contents: &Contents) -> BTreeMap<(&'static str, 
     let describe_service = |service: &Service| {
         let groups = join_names(&group_names.get_names(&service.allowed_groups));
         let hosts: String = service.hosts.iter().map(|host| format!(", host {host}")).collect();
-        format!("site {}, port {}{hosts}, groups [{groups}]", service.site, service.port)
+        let timeout = service.roaming_timeout.map(|it| format!(", roaming_timeout {}", format_duration(it)));
+        format!("site {}, port {}{hosts}{}, groups [{groups}]", service.site, service.port, timeout.unwrap_or_default())
+    };
+    let describe_timeout = |timeout| {
+        (("setting", "roaming_timeout".parse().expect("the key is a name")), format_duration(timeout).to_string())
     };
     describe_table("region", &contents.regions, |()| String::new())
         .chain(describe_table("site", &contents.sites, |()| String::new()))
@@ -262,5 +270,6 @@ pub(crate) fn describe_contents(contents: &Contents) -> BTreeMap<(&'static str, 
         .chain(describe_table("relay", &contents.relays, describe_relay))
         .chain(describe_table("connector", &contents.connectors, |connector| format!("site {}", connector.site)))
         .chain(describe_table("service", &contents.services, describe_service))
+        .chain(contents.get_roaming_timeout().map(describe_timeout))
         .collect()
 }

@@ -99,7 +99,7 @@ async fn cutoff_is_previewed_confirmed_and_counted_as_a_revocation() {
 async fn lost_enrollments_with_a_session_are_named_and_counted() {
     let (network, mut relay, laptops) = start_with_lost_enrollments(["bo", "cy", "di"]).await;
     let connector = network.add_node("york-0").await;
-    connector.report_sessions(&["ada", "bo", "bo", "cy", "di", "relay-0", "admin", "0+@.cutoff"]).await;
+    connector.report_sessions(&["ada", "bo", "bo", "cy", "di", "relay-0", "admin"]).await;
     let rows = "ada,field\ndi,ops";
     sync_rows(&network, rows, "--yes --max-revocations 2").await.unwrap_err();
     let reply = sync_rows(&network, rows, "--yes --max-revocations 3").await.unwrap();

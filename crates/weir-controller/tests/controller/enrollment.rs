@@ -7,7 +7,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, rustls};
 use weir_controller::{Controller, MAX_GROUP_COUNT, MintRequest};
-use weir_directory::{AdmissionError, Authority, MAX_CREDENTIAL_SIZE, NodeKeys, Role, SigningKey};
+use weir_directory::{AdmissionError, Authority, Credential, MAX_CREDENTIAL_SIZE, NodeKeys, Role, Signed, SigningKey};
 use weir_enrollment::{Error, Token, api::Refusal, poll_directory, run_renewal};
 use weir_transport::{DialError, LINK_ALPN, Mode};
 
@@ -115,7 +115,9 @@ async fn refuses_polls_with_a_client_edited_or_borrowed_credential() {
     let network = Network::start().await;
     let (relay, client) = (network.add_node("relay-0").await, network.add_node("ada").await.identity);
     let (mut edited, mut borrowed) = (client.clone(), client.clone());
-    edited.signed_credential.credential.role = Role::Relay;
+    let credential = Credential { role: Role::Relay, ..client.credential().clone() };
+    edited.signed_credential.credential =
+        Signed::from_value(credential, client.signed_credential.credential.signature());
     borrowed.signed_credential = relay.identity.signed_credential;
     for (identity, expected) in [
         (client, AdmissionError::WrongRole),

@@ -3,7 +3,6 @@
 mod admin;
 mod admin_files;
 mod audit;
-mod compatibility;
 mod confidentiality;
 mod cutoff;
 mod database;
@@ -18,6 +17,7 @@ mod model;
 mod recovery;
 mod renewal;
 mod replicas;
+mod roaming_timeout;
 mod staff;
 mod storage_faults;
 mod support;

@@ -136,3 +136,36 @@ async fn rows_from_before_the_addition_of_a_node_do_not_block_its_invitation() {
     network.run_admin("revoke york-0").await.unwrap();
     assert!(network.run_admin("invite york-0").await.unwrap_err().contains("--re-enroll"));
 }
+
+#[tokio::test]
+async fn admins_have_no_groups_in_the_directory_and_outlast_a_restoration() {
+    for is_fork in [false, true] {
+        let mut network = Network::start().await;
+        let mut relay = network.add_node("relay-0").await;
+        network.run_admin("backup @backup").await.unwrap();
+        for command in [
+            "add-admin bo --output @bo",
+            "add-admin cy --output @cy",
+            "add-admin di --output @di",
+            "revoke cy di",
+            "add-admin di --output @di-2",
+        ] {
+            network.run_admin(command).await.unwrap();
+        }
+        let mut expected_names = vec!["bo", "di"];
+        if is_fork {
+            restore_and_fork(&mut network, &mut relay, Some("backup")).await;
+            network.run_admin("add-admin eve --output @eve").await.unwrap();
+            expected_names.push("eve");
+        } else {
+            restore_and_recover(&mut network, &mut relay, Some("backup")).await;
+        }
+        relay.synchronize_directory().await;
+        for (name, identity) in relay.directory.contents().identities.iter() {
+            assert_eq!(identity.groups, None, "{name}");
+        }
+        let rows = network.query_admin("list").await;
+        let admins = rows.as_array().unwrap().iter().filter(|row| row["kind"] == "admin" && row["name"] != "admin");
+        assert_eq!(admins.map(|row| row["name"].as_str().unwrap()).collect::<Vec<_>>(), expected_names);
+    }
+}

@@ -43,8 +43,7 @@ fn no_bit_of_a_credential_can_change() {
     for bit in 0..8 * bytes.len() {
         let mut altered = bytes.clone();
         altered[bit / 8] ^= 1 << (bit % 8);
-        // A name in another letter case decodes to the same credential.
-        if let Some(altered) = decode::<SignedCredential>(&altered).filter(|altered| *altered != signed) {
+        if let Some(altered) = decode::<SignedCredential>(&altered) {
             assert_eq!(altered.verify(authority.chain()), Err(AdmissionError::InvalidSignature), "bit {bit}");
         }
     }
@@ -106,7 +105,10 @@ fn record_confirms_no_other_keys_with_its_fingerprint() {
         contents.add_record(&record_key, record);
         contents
     });
-    let ids = contents.each_ref().map(|it| &it.identities.iter().next().unwrap().0.as_str()[..15]);
-    assert_eq!(ids[0], ids[1]);
+    let fingerprints = contents.clone().map(|contents| {
+        let mut update = sign_contents(&create_authority(), contents, 1).create_update(0, Scope::Full);
+        update.replace_records(Vec::new()).remove(0).1.key
+    });
+    assert_eq!(fingerprints[0], fingerprints[1]);
     assert_eq!(records.each_ref().map(|record| contents[0].has_record(&record_key, record)), [true, false]);
 }

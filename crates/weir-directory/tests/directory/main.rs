@@ -3,6 +3,7 @@
 mod admission;
 mod health;
 mod mesh;
+mod records;
 mod statuses;
 mod store;
 mod support;

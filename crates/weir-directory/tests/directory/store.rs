@@ -31,6 +31,40 @@ fn reads_format_1() {
 }
 
 #[test]
+fn a_directory_of_format_1_is_saved_forwarded_and_updated() {
+    let identity = StateDirectory::new(FIXTURE_DIRECTORY).load_identity().unwrap().unwrap();
+    let original = StateDirectory::new(FIXTURE_DIRECTORY).load_directory(&identity).unwrap().unwrap();
+    let parent = tempfile::tempdir().unwrap();
+    let state_directory = StateDirectory::new(parent.path());
+    state_directory.save_identity(&identity).and_then(|()| state_directory.save_directory(&original)).unwrap();
+    let identity = state_directory.load_identity().unwrap().unwrap();
+    let saved = state_directory.load_directory(&identity).unwrap().unwrap();
+    assert_eq!((saved.contents(), saved.admit(&identity.signed_credential, NOW)), (original.contents(), Ok(())));
+
+    let (mut authority, mut contents) = (create_authority(), saved.contents().clone());
+    authority.rotate_key(create_key(2));
+    contents.services.remove(&parse_name("ssh"));
+    let next = authority.sign_changes(Some(&saved), &contents, 8, NOW, DIRECTORY_EXPIRY);
+    for scope in [Scope::Full, Scope::Public] {
+        let bytes = encode(&saved.create_update(6, scope));
+        assert_eq!(bytes.windows(7).any(|window| window == b"revoked"), scope == Scope::Full);
+        let forwarded = apply_update(None, scope, decode(&bytes).unwrap()).unwrap();
+        let updated = apply_update(Some(&forwarded), scope, next.create_update(7, scope)).unwrap();
+        assert_eq!((forwarded.is_format_1(), updated.is_format_1()), (true, false));
+        assert_eq!(updated.authorize(&[OPS], "ssh"), Err(AccessError::UnknownService));
+        for index in 0..bytes.len() {
+            let mut altered = bytes.clone();
+            altered[index] ^= 1;
+            if let Some(Ok(accepted)) = decode(&altered).map(|update| apply_update(None, scope, update)) {
+                assert_eq!(accepted.contents(), forwarded.contents(), "byte {index}");
+            }
+        }
+    }
+    let fork = sign_contents(&authority, Contents::default(), 8).create_update(0, Scope::Full);
+    assert_eq!(apply_update(Some(&saved), Scope::Full, fork).unwrap_err(), DirectoryError::DroppedRevocation);
+}
+
+#[test]
 fn saved_state_loads_for_each_scope_and_is_owner_only() {
     for (name, role) in [("ada", Role::Client), ("relay-0", Role::Relay)] {
         let parent = tempfile::tempdir().unwrap();
@@ -61,7 +95,7 @@ fn damaged_files_give_typed_errors() {
         assert!(matches!(load_bytes(&original[..length]), StoreError::Malformed { .. }), "length {length}");
     }
     assert!(matches!(load_bytes(&[&original[..], &[0]].concat()), StoreError::Malformed { .. }));
-    assert!(matches!(load_bytes(b"weir\x02"), StoreError::UnsupportedVersion { version: 2, .. }));
+    assert!(matches!(load_bytes(b"weir\x03"), StoreError::UnsupportedVersion { version: 3, .. }));
     let mut edited = original.clone();
     edited[original.windows(7).position(|window| window == b"revoked").unwrap()] = b'x';
     assert!(matches!(load_bytes(&edited), StoreError::Directory { error: DirectoryError::HashMismatch, .. }));

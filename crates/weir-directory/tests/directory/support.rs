@@ -43,8 +43,7 @@ pub fn create_identity(authority: &Authority, name: &str, role: Role) -> Identit
 
 pub fn create_contents() -> Contents {
     let get_keys = |name| Some(create_identity(&create_authority(), name, Role::Relay).credential().keys);
-    let create_service =
-        |port, allowed_groups| Service { site: parse_name("york"), port, allowed_groups, hosts: Vec::new() };
+    let create_service = |port, allowed_groups| Service::new(parse_name("york"), port, allowed_groups);
     let mut contents = Contents::default();
     contents.regions.insert(parse_name("eu"), ());
     contents.sites.insert(parse_name("york"), ());

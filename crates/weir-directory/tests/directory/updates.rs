@@ -1,3 +1,5 @@
+use std::{collections::BTreeSet, sync::LazyLock};
+
 use proptest::{collection::vec, prelude::*};
 use weir_directory::*;
 
@@ -25,7 +27,13 @@ fn sign_history(base: &Directory, first_version: u64, history: &[Vec<Edit>]) -> 
     for (edits, version) in history.iter().zip(first_version..) {
         let mut contents = directories.last().unwrap().contents().clone();
         edits.iter().for_each(|edit| apply_edit(&mut contents, edit, version));
-        directories.push(sign_contents(&create_authority(), contents, version));
+        directories.push(create_authority().sign_changes(
+            directories.last(),
+            &contents,
+            version,
+            NOW,
+            DIRECTORY_EXPIRY,
+        ));
     }
     directories
 }
@@ -38,9 +46,7 @@ fn apply_edit(contents: &mut Contents, edit: &Edit, version: u64) {
         Edit::SetService(_, None) => contents.services.remove(&name),
         Edit::SetService(_, Some(port)) => {
             let hosts = (0..port % 3).map(|index| format!("host-{index}.example:{port}").parse().unwrap()).collect();
-            contents
-                .services
-                .insert(name, Service { site: parse_name("york"), port, allowed_groups: Vec::new(), hosts });
+            contents.services.insert(name, Service { hosts, ..Service::new(parse_name("york"), port, Vec::new()) });
         }
         Edit::Revoke(_) => {
             contents.identities.insert(name, IdentityOverride { minimum_generation: version, groups: None })
@@ -56,6 +62,12 @@ fn apply_edit(contents: &mut Contents, edit: &Edit, version: u64) {
 fn create_base() -> Directory {
     sign_contents(&create_authority(), create_contents(), 1)
 }
+
+static LARGE_DIRECTORY: LazyLock<Directory> = LazyLock::new(|| {
+    let mut contents = create_contents();
+    (0..2000).for_each(|index| contents.identities.insert(parse_name(&format!("user-{index}")), Default::default()));
+    sign_contents(&create_authority(), contents, 1)
+});
 
 fn assert_delta_applies(held: &Directory, newest: &Directory) {
     for scope in [Scope::Full, Scope::Public] {
@@ -79,8 +91,26 @@ proptest! {
         for ancestor in ancestors {
             assert_delta_applies(ancestor, newest);
             let mut merged = newest.contents().clone();
-            merged.merge_branch(ancestor, &|version| version);
+            merged.merge_branch(ancestor.contents(), ancestor.version(), &|version| version);
             prop_assert!(!merged.has_edits());
+        }
+    }
+
+    /// Large tables share subtrees, which a comparison skips.
+    #[test]
+    fn delta_of_a_large_table_has_exactly_its_edits(indexes in vec(vec(0..2500usize, 0..40), 1..4)) {
+        let mut directory = LARGE_DIRECTORY.clone();
+        for (indexes, version) in indexes.iter().zip(2..) {
+            let mut contents = directory.contents().clone();
+            for index in indexes {
+                let entry = IdentityOverride { minimum_generation: version, groups: None };
+                contents.identities.insert(parse_name(&format!("user-{index}")), entry);
+            }
+            let next = create_authority().sign_changes(Some(&directory), &contents, version, NOW, NOW);
+            let mut delta = next.create_delta(&directory);
+            prop_assert_eq!(encode(&delta), encode(&next.create_update(directory.version(), Scope::Full)));
+            directory = apply_update(Some(&directory), Scope::Full, delta.clone()).unwrap();
+            prop_assert_eq!(delta.replace_records(Vec::new()).len(), BTreeSet::from_iter(indexes).len());
         }
     }
 
@@ -96,7 +126,7 @@ proptest! {
         let mut holders = restored.clone();
         for (upload, version) in upload_order.iter().filter_map(|index| lost.get(*index)).zip(30..) {
             let mut contents = current.contents().clone();
-            contents.merge_branch(upload, &|version| merges.get(&version).copied().unwrap_or(version));
+            contents.merge_branch(upload.contents(), upload.version(), &|version| merges.get(&version).copied().unwrap_or(version));
             merges.insert(version, upload.version());
             holders.extend([upload.clone(), current]);
             current = sign_contents(&create_authority(), contents, version);

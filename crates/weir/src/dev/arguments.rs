@@ -2,9 +2,10 @@
 
 use std::{path::PathBuf, str::FromStr};
 
-use anyhow::{Context, Error, Result, bail};
+use anyhow::{Context, Error, Result, anyhow, bail};
 use clap::{Args, ValueEnum, value_parser};
 use toml::{Table, Value};
+use weir_controller::RoamingTimeout;
 
 use super::plan::{NodeRole, Service};
 use crate::config::value::HostPort;
@@ -42,7 +43,8 @@ pub struct DevArgs {
     /// A service to publish; repeat for more [default: a demo HTTP service]
     #[arg(long = "service", value_name = "NAME=HOST:PORT")]
     pub services: Vec<Service>,
-    /// A setting for every node of a role, such as relay.total_buffer_limit=64MiB or client.log.level=debug
+    /// A setting for every node of a role, such as relay.total_buffer_limit=64MiB or client.log.level=debug,
+    /// or topology.roaming_timeout=5s
     #[arg(long = "set", value_name = "ROLE.KEY=VALUE")]
     pub overrides: Vec<Override>,
 }
@@ -60,10 +62,17 @@ impl FromStr for Service {
 /// One `--set`.
 #[derive(Debug, Clone)]
 pub struct Override {
-    /// `None` for every role.
-    pub role: Option<NodeRole>,
-    /// A configuration file with only this setting.
+    pub target: OverrideTarget,
+    /// A file with only this setting.
     pub table: Table,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum OverrideTarget {
+    /// The configuration of each node of a role.
+    Role(NodeRole),
+    AllRoles,
+    Topology,
 }
 
 impl FromStr for Override {
@@ -72,19 +81,28 @@ impl FromStr for Override {
     fn from_str(text: &str) -> Result<Self> {
         let (key, value) = text.split_once('=').context("expected ROLE.KEY=VALUE")?;
         let (prefix, rest) = key.split_once('.').context("expected ROLE.KEY=VALUE")?;
+        // A string needs no quotes, as the shell would remove them.
+        let value = value.parse().unwrap_or_else(|_| Value::from(value));
+        if prefix == "topology" {
+            if rest != "roaming_timeout" {
+                bail!("unknown key {key:?}: of the topology, only topology.roaming_timeout can be set");
+            }
+            value.clone().try_into::<RoamingTimeout>().map_err(|error| anyhow!("{}", error.message()))?;
+            return Ok(Self { target: OverrideTarget::Topology, table: Table::from_iter([(rest.into(), value)]) });
+        }
         let role = NodeRole::from_str(prefix, false).ok();
         if role.is_none() && !SHARED_TABLES.contains(&prefix) {
-            bail!("unknown role {prefix:?}: expected relay, connector, client or controller, or log or dialer for all");
+            bail!(
+                "unknown role {prefix:?}: expected relay, connector, client or controller, log or dialer for all, or topology"
+            );
         }
         let is_shared = role.is_some() && rest.split_once('.').is_some_and(|(table, _)| SHARED_TABLES.contains(&table));
         let key = if is_shared { rest } else { key };
-        // A string needs no quotes, as the shell would remove them.
-        let value = value.parse().unwrap_or_else(|_| Value::from(value));
         let table: Table = format!("{key} = {value}").parse().ok().with_context(|| format!("invalid key {key:?}"))?;
         let is_set = |[table_name, key]: &&[&str; 2]| table.get(*table_name).is_some_and(|it| it.get(key).is_some());
         if let Some(reserved_key) = RESERVED_KEYS.iter().find(is_set) {
             bail!("`weir dev` sets {} itself", reserved_key.join("."));
         }
-        Ok(Self { role, table })
+        Ok(Self { target: role.map_or(OverrideTarget::AllRoles, OverrideTarget::Role), table })
     }
 }

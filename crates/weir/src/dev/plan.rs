@@ -12,7 +12,7 @@ use serde_json::json;
 use toml::{Table, Value, toml};
 use weir_directory::{Name, StateDirectory};
 
-use super::{DevArgs, ports::PortAllocator};
+use super::{DevArgs, arguments::OverrideTarget, ports::PortAllocator};
 use crate::config::{Config, value::HostPort};
 
 pub const NODES_DIRECTORY: &str = "nodes";
@@ -95,6 +95,8 @@ pub struct Plan {
     pub clients: Vec<ClientAddresses>,
     pub services: Vec<Service>,
     region_count: usize,
+    /// What `--set` adds to the topology file.
+    topology_settings: Table,
     ports: PortAllocator,
 }
 
@@ -109,7 +111,17 @@ impl Plan {
             bail!("--state-dir {} is not valid UTF-8, which JSON requires", directory.display());
         }
         let (region_count, ports) = (args.regions.into(), PortAllocator::new());
-        let mut plan = Self { directory, nodes: Vec::new(), clients: Vec::new(), services, region_count, ports };
+        let topology_overrides = args.overrides.iter().filter(|setting| setting.target == OverrideTarget::Topology);
+        let topology_settings = topology_overrides.flat_map(|setting| setting.table.clone()).collect();
+        let mut plan = Self {
+            directory,
+            nodes: Vec::new(),
+            clients: Vec::new(),
+            services,
+            region_count,
+            topology_settings,
+            ports,
+        };
         let executable = std::env::current_exe().context("cannot find the path of this executable")?;
         for (role, count) in [
             (NodeRole::Controller, 1),
@@ -119,7 +131,8 @@ impl Plan {
         ] {
             for index in 0..count {
                 let mut node = plan.create_node(role, index, &executable)?;
-                for setting in args.overrides.iter().filter(|setting| setting.role.is_none_or(|it| it == role)) {
+                let targets = [OverrideTarget::Role(role), OverrideTarget::AllRoles];
+                for setting in args.overrides.iter().filter(|setting| targets.contains(&setting.target)) {
                     merge_tables(&mut node.settings, setting.table.clone());
                 }
                 if index == 0 {
@@ -196,14 +209,16 @@ impl Plan {
             relays.map(|(node, region)| json!({"name": node.name, "region": region, "addresses": [node.listen]}));
         let connectors: Vec<_> = self.select_nodes(NodeRole::Connector).map(|node| &node.name).collect();
         let services = self.services.iter().map(|it| json!({"name": it.name, "site": SITE, "port": it.port}));
-        Ok(toml::to_string(&json!({
+        let mut topology = Table::try_from(json!({
             "regions": regions,
             "groups": [GROUP],
             "relay": relays.collect::<Vec<_>>(),
             "site": [{"name": SITE, "connectors": connectors}],
             "service": services.collect::<Vec<_>>(),
             "policy": [{"groups": [GROUP], "sites": [SITE]}],
-        }))?)
+        }))?;
+        topology.extend(self.topology_settings.clone());
+        Ok(topology.to_string())
     }
 
     pub fn get_topology_path(&self) -> PathBuf {

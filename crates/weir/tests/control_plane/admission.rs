@@ -1,6 +1,6 @@
 //! Each invalid peer is refused, and the node that refuses it logs why.
 
-use weir_directory::{AdmissionError, Authority, Identity, Role, SigningKey};
+use weir_directory::{AdmissionError, Authority, Credential, Identity, Role, Signed, SigningKey};
 use weir_proto::wire::{CloseReason, PROTOCOL_VERSION, Reason, Violation};
 
 use crate::{
@@ -23,7 +23,9 @@ fn missing_forged_expired_and_borrowed_credentials_are_refused_with_a_logged_rea
 
     let foreign = Authority::new(SigningKey::from([7; 32]), Vec::new()).sign_credential(valid.credential().clone());
     let mut extended = valid.clone();
-    extended.signed_credential.credential.expires_at += 1;
+    let signed = &mut extended.signed_credential.credential;
+    let later = Credential { expires_at: signed.expires_at + 1, ..valid.credential().clone() };
+    *signed = Signed::from_value(later, signed.signature());
     let borrowed = network.get_node("client-1").load_identity().signed_credential;
     let cases = [
         (Identity { signed_credential: foreign, ..valid.clone() }, AdmissionError::InvalidSignature),
@@ -52,8 +54,9 @@ fn client_cannot_act_as_a_relay_or_connector() {
     let valid = client.load_identity();
     for (role, name) in [(Role::Relay, "relay-1"), (Role::Connector, CONNECTOR)] {
         let mut edited = valid.clone();
-        let credential = &mut edited.signed_credential.credential;
-        (credential.role, credential.name) = (role, name.parse().unwrap());
+        let credential = Credential { role, name: name.parse().unwrap(), ..valid.credential().clone() };
+        edited.signed_credential.credential =
+            Signed::from_value(credential, valid.signed_credential.credential.signature());
         let signed_credential = network.get_node(name).load_identity().signed_credential;
         for (identity, error) in [
             (network.reissue_identity(&edited, |_| {}), AdmissionError::NotListed),

@@ -29,11 +29,24 @@ const CLIENTS_PER_PROCESS: usize = 2500;
 
 /// The clients of one process.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ClientBundle {
+pub(crate) struct ClientBundle<I = Identity> {
     pub topology: Topology,
     pub region_index: usize,
     pub first_client_index: usize,
-    pub identities: Vec<Identity>,
+    pub identities: Vec<I>,
+}
+
+pub(crate) type Format1Bundle = ClientBundle<weir_directory::migration::Identity>;
+
+impl From<Format1Bundle> for ClientBundle {
+    fn from(ClientBundle { topology, region_index, first_client_index, identities }: Format1Bundle) -> Self {
+        Self {
+            topology,
+            region_index,
+            first_client_index,
+            identities: identities.into_iter().map(Into::into).collect(),
+        }
+    }
 }
 
 /// Nodes are listed with the index of their region.

@@ -16,7 +16,9 @@ fn list_bad_identities(simulation: &Simulation, host: HostId) -> Vec<(Identity, 
         ..valid.clone()
     };
     let mut altered = valid.clone();
-    altered.signed_credential.credential.expires_at += 1;
+    let signed = &mut altered.signed_credential.credential;
+    let later = Credential { expires_at: signed.expires_at + 1, ..valid.credential().clone() };
+    *signed = weir_directory::Signed::from_value(later, signed.signature());
     let other_host = simulation.topology().select_hosts(Role::Client)[0];
     let stolen = enrollment.get_identity(other_host).signed_credential.clone();
     let expired = Credential { expires_at: credential.issued_at, ..credential.clone() };
