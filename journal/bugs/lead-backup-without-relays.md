@@ -21,3 +21,5 @@ Three tests of `audit` and two of `recovery` restore a network without relays. T
 **Rerun.** On real processes, `list` showed a revoked technician as enrolled before the fix. It is now refused until the relays return.
 
 **Cost.** A network without an enrolled relay needs `skip-catch-up` after a restoration onto a new disk. A further replica's first start has the same files, so it also waits while no other replica runs. On real processes, starting the first replica and `skip-catch-up` each end that wait.
+
+**A second look.** `weir admin recover` ([state-69](state-69.md)) does not help, because the image has a database. Serving only the commands that enroll a relay, until one has enrolled, was examined and not built. Those commands are `apply` and `invite`, so an admin who was revoked after the image could still enroll a relay of their own, which ends the wait. It would also refuse the documented `sync` before the first relay. No evidence on that disk separates the image from a restart.

@@ -1,6 +1,6 @@
 # state-69: a replica without `controller.database` serves from its own SQLite file
 
-Status: partly fixed
+Status: fixed
 
 Found by a model tester of the operator's tools.
 
@@ -10,10 +10,8 @@ Found by a model tester of the operator's tools.
 
 **Fix.** A replica that starts on PostgreSQL creates `uses-postgresql` in its state directory. With that file and without `controller.database`, it refuses to start, before it creates a SQLite file. A start with an explicit `sqlite://` URL removes the marker.
 
-**Still open.** A replica whose disk has never started on PostgreSQL with this release, such as a new one that lacks the setting from the outset. It has only `network-key`, exactly like the documented recovery from a lost database, and replicas know each other only through the database.
+That left a replica on a new disk, which has only `network-key`, exactly like the documented recovery from a lost database. So a start now creates no database at all, neither a SQLite file nor the tables of PostgreSQL. `init` does, and the new `weir admin recover`. The marker stays for a `controller.db` that is left from before a move to PostgreSQL.
 
-**Test.** `replicas::replica_that_lost_its_database_setting_refuses_to_start` of weir-controller, which was not itself run without the fix. `known_issues::replica_without_its_database_setting_does_not_serve_beside_another` now deletes the marker, and stays an expected failure.
+**Test.** `replicas::replica_creates_no_database_by_itself` of weir-controller.
 
-**Rerun.** `separate_databases.py` fails without the fix and holds with it, as does `control=1`.
-
-**Cost.** One empty file, which a deliberate move from PostgreSQL to the default SQLite file must delete.
+**Cost.** A recovery from `network-key` alone needs one more command.

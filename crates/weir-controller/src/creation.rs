@@ -1,10 +1,11 @@
-//! Creates a network.
+//! Creates a network, or a new database for one.
 
 use weir_directory::StateDirectory;
 
 use crate::{
     config::ControllerConfig,
     controller::{Controller, LOCAL_ACTOR},
+    database::{Database, check_database_setting},
     error::Error,
     key_file::{FILE_NAME, KeyFile},
     topology::check_addresses,
@@ -18,6 +19,26 @@ impl Controller {
         addresses: Vec<String>,
     ) -> Result<Self, Error> {
         Self::create_network_with(config, state_directory, addresses, || Ok(())).await
+    }
+
+    /// Creates an empty database for the network of `network-key`. A controller that starts on it waits for the relays'
+    /// directory.
+    pub async fn create_recovery_database(
+        config: ControllerConfig,
+        state_directory: StateDirectory,
+    ) -> Result<(), Error> {
+        config.validate()?;
+        check_database_setting(&config, &state_directory)?;
+        KeyFile::load(&state_directory)?;
+        // An existing database is not migrated, since replicas of an earlier release may be using it.
+        let stored = Database::connect(&config, &state_directory).await?;
+        let query = sqlx::query("SELECT 1 FROM network WHERE directory_version > 0");
+        let has_network = matches!(query.fetch_optional(&stored.pool).await, Ok(Some(_)));
+        stored.pool.close().await;
+        if has_network {
+            return Err(Error::NetworkExists("the database".into()));
+        }
+        Database::create(&config, &state_directory).await
     }
 
     /// `save_admin` runs once `network-key` exists. If it or the commit fails, no network has been created.
@@ -34,6 +55,8 @@ impl Controller {
                 return Err(result.err().unwrap_or(Error::NetworkExists(state_directory.path().display().to_string())));
             }
         }
+        config.validate()?;
+        Database::create(&config, &state_directory).await?;
         let key_file = KeyFile::generate(addresses);
         let controller = match Self::connect(config, state_directory, key_file.clone()).await {
             Err(Error::WrongNetwork) => return Err(Error::NetworkExists("the database".into())),

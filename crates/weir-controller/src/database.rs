@@ -54,8 +54,8 @@ pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Rows per statement.
 const BATCH_SIZE: usize = 128;
 
-/// Refuses the default SQLite file to a replica of a PostgreSQL database. It would take the file for a lost database,
-/// and diverge from the other replicas.
+/// Refuses the default SQLite file to a replica of a PostgreSQL database. The file may be left from before the move, and
+/// the replica would diverge from the others.
 pub(crate) fn check_database_setting(config: &ControllerConfig, state_directory: &StateDirectory) -> Result<(), Error> {
     let path = state_directory.path().join(POSTGRESQL_MARKER_FILE);
     if config.database.is_none() && path.exists() {
@@ -81,9 +81,32 @@ pub(crate) struct Database {
 }
 
 impl Database {
-    /// Connects and brings the schema up to date.
-    pub async fn open(config: &ControllerConfig, state_directory: &StateDirectory) -> Result<Self, Error> {
+    /// Creates the SQLite file and the tables, unless they exist. Only `init` and `recover` may do so: a replica that
+    /// took a missing database for a lost one would serve beside the others.
+    pub async fn create(config: &ControllerConfig, state_directory: &StateDirectory) -> Result<(), Error> {
         let database = Self::connect(config, state_directory).await?;
+        let result = database.preempt_writers_after(STALL_TIMEOUT, database.migrate_schema(config)).await;
+        database.pool.close().await;
+        result
+    }
+
+    /// Connects to a database that [`Self::create`] has made, and brings its schema up to date.
+    pub async fn open(config: &ControllerConfig, state_directory: &StateDirectory) -> Result<Self, Error> {
+        if let DatabaseLocation::Sqlite(path) = config.locate_database()? {
+            let path = path.unwrap_or(state_directory.path().join(SQLITE_FILE));
+            if !path.try_exists().map_err(Error::from_io(format!("cannot access {}", path.display())))? {
+                return Err(Error::NoDatabase(format!("the database {} does not exist", path.display())));
+            }
+        }
+        let database = Self::connect(config, state_directory).await?;
+        let statement = match database.is_sqlite {
+            true => "SELECT 1 FROM sqlite_master WHERE name = 'network'",
+            false => "SELECT 1 WHERE to_regclass('network') IS NOT NULL",
+        };
+        if sqlx::query(statement).fetch_optional(&database.pool).await?.is_none() {
+            database.pool.close().await;
+            return Err(Error::NoDatabase("the database has none of the controller's tables".into()));
+        }
         database.preempt_writers_after(STALL_TIMEOUT, database.migrate_schema(config)).await?;
         Ok(database)
     }

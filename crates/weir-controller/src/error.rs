@@ -14,6 +14,11 @@ pub enum Error {
     NoNetwork(PathBuf),
     #[error("a network already exists in {0}")]
     NetworkExists(String),
+    #[error(
+        "{0}; if the network has a database, set controller.database to it or restore its backup; only if it is lost, \
+         stop every replica and run `weir admin recover`"
+    )]
+    NoDatabase(String),
     #[error("the database belongs to a network other than that of `network-key`")]
     WrongNetwork,
     #[error(

@@ -99,6 +99,8 @@ pub enum AdminCommand {
     },
     /// Save a consistent copy of the SQLite database
     Backup { file: PathBuf },
+    /// Create an empty database for this machine's `network-key`, when the network's database is lost
+    Recover,
     /// Let a started controller answer although too few relays have reported
     SkipCatchUp,
 }

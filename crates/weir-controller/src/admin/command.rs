@@ -64,7 +64,7 @@ pub struct AdminConfig {
 #[derive(Debug, Clone)]
 pub struct AdminContext {
     pub admin: AdminConfig,
-    /// Only `init` uses it.
+    /// For the commands that use the database or `network-key` directly.
     pub controller: ControllerConfig,
     pub state_directory: StateDirectory,
     pub dialer: Dialer,
@@ -113,6 +113,7 @@ impl AdminRun<'_> {
     async fn execute_command(&mut self, command: AdminCommand) -> Result<String, Error> {
         let (request, confirmation) = match command {
             AdminCommand::Init { addresses, name } => return self.create_network(addresses, name).await,
+            AdminCommand::Recover => return self.create_recovery_database().await,
             AdminCommand::Apply { file, approval } => return self.apply_file(&file, approval).await,
             AdminCommand::Invite(args) => return self.invite(args).await,
             AdminCommand::Sync(args) => return self.sync_staff(args).await,
@@ -198,6 +199,16 @@ impl AdminRun<'_> {
         result?.close().await;
         let key_path = state_directory.path().join(key_file::FILE_NAME);
         Ok(self.confirm_file(&format!("Created the network. Back up {}.\nAdmin credential", key_path.display()), &path))
+    }
+
+    async fn create_recovery_database(&self) -> Result<String, Error> {
+        let AdminContext { controller, state_directory, .. } = self.context;
+        Controller::create_recovery_database(controller.clone(), state_directory.clone()).await?;
+        Ok(if self.is_json {
+            format_json(&json!({ "is_created": true }))
+        } else {
+            "Created an empty database. Start the controller, which recovers the directory from the relays.\n".into()
+        })
     }
 
     async fn create_skip_request(&self) -> Result<AdminRequest, Error> {

@@ -2,7 +2,6 @@
 
 use std::{fs, time::Duration};
 
-use tokio::time::timeout;
 use weir_directory::Authority;
 
 use crate::{
@@ -84,32 +83,6 @@ async fn offline_admin_gets_no_invited_name_without_the_database() {
     context.controller.database = Some(format!("sqlite://{}", network.get_path("absent.db").display()));
     let result = network.run_admin_as(&context, "add-admin bo --offline --output @new").await;
     assert!(result.is_err(), "a technician's name gets an admin credential");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the replica serves from its own database")]
-async fn replica_without_its_database_setting_does_not_serve_beside_another() {
-    let database = PostgreSql::start(reserve_address());
-    let mut network = Network::start_with(2, |config| config.database = Some(database.get_url())).await;
-    let (mut relay, mut context) = (network.add_node("relay-0").await, network.create_admin_context());
-    network.stop_replica(1).await;
-    // As on a new disk.
-    fs::remove_file(network.get_path("replica-1/uses-postgresql")).unwrap();
-    network.config.database = None;
-    network.start_replica(1).await;
-    context.admin.controllers = vec![network.addresses[1].to_string()];
-    let wait_until_served = async {
-        loop {
-            let _ = relay.poll_directory(Duration::from_secs(1)).await;
-            if network.run_admin_as(&context, "list").await.is_ok() {
-                break;
-            }
-        }
-    };
-    assert!(
-        timeout(Duration::from_secs(120), wait_until_served).await.is_err(),
-        "the replica serves from its own database"
-    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -26,8 +26,11 @@ fn create_context_for_replica(network: &Network, index: usize) -> AdminContext {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn replica_that_lost_its_database_setting_refuses_to_start() {
-    let (mut network, _database) = start_replicas().await;
+async fn replica_creates_no_database_by_itself() {
+    let (mut network, database) = start_replicas().await;
+    let copy_path = network.get_path("replica-0/published-directory");
+    let has_relay = async || std::fs::read(&copy_path).is_ok_and(|bytes| bytes.windows(7).any(|it| it == b"relay-0"));
+    wait_until("the replica saves the topology", has_relay).await;
     network.stop_replica(1).await;
     let config = ControllerConfig { listen: network.addresses[1], database: None, ..network.config.clone() };
     let result = Server::bind(config, network.get_state_directory("replica-1"), Metrics::default()).await;
@@ -36,12 +39,24 @@ async fn replica_that_lost_its_database_setting_refuses_to_start() {
     let sqlite_path = network.get_path("replica-1/controller.db");
     assert!(!sqlite_path.exists());
 
-    // An explicit SQLite URL is accepted, and so is the default after it.
-    for database in [network.config.database.clone(), Some(format!("sqlite://{}", sqlite_path.display())), None] {
-        network.config.database = database;
-        network.start_replica(1).await;
-        network.stop_replica(1).await;
+    // As on a new disk.
+    std::fs::remove_file(network.get_path("replica-1/uses-postgresql")).unwrap();
+    database.execute_sql("CREATE DATABASE other");
+    let other_url = format!("{}?dbname=other", database.get_url());
+    for url in [None, Some(format!("sqlite://{}", sqlite_path.display())), Some(other_url.clone())] {
+        let config = ControllerConfig { listen: network.addresses[1], database: url, ..network.config.clone() };
+        let result = Server::bind(config, network.get_state_directory("replica-1"), Metrics::default()).await;
+        let error = result.err().expect("the replica creates a database").to_string();
+        assert!(error.contains("set controller.database") && error.contains("`weir admin recover`"), "{error}");
+        assert!(!sqlite_path.exists());
     }
+
+    assert!(network.run_admin("recover").await.unwrap_err().contains("already exists in the database"));
+    network.stop_replica(0).await;
+    network.config.database = Some(other_url);
+    network.run_admin("recover").await.unwrap();
+    network.start_replica(0).await;
+    assert!(network.run_admin("topology").await.unwrap().contains("relay-0"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

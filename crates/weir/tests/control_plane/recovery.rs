@@ -306,6 +306,9 @@ fn controller_with_an_old_or_empty_database_catches_up_before_it_renews() {
     for has_database in [true, false] {
         let should_keep = |file: &str| has_database || ["network-key", "admin-credential"].contains(&file);
         restore_snapshot(network.get_node(CONTROLLER), &snapshot, should_keep);
+        if !has_database {
+            read_output(&mut network.get_node(CONTROLLER).create_command(&["admin", "recover"]));
+        }
         network.restart_node(CONTROLLER);
         let error = wait_for_value("the controller gives a final answer", || {
             let result = runtime.block_on(weir_enrollment::renew_identity(&dialer, &revoked_state));

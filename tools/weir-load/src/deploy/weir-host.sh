@@ -100,13 +100,14 @@ stop_nodes() {
 
 reset_state() {
   (($# > 0)) || print_usage
-  select_nodes "$@" | while read -r name _; do
+  select_nodes "$@" | while read -r name role _; do
     [[ -d $files/$name/state ]] || continue
     if get_pid "$name" >/dev/null; then echo "weir-host: $name is running" >&2; exit 1; fi
     rm -rf "${data:?}/$name"
     copy_state "$name"
     [[ $command == revert ]] || find "$data/$name/state" -type f \
       ! -name identity ! -name network-key ! -name admin-credential -delete
+    if [[ $command == wipe && $role == controller ]]; then weir admin recover --config "$data/$name/weir.toml"; fi
   done
 }
 

@@ -136,7 +136,15 @@ fn replace_state(node: &Node, disk: Disk, fault_name: &str) -> Result<()> {
             fs::remove_file(entry.path())?;
         }
     }
-    if disk == Disk::Old { copy_directory(&state.with_extension(fault_name), &state) } else { Ok(()) }
+    if disk == Disk::Old {
+        return copy_directory(&state.with_extension(fault_name), &state);
+    }
+    if node.role == "controller" {
+        let mut command = Command::new(&node.command[0]);
+        let status = command.args(["admin", "recover", "--config"]).args(&node.config).stdout(io::stderr()).status()?;
+        ensure!(status.success(), "`weir admin recover` failed for {}: {status}", node.name);
+    }
+    Ok(())
 }
 
 /// Runs a busy loop on each of the node's CPUs until `end`, with the weight that leaves one thread `share` of a CPU.

@@ -181,6 +181,8 @@ impl Network {
         }
         if let Some(backup) = backup {
             fs::copy(self.get_path(backup), self.get_path("replica-0/controller.db")).unwrap();
+        } else {
+            self.run_admin("recover").await.unwrap();
         }
         self.start_replica(0).await;
     }
