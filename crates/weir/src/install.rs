@@ -31,7 +31,7 @@ pub enum InstallCommand {
 pub async fn run_command(command: InstallCommand, config: &Config) -> Result<()> {
     let InstallCommand::Install = command else { return uninstall_service() };
     let state_directory = config.get_state_directory()?;
-    ensure!(state_directory.load_identity()?.is_some(), "this computer is not enrolled; run `weir enroll TOKEN` first");
+    ensure!(state_directory.load_identity()?.is_some(), "this computer is not enrolled; run `weir enroll` first");
     let mut arguments = vec![format_path(env::current_exe()?)?, "client".into()];
     if let Some(path) = &config.path {
         arguments.extend(["--config".into(), format_path(std::path::absolute(path)?)?]);

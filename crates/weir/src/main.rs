@@ -3,6 +3,7 @@
 mod config;
 #[cfg(feature = "server")]
 mod dev;
+mod enroll;
 mod forward;
 mod http;
 mod install;
@@ -18,7 +19,6 @@ use std::{
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
-use weir_directory::Role;
 use weir_local::ControlClient;
 
 use crate::config::Config;
@@ -41,7 +41,8 @@ enum Command {
     Dev(dev::DevArgs),
     /// Join a network with a token from its admin
     Enroll {
-        token: String,
+        /// Without it, the token is read from standard input, which other users cannot see
+        token: Option<String>,
         /// Replace an identity of another name or network
         #[arg(long)]
         replace: bool,
@@ -93,7 +94,7 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
     match command {
         #[cfg(feature = "server")]
         Command::Dev(args) => run_single_threaded(dev::run_network(args))?,
-        Command::Enroll { token, replace } => run_single_threaded(enroll_node(load_config()?, &token, replace))?,
+        Command::Enroll { token, replace } => run_single_threaded(enroll::enroll_node(load_config()?, token, replace))?,
         Command::Client { command: None } => run_single_threaded(node::run_client(load_config()?))?,
         Command::Client { command: Some(command) } => {
             run_single_threaded(install::run_command(command, &load_config()?))?
@@ -155,29 +156,6 @@ fn run_command(CommandLine { config: config_path, command }: CommandLine) -> Res
         }
     }
     Ok(ExitCode::SUCCESS)
-}
-
-async fn enroll_node(config: Config, token: &str, should_replace: bool) -> Result<()> {
-    let (dialer, state_directory) = (config.create_dialer()?, config.get_state_directory()?);
-    let previous = state_directory.load_identity().ok().flatten();
-    let identity = if should_replace {
-        weir_enrollment::replace_identity(&dialer, token, &state_directory).await?
-    } else {
-        weir_enrollment::enroll(&dialer, token, &state_directory).await?
-    };
-    let role: Role = identity.credential().role;
-    let config_option = config.path.map(|path| format!(" --config {}", path.display())).unwrap_or_default();
-    println!("Enrolled the {role} {}. Its keys are in {}.", identity.name(), state_directory.path().display());
-    let is_same_network = previous.is_some_and(|it| it.chain.root() == identity.chain.root()) && role == Role::Client;
-    match ControlClient::locate(&state_directory) {
-        // A status request makes the client read its identity again.
-        Ok(control) if is_same_network && control.get_status().await.is_ok() => {
-            println!("The running client now uses it.")
-        }
-        Ok(_) if !is_same_network => println!("Restart the running client to use it."),
-        _ => println!("Start it with: weir {role}{config_option}"),
-    }
-    Ok(())
 }
 
 fn run_single_threaded<T>(task: impl Future<Output = Result<T>>) -> Result<T> {

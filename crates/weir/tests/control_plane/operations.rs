@@ -1,4 +1,4 @@
-//! Follows `docs/operations.md`: runs each code block, unedited but for `TOKEN`, on the hosts that it names.
+//! Follows `docs/operations.md`: runs each code block, unedited but for the input of `weir enroll`, on the hosts that it names.
 //!
 //! Each host has its own network, `/etc` and `/var`. `systemctl` and `scp` are stand-ins.
 
@@ -164,7 +164,8 @@ impl Deployment {
                 fields.find(|field| field.starts_with("weir1")).map(String::from)
             };
             let token = self.transcript.lines().find_map(find_token).unwrap_or_default();
-            let output = self.run_script(host, step.user_or_path, &step.text.replace("TOKEN", &token));
+            let script = step.text.replace("weir enroll\n", &format!("echo {token} | weir enroll\n"));
+            let output = self.run_script(host, step.user_or_path, &script);
             self.transcript += &output;
         }
     }
