@@ -33,7 +33,7 @@ impl Server {
         let (mut message_type, mut stream) = send_startup(self.connect().await?).await?;
         // `pg_hba.conf` may admit only plaintext. With a root certificate, TLS is required of a server that offers it.
         if message_type == ERROR_RESPONSE && self.tls.mode == TlsMode::Prefer && self.tls.root_file.is_none() {
-            let plaintext = send_startup(self.connect_with_mode(TlsMode::Disable).await?).await?;
+            let plaintext = send_startup(self.connect_with_tls(false).await?).await?;
             if plaintext.0 != ERROR_RESPONSE {
                 (message_type, stream) = plaintext;
             }
@@ -42,23 +42,28 @@ impl Server {
     }
 
     pub(super) async fn connect(&self) -> io::Result<Box<dyn Stream>> {
-        self.connect_with_mode(self.tls.mode).await
+        self.connect_with_tls(true).await
     }
 
-    async fn connect_with_mode(&self, mode: TlsMode) -> io::Result<Box<dyn Stream>> {
+    /// Without `should_try_tls`, a server that may be reached in plaintext is not asked for TLS.
+    async fn connect_with_tls(&self, should_try_tls: bool) -> io::Result<Box<dyn Stream>> {
         let addresses =
             timeout(self.connect_timeout, lookup_host((self.address.as_str(), self.port))).await??.collect();
-        self.connect_to_first(addresses, mode).await
+        self.connect_to_first(addresses, should_try_tls).await
     }
 
     /// Each address gets the whole `connect_timeout`.
-    async fn connect_to_first(&self, mut addresses: Vec<SocketAddr>, mode: TlsMode) -> io::Result<Box<dyn Stream>> {
+    async fn connect_to_first(
+        &self,
+        mut addresses: Vec<SocketAddr>,
+        should_try_tls: bool,
+    ) -> io::Result<Box<dyn Stream>> {
         let get_failed = || self.failed_addresses.lock().unwrap_or_else(PoisonError::into_inner);
         get_failed().retain(|address| addresses.contains(address));
         addresses.sort_by_cached_key(|address| get_failed().contains(address));
         let mut error = io::Error::other("the host name has no address");
         for address in addresses {
-            match timeout(self.connect_timeout, self.connect_to_address(address, mode)).await {
+            match timeout(self.connect_timeout, self.connect_to_address(address, should_try_tls)).await {
                 Ok(Ok(stream)) => {
                     get_failed().remove(&address);
                     return Ok(stream);
@@ -71,10 +76,11 @@ impl Server {
         Err(error)
     }
 
-    async fn connect_to_address(&self, address: SocketAddr, mode: TlsMode) -> io::Result<Box<dyn Stream>> {
+    async fn connect_to_address(&self, address: SocketAddr, should_try_tls: bool) -> io::Result<Box<dyn Stream>> {
+        let mode = self.tls.select_mode(address.ip()).map_err(io::Error::other)?;
         let mut stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
-        if mode == TlsMode::Disable {
+        if mode == TlsMode::Disable || (mode == TlsMode::Prefer && !should_try_tls) {
             return Ok(Box::new(stream));
         }
         let connector = self.tls.create_connector().map_err(io::Error::other)?;
@@ -123,6 +129,25 @@ mod tests {
         }
     }
 
+    #[test]
+    fn other_host_needs_verified_tls_or_an_explicit_disable() {
+        let select_mode = |query: &str, address: &str| {
+            let url = PostgreSqlUrl::parse(&format!("postgres://database.example/weir?{query}"), |_| None).unwrap();
+            url.server.unwrap().tls.select_mode(address.parse().unwrap()).ok()
+        };
+        for (query, loopback_mode, remote_mode) in [
+            ("", TlsMode::Prefer, None),
+            ("sslmode=prefer", TlsMode::Prefer, None),
+            ("sslmode=require", TlsMode::Require, None),
+            ("sslmode=disable", TlsMode::Disable, Some(TlsMode::Disable)),
+            ("sslrootcert=root.crt", TlsMode::Prefer, Some(TlsMode::Require)),
+            ("sslrootcert=system", TlsMode::VerifyFull, Some(TlsMode::VerifyFull)),
+        ] {
+            assert_eq!(["127.0.1.1", "::1"].map(|it| select_mode(query, it)), [Some(loopback_mode); 2], "{query}");
+            assert_eq!(["192.0.2.1", "2001:db8::1"].map(|it| select_mode(query, it)), [remote_mode; 2], "{query}");
+        }
+    }
+
     #[tokio::test]
     async fn silent_address_does_not_hide_the_next_one() {
         let [silent, answering] =
@@ -134,6 +159,6 @@ mod tests {
             stream.write_u8(b'N').await
         });
         let server = PostgreSqlUrl::parse("postgres://database.example/weir", |_| None).unwrap().server.unwrap();
-        assert!(server.connect_to_first(addresses, TlsMode::Prefer).await.is_ok());
+        assert!(server.connect_to_first(addresses, true).await.is_ok());
     }
 }

@@ -1,6 +1,6 @@
 //! TLS to the server, with the checks of libpq's `sslmode`.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{net::IpAddr, path::PathBuf, sync::Arc};
 
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
@@ -58,16 +58,35 @@ impl TlsSettings {
         Ok(TlsConnector::from(Arc::new(config)))
     }
 
+    /// Returns the mode for a server at `address`. On the way to another host, anyone could pose as the server and learn
+    /// the password, so only an explicit `disable` waives the verification.
+    pub fn select_mode(&self, address: IpAddr) -> Result<TlsMode, &'static str> {
+        if self.mode == TlsMode::Disable || address.to_canonical().is_loopback() {
+            return Ok(self.mode);
+        }
+        if self.root_file.is_none() && !self.has_system_roots {
+            return Err(
+                "a database on another host needs verified TLS; append ?sslmode=verify-full&sslrootcert=FILE to \
+                        controller.database, or ?sslmode=disable if the network between them is trusted",
+            );
+        }
+        Ok(self.mode.max(TlsMode::Require))
+    }
+
     fn load_roots(&self) -> Result<Option<Roots>, String> {
-        let certificates = match &self.root_file {
+        let mut certificates = match &self.root_file {
             Some(path) => load_certificates(path)?,
             None if self.has_system_roots => rustls_native_certs::load_native_certs().certs,
             None => return Ok(None),
         };
+        // A trust anchor of the web PKI has no validity period, and libpq checks the root's.
+        certificates.retain(|root| parse_certificate(root).is_ok_and(|it| it.validity().is_valid()));
         let mut store = RootCertStore::empty();
         store.add_parsable_certificates(certificates.clone());
         if store.is_empty() {
-            return Err("sslrootcert holds no usable certificate".into());
+            return Err(
+                "sslrootcert holds no usable certificate, or only ones that have expired or are not yet valid".into()
+            );
         }
         Ok(Some(Roots { store, certificates }))
     }

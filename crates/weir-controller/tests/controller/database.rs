@@ -31,15 +31,19 @@ async fn server_certificate_is_checked_as_libpq_does() {
     };
     assert!(get_error("database.test", "sslmode=require").await.unwrap().contains("does not offer TLS"));
 
-    let [other_issuer, issuer] = [(); 2].map(|()| {
+    let create_issuer = |key: &KeyPair, last_year| {
         let mut parameters = CertificateParams::default();
         parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap()
-    });
+        parameters.not_after = rcgen::date_time_ymd(last_year, 1, 1);
+        CertifiedIssuer::self_signed(parameters, KeyPair::from_pem(&key.serialize_pem()).unwrap()).unwrap()
+    };
+    let [other_issuer, issuer] = [(); 2].map(|()| create_issuer(&KeyPair::generate().unwrap(), 4000));
+    let expired_issuer = create_issuer(issuer.key(), 2020);
     let key = KeyPair::generate().unwrap();
     let certificate = CertificateParams::new(["database.test".into()]).unwrap().signed_by(&key, &issuer).unwrap();
     database.enable_tls(&certificate.pem(), &key.serialize_pem());
-    let [other_root, root] = [("other.pem", other_issuer), ("root.pem", issuer)].map(|(name, issuer)| {
+    let issuers = [("other.pem", other_issuer), ("root.pem", issuer), ("expired.pem", expired_issuer)];
+    let [other_root, root, expired_root] = issuers.map(|(name, issuer)| {
         std::fs::write(directory.path().join(name), issuer.pem()).unwrap();
         directory.path().join(name).display().to_string()
     });
@@ -51,6 +55,7 @@ async fn server_certificate_is_checked_as_libpq_does() {
         ("other.test", format!("sslmode=verify-ca&sslrootcert={root}"), true),
         ("other.test", format!("sslmode=verify-full&sslrootcert={root}"), false),
         ("database.test", format!("sslmode=verify-full&sslrootcert={root}"), true),
+        ("database.test", format!("sslmode=verify-full&sslrootcert={expired_root}"), false),
         ("database.test", "sslrootcert=system".into(), false),
     ] {
         let error = get_error(host, &query).await;

@@ -41,7 +41,11 @@ const START_POSTGRESQL: &str = r#"
 chown postgres /var/lib/postgresql
 install -d -o postgres /run/postgresql
 version=$(ls /usr/lib/postgresql | sort -n | tail -n 1)
-pg_createcluster --port 5432 --pgoption "listen_addresses=*" --pgoption ssl=off "$version" main -- --no-sync
+cd /etc/postgresql
+openssl req -new -x509 -nodes -subj /CN=database.example.com -out root.crt -keyout server.key
+chown postgres server.key
+pg_createcluster --port 5432 --pgoption "listen_addresses=*" --pgoption ssl=on --pgoption "ssl_cert_file=$PWD/root.crt" \
+  --pgoption "ssl_key_file=$PWD/server.key" "$version" main -- --no-sync
 echo 'host weir weir all scram-sha-256' >> "/etc/postgresql/$version/main/pg_hba.conf"
 pg_ctlcluster "$version" main start
 "#;
