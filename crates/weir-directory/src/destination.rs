@@ -193,6 +193,23 @@ mod tests {
     }
 
     #[test]
+    fn stream_is_outdated_if_its_host_has_left_a_service_that_does_not_keep_streams() {
+        let directory = create_directory(&[("web", 81, &["kept:80"]), ("shell", 22, &[]), ("new", 80, &["web:80"])]);
+        for (destination, service, expected) in [
+            ("kept:80", "web", false),
+            ("web.weir:8080", "web", false),
+            ("web:8080", "web", false),
+            ("web:80", "web", true),
+            ("removed:80", "web", true),
+            ("removed:22", "web", false),
+            ("removed:2222", "shell", false),
+        ] {
+            let is_outdated = directory.is_stream_outdated(&destination.parse().unwrap(), &service.parse().unwrap());
+            assert_eq!(is_outdated, expected, "{destination}");
+        }
+    }
+
+    #[test]
     fn addresses_and_malformed_names_are_refused() {
         for text in ["127.0.0.1", "127.0.0.1:80", "::1", "[::1]", "[::1]:80"] {
             assert_eq!(text.parse::<Destination>(), Err(DestinationError::IpAddress), "{text}");

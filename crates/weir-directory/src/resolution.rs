@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 
 use crate::{DOMAIN_SUFFIX, Destination, Directory, Name};
 
+/// SSH, Telnet, SMB, RTSP, RDP and VNC. Their connections are users' sessions, and no pool reuses them for later requests.
+const SESSION_PORTS: [u16; 6] = [22, 23, 445, 554, 3389, 5900];
+
 pub(crate) type HostIndex = BTreeMap<String, Vec<(Name, Destination)>>;
 
 impl Destination {
@@ -38,5 +41,15 @@ impl Directory {
         let lists_host = || self.get_host_entries(destination.host()).iter().any(|(name, _)| name == service);
         self.resolve_destination(destination)
             .map_or_else(|| destination.port.is_none() && lists_host(), |it| it == *service)
+    }
+
+    /// Whether a stream that was opened to `service` by `destination` must carry no further request, because that name
+    /// now means something else. A change of the service's own port does not count.
+    pub fn is_stream_outdated(&self, destination: &Destination, service: &Name) -> bool {
+        let Some(entry) = self.contents.services.get(service.as_str()) else { return true };
+        let has_session_port = destination.port.iter().chain([&entry.port]).any(|port| SESSION_PORTS.contains(port));
+        let is_own_name = destination.to_service_name().as_ref() == Some(service)
+            && !matches!(self.find_host(destination), Ok(Some(_)));
+        !(entry.keep_streams.unwrap_or(has_session_port) || is_own_name || self.is_destination_of(destination, service))
     }
 }

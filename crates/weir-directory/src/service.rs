@@ -17,12 +17,14 @@ pub struct Service {
     pub hosts: Vec<Destination>,
     /// Replaces the network's value for the service's streams.
     pub roaming_timeout: Option<Duration>,
+    /// Whether open streams outlast the move of the host that they were opened by. `None` leaves that to the port.
+    pub keep_streams: Option<bool>,
 }
 
 impl Service {
     /// Creates a service that has no optional field.
     pub fn new(site: Name, port: u16, allowed_groups: Vec<GroupId>) -> Self {
-        Self { site, port, allowed_groups, hosts: Vec::new(), roaming_timeout: None }
+        Self { site, port, allowed_groups, hosts: Vec::new(), roaming_timeout: None, keep_streams: None }
     }
 }
 

@@ -54,6 +54,7 @@ struct ServiceEntry {
     port: NonZeroU16,
     #[serde(default)]
     hosts: Vec<Spanned<Destination>>,
+    keep_streams: Option<bool>,
     roaming_timeout: Option<RoamingTimeout>,
 }
 
@@ -110,6 +111,7 @@ pub(crate) struct ServiceDeclaration {
     pub site: Name,
     pub port: u16,
     pub hosts: Vec<Destination>,
+    pub keep_streams: Option<bool>,
     pub groups: BTreeSet<Name>,
     pub roaming_timeout: Option<Duration>,
 }
@@ -175,7 +177,10 @@ impl<'a> Topology<'a> {
                 service_groups.get(name).into_iter().chain(site_groups.get(&site)).flatten().cloned().collect();
             let hosts = self.declare_hosts(service, &mut host_offsets)?;
             let (port, roaming_timeout) = (service.port.get(), service.roaming_timeout.map(|it| it.0));
-            Ok((name.clone(), ServiceDeclaration { site, port, hosts, groups, roaming_timeout }))
+            Ok((
+                name.clone(),
+                ServiceDeclaration { site, port, hosts, keep_streams: service.keep_streams, groups, roaming_timeout },
+            ))
         };
         file.service.iter().map(declare_service).collect()
     }

@@ -212,6 +212,7 @@ fn replace_contents(contents: &mut Contents, topology: &Topology<'_>, groups: BT
         site: service.site.clone(),
         port: service.port,
         hosts: service.hosts.clone(),
+        keep_streams: service.keep_streams,
         allowed_groups: service.groups.iter().map(|group| groups[group]).collect(),
         roaming_timeout: service.roaming_timeout,
     }));
@@ -257,7 +258,8 @@ pub(crate) fn describe_contents(contents: &Contents) -> BTreeMap<(&'static str, 
     let describe_relay = |relay: &Relay| format!("region {}, addresses [{}]", relay.region, relay.addresses.join(" "));
     let describe_service = |service: &Service| {
         let groups = join_names(&group_names.get_names(&service.allowed_groups));
-        let hosts: String = service.hosts.iter().map(|host| format!(", host {host}")).collect();
+        let mut hosts: String = service.hosts.iter().map(|host| format!(", host {host}")).collect();
+        hosts.extend(service.keep_streams.map(|is_kept| format!(", keep_streams {is_kept}")));
         let timeout = service.roaming_timeout.map(|it| format!(", roaming_timeout {}", format_duration(it)));
         format!("site {}, port {}{hosts}{}, groups [{groups}]", service.site, service.port, timeout.unwrap_or_default())
     };
