@@ -92,21 +92,23 @@ impl<'a> Client<'a> {
         let body = Bytes::from(weir_directory::encode(body));
         let mut remaining = self.addresses.clone();
         let (mut error, mut is_repeated) = (Error::NoController, false);
-        // The replicas that have missed heartbeats, which a stalled access link can also cause.
-        let (mut silent_addresses, mut is_last_pass) = (Vec::new(), false);
+        // The replicas whose reply has stalled or was cut. The access network may be the cause, so a last pass repeats
+        // the request with the whole `timeout`, in a WebSocket and in small segments.
+        let (mut stalled_addresses, mut is_last_pass, mut dialer) = (Vec::new(), false, self.dialer.clone());
         loop {
             let dialed_at = Instant::now();
-            let (index, stream, _) = match self.connect_first(&remaining).await {
+            let (index, stream, _) = match self.connect_first(&dialer, &remaining).await {
                 Ok(connection) => connection,
-                Err(dial_error) if silent_addresses.is_empty() => return Err(select_error(error, dial_error)),
+                Err(dial_error) if stalled_addresses.is_empty() => return Err(select_error(error, dial_error)),
                 Err(_) => {
-                    (remaining, is_last_pass) = (std::mem::take(&mut silent_addresses), true);
+                    (remaining, is_last_pass) = (std::mem::take(&mut stalled_addresses), true);
+                    dialer = dialer.fork_with_workarounds();
                     continue;
                 }
             };
             let path = get_path(std::mem::replace(&mut is_repeated, true));
             let address = remaining.remove(index);
-            let may_fail_over = has_heartbeats(&path) && !is_last_pass && !remaining.is_empty();
+            let may_fail_over = has_heartbeats(&path) && !is_last_pass;
             let timeout = if may_fail_over { timeout.min(HEARTBEAT_TIMEOUT + dialed_at.elapsed()) } else { timeout };
             let progress = Notify::new();
             let record_progress = || {
@@ -117,15 +119,15 @@ impl<'a> Client<'a> {
             let reply = tokio::select! {
                 biased;
                 reply = self.exchange_messages(stream, &path, body.clone(), &record_progress) => reply,
-                () = wait_for_silence => {
-                    silent_addresses.extend(may_fail_over.then(|| address.clone()));
-                    Err(format!("no reply within {timeout:?}").into())
-                }
+                () = wait_for_silence => Err(format!("no reply within {timeout:?}").into()),
             };
             let next_error = match reply {
                 Ok(Ok(value)) => return Ok((value, address)),
                 Ok(Err(refusal)) => Error::Refused(refusal),
-                Err(reason) => Error::RequestFailed { address, reason: reason.to_string() },
+                Err(reason) => {
+                    stalled_addresses.extend((!is_last_pass).then(|| address.clone()));
+                    Error::RequestFailed { address, reason: reason.to_string() }
+                }
             };
             if !next_error.is_transient() {
                 return Err(next_error);
@@ -135,15 +137,19 @@ impl<'a> Client<'a> {
     }
 
     pub(crate) async fn fetch_chain(&self) -> Result<KeyChain, Error> {
-        Ok(self.connect_first(&self.addresses).await?.2)
+        Ok(self.connect_first(self.dialer, &self.addresses).await?.2)
     }
 
     /// Returns the index of the first address to complete a handshake.
-    async fn connect_first(&self, addresses: &[String]) -> Result<(usize, TlsStream<Socket>, KeyChain), Error> {
+    async fn connect_first(
+        &self,
+        dialer: &Dialer,
+        addresses: &[String],
+    ) -> Result<(usize, TlsStream<Socket>, KeyChain), Error> {
         let connect = |index: usize| async move {
             tokio::time::sleep(DIAL_STAGGER * index as u32).await;
             let run_handshake = |socket| tls::connect(socket, self.key, self.pinned_key);
-            let (stream, chain) = self.dialer.dial(&addresses[index..=index], run_handshake).await?;
+            let (stream, chain) = dialer.dial(&addresses[index..=index], run_handshake).await?;
             Ok((index, stream, chain))
         };
         select_first_success((0..addresses.len()).map(connect).collect()).await

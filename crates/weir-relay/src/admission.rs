@@ -36,7 +36,7 @@ impl Admission {
     pub async fn admit_connection(self: Arc<Self>, incoming: Incoming, permit: HandshakePermit) {
         self.shared.record_link_wait(self.clock.now(), incoming.queue_delay);
         let Ok(mut connection) = self.tls.accept(incoming).await else { return };
-        let Ok(record) = connection.read_record().await else { return };
+        let Ok(record) = connection.read_first_record().await else { return };
         let hello = Hello::decode_with_head(&record);
         let peer_name = hello.as_ref().ok().map(|(hello, _)| hello.signed_credential.credential.name.clone());
         let hello = hello.and_then(|(hello, head)| {

@@ -5,12 +5,12 @@ use std::{io, pin::Pin, task::Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use weir_proto::{
-    link::{Connection, LinkId},
+    link::{Connection, Dial, LinkId},
     wire::MIN_RECORD_CAPACITY,
 };
 use weir_transport::{
     DetachedSocket, MAX_RECORD_PLAINTEXT, MAX_RECORD_SIZE, PENDING_HANDSHAKE_BYTES, RECORD_HEADER_SIZE,
-    RECORD_TRAILER_SIZE, RecordLayer, Socket, get_record_size, platform,
+    RECORD_TRAILER_SIZE, RecordLayer, Route, Socket, get_record_size, platform,
 };
 
 use crate::TokenWaker;
@@ -26,6 +26,12 @@ pub(crate) type Token = (LinkId, Connection);
 /// cost includes one.
 pub fn get_connection_cost(socket: &DetachedSocket) -> usize {
     if socket.is_tunnel() { PENDING_HANDSHAKE_BYTES / 2 + MAX_RECORD_SIZE } else { 0 }
+}
+
+/// How a connection was dialed.
+pub(crate) struct DialedRoute {
+    pub dial: Dial,
+    pub route: Route,
 }
 
 pub(crate) struct ConnectionIo {
@@ -48,6 +54,10 @@ pub(crate) struct ConnectionIo {
     was_busy: bool,
     /// The kernel's totals at the last call of `take_segment_counts`.
     segment_counts: platform::SegmentCounts,
+    /// `Some` on the side that dialed.
+    pub dialed_route: Option<Box<DialedRoute>>,
+    /// The bytes read and written, saturating.
+    pub carried_size: usize,
     pub is_read_queued: bool,
     pub is_write_queued: bool,
 }
@@ -78,6 +88,8 @@ impl ConnectionIo {
             unsent_limit: platform::UNSENT_LIMIT,
             was_busy: false,
             segment_counts: Default::default(),
+            dialed_route: None,
+            carried_size: 0,
             is_read_queued: false,
             is_write_queued: false,
         }
@@ -135,7 +147,7 @@ impl ConnectionIo {
             return Ok(ReadResult::default());
         }
         let byte_count = buffer.filled().len();
-        self.was_busy |= byte_count > SMALL_TRANSFER_SIZE;
+        self.record_transfer(byte_count);
         scratch[..carried_size].copy_from_slice(&self.partial_record);
         let mut remaining = &mut scratch[..carried_size + byte_count];
         while let Some(record) = self.records.open(remaining).map_err(io::Error::other)? {
@@ -216,7 +228,7 @@ impl ConnectionIo {
             }
         };
         if size > 0 {
-            self.was_busy |= size > SMALL_TRANSFER_SIZE;
+            self.record_transfer(size);
             let written = write_available(&mut self.socket, &self.waker, &batch[..size])?;
             self.unsent = batch[written..size].to_vec();
             self.needs_flush = true;
@@ -225,6 +237,11 @@ impl ConnectionIo {
             }
         }
         Ok((size, is_full))
+    }
+
+    fn record_transfer(&mut self, size: usize) {
+        self.was_busy |= size > SMALL_TRANSFER_SIZE;
+        self.carried_size = self.carried_size.saturating_add(size);
     }
 
     /// Lets the kernel hold about one batch unsent: less would split writes, and more would defeat the scheduler.

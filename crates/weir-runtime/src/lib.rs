@@ -11,6 +11,7 @@ mod event_loop;
 mod heap;
 mod link_driver;
 pub mod metrics;
+mod path_checker;
 mod ready;
 mod scratch;
 mod timer;

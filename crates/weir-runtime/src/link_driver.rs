@@ -21,7 +21,8 @@ use weir_transport::{DetachedSocket, DialError, Dialer, LinkTls, MAX_RECORD_SIZE
 use crate::{
     Clock, ReadyQueue, SCRATCH_SIZE, TokenWaker,
     backlog::{Backlog, TrafficClass},
-    connection::{ConnectionIo, MIN_BATCH_SIZE, RECORD_OVERHEAD, ReadResult, Token, get_connection_cost},
+    connection::{ConnectionIo, DialedRoute, MIN_BATCH_SIZE, RECORD_OVERHEAD, ReadResult, Token, get_connection_cost},
+    path_checker::{CheckCause, PathChecker, has_passed_filters, select_probe_size},
     with_scratch,
 };
 
@@ -71,7 +72,7 @@ pub struct LinkStatistics {
     pub sent_bytes: u64,
 }
 
-type DialResult = Result<(DetachedSocket, RecordLayer, Vec<u8>), Option<DialError>>;
+type DialResult = Result<(DetachedSocket, RecordLayer, Vec<u8>, Box<DialedRoute>), Option<DialError>>;
 
 enum Slot {
     Dialing(PendingDial),
@@ -119,11 +120,13 @@ pub struct LinkDriver {
     deferred_until: Instant,
     statistics: LinkStatistics,
     last_dial_error: Option<DialError>,
+    path_checker: PathChecker,
 }
 
 impl LinkDriver {
     pub fn new(options: LinkDriverOptions) -> Self {
         Self {
+            path_checker: PathChecker::new(options.dialer.clone(), options.dial_runtime.clone()),
             options,
             links: FxHashMap::default(),
             buffers: Budget::new(usize::MAX),
@@ -234,8 +237,8 @@ impl LinkDriver {
         slots[connection.index()] = Some(slot);
     }
 
-    fn remove_slot(&mut self, (link, connection): Token) {
-        self.links.entry(link).and_modify(|slots| drop(slots.get_mut(connection.index()).map(Option::take)));
+    fn remove_slot(&mut self, (link, connection): Token) -> Option<Slot> {
+        self.links.get_mut(&link)?.get_mut(connection.index())?.take()
     }
 
     fn get_io(&mut self, (link, connection): Token) -> Option<&mut ConnectionIo> {
@@ -263,6 +266,9 @@ impl LinkDriver {
     /// Reads the interactive connections that have data, and queues the other sockets that have become ready.
     pub fn receive_interactive(&mut self, node: &mut impl Node, clock: &Clock) {
         self.round_started_at = clock.now();
+        if self.path_checker.take_route_change() {
+            self.fail_refuted_links(node);
+        }
         if self.round_started_at >= self.deferred_until {
             self.deferred_until = Instant::NEVER;
             self.deferred_reads
@@ -414,9 +420,48 @@ impl LinkDriver {
             self.read_once((link, interactive), has_memory, MAX_READ_SIZE, handle_record);
         }
         // A link survives the failure of a bulk connection that it had not started to use.
-        self.remove_slot(token);
+        let (was_open, failed) = (node.links().get(link).is_some(), self.remove_slot(token));
         node.links().handle_failure(clock.now(), link, token.1);
+        // Only a firewall that resets short flows makes this a fault of the route.
+        if let Some(Slot::Open(io, _)) = failed
+            && let Some(route) = io.dialed_route.as_ref().filter(|_| !has_passed_filters(io.carried_size))
+            && was_open
+            && node.links().get(link).is_none()
+        {
+            let cause = CheckCause::Stall { carried_size: io.carried_size };
+            self.path_checker
+                .start_check(&self.options.identity.borrow(), route, cause, || self.ready.create_waker(token));
+        }
         node.process_link_events(clock.now());
+    }
+
+    /// Checks the route of a link that has become silent. It must run before that link's `Close`.
+    fn check_stalled_link(&mut self, node: &mut impl Node) {
+        let Some(link) = node.links().take_stalled_link() else { return };
+        let connections = self.links.get(&link).into_iter().flat_map(|slots| list_dialed_connections(slots));
+        if let Some((route, carried_size)) = connections.max_by_key(|&(_, size)| select_probe_size(size)) {
+            let (cause, token) = (CheckCause::Stall { carried_size }, (link, Connection::Interactive));
+            self.path_checker
+                .start_check(&self.options.identity.borrow(), route, cause, || self.ready.create_waker(token));
+        }
+    }
+
+    /// Ends a client's links that would stall at their next large transfer, so that it dials again. Other nodes have
+    /// many links, and replace each one when it stalls.
+    fn fail_refuted_links(&mut self, node: &mut impl Node) {
+        if self.options.identity.borrow().credential().role != Role::Client {
+            return;
+        }
+        for (&id, slots) in &self.links {
+            let is_silent = node.links().get(id).is_some_and(Link::is_silent);
+            let is_refuted = |(dialed, carried_size): (&DialedRoute, usize)| {
+                self.options.dialer.is_route_refuted(&dialed.route) && (is_silent || !has_passed_filters(carried_size))
+            };
+            if list_dialed_connections(slots).any(is_refuted) {
+                node.links().handle_failure(self.round_started_at, id, Connection::Interactive);
+            }
+        }
+        node.process_link_events(self.round_started_at);
     }
 
     /// Performs the node's actions and sends what interactive connections have. Bulk writes are queued.
@@ -437,10 +482,14 @@ impl LinkDriver {
                     }
                 }
                 Action::Dial(link, connection, dial) => self.start_dial((link, connection), *dial),
-                Action::Disconnect(link, connection) => self.remove_slot((link, connection)),
-                Action::Close(link, farewell) => self.close_link(link, farewell),
+                Action::Disconnect(link, connection) => drop(self.remove_slot((link, connection))),
+                Action::Close(link, farewell) => {
+                    self.check_stalled_link(node);
+                    self.close_link(link, farewell);
+                }
             }
         }
+        self.check_stalled_link(node);
     }
 
     /// Sends a bounded amount on the connections that have more, in turn. Returns whether any I/O is left over.
@@ -519,7 +568,8 @@ impl LinkDriver {
     }
 
     fn start_dial(&mut self, token: Token, dial: Dial) {
-        let (dialer, identity) = (self.options.dialer.clone(), self.options.identity.borrow().clone());
+        let (dialer, identity) =
+            (self.path_checker.get_dialer(&dial.relay).clone(), self.options.identity.borrow().clone());
         let (sender, result) = oneshot::channel();
         let task = self.options.dial_runtime.spawn(async move {
             let timeout = dial.timeout.unwrap_or(Duration::MAX);
@@ -547,9 +597,15 @@ impl LinkDriver {
         let result = result.unwrap_or(Err(None));
         let retry_after_ms = result.as_ref().err().and_then(|error| error.as_ref()?.get_retry_after_ms());
         let is_attached = match result {
-            Ok((socket, records, received)) => {
+            Ok((socket, records, received, route)) => {
                 self.last_dial_error = None;
-                self.attach_connection(token, socket, records, received).is_ok()
+                let create_waker = || self.ready.create_waker(token);
+                self.path_checker.start_check(&self.options.identity.borrow(), &route, CheckCause::Dial, create_waker);
+                let is_attached = self.attach_connection(token, socket, records, received).is_ok();
+                if let Some(io) = self.get_io(token) {
+                    io.dialed_route = Some(route);
+                }
+                is_attached
             }
             Err(error) => {
                 self.last_dial_error = error.or(self.last_dial_error.take());
@@ -566,6 +622,14 @@ impl LinkDriver {
         }
         node.process_link_events(now);
     }
+}
+
+/// Returns each route with the bytes that its connection has carried.
+fn list_dialed_connections(slots: &[Option<Slot>]) -> impl Iterator<Item = (&DialedRoute, usize)> {
+    slots.iter().filter_map(|slot| match slot {
+        Some(Slot::Open(io, _)) => Some((io.dialed_route.as_deref()?, io.carried_size)),
+        _ => None,
+    })
 }
 
 fn classify_connection(node: &mut impl Node, (link, connection): Token) -> TrafficClass {
@@ -601,11 +665,12 @@ async fn dial_relay(dialer: &Dialer, identity: &Identity, dial: &Dial) -> DialRe
         Role::Connector | Role::Relay => Priority::Infrastructure,
     };
     let tls = LinkTls::new(&identity.keys.signing).with_priority(priority);
-    let mut connection = dialer.dial(&dial.addresses, |socket| tls.connect(socket, dial.key)).await?;
+    let (mut connection, route) = dialer.dial_route(&dial.addresses, |socket| tls.connect(socket, dial.key)).await?;
     // Only the winner of the race says hello, because that has an effect at the relay.
     let hello = Hello { signed_credential: identity.signed_credential.clone(), purpose: dial.purpose };
     connection.write_record(&hello.encode_with_head(dial.directory_head.as_ref())).await.map_err(|_| None)?;
-    Ok((connection.socket.detach().map_err(|_| None)?, connection.records, connection.received))
+    let route = Box::new(DialedRoute { dial: dial.clone(), route });
+    Ok((connection.socket.detach().map_err(|_| None)?, connection.records, connection.received, route))
 }
 
 #[cfg(test)]

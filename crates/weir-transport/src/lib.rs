@@ -10,6 +10,7 @@ mod listener;
 pub mod local_socket;
 mod outer_tls;
 pub mod platform;
+mod probe;
 mod record;
 mod socket;
 #[cfg(target_os = "linux")]
@@ -19,13 +20,15 @@ mod websocket;
 
 pub use dialer::{
     Address, Answer, ConfigError, DialError, Dialer, DialerConfig, FIRST_LOGIN_RETRY_DELAY, Interception,
-    LOGIN_RETRY_INTERVAL, Mode, ModeSetting, PROXY_LOGIN_FILE, PROXY_VARIABLES, ProxyException, Resolver,
+    LOGIN_RETRY_INTERVAL, Mode, ModeSetting, PROXY_LOGIN_FILE, PROXY_VARIABLES, PathCheck, ProxyException, Resolver,
+    Route,
 };
 pub use listener::{
     HandshakePermit, Incoming, ListenError, Listener, ListenerConfig, PENDING_HANDSHAKE_BYTES, PendingHandshakes,
     Priority,
 };
 pub use outer_tls::HttpsStream;
+pub use probe::{MAX_PROBE_SIZE, MIN_PROBE_SIZE};
 pub use record::{
     KEY_UPDATE_RECORD_SIZE, MAX_RECORD_PLAINTEXT, MAX_RECORD_SIZE, OpenedRecord, RECORD_HEADER_SIZE,
     RECORD_TRAILER_SIZE, RecordCipher, RecordError, RecordKey, RecordLayer, get_record_size,

@@ -5,9 +5,13 @@ use std::{fmt::Display, time::Duration};
 use serde::{Deserialize, Serialize};
 use weir_directory::{AdmissionError, Destination, Name, PortError};
 use weir_endpoint::{Reason, StartError, StreamError, StreamReport};
-use weir_transport::{DialError, FIRST_LOGIN_RETRY_DELAY, Interception, LOGIN_RETRY_INTERVAL, PROXY_LOGIN_FILE};
+use weir_transport::{
+    DialError, FIRST_LOGIN_RETRY_DELAY, HandshakeError, Interception, LOGIN_RETRY_INTERVAL, PROXY_LOGIN_FILE,
+};
 
 const OK_CODE: &str = "ok";
+const PORT_BLOCKED_CODE: &str = "port_blocked";
+const PROXY_UNREACHABLE_CODE: &str = "proxy_unreachable";
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Diagnosis {
@@ -95,6 +99,23 @@ impl Diagnosis {
         Self::new(Reason::NetworkUnavailable.code(), message)
     }
 
+    pub(crate) fn for_portal() -> Self {
+        let message = "A captive portal answers in place of the relays; open any http:// page in a browser and log in.";
+        Self::new("captive_portal", message)
+    }
+
+    /// Whether this says only that nothing answers.
+    pub(crate) fn may_hide_portal(&self) -> bool {
+        [PORT_BLOCKED_CODE, PROXY_UNREACHABLE_CODE, Reason::NetworkUnavailable.code()].contains(&self.code.as_str())
+    }
+
+    pub(crate) fn for_small_segments() -> Self {
+        let message = "This network drops full-size packets without notice (an MTU black hole), which Weir avoids by \
+                       sending small ones but other programs may not; lower this computer's MTU, or tell the network's \
+                       operator.";
+        Self::new("mtu_black_hole", message)
+    }
+
     /// `skew` is the local time minus a relay's, in seconds.
     pub(crate) fn from_clock_skew(skew: i64) -> Self {
         let amount = humantime::format_duration(Duration::from_secs(skew.unsigned_abs()));
@@ -172,10 +193,17 @@ impl Diagnosis {
             | DialError::Intercepted {
                 evidence: Interception::PlainHttp | Interception::WebSocketRefused(200..400 | 511),
                 ..
-            } => (
-                "captive_portal",
-                "A captive portal answers in place of the relays; open any http:// page in a browser and log in."
-                    .into(),
+            } => return Self::for_portal(),
+            DialError::Stalled { .. } => (
+                "connection_stalls",
+                format!(
+                    "Connections to the relays open but do not carry traffic in any mode ({error}), so this network \
+                     cuts them or loses most packets; use another network."
+                ),
+            ),
+            DialError::Handshake { error: HandshakeError::Busy { .. }, .. } => (
+                "relays_overloaded",
+                format!("The relays accept no new connection now ({error}); try again, and report it if it persists."),
             ),
             DialError::Intercepted { address, evidence } => (
                 "intercepted",
@@ -192,13 +220,13 @@ impl Diagnosis {
                 ),
             ),
             DialError::ProxyUnreachable { proxy, reason } => (
-                "proxy_unreachable",
+                PROXY_UNREACHABLE_CODE,
                 format!(
                     "The proxy {proxy} is unreachable ({reason}); correct or remove HTTPS_PROXY or the proxy setting."
                 ),
             ),
             DialError::TimedOut { .. } | DialError::Refused { .. } | DialError::Handshake { .. } => (
-                "port_blocked",
+                PORT_BLOCKED_CODE,
                 format!(
                     "This network blocks the relays' port, or the relays are down ({error}); set HTTPS_PROXY if the \
                      network has a proxy, or use another network."

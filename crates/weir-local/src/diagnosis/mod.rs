@@ -1,6 +1,7 @@
 //! Finds out what is wrong with a running client.
 
 mod message;
+mod path;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -11,6 +12,7 @@ use tokio::{
 };
 use weir_directory::{AdmissionError, DOMAIN_SUFFIX, Destination, Directory, Name};
 use weir_endpoint::{Client, ClientStatus, LookupError, Reason, ReportKind, StreamError};
+use weir_transport::DialError;
 
 pub use self::message::Diagnosis;
 
@@ -102,13 +104,19 @@ fn is_known_destination(directory: &Directory, destination: &Destination) -> boo
         .is_some_and(|it| directory.contents().services.get(it.as_str()).is_some())
 }
 
-/// Checks the connection, the forwards unless `service` is given, the services and the clock, and reports the first
+/// Checks the connection, its path, the forwards unless `service` is given, the services and the clock, and reports the first
 /// problem.
 pub async fn diagnose_client(client: &Client, service: Option<Name>, forwards: &[Destination]) -> Diagnosis {
     let observation = Observation::take_within(client, CONNECTION_TIMEOUT).await;
     if let Some(problem) = observation.diagnose_connection(client) {
-        return problem;
+        return check_for_portal(client, problem).await;
     }
+    // Heartbeats are small, and may have been sent before the relay stopped hearing this client.
+    let route = match path::check_entry_path(client, &observation.status).await {
+        Ok(route) => route,
+        Err(DialError::NoAddresses) => return check_for_portal(client, Diagnosis::for_silence()).await,
+        Err(error) => return check_for_portal(client, Diagnosis::from_dial_error(&error)).await,
+    };
     let ClientStatus { snapshot, credential, .. } = observation.status;
     let skew = snapshot.relay_time.map_or(0, |time| weir_enrollment::get_unix_seconds().wrapping_sub(time) as i64);
     let allowed: BTreeSet<_> = snapshot.services.into_iter().map(|(name, _)| name).collect();
@@ -129,10 +137,18 @@ pub async fn diagnose_client(client: &Client, service: Option<Name>, forwards: &
     {
         return explain_refusal(client, service, error.reason).await;
     }
+    if route.has_small_segments {
+        return Diagnosis::for_small_segments();
+    }
     if skew.unsigned_abs() > MAX_CLOCK_SKEW {
         return Diagnosis::from_clock_skew(skew);
     }
     Diagnosis::for_success(&credential.name, &services)
+}
+
+/// A portal that drops port 443 looks like a firewall, and shows itself only on port 80.
+async fn check_for_portal(client: &Client, problem: Diagnosis) -> Diagnosis {
+    if problem.may_hide_portal() && path::detect_portal(client).await { Diagnosis::for_portal() } else { problem }
 }
 
 /// Opens a stream and ends it. A service that ignores EOF would otherwise keep it, and one of its `max_streams`.

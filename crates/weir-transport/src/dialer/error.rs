@@ -32,6 +32,9 @@ pub enum DialError {
     Intercepted { address: String, evidence: Interception },
     #[error("{address} does not have the expected key")]
     WrongKey { address: String },
+    /// A probe's connection stopped carrying data, or ended.
+    #[error("a connection to {address} stopped after its handshake and {echoed_size} bytes of a probe")]
+    Stalled { address: String, echoed_size: usize },
     /// The connection ended during the handshake, or the caller's handshake returned [`HandshakeError::Rejected`].
     #[error("the handshake with {address} failed: {error}")]
     Handshake { address: String, error: HandshakeError },
@@ -89,8 +92,12 @@ impl DialError {
             || matches!(self, Self::ProxyAuthentication { .. } | Self::ProxyRefused { .. } | Self::Intercepted { .. })
     }
 
-    /// Returns a higher number for an error that says more about the cause.
-    pub(super) fn get_rank(&self) -> u8 {
+    /// Returns the error that says more about the cause, or `self` if they are equal in that.
+    pub fn select_by_rank(self, other: Self) -> Self {
+        if other.get_rank() > self.get_rank() { other } else { self }
+    }
+
+    fn get_rank(&self) -> u8 {
         match self {
             Self::NoAddresses => 0,
             Self::InvalidAddress { .. } => 1,
@@ -99,14 +106,15 @@ impl DialError {
             Self::TimedOut { .. } => 4,
             Self::Refused { .. } => 5,
             Self::ProxyUnreachable { .. } => 6,
-            Self::Handshake { error: HandshakeError::Rejected(_) | HandshakeError::Busy { .. }, .. } => 14,
+            Self::Handshake { error: HandshakeError::Rejected(_) | HandshakeError::Busy { .. }, .. } => 15,
             Self::Handshake { .. } => 7,
             Self::ProxyRefused { .. } => 8,
             Self::Intercepted { evidence: Interception::ForeignTls(_), .. } => 9,
             Self::Intercepted { evidence: Interception::WebSocketRefused(_), .. } => 10,
             Self::Intercepted { evidence: Interception::PlainHttp, .. } => 11,
             Self::ProxyAuthentication { .. } => 12,
-            Self::WrongKey { .. } => 13,
+            Self::Stalled { .. } => 13,
+            Self::WrongKey { .. } => 14,
         }
     }
 }

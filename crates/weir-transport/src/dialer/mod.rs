@@ -3,15 +3,19 @@
 mod config;
 mod error;
 mod login;
+mod nat64;
+mod path_check;
+mod portal;
 mod proxy;
 mod race;
 mod resolver;
+mod route;
 #[cfg(test)]
 mod tests;
 
 use std::{
     fmt,
-    sync::{Arc, Mutex, MutexGuard, Once},
+    sync::{Arc, Mutex, MutexGuard, Once, atomic::AtomicU64},
     time::Duration,
 };
 
@@ -23,12 +27,15 @@ pub use self::{
     config::{ConfigError, DialerConfig, Mode, ModeSetting, PROXY_VARIABLES},
     error::{DialError, Interception},
     login::{FIRST_LOGIN_RETRY_DELAY, LOGIN_RETRY_INTERVAL, PROXY_LOGIN_FILE},
+    path_check::PathCheck,
     proxy::ProxyException,
     resolver::{Address, Answer, Resolver},
+    route::Route,
 };
 use self::{
     proxy::Proxy,
     race::{Attempt, Race, Timing},
+    route::Workarounds,
 };
 use crate::{HandshakeError, Socket, platform};
 
@@ -46,13 +53,25 @@ pub struct Dialer {
     step_timeout: Duration,
     resolver: Arc<Resolver>,
     history: Arc<Mutex<History>>,
+    /// Counts the changes of `History::workarounds`.
+    workaround_version: Arc<AtomicU64>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct History {
     /// The mode that worked last, and when it was discovered.
     mode: Option<(Mode, Instant)>,
     timing: Timing,
+    workarounds: Workarounds,
+    /// When a path check last compared routes, and its probe size.
+    last_check: Option<(Instant, usize)>,
+}
+
+impl History {
+    fn get_current_mode(&self) -> Option<Mode> {
+        let (mode, found_at) = self.mode?;
+        (!mode.uses_websocket() || found_at.elapsed() < WEBSOCKET_RECHECK_INTERVAL).then_some(mode)
+    }
 }
 
 impl Dialer {
@@ -76,6 +95,7 @@ impl Dialer {
             step_timeout: DEFAULT_STEP_TIMEOUT,
             resolver: Resolver::new(Answer::query_system),
             history: Arc::default(),
+            workaround_version: Arc::default(),
         })
     }
 
@@ -111,7 +131,17 @@ impl Dialer {
 
     /// Returns a dialer that starts with this one's history, and whose dials do not change it.
     pub fn fork_history(&self) -> Self {
-        Self { history: Arc::new(Mutex::new(*self.lock_history())), ..self.clone() }
+        let history = Arc::new(Mutex::new(self.lock_history().clone()));
+        Self { history, workaround_version: Arc::default(), ..self.clone() }
+    }
+
+    /// Like [`Self::fork_history`], with every workaround, for a request that has stalled after its handshake.
+    pub fn fork_with_workarounds(&self) -> Self {
+        let dialer = self.fork_history();
+        let mut history = dialer.lock_history();
+        (history.workarounds.needs_websocket, history.workarounds.needs_small_segments) = (true, true);
+        drop(history);
+        dialer
     }
 
     /// Returns the mode that worked last.
@@ -136,38 +166,53 @@ impl Dialer {
     where
         Handshake: Future<Output = Result<T, HandshakeError>>,
     {
+        Ok(self.dial_route(addresses, handshake).await?.0)
+    }
+
+    /// Like [`Self::dial`], and also returns the route, for [`Self::check_route`].
+    pub async fn dial_route<T, Handshake>(
+        &self,
+        addresses: &[String],
+        handshake: impl Fn(Socket) -> Handshake,
+    ) -> Result<(T, Route), DialError>
+    where
+        Handshake: Future<Output = Result<T, HandshakeError>>,
+    {
         start_seeding_generator();
-        let history = *self.lock_history();
-        let is_current =
-            |&(mode, since): &(Mode, Instant)| !mode.uses_websocket() || since.elapsed() < WEBSOCKET_RECHECK_INTERVAL;
-        let known_mode = history.mode.filter(is_current).map(|(mode, _)| mode);
+        let (known_mode, needs_websocket) = {
+            let history = self.lock_history();
+            (history.get_current_mode(), history.workarounds.needs_websocket)
+        };
         let attempts = self.plan_attempts(addresses, |uses_proxy| match self.setting {
             ModeSetting::Direct => (Mode::Direct, false),
             ModeSetting::WebSocket => (Mode::new(uses_proxy, true), false),
+            ModeSetting::Auto | ModeSetting::Proxy if needs_websocket => (Mode::new(uses_proxy, true), true),
             // The need for a WebSocket on one route says nothing about the other.
             ModeSetting::Auto | ModeSetting::Proxy => (
                 known_mode.filter(|mode| mode.uses_proxy() == uses_proxy).unwrap_or(Mode::new(uses_proxy, false)),
                 true,
             ),
         })?;
-        let winner = Box::pin(Race::new(self, attempts, history.timing).run(&handshake)).await?;
-
+        let winner = Box::pin(Race::new(self, attempts).run(&handshake)).await?;
         let mut history = self.lock_history();
         history.timing = winner.timing;
+        self.record_mode(&mut history, &winner.route);
+        Ok((winner.value, winner.route))
+    }
+
+    fn record_mode(&self, history: &mut History, route: &Route) {
         // A host that bypasses the proxy says nothing about the way to other hosts.
-        let is_exception = self.proxy.as_ref().is_some_and(|proxy| !proxy.is_used_for(&winner.attempt.target));
-        if known_mode != Some(winner.attempt.mode) && !is_exception {
-            tracing::debug!(event = "dial_mode_found", mode = %winner.attempt.mode);
-            history.mode = Some((winner.attempt.mode, Instant::now()));
+        let is_exception = self.proxy.as_ref().is_some_and(|proxy| !proxy.is_used_for(&route.hop.target));
+        if history.get_current_mode() != Some(route.mode) && !is_exception {
+            tracing::debug!(event = "dial_mode_found", mode = %route.mode);
+            history.mode = Some((route.mode, Instant::now()));
         }
-        Ok(winner.value)
     }
 
     /// Returns the TCP connect time, or the CONNECT reply time, of the first of `addresses` to answer.
     pub async fn measure_rtt(&self, addresses: &[String]) -> Result<Duration, DialError> {
-        let timing = self.lock_history().timing;
         let attempts = self.plan_attempts(addresses, |uses_proxy| (Mode::new(uses_proxy, false), false))?;
-        let race = Race::new(self, attempts, timing);
+        let race = Race::new(self, attempts);
         Ok(Box::pin(race.run(&|_| std::future::ready(Ok(())))).await?.timing.connect)
     }
 

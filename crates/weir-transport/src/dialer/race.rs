@@ -4,16 +4,20 @@
 //! running step fails or is overdue, and no step is cancelled before the race ends. A handshake costs far more bytes
 //! than a SYN, so a connection that comes up while another handshake is on schedule waits in the queue too.
 
-use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, net::SocketAddr, time::Duration};
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use socket2::SockRef;
 use tokio::{
     net::{TcpSocket, TcpStream},
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{DialError, Dialer, Interception, Mode, proxy::Proxy, resolver::Address};
+use super::{
+    DialError, Dialer, Interception, Mode, nat64,
+    resolver::Address,
+    route::{Hop, Route, Workarounds},
+};
 use crate::{HandshakeError, HttpsStream, Socket, Tunnel, platform};
 
 /// The connection attempt delay of RFC 8305.
@@ -22,6 +26,11 @@ const MAX_STAGGER: Duration = Duration::from_secs(4);
 /// How long an overdue direct connect delays a known diagnosis. A network that needs a proxy usually drops direct SYNs,
 /// and waiting for their timeout would hide the proxy's answer behind the caller's timeout.
 const DIAGNOSIS_DELAY: Duration = Duration::from_secs(2);
+/// A handshake that takes this long is repeated with small segments, since its certificate may not pass an MTU black
+/// hole. An overloaded listener refuses sooner.
+const SMALL_SEGMENT_DELAY: Duration = Duration::from_secs(4);
+/// Fits the 576 bytes that every IPv4 path carries.
+const SMALL_SEGMENT_SIZE: u32 = 536;
 
 #[derive(Clone)]
 pub struct Attempt {
@@ -29,6 +38,13 @@ pub struct Attempt {
     pub mode: Mode,
     /// Whether to try the same route with WebSocket toggled, if it connects and the handshake fails or stalls.
     pub has_fallback: bool,
+}
+
+impl Attempt {
+    pub fn create_route(&self, endpoint: SocketAddr, has_small_segments: bool) -> Route {
+        let hop = Hop { target: self.target.clone(), endpoint, uses_proxy: self.mode.uses_proxy() };
+        Route { hop, mode: self.mode, has_small_segments }
+    }
 }
 
 /// The durations of the steps of a successful attempt.
@@ -40,7 +56,7 @@ pub struct Timing {
 
 pub struct Winner<T> {
     pub value: T,
-    pub attempt: Attempt,
+    pub route: Route,
     pub timing: Timing,
 }
 
@@ -54,12 +70,13 @@ enum Step {
 enum Outcome<T> {
     Resolved(Vec<SocketAddr>),
     Connected(Step),
-    Finished(T, Timing),
+    Finished(Winner<T>),
 }
 
 pub struct Race<'a> {
     dialer: &'a Dialer,
     previous_timing: Timing,
+    workarounds: Workarounds,
     queue: VecDeque<(Attempt, Step)>,
     /// The id of the step that started last, and when it becomes overdue.
     leader: (usize, Instant),
@@ -68,17 +85,24 @@ pub struct Race<'a> {
 }
 
 impl<'a> Race<'a> {
-    pub fn new(dialer: &'a Dialer, attempts: Vec<Attempt>, previous_timing: Timing) -> Self {
-        let queue = attempts.into_iter().map(|attempt| (attempt, Step::Resolve)).collect();
-        let leader = (0, Instant::now());
-        Self { dialer, previous_timing, queue, leader, is_leader_handshake: false, error: DialError::NoAddresses }
+    pub fn new(dialer: &'a Dialer, attempts: Vec<Attempt>) -> Self {
+        let history = dialer.lock_history();
+        Self {
+            dialer,
+            previous_timing: history.timing,
+            workarounds: history.workarounds.clone(),
+            queue: attempts.into_iter().map(|attempt| (attempt, Step::Resolve)).collect(),
+            leader: (0, Instant::now()),
+            is_leader_handshake: false,
+            error: DialError::NoAddresses,
+        }
     }
 
     pub async fn run<T, Handshake>(mut self, handshake: &impl Fn(Socket) -> Handshake) -> Result<Winner<T>, DialError>
     where
         Handshake: Future<Output = Result<T, HandshakeError>>,
     {
-        let dialer = self.dialer;
+        let (dialer, has_small_segments) = (self.dialer, self.workarounds.needs_small_segments);
         let mut running = FuturesUnordered::new();
         // The running steps that a diagnosis does not cancel: handshakes, and all steps through the proxy.
         let mut awaited_count = 0;
@@ -90,7 +114,7 @@ impl<'a> Race<'a> {
                 let endpoint = if let Step::Handshake { endpoint, .. } = step { Some(endpoint) } else { None };
                 awaited_count += usize::from(endpoint.is_some() || attempt.mode.uses_proxy());
                 running.push(async move {
-                    let outcome = run_step(dialer, &attempt, step, handshake).await;
+                    let outcome = run_step(dialer, &attempt, has_small_segments, step, handshake).await;
                     (id, attempt, endpoint, outcome)
                 });
             }
@@ -110,8 +134,8 @@ impl<'a> Race<'a> {
                 self.leader.1 = Instant::now();
             }
             match outcome {
-                Ok(Outcome::Finished(value, timing)) => return Ok(Winner { value, attempt, timing }),
-                Ok(Outcome::Resolved(endpoints)) => self.queue_endpoints(attempt, &endpoints),
+                Ok(Outcome::Finished(winner)) => return Ok(winner),
+                Ok(Outcome::Resolved(endpoints)) => self.queue_endpoints(attempt, endpoints),
                 Ok(Outcome::Connected(step)) => self.queue.push_front((attempt, step)),
                 Err(error) => self.record_failure(&attempt, handshake_endpoint, error),
             }
@@ -138,12 +162,16 @@ impl<'a> Race<'a> {
         Some((attempt, step))
     }
 
-    /// Queues the first endpoint next, and the others after the remaining addresses of the same mode.
-    fn queue_endpoints(&mut self, attempt: Attempt, endpoints: &[SocketAddr]) {
+    /// Queues the first endpoint next, the others after the remaining addresses of the same mode, and avoided ones last.
+    fn queue_endpoints(&mut self, attempt: Attempt, endpoints: Vec<SocketAddr>) {
+        let is_avoided =
+            |&it: &SocketAddr| self.workarounds.avoided_hops.contains(&attempt.create_route(it, false).hop);
+        let (avoided, endpoints): (Vec<_>, Vec<_>) = endpoints.into_iter().partition(is_avoided);
         let end = self.queue.iter().take_while(|(queued, _)| queued.mode == attempt.mode).count();
         for (index, &endpoint) in endpoints.iter().enumerate() {
             self.queue.insert(if index == 0 { 0 } else { end + index }, (attempt.clone(), Step::Connect(endpoint)));
         }
+        self.queue.extend(avoided.into_iter().map(|endpoint| (attempt.clone(), Step::Connect(endpoint))));
     }
 
     fn record_failure(&mut self, attempt: &Attempt, handshake_endpoint: Option<SocketAddr>, error: DialError) {
@@ -161,9 +189,7 @@ impl<'a> Race<'a> {
                 self.queue.make_contiguous()[..=index].rotate_right(1);
             }
         }
-        if error.get_rank() > self.error.get_rank() {
-            self.error = error;
-        }
+        self.error = self.error.clone().select_by_rank(error);
     }
 }
 
@@ -175,51 +201,71 @@ fn build_fallback(attempt: &Attempt) -> Attempt {
 async fn run_step<T, Handshake>(
     dialer: &Dialer,
     attempt: &Attempt,
+    has_small_segments: bool,
     step: Step,
     handshake: &impl Fn(Socket) -> Handshake,
 ) -> Result<Outcome<T>, DialError>
 where
     Handshake: Future<Output = Result<T, HandshakeError>>,
 {
-    let proxy = dialer.proxy.as_ref().filter(|_| attempt.mode.uses_proxy());
-    let target = &attempt.target;
     match step {
-        // A proxy resolves the target itself: its clients often have no DNS for outside names.
-        Step::Resolve => {
-            let endpoints = dialer.resolver.resolve(proxy.map_or(target, |proxy| &proxy.address), dialer.step_timeout);
-            endpoints.await.map(Outcome::Resolved).map_err(|error| match proxy {
-                Some(proxy) => proxy.build_unreachable_error(error),
-                None => DialError::Dns { host: target.host.to_string(), reason: error.to_string() },
-            })
-        }
+        Step::Resolve => resolve_endpoints(dialer, attempt).await.map(Outcome::Resolved),
         Step::Connect(endpoint) => {
-            let (stream, connect_time) = connect_target(dialer, proxy, target, endpoint).await?;
+            let (stream, connect_time) =
+                connect_hop(dialer, &attempt.create_route(endpoint, has_small_segments)).await?;
             Ok(Outcome::Connected(Step::Handshake { stream, endpoint, connect_time }))
         }
-        Step::Handshake { stream, connect_time, .. } => {
-            let start = Instant::now();
-            let exchange = async {
-                let socket = match attempt.mode.uses_websocket() {
-                    true => open_tunnel(stream, target).await?,
-                    false => Socket::Tcp(stream),
-                };
-                handshake(socket).await.map_err(|error| DialError::from_handshake_error(target.to_string(), error))
+        Step::Handshake { stream, endpoint, connect_time } => {
+            let route = attempt.create_route(endpoint, has_small_segments);
+            let repeat_handshake = async {
+                sleep(SMALL_SEGMENT_DELAY).await;
+                let route = attempt.create_route(endpoint, true);
+                let (value, timing) = Box::pin(connect_route(dialer, &route, handshake)).await.ok()?;
+                Some(Winner { value, route, timing })
             };
-            let value = run_with_timeout(dialer, target, exchange).await?;
-            Ok(Outcome::Finished(value, Timing { connect: connect_time, handshake: start.elapsed() }))
+            tokio::select! {
+                biased;
+                result = run_handshake(dialer, &route, stream, handshake) => {
+                    let (value, handshake_time) = result?;
+                    let timing = Timing { connect: connect_time, handshake: handshake_time };
+                    Ok(Outcome::Finished(Winner { value, route: route.clone(), timing }))
+                }
+                Some(winner) = repeat_handshake, if !has_small_segments => Ok(Outcome::Finished(winner)),
+            }
         }
     }
 }
 
-/// Returns a connection to `target`, and the duration of the last round trip that it took.
-async fn connect_target(
+/// A proxy resolves the target itself: its clients often have no DNS for outside names.
+pub async fn resolve_endpoints(dialer: &Dialer, attempt: &Attempt) -> Result<Vec<SocketAddr>, DialError> {
+    let (proxy, target) = (dialer.proxy.as_ref().filter(|_| attempt.mode.uses_proxy()), &attempt.target);
+    let answer = dialer.resolver.resolve(proxy.map_or(target, |proxy| &proxy.address), dialer.step_timeout).await;
+    let endpoints = answer.map_err(|error| match proxy {
+        Some(proxy) => proxy.build_unreachable_error(error),
+        None => DialError::Dns { host: target.host.to_string(), reason: error.to_string() },
+    })?;
+    Ok(nat64::add_translations(&dialer.resolver, endpoints).await)
+}
+
+/// Runs the steps of one route, without a race.
+pub async fn connect_route<T, Handshake>(
     dialer: &Dialer,
-    proxy: Option<&Arc<Proxy>>,
-    target: &Address,
-    endpoint: SocketAddr,
-) -> Result<(TcpStream, Duration), DialError> {
+    route: &Route,
+    handshake: &impl Fn(Socket) -> Handshake,
+) -> Result<(T, Timing), DialError>
+where
+    Handshake: Future<Output = Result<T, HandshakeError>>,
+{
+    let (stream, connect_time) = connect_hop(dialer, route).await?;
+    let (value, handshake_time) = run_handshake(dialer, route, stream, handshake).await?;
+    Ok((value, Timing { connect: connect_time, handshake: handshake_time }))
+}
+
+/// Returns a connection to the route's target, and the duration of the last round trip that it took.
+async fn connect_hop(dialer: &Dialer, route: &Route) -> Result<(TcpStream, Duration), DialError> {
+    let (proxy, target) = (dialer.proxy.as_ref().filter(|_| route.hop.uses_proxy), &route.hop.target);
     let start = Instant::now();
-    let stream = connect_endpoint(dialer, endpoint).await.map_err(|error| match proxy {
+    let stream = connect_endpoint(dialer, route).await.map_err(|error| match proxy {
         Some(proxy) => proxy.build_unreachable_error(error),
         None => DialError::from_connect_error(target.to_string(), &error),
     })?;
@@ -229,10 +275,35 @@ async fn connect_target(
     }
 }
 
-async fn connect_endpoint(dialer: &Dialer, endpoint: SocketAddr) -> io::Result<TcpStream> {
-    let socket = if endpoint.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+async fn connect_endpoint(dialer: &Dialer, route: &Route) -> io::Result<TcpStream> {
+    let socket = if route.hop.endpoint.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     platform::configure_link_socket(SockRef::from(&socket), dialer.congestion_control.as_deref())?;
-    timeout(dialer.step_timeout, socket.connect(endpoint)).await?
+    if route.has_small_segments {
+        limit_segment_size(SockRef::from(&socket), SMALL_SEGMENT_SIZE);
+    }
+    timeout(dialer.step_timeout, socket.connect(route.hop.endpoint)).await?
+}
+
+/// Also returns the handshake's duration.
+async fn run_handshake<T, Handshake>(
+    dialer: &Dialer,
+    route: &Route,
+    stream: TcpStream,
+    handshake: &impl Fn(Socket) -> Handshake,
+) -> Result<(T, Duration), DialError>
+where
+    Handshake: Future<Output = Result<T, HandshakeError>>,
+{
+    let (start, target) = (Instant::now(), &route.hop.target);
+    let exchange = async {
+        let socket = match route.mode.uses_websocket() {
+            true => open_tunnel(stream, target).await?,
+            false => Socket::Tcp(stream),
+        };
+        handshake(socket).await.map_err(|error| DialError::from_handshake_error(target.to_string(), error))
+    };
+    let result = timeout(dialer.step_timeout, exchange).await;
+    Ok((result.unwrap_or_else(|_| Err(DialError::TimedOut { address: target.to_string() }))?, start.elapsed()))
 }
 
 async fn open_tunnel(stream: TcpStream, target: &Address) -> Result<Socket, DialError> {
@@ -249,11 +320,11 @@ async fn open_tunnel(stream: TcpStream, target: &Address) -> Result<Socket, Dial
     }
 }
 
-async fn run_with_timeout<T>(
-    dialer: &Dialer,
-    target: &Address,
-    step: impl Future<Output = Result<T, DialError>>,
-) -> Result<T, DialError> {
-    let result = timeout(dialer.step_timeout, step).await;
-    result.unwrap_or_else(|_| Err(DialError::TimedOut { address: target.to_string() }))
+/// Sets `TCP_MAXSEG` before `connect`. The SYN announces it, so it also limits the peer. Only Linux can.
+fn limit_segment_size(socket: SockRef<'_>, bytes: u32) {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = socket.set_tcp_mss(bytes) {
+        tracing::debug!(event = "socket_option_failed", option = "TCP_MAXSEG", %error);
+    }
+    let _ = (socket, bytes);
 }

@@ -33,7 +33,7 @@ pub struct Node {
 pub async fn echo_records(incoming: Incoming, permit: HandshakePermit) {
     let Ok(mut connection) = LinkTls::new(&get_server_key()).accept(incoming).await else { return };
     assert_eq!(connection.peer_key, get_client_key().verifying_key());
-    while let Ok(record) = connection.read_record().await {
+    while let Ok(record) = connection.read_first_record().await {
         permit.release();
         if connection.write_record(&record).await.is_err() {
             return;

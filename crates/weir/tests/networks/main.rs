@@ -17,6 +17,7 @@ mod access;
 mod browser;
 mod exhaustion;
 mod fixture;
+mod paths;
 mod programs;
 mod proxies;
 mod service_sockets;

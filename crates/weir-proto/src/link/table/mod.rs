@@ -133,6 +133,7 @@ pub struct LinkTable<T> {
     timers_handled_at: Instant,
     accounts: Accounts,
     gossip_memory: GossipMemory,
+    stalled_link: Option<LinkId>,
 }
 
 impl<T: Copy> LinkTable<T> {
@@ -165,6 +166,7 @@ impl<T: Copy> LinkTable<T> {
             timers_handled_at: Instant::ZERO,
             accounts,
             gossip_memory: GossipMemory { budget: gossip_budget, slot },
+            stalled_link: None,
         }
     }
 
@@ -196,6 +198,12 @@ impl<T: Copy> LinkTable<T> {
             self.end_deferral(id);
         }
         Some(action)
+    }
+
+    /// Returns the last dialed link that has become silent, or was closed without its pong, since the last call. Its
+    /// `Close` may be queued.
+    pub fn take_stalled_link(&mut self) -> Option<LinkId> {
+        self.stalled_link.take()
     }
 
     pub fn action_count(&self) -> usize {
@@ -309,6 +317,11 @@ impl<T: Copy> LinkTable<T> {
 
     fn remove_link(&mut self, id: LinkId, reason: CloseReason, is_remote: bool) {
         let Some(mut link) = self.links.remove(id) else { return };
+        // A client replaces a link whose pong is late before it becomes silent.
+        let is_stalled = reason == CloseReason::Silent || (!is_remote && link.liveness.is_awaiting_reply());
+        if is_stalled && link.is_dialer() && !link.is_silent() {
+            self.stalled_link = Some(id);
+        }
         link.shares.clear(&mut self.accounts);
         self.actions.push_back(Action::Close(id, (!is_remote).then(|| Frame::Close(reason).encode_record())));
         self.events.push_back((id, LinkEvent::Closed { link, reason, is_remote }));

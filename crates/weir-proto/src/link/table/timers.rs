@@ -83,6 +83,7 @@ impl<T: Copy> LinkTable<T> {
                 earliest_deadline = self.silence_suppressed_until;
             } else {
                 link.liveness.is_silent = true;
+                self.stalled_link = link.is_dialer().then_some(id).or(self.stalled_link);
                 if !link.silence_grace.is_zero() {
                     self.events.push_back((id, LinkEvent::Silent));
                 }
