@@ -25,7 +25,7 @@ from .scenarios import PACKET_SCENARIOS, SCENARIOS
 
 PLANTED = "planted_faults"
 EXAMPLE_COUNT = 3
-MAX_JOB_COUNT = 8
+MAX_JOB_COUNT = 10
 RATE_CHECKS = ("unfair_share", "rate_limit", "unused_limit")
 
 
@@ -58,7 +58,7 @@ def run_scenario(name: str, binary: Path, directory: Path, seed: str) -> tuple[b
     if name in PACKET_SCENARIOS:
         enter_network_namespace()
     violations: dict[str, list[str]] = defaultdict(list)
-    initial_drop_count = count_kernel_drops()
+    initial_drop_count, started_at = count_kernel_drops(), time.time()
     with contextlib.ExitStack() as cleanup:
         harness = Harness(binary, directory, seed, cleanup)
         try:
@@ -71,6 +71,7 @@ def run_scenario(name: str, binary: Path, directory: Path, seed: str) -> tuple[b
     (directory / "record.json").write_text(json.dumps(dataclasses.asdict(harness.record)))
     (directory / "violations.json").write_text(json.dumps(violations, indent=1))
     lines = summarize_record(harness.record)
+    lines[0] += f", {time.time() - started_at:.0f} s"
     if drop_count := count_kernel_drops() - initial_drop_count:
         lines.append(f"  the host dropped {drop_count} TCP segments for lack of memory, which is an unplanned fault")
     for check, descriptions in violations.items():

@@ -15,9 +15,11 @@ import time
 from queue import SimpleQueue
 
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
+# Each packet follows the time at which it is due.
+PacketQueue = SimpleQueue[tuple[float, bytes]]
 
 
-def read_packets(device, packets, delay_seconds):
+def read_packets(device: int, packets: PacketQueue, delay_seconds: float) -> None:
     while True:
         packet = os.read(device, 65536)
         if packet[0] >> 4 == 4:
@@ -25,15 +27,15 @@ def read_packets(device, packets, delay_seconds):
             packets.put((time.monotonic() + delay_seconds, packet[:12] + packet[16:20] + packet[12:16] + packet[20:]))
 
 
-def write_packets(device, packets):
+def write_packets(device: int, packets: PacketQueue) -> None:
     while True:
         deadline, packet = packets.get()
         time.sleep(max(0, deadline - time.monotonic()))
         os.write(device, packet)
 
 
-def main():
-    device, packets = os.open("/dev/net/tun", os.O_RDWR), SimpleQueue()
+def main() -> None:
+    device, packets = os.open("/dev/net/tun", os.O_RDWR), PacketQueue()
     fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", b"delay0", IFF_TUN | IFF_NO_PI))
     subprocess.run("ip address add 10.9.0.1/24 dev delay0 && ip link set delay0 up", shell=True, check=True)
     threading.Thread(target=read_packets, args=(device, packets, float(sys.argv[1]) / 1000), daemon=True).start()

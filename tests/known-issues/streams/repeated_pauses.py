@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""A client with 128 downloads through 8 MiB relays is paused repeatedly. They must finish 25 s after the last pause."""
+"""A client with 128 downloads through 8 MiB relays is paused repeatedly. They must finish 25 s after the last pause.
+
+With min_rate_mbit=RATE, it suffices that they continue at that total rate.
+"""
 
 import sys
 
@@ -20,10 +23,16 @@ async def run_scenario():
         await asyncio.sleep(1.5)
         network.signal_node("client-0", signal.SIGCONT)
         await asyncio.sleep(0.3)
+
+    def count_received_bytes():
+        return sum(stream.ends[0].received for stream in recorder.streams)
+
+    initial_bytes, started_at = count_received_bytes(), now()
     await recorder.finish_streams()
+    rate_mbit = (count_received_bytes() - initial_bytes) * 8e-6 / (now() - started_at)
     unfinished_count = sum(bool(is_unfinished(stream)) for stream in recorder.streams)
-    print(f"{unfinished_count} of 128 downloads are unfinished")
-    return unfinished_count == 0
+    print(f"{unfinished_count} of 128 downloads are unfinished, at {rate_mbit:.1f} Mbit/s since the last pause")
+    return unfinished_count == 0 or rate_mbit >= get_option("min_rate_mbit", float("inf"))
 
 
 run_main(run_scenario)

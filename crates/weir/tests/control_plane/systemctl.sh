@@ -10,7 +10,7 @@ get_setting() { sed -n "s/^$1=//p" "/etc/systemd/system/$unit.service"; }
 start_unit() {
   user=$(get_setting User)
   install -d -o "$user" "/var/log/$(get_setting LogsDirectory)"
-  capabilities=-all$(get_setting AmbientCapabilities | tr A-Z a-z | sed 's/cap_/,+/')
+  capabilities=-all$(get_setting AmbientCapabilities | tr '[:upper:]' '[:lower:]' | sed 's/cap_/,+/')
   # shellcheck disable=SC2046
   env -i -C / setpriv --reuid "$user" --regid "$user" --clear-groups --no-new-privs --inh-caps "$capabilities" \
     --ambient-caps "$capabilities" --bounding-set "$capabilities" $(get_setting ExecStart) \
