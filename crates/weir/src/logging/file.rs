@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Seek, Write},
+    io::{self, Read, Seek, SeekFrom, Write},
     path::{Path, PathBuf},
     thread,
     time::Duration,
@@ -10,10 +10,14 @@ use std::{
 
 /// logrotate expects to create the new file itself.
 const CREATION_DELAY: Duration = Duration::from_millis(100);
+/// Another process's write is visible page by page, so a line counts as partial only if the file stops growing.
+const PARTIAL_LINE_DELAY: Duration = Duration::from_millis(100);
 
 #[cfg_attr(not(unix), allow(dead_code))]
 pub struct LineFile {
     file: File,
+    /// `None` unless `file` is a regular file that this process may read.
+    reader: Option<File>,
     path: PathBuf,
     /// What `read_descriptor_path` returned when `file` was opened.
     descriptor_path: Option<PathBuf>,
@@ -22,7 +26,8 @@ pub struct LineFile {
 pub fn open_file(path: &Path) -> io::Result<LineFile> {
     path.parent().map_or(Ok(()), fs::create_dir_all)?;
     let file = File::options().create(true).append(true).open(path)?;
-    Ok(LineFile { descriptor_path: read_descriptor_path(&file), file, path: path.into() })
+    let reader = file.metadata()?.is_file().then(|| File::open(path).ok()).flatten();
+    Ok(LineFile { descriptor_path: read_descriptor_path(&file), file, reader, path: path.into() })
 }
 
 /// Returns the current path of `file`, which needs no access to its directory.
@@ -66,8 +71,28 @@ impl LineFile {
         Ok(())
     }
 
+    /// Appends a newline if another process has left a partial line, as it does if SIGKILL interrupts its write.
+    fn terminate_partial_line(&mut self) -> io::Result<()> {
+        let Some(reader) = &mut self.reader else { return Ok(()) };
+        let mut previous_size = None;
+        loop {
+            let (size, mut last_byte) = (self.file.metadata()?.len(), [b'\n']);
+            if size > 0 && size != self.file.stream_position()? {
+                // The read returns nothing if the file has been truncated meanwhile.
+                let _ = reader.seek(SeekFrom::Start(size - 1)).and_then(|_| reader.read(&mut last_byte))?;
+            }
+            if last_byte == [b'\n'] {
+                return Ok(());
+            } else if previous_size.replace(size) == Some(size) {
+                return self.file.write_all(b"\n");
+            }
+            thread::sleep(PARTIAL_LINE_DELAY);
+        }
+    }
+
     /// Writes `lines`, and moves them to the new file if a rotation has happened since `follow_rotation`.
     fn append_lines(&mut self, lines: &[u8]) -> io::Result<usize> {
+        self.terminate_partial_line()?;
         let size = self.file.write(lines)?;
         if !self.is_rotated() {
             return Ok(size);
@@ -79,6 +104,7 @@ impl LineFile {
             _ = self.file.set_len(end.saturating_sub(size as u64));
         }
         self.follow_rotation()?;
+        self.terminate_partial_line()?;
         self.file.write(lines)
     }
 }
@@ -165,18 +191,16 @@ mod tests {
         assert_eq!(fs::read_to_string(&rotated_path).unwrap(), "before\n");
     }
 
-    mod known_issues {
-        use super::*;
-
-        #[test]
-        #[should_panic(expected = "the new line continues the partial one")]
-        fn line_after_a_partial_line_is_whole() {
-            let directory = tempfile::tempdir().unwrap();
-            let path = directory.path().join("log");
-            fs::write(&path, "parti").unwrap();
-            open_file(&path).unwrap().write_all(b"after\n").unwrap();
-            let text = fs::read_to_string(&path).unwrap();
-            assert_eq!(text.lines().last(), Some("after"), "the new line continues the partial one");
-        }
+    #[test]
+    fn line_after_a_partial_line_is_whole() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("log");
+        let append_text = |text: &str| File::options().append(true).open(&path).unwrap().write_all(text.as_bytes());
+        fs::write(&path, "predecess").unwrap();
+        let mut file = open_file(&path).unwrap();
+        file.write_all(b"first\n").unwrap();
+        append_text("concurr").and_then(|()| file.write_all(b"second\n")).unwrap();
+        append_text("whole\n").and_then(|()| file.write_all(b"third\n")).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), "predecess\nfirst\nconcurr\nsecond\nwhole\nthird\n");
     }
 }
