@@ -17,3 +17,5 @@ Found by a model tester of the connector.
 **Rerun.** `connector/vanished_host_with_data.py` holds: the reset came after 60.0 s.
 
 **Cost.** An outage of over 60 s between connector and service now ends busy streams, as it already ended idle ones.
+
+**Later.** The timeout and its test were removed, since a stream must survive what plain TCP does. See [shrunken-window-outage](shrunken-window-outage.md).

@@ -17,3 +17,5 @@ Found by a model tester of the fixes to the local interfaces.
 **Rerun.** `short_service_outage.py` holds. `connector/vanished_host_with_data.py` holds, with the reset after 61.0 s.
 
 **Cost.** 16 bytes for each stream. A host that vanishes just before an idle time and a write is found after up to 90 s. Keepalive still ends an idle stream 30 to 60 s into an outage.
+
+**Later.** The timeout and its test were removed, since a stream must survive what plain TCP does. See [shrunken-window-outage](shrunken-window-outage.md).

@@ -18,7 +18,6 @@ use crate::{
     forwards::{BoundForward, Forwards},
     gateway::Gateway,
     http::proxy,
-    socket::KEEPALIVE,
     socks,
     users::UserPolicy,
 };
@@ -187,7 +186,7 @@ where
                 // Another machine can vanish while its connection is idle. Only a probe tells an application's close
                 // from a half-close, and only on Linux is its answer distinct from a reset.
                 if cfg!(target_os = "linux") || !peer_address.ip().to_canonical().is_loopback() {
-                    let _ = socket2::SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE);
+                    let _ = local_socket::enable_keepalive((&socket).into());
                 }
                 let is_reserved = is_descriptor_reserved((&socket).into());
                 if socket.set_zero_linger().and_then(|()| socket.set_nodelay(true)).is_ok() {

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use socket2::{SockRef, TcpKeepalive};
+use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
     net::TcpStream,
@@ -17,7 +17,6 @@ use weir_transport::local_socket;
 
 /// How long a connection that is closing waits for its peer.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
-pub const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(15));
 
 /// Unlike a plain `TcpStream`, it does not stall at an urgent byte.
 #[derive(Clone, Copy)]

@@ -4,10 +4,10 @@ use std::{
     io,
     net::Shutdown,
     task::{Context, Poll, ready},
-    time::Instant,
+    time::Duration,
 };
 
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::{io::ReadBuf, net::TcpStream};
 
 use crate::platform;
@@ -19,8 +19,19 @@ pub const BLIND_BUFFER_SIZE: usize = 256 << 10;
 /// Makes any close a reset until the linger time is cleared, even if this process is killed, and keeps urgent bytes in
 /// the stream. Call it before `connect` or `listen`: accepted sockets inherit both options.
 pub fn configure_socket(socket: SockRef<'_>) -> io::Result<()> {
-    socket.set_linger(Some(std::time::Duration::ZERO))?;
+    socket.set_linger(Some(Duration::ZERO))?;
     socket.set_out_of_band_inline(true)
+}
+
+/// Probes an idle connection, which shows that its peer has closed or restarted. Silence ends it only after 2 hours, as
+/// with the defaults of RFC 1122, so that it outlasts any outage that the peer's own socket does.
+///
+/// No other timeout applies to such a socket. `TCP_USER_TIMEOUT` and `TCP_RTO_MAX_MS` would end it before plain TCP.
+pub fn enable_keepalive(socket: SockRef<'_>) -> io::Result<()> {
+    /// The highest that Linux accepts.
+    const PROBE_COUNT: u32 = 127;
+    let keepalive = TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(60));
+    socket.set_tcp_keepalive(&keepalive.with_retries(PROBE_COUNT))
 }
 
 /// Whether `socket` has one of the highest descriptors, which are kept for links, so that streams cannot leave an
@@ -109,12 +120,9 @@ pub fn send_fin(socket: &TcpStream) -> io::Result<()> {
 
 /// Takes the error that has ended the connection, which an idle socket reports in no other way. Otherwise returns
 /// whether the peer's FIN is known to have arrived, even behind unread data.
-///
-/// The caller keeps `unanswered_since` between calls. It is when a check first found a probe or a retransmission.
 #[cfg(target_os = "linux")]
-pub fn check_connection(socket: &TcpStream, unanswered_since: &mut Option<Instant>) -> io::Result<bool> {
-    let options = SockRef::from(socket);
-    let Ok(peer) = platform::get_peer_state(&options) else { return Ok(false) };
+pub fn check_connection(socket: &TcpStream) -> io::Result<bool> {
+    let Ok(peer) = platform::get_peer_state(&SockRef::from(socket)) else { return Ok(false) };
     if peer.has_error
         && let Some(error) = socket.take_error()?
     {
@@ -124,26 +132,11 @@ pub fn check_connection(socket: &TcpStream, unanswered_since: &mut Option<Instan
             && platform::get_unacknowledged_bytes(socket)? == 0;
         return if is_clean_close { Ok(true) } else { Err(error) };
     }
-    // Linux suspends keepalive while data is unacknowledged. `TCP_USER_TIMEOUT` would cover that, but it also ends a
-    // connection whose peer answers every probe with a closed window.
-    let unanswered_count = u32::from(peer.probe_count) + u32::from(peer.retransmission_count);
-    *unanswered_since = (unanswered_count > 0).then(|| unanswered_since.unwrap_or_else(Instant::now));
-    if let Some(unanswered_since) = unanswered_since
-        && options.keepalive()?
-    {
-        // `peer.silence` includes the idle time before the first unanswered segment.
-        let outage_duration = peer.silence.min(unanswered_since.elapsed());
-        let retry_count = options.tcp_keepalive_retries()?;
-        let timeout = options.tcp_keepalive_time()? + options.tcp_keepalive_interval()? * retry_count;
-        if unanswered_count >= retry_count && outage_duration >= timeout && socket.peer_addr().is_ok() {
-            return Err(io::ErrorKind::TimedOut.into());
-        }
-    }
     Ok(peer.is_input_closed)
 }
 
 #[cfg(not(target_os = "linux"))]
-pub fn check_connection(socket: &TcpStream, _: &mut Option<Instant>) -> io::Result<bool> {
+pub fn check_connection(socket: &TcpStream) -> io::Result<bool> {
     socket.take_error()?.map_or(Ok(false), Err)
 }
 
@@ -248,55 +241,6 @@ fn is_fin_acknowledged(_: &TcpStream) -> io::Result<bool> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[cfg(target_os = "linux")]
-    #[tokio::test]
-    async fn unacknowledged_data_times_out_only_if_the_peer_is_silent() {
-        use std::time::Duration;
-
-        const SECOND: Duration = Duration::from_secs(1);
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let open_connection = async || {
-            let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-            let keepalive = socket2::TcpKeepalive::new().with_time(SECOND).with_interval(SECOND).with_retries(3);
-            SockRef::from(&socket).set_tcp_keepalive(&keepalive).unwrap();
-            (socket, listener.accept().await.unwrap().0)
-        };
-        let (stalled_socket, _stalled_peer) = open_connection().await;
-        while stalled_socket.try_write(&[0; 1 << 16]).is_ok() {}
-        let started_at = Instant::now();
-        let ((socket, silent_peer), mut unanswered_since) = (open_connection().await, [None; 2]);
-        let drop_all = socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
-        SockRef::from(&silent_peer).attach_filter(&[drop_all]).unwrap();
-        socket.try_write(b"a").unwrap();
-        while check_connection(&socket, &mut unanswered_since[0]).is_ok() {
-            assert!(!check_connection(&stalled_socket, &mut unanswered_since[1]).unwrap());
-            assert!(started_at.elapsed() < 60 * SECOND, "the silent peer was not noticed");
-            tokio::time::sleep(SECOND / 10).await;
-        }
-        assert!(started_at.elapsed() > 3 * SECOND);
-        assert!(!check_connection(&stalled_socket, &mut unanswered_since[1]).unwrap());
-    }
-
-    #[cfg(target_os = "linux")]
-    #[tokio::test]
-    async fn idle_time_before_a_write_does_not_count_toward_the_timeout() {
-        const SECOND: std::time::Duration = std::time::Duration::from_secs(1);
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (silent_peer, _) = listener.accept().await.unwrap();
-        tokio::time::sleep(3 * SECOND).await;
-        let drop_all = socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
-        SockRef::from(&silent_peer).attach_filter(&[drop_all]).unwrap();
-        let (started_at, mut unanswered_since) = (Instant::now(), None);
-        socket.try_write(b"a").unwrap();
-        let keepalive = socket2::TcpKeepalive::new().with_time(3 * SECOND).with_interval(SECOND).with_retries(1);
-        SockRef::from(&socket).set_tcp_keepalive(&keepalive).unwrap();
-        while check_connection(&socket, &mut unanswered_since).is_ok() && started_at.elapsed() < 60 * SECOND {
-            tokio::time::sleep(SECOND / 10).await;
-        }
-        assert!((4 * SECOND..60 * SECOND).contains(&started_at.elapsed()), "{:?}", started_at.elapsed());
-    }
 
     #[test]
     fn no_platform_confirms_a_byte_that_its_kernel_still_holds() {

@@ -27,9 +27,6 @@ pub(crate) struct PeerState {
     pub is_input_closed: bool,
     /// Keepalive and window probes since the last acknowledgement.
     pub probe_count: u8,
-    pub retransmission_count: u8,
-    /// The time since the last data or acknowledgement.
-    pub silence: std::time::Duration,
 }
 
 #[cfg(target_os = "linux")]
@@ -76,21 +73,6 @@ pub fn set_tcp_unsent_limit(socket: SockRef<'_>, bytes: usize) -> io::Result<()>
 /// other, so each call scans 14,000 ports once that many connections lead to one address. It needs Linux 6.8.
 pub fn use_all_local_ports(socket: SockRef<'_>) -> io::Result<()> {
     system::use_all_local_ports(&socket)
-}
-
-/// Caps the interval between retransmissions and between window probes, which otherwise grows to 120 s. It needs
-/// Linux 6.15.
-pub fn limit_retransmission_timeout(socket: SockRef<'_>, max_timeout: std::time::Duration) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    {
-        const TCP_RTO_MAX_MS: libc::c_int = 44;
-        unix::set_option(&socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, max_timeout.as_millis() as u32)
-    }
-    #[cfg(not(target_os = "linux"))]
-    {
-        let _ = (socket, max_timeout);
-        Ok(())
-    }
 }
 
 /// Fixes the sizes of the kernel's buffers, which ends their autotuning.
@@ -235,8 +217,6 @@ mod system {
             has_error: entry.revents & libc::POLLERR != 0,
             is_input_closed: entry.revents & libc::POLLRDHUP != 0,
             probe_count: info.tcpi_probes,
-            retransmission_count: info.tcpi_retransmits,
-            silence: std::time::Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into()),
         })
     }
 

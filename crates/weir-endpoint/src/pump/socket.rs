@@ -5,7 +5,7 @@ use std::{
     net::SocketAddr,
     pin::Pin,
     task::{Context, Poll},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use socket2::SockRef;
@@ -154,9 +154,9 @@ impl ApplicationSocket {
     }
 
     /// See [`local_socket::check_connection`].
-    pub fn check_connection(&self, unanswered_since: &mut Option<Instant>) -> io::Result<bool> {
+    pub fn check_connection(&self) -> io::Result<bool> {
         match self {
-            Self::Tcp(socket, _) => local_socket::check_connection(socket, unanswered_since),
+            Self::Tcp(socket, _) => local_socket::check_connection(socket),
             Self::Adapter(adapter, _) => adapter.check_connection(),
             Self::Pipe(pipe) => pipe.check_reset().map(|()| pipe.has_input_fin()),
         }

@@ -3,7 +3,6 @@
 use std::{
     io,
     task::{Context, Poll, Waker},
-    time::Instant,
 };
 
 use super::{ApplicationSocket, InputFilter, input::InitialInput, receive_buffer::ReceiveBuffer};
@@ -62,7 +61,6 @@ pub(super) struct Connection {
     /// The socket has failed, and what it received before that is still being read. `true` if the application had
     /// closed cleanly first, which is the only case in which the EOF at the end is real.
     failure: Option<bool>,
-    unanswered_since: Option<Instant>,
 }
 
 impl Connection {
@@ -86,7 +84,6 @@ impl Connection {
             has_sent_fin,
             has_unconfirmed_bytes,
             failure,
-            unanswered_since: None,
         }
     }
 
@@ -109,7 +106,7 @@ impl Connection {
             if cfg!(target_os = "linux") && self.has_read_fin {
                 self.socket.visit_socket(|socket| is_disconnected = socket.peer_addr().is_err());
             }
-            match self.socket.check_connection(&mut self.unanswered_since) {
+            match self.socket.check_connection() {
                 Ok(has_received_fin) => self.has_received_fin = has_received_fin,
                 Err(error) => {
                     transfer.has_unsolicited_reset = self.is_reset_after_fin(&error);

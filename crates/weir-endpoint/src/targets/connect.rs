@@ -4,7 +4,7 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::{
     net::TcpStream,
     time::{Instant, sleep, timeout},
@@ -18,10 +18,6 @@ use crate::events::Addresses;
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// An address that fails later than this delays each stream, so its error outranks another address's refusal.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(1);
-const PROBE_INTERVAL: Duration = Duration::from_secs(10);
-/// A vanished host is noticed after 60 s. [`local_socket::check_connection`] applies that to unacknowledged data too.
-const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(PROBE_INTERVAL).with_retries(3);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectError {
@@ -124,7 +120,7 @@ async fn connect_to_address(address: SocketAddr, purpose: Purpose<'_>) -> Result
     // The stream may end before the connect has been seen to finish, and that must not look like EOF to the service.
     local_socket::configure_socket(SockRef::from(&socket))?;
     match purpose {
-        Purpose::Stream(..) => SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?,
+        Purpose::Stream(..) => local_socket::enable_keepalive(SockRef::from(&socket))?,
         Purpose::Probe => local_socket::defer_handshake_ack(SockRef::from(&socket))?,
     }
     // An older kernel lacks the option, and connects all the same.
@@ -153,8 +149,6 @@ async fn complete_handshake(socket: Socket, address: SocketAddr, purpose: Purpos
         *addresses.lock() = Some(Addresses { local: source, peer: address });
     }
     socket.writable().await?;
-    // Without the option, a host that vanishes behind a closed window is noticed later.
-    let _ = platform::limit_retransmission_timeout(SockRef::from(&socket), PROBE_INTERVAL);
     match socket.take_error()? {
         Some(error) if !matches!(error.kind(), io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe) => {
             Err(error)

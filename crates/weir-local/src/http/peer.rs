@@ -9,7 +9,6 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
-    time::Instant,
 };
 
 use parking_lot::Mutex;
@@ -29,13 +28,12 @@ pub struct Peer {
     /// The kernel reports a failure only once, and both tasks must learn of it.
     failure: OnceLock<io::ErrorKind>,
     has_sent_fin: AtomicBool,
-    unanswered_since: Mutex<Option<Instant>>,
 }
 
 impl Peer {
     pub fn new(socket: TcpStream) -> Self {
-        let (unread_data, failure, has_sent_fin, unanswered_since) = Default::default();
-        Self { socket, unread_data, failure, has_sent_fin, unanswered_since }
+        let (unread_data, failure, has_sent_fin) = Default::default();
+        Self { socket, unread_data, failure, has_sent_fin }
     }
 
     /// Returns the socket and its unread data, unless it has failed.
@@ -153,6 +151,6 @@ impl Peer {
     /// See [`local_socket::check_connection`].
     pub fn check_connection(&self) -> io::Result<bool> {
         self.check_failure()?;
-        self.record_result(local_socket::check_connection(&self.socket, &mut self.unanswered_since.lock()))
+        self.record_result(local_socket::check_connection(&self.socket))
     }
 }

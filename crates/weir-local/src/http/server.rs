@@ -12,13 +12,13 @@ use std::{
 use hyper::{Request, Response, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use socket2::SockRef;
 use tokio::{io::AsyncWrite, net::TcpStream};
+use weir_transport::local_socket;
 
 use super::{Body, MAX_HEADER_COUNT};
 use crate::{
     gateway::HANDSHAKE_TIMEOUT,
-    socket::{KEEPALIVE, SocketIo, close_with_reply},
+    socket::{SocketIo, close_with_reply},
 };
 
 pub const CONNECT_REPLY: &[u8] = b"HTTP/1.1 200 Connection established\r\n\r\n";
@@ -87,8 +87,10 @@ where
 async fn wait_until_abandoned(socket: &TcpStream, has_request: &AtomicBool) {
     loop {
         tokio::time::sleep(HANDSHAKE_TIMEOUT).await;
-        let keepalive = SockRef::from(socket).set_tcp_keepalive(&KEEPALIVE);
-        if !has_request.load(Relaxed) || !matches!(keepalive.and(socket.take_error()), Ok(None)) {
+        let _ = local_socket::enable_keepalive(socket.into());
+        // Linux also returns ICMP errors that the connection survives.
+        let is_connected = cfg!(target_os = "linux") && socket.peer_addr().is_ok();
+        if !has_request.load(Relaxed) || !(is_connected || matches!(socket.take_error(), Ok(None))) {
             return;
         }
     }

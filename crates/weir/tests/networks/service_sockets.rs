@@ -8,7 +8,13 @@ use std::{
     time::Duration,
 };
 
-use rustix::net::{self, AddressFamily, SocketType, sockopt::set_socket_linger};
+use rustix::{
+    net::{
+        self, AddressFamily, SocketType,
+        sockopt::{self, set_socket_linger},
+    },
+    process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open},
+};
 
 use crate::{
     fixture::*,
@@ -191,6 +197,47 @@ fn socket_that_connects_to_itself_is_no_service() {
     let refusal_code = client.open_stream("stopped", PORT).unwrap_err();
     deployment.connector.host.set_sysctl("net.ipv4.ip_local_port_range", &format!("{PORT} {PORT}")).unwrap();
     assert_eq!(client.open_stream("stopped", PORT).err(), Some(refusal_code));
+}
+
+/// Returns a duplicate of the socket of `node` whose peer is `peer_address`.
+fn duplicate_socket(node: &HostedNode, peer_address: SocketAddr) -> TcpStream {
+    let process = pidfd_open(Pid::from_raw(node.pid as i32).unwrap(), PidfdFlags::empty()).unwrap();
+    let entries = std::fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap();
+    let descriptors = entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    let sockets = descriptors.filter_map(|descriptor| pidfd_getfd(&process, descriptor, PidfdGetfdFlags::empty()).ok());
+    sockets.map(TcpStream::from).find(|socket| socket.peer_addr().ok() == Some(peer_address)).unwrap()
+}
+
+#[test]
+fn keepalive_ends_no_socket_within_two_hours() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let (listener, client) = (bind_shell_port(&deployment), deployment.start_client("laptop"));
+    let peers = [client.open_stream("shell", SHELL_PORT).unwrap(), listener.accept().unwrap().0];
+    for (node, peer) in [&client, &deployment.connector].into_iter().zip(&peers) {
+        let socket = duplicate_socket(node, peer.local_addr().unwrap());
+        let timeout = sockopt::tcp_keepintvl(&socket).unwrap() * sockopt::tcp_keepcnt(&socket).unwrap();
+        assert!(timeout >= Duration::from_secs(7200), "{}: {timeout:?}", node.name);
+        assert!(sockopt::socket_keepalive(&socket).unwrap(), "{}", node.name);
+        assert_eq!(sockopt::tcp_user_timeout(&socket).unwrap(), 0, "{}", node.name);
+    }
+}
+
+/// The kernel derives its timeouts for a silent peer from the maximum RTO. The route makes every RTO exceed 30 s.
+#[test]
+fn service_socket_keeps_the_maximum_retransmission_timeout() {
+    require_lab!();
+    let deployment = start_deployment(3);
+    let (listener, client) = (bind_shell_port(&deployment), deployment.start_client("laptop"));
+    let route = "route replace table local local 127.0.0.1 dev lo proto kernel scope host src 127.0.0.1 rto_min 30s";
+    read_output(deployment.connector.host.command("ip").args(route.split(' ')));
+    let (mut application, (mut service, _)) =
+        (client.open_stream("shell", SHELL_PORT).unwrap(), listener.accept().unwrap());
+    application.write_all(b"a").and_then(|()| service.read_exact(&mut [0])).unwrap();
+    service.write_all(b"b").and_then(|()| application.read_exact(&mut [0])).unwrap();
+    let sockets = list_sockets(&deployment, "established", "dport = :22");
+    let timeout_ms = sockets.split_whitespace().find_map(|word| word.strip_prefix("rto:")?.parse::<f64>().ok());
+    assert!(timeout_ms.is_some_and(|timeout_ms| timeout_ms >= 30_000.0), "{sockets}");
 }
 
 #[test]

@@ -755,17 +755,6 @@ fn either_address_of_a_target_may_be_silent() {
 }
 
 #[test]
-fn service_sockets_have_keepalive() {
-    require_lab!();
-    let deployment = start_deployment(3);
-    let client = deployment.start_client("laptop");
-    let _stream = open_echo_stream(&client);
-    let mut command = deployment.connector.host.command("ss");
-    command.args(["-Htno", &format!("dport = :{ECHO_PORT}")]);
-    wait_until("the keepalive timer runs", || read_output(&mut command).contains("timer:(keepalive,"));
-}
-
-#[test]
 fn dead_service_on_a_host_without_ipv6_is_down() {
     require_lab!();
     let mut deployment = start_deployment(3);
