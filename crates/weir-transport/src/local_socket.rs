@@ -1,7 +1,7 @@
 //! System calls on the sockets of applications and services, whose every byte must arrive and be accounted for.
 
 use std::{
-    io,
+    io::{self, IoSlice},
     net::Shutdown,
     task::{Context, Poll, ready},
     time::Duration,
@@ -12,8 +12,8 @@ use tokio::{io::ReadBuf, net::TcpStream};
 
 use crate::platform;
 
-/// Where the kernel cannot say what it still holds, writes are kept to this size, and twice this is assumed held,
-/// because Winsock accepts a whole write whenever its buffer is below the limit.
+/// The send buffer's size where the kernel cannot say what it still holds. Twice this is assumed held, because
+/// Winsock accepts a whole write whenever its buffer is below the limit.
 pub const BLIND_BUFFER_SIZE: usize = 256 << 10;
 
 /// Makes any close a reset until the linger time is cleared, even if this process is killed, and keeps urgent bytes in
@@ -105,6 +105,46 @@ pub fn poll_read_now(socket: &TcpStream, context: &mut Context<'_>, buffer: &mut
     }
     let mut buffer = ReadBuf::new(buffer);
     poll_read(socket, context, &mut buffer).map_ok(|()| buffer.filled().len())
+}
+
+/// Writes the start of `slices`. On Windows it writes at most a quarter of [`BLIND_BUFFER_SIZE`].
+pub fn poll_write(socket: &TcpStream, context: &mut Context<'_>, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+    loop {
+        ready!(socket.poll_write_ready(context))?;
+        match try_write(socket, slices) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            result => return Poll::Ready(result),
+        }
+    }
+}
+
+#[cfg(not(windows))]
+fn try_write(socket: &TcpStream, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+    match slices {
+        [data] => socket.try_write(data),
+        _ => socket.try_write_vectored(slices),
+    }
+}
+
+/// Writes only what fits the send buffer. Wine 10 reports any write as complete, and discards the part that did not fit
+/// if the peer has sent its FIN. A third of the buffer is free while `select` finds the socket writable.
+#[cfg(windows)]
+fn try_write(socket: &TcpStream, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+    use std::{os::windows::io::AsRawSocket, ptr::null_mut};
+
+    use windows_sys::Win32::Networking::WinSock::{FD_SET, TIMEVAL, select};
+
+    let data = slices.iter().find(|slice| !slice.is_empty()).map_or(&[][..], |slice| slice);
+    socket.try_io(tokio::io::Interest::WRITABLE, || {
+        let mut sockets = FD_SET { fd_count: 1, fd_array: [socket.as_raw_socket() as _; _] };
+        // SAFETY: the set and the timeout are valid, and the other sets may be null.
+        match unsafe { select(0, null_mut(), &raw mut sockets, null_mut(), &TIMEVAL { tv_sec: 0, tv_usec: 0 }) } {
+            ..0 => Err(io::Error::last_os_error()),
+            // An empty write returns the error of a connection that has failed.
+            0 => SockRef::from(socket).send(&[]).and(Err(io::ErrorKind::WouldBlock.into())),
+            _ => SockRef::from(socket).send(&data[..data.len().min(BLIND_BUFFER_SIZE / 4)]),
+        }
+    })
 }
 
 /// Shuts down the sending direction. macOS refuses to set options once both directions are shut down, so there the

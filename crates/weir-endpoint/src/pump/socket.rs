@@ -3,16 +3,12 @@
 use std::{
     io::{self, IoSlice},
     net::SocketAddr,
-    pin::Pin,
     task::{Context, Poll},
     time::Duration,
 };
 
 use socket2::SockRef;
-use tokio::{
-    io::{AsyncWrite, ReadBuf},
-    net::TcpStream,
-};
+use tokio::{io::ReadBuf, net::TcpStream};
 use weir_transport::{
     local_socket::{self, BLIND_BUFFER_SIZE},
     platform,
@@ -108,13 +104,12 @@ impl ApplicationSocket {
     }
 
     pub fn poll_write(&mut self, context: &mut Context<'_>, parts: [&[u8]; 2]) -> Poll<io::Result<usize>> {
-        let length = if cfg!(windows) { parts[0].len().min(BLIND_BUFFER_SIZE) } else { parts[0].len() };
         match self {
-            Self::Tcp(socket, _) if cfg!(windows) || parts[1].is_empty() => {
-                Pin::new(socket).poll_write(context, &parts[0][..length])
+            Self::Tcp(socket, _) if parts[1].is_empty() => {
+                local_socket::poll_write(socket, context, &[IoSlice::new(parts[0])])
             }
-            Self::Tcp(socket, _) => Pin::new(socket).poll_write_vectored(context, &parts.map(IoSlice::new)),
-            Self::Adapter(adapter, _) => adapter.poll_write(context, &parts[0][..length]),
+            Self::Tcp(socket, _) => local_socket::poll_write(socket, context, &parts.map(IoSlice::new)),
+            Self::Adapter(adapter, _) => adapter.poll_write(context, parts[0]),
             Self::Pipe(pipe) => pipe.poll_write(context, parts[0]),
         }
     }
