@@ -19,3 +19,5 @@ Part of exception X31 remains. The kernel keeps no owner for a socket that was c
 **Rerun.** The three modes of `client/other_user_with_bound_socket.py` hold.
 
 **Cost.** One more query for each interface after a miss, not measured. Sandboxes without `sock_diag` need `allow_other_users`.
+
+**Later.** A connection without a known owner is always refused. See [data-34](data-34.md).

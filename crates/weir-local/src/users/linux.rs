@@ -3,13 +3,13 @@
 use std::{
     io::{self, Write},
     net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream},
-    os::unix::fs::{MetadataExt, fchown},
+    os::unix::fs::fchown,
 };
 
 use parking_lot::Mutex;
 use weir_transport::socket_table::SocketTable;
 
-use super::{Owner, get_own_user_id, is_other_person};
+use super::Owner;
 
 pub struct OwnerFinder {
     table: Mutex<SocketTable>,
@@ -59,9 +59,7 @@ fn probe_closed_owner(table: &mut SocketTable) -> io::Result<bool> {
     Ok(entry.is_some_and(|entry| !entry.has_descriptor && entry.user_id != 0))
 }
 
-/// Whether another person may have a process running. A `/proc` that hides other users' processes hides the first one.
-pub fn has_other_users() -> bool {
-    let is_foreign = |entry: std::fs::DirEntry| entry.metadata().is_ok_and(|metadata| is_other_person(metadata.uid()));
-    std::fs::metadata("/proc/1").is_err()
-        || std::fs::read_dir("/proc").map_or(true, |entries| entries.flatten().any(is_foreign))
+fn get_own_user_id() -> u32 {
+    // SAFETY: the call has no preconditions.
+    unsafe { libc::geteuid() }
 }

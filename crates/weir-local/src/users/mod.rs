@@ -13,9 +13,9 @@ use std::{io, net::Ipv4Addr};
 use tokio::net::{TcpListener, TcpStream};
 
 #[cfg(target_os = "linux")]
-use self::linux::{OwnerFinder, has_other_users};
+use self::linux::OwnerFinder;
 #[cfg(not(target_os = "linux"))]
-use self::portable::{OwnerFinder, has_other_users};
+use self::portable::OwnerFinder;
 
 const NO_OWNER_MESSAGE: &str =
     "the system does not name the owner of a local socket; client.allow_other_users = true accepts every local user";
@@ -25,21 +25,8 @@ enum Owner {
     /// The client's user, or the system, which can read the client's keys anyway and mounts file shares.
     Trusted,
     Other,
-    /// The socket has been closed.
+    /// The socket has been closed, or the system hides it.
     Unknown,
-}
-
-#[cfg(unix)]
-fn get_own_user_id() -> u32 {
-    // SAFETY: the call has no preconditions.
-    unsafe { libc::geteuid() }
-}
-
-/// Daemons have low ids, those of systemd's dynamic users, or that of `nobody`.
-#[cfg(unix)]
-fn is_other_person(user_id: u32) -> bool {
-    let first_id = if cfg!(target_os = "macos") { 500 } else { 1000 };
-    (first_id..1 << 31).contains(&user_id) && !(61_184..=65_535).contains(&user_id) && user_id != get_own_user_id()
 }
 
 pub struct UserPolicy {
@@ -84,10 +71,8 @@ impl UserPolicy {
         };
         #[cfg(target_os = "linux")]
         let owner = self.watcher.as_ref().map_or(owner, |watcher| watcher.complete_owner(socket, owner));
-        // A program may write and reset before its connection is accepted. Its data must arrive if it can only be the
-        // user's, and otherwise resetting quickly would be a way around the check.
-        let is_allowed = owner == Owner::Trusted
-            || (owner == Owner::Unknown && !tokio::task::spawn_blocking(has_other_users).await.unwrap_or(true));
+        // Any user can make an owner unknown, by resetting the connection before it is accepted.
+        let is_allowed = owner == Owner::Trusted;
         if !is_allowed {
             let peer_address = addresses.map(|(peer, _)| tracing::field::display(peer));
             tracing::warn!(event = "other_user_refused", peer_address, is_owner_known = owner == Owner::Other);

@@ -23,7 +23,7 @@ impl OwnerFinder {
             entry.protocol == Protocol::TCP && canonicalize_address(entry.socket) == canonicalize_address(local)
         });
         let pids: Vec<_> = sockets.map(|entry| entry.process.pid).filter(|&pid| pid != 0).map(Pid::from_u32).collect();
-        let system = read_processes(ProcessesToUpdate::Some(&[&pids[..], &[self.0]].concat()));
+        let system = read_processes(&[&pids[..], &[self.0]].concat());
         let get_user = |pid| system.as_ref()?.process(pid)?.user_id();
         let is_trusted = |&pid: &Pid| {
             (cfg!(windows) && pid.as_u32() == WINDOWS_SYSTEM_PID)
@@ -41,19 +41,9 @@ fn canonicalize_address(address: SocketAddr) -> SocketAddr {
     SocketAddr::new(address.ip().to_canonical(), address.port())
 }
 
-/// Whether another person has a process running. Windows does not tell.
-pub fn has_other_users() -> bool {
-    #[cfg(unix)]
-    {
-        let Some(system) = read_processes(ProcessesToUpdate::All) else { return true };
-        system.processes().values().filter_map(|process| process.user_id()).any(|user| super::is_other_person(**user))
-    }
-    #[cfg(not(unix))]
-    false
-}
-
-fn read_processes(selection: ProcessesToUpdate<'_>) -> Option<System> {
+fn read_processes(pids: &[Pid]) -> Option<System> {
     let mut system = System::new().ok()?;
-    system.refresh_processes_specifics(selection, false, ProcessRefreshKind::nothing().with_user(UpdateKind::Always));
+    let fields = ProcessRefreshKind::nothing().with_user(UpdateKind::Always);
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(pids), false, fields);
     Some(system)
 }

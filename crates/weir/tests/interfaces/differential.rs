@@ -171,13 +171,13 @@ fn compare_with_tcp<C: Connection + 'static>(mut open_stream: impl FnMut() -> (C
 }
 
 fn compare_tunnel(interface: Interface) {
-    let fixture = Fixture::start(ALLOW_OTHER_USERS);
+    let fixture = Fixture::start(&[]);
     compare_with_tcp(|| fixture.open_tunnel(interface));
 }
 
 /// The bytes after the two heads are the stream.
 fn compare_http_exchange(request_headers: &str, status_and_headers: &str) {
-    let fixture = Fixture::start(ALLOW_OTHER_USERS);
+    let fixture = Fixture::start(&[]);
     compare_with_tcp(|| fixture.start_http_exchange(request_headers, status_and_headers));
 }
 
@@ -209,7 +209,7 @@ fn http_upgrade_matches_tcp() {
 /// The command uses the control API's CONNECT.
 #[test]
 fn connect_command_matches_tcp() {
-    let (fixture, mut process) = (Fixture::start(ALLOW_OTHER_USERS), None);
+    let (fixture, mut process) = (Fixture::start(&[]), None);
     compare_with_tcp(|| {
         let (application, child) = connect_directly(&fixture.other);
         let (child, mut command) = (OwnedFd::from(child), fixture.client.create_command(&["connect", "app"]));
@@ -220,7 +220,7 @@ fn connect_command_matches_tcp() {
 
 #[test]
 fn library_stream_matches_tcp() {
-    let (fixture, runtime) = (Fixture::start(ALLOW_OTHER_USERS), Runtime::new().unwrap());
+    let (fixture, runtime) = (Fixture::start(&[]), Runtime::new().unwrap());
     let client = runtime.block_on(fixture.start_library_client());
     compare_with_tcp(|| {
         let stream = runtime.block_on(client.connect("app")).unwrap();

@@ -26,9 +26,6 @@ pub enum Interface {
 
 pub const INTERFACES: [Interface; 3] = [Interface::Socks, Interface::HttpConnect, Interface::Forward];
 
-/// While a parallel test runs a process of another user, a socket that closes before its accept is otherwise refused.
-pub const ALLOW_OTHER_USERS: &[&str] = &["--set", "client.allow_other_users=true"];
-
 pub struct MockServer(TcpListener);
 
 impl MockServer {

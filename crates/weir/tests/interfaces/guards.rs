@@ -123,11 +123,9 @@ fn other_users_are_refused_unless_they_are_allowed() {
         read_output(&mut create_shell(user_id, forward, "printf request >&3; exec 3>&-; sleep 0.1"));
         fixture.get_client_node().resume();
     };
-    let other_process = Process::spawn(Command::new("sleep").arg("600").uid(OTHER_USER_ID));
     send_and_close(OTHER_USER_ID);
     fixture.get_client_node().wait_for_events("other_user_refused", 6);
     assert!(fixture.app.try_accept_connection().is_none());
-    drop(other_process);
 
     let fixture = Fixture::start(&["--set", "client.allow_other_users=true"]);
     let mut shell = create_shell(OTHER_USER_ID, fixture.client.forwards["app"], "printf request >&3; cat <&3");
@@ -136,7 +134,7 @@ fn other_users_are_refused_unless_they_are_allowed() {
 }
 
 /// Returns the process id of the client's `weir watch-backlogs`.
-pub(super) fn find_watcher(fixture: &Fixture) -> u32 {
+fn find_watcher(fixture: &Fixture) -> u32 {
     let parent_line = format!("\nPPid:\t{}\n", fixture.get_client_node().pid);
     let is_child =
         |pid: &u32| fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|it| it.contains(&parent_line));
@@ -165,7 +163,6 @@ fn assert_backlog_owners_are_known(kill_count: usize) {
         send_signal(find_watcher(&fixture), Signal::KILL);
         fixture.get_client_node().wait_for_events("backlog_watcher_ended", count);
     }
-    let _other_process = Process::spawn(Command::new("sleep").arg("600").uid(OTHER_USER_ID));
     fixture.get_client_node().pause();
     for user_id in [OTHER_USER_ID, DAEMON_USER_ID, 0] {
         // The second sleep outlasts the delayed ACK, at which the kernel forgets the owner.
@@ -177,6 +174,22 @@ fn assert_backlog_owners_are_known(kill_count: usize) {
     assert!(refusals.iter().all(|refusal| refusal["is_owner_known"] == true), "{refusals:?}");
     assert_eq!(read_until_eof(&mut fixture.app.accept_connection()), b"0");
     assert!(fixture.app.try_accept_connection().is_none());
+}
+
+/// A reset removes the socket from the kernel's table, and both processes are stopped until then.
+#[test]
+fn connection_whose_owner_is_unknown_is_refused() {
+    let fixture = Fixture::start(&[]);
+    let client = fixture.get_client_node();
+    let processes = [client.clone(), Node { pid: find_watcher(&fixture), ..client.clone() }];
+    processes.iter().for_each(Node::pause);
+    reset_connection(send_request(fixture.client.forwards["app"], "job"));
+    processes.iter().for_each(Node::resume);
+    wait_until("the client has refused the connection", || {
+        assert!(fixture.app.try_accept_connection().is_none(), "the connection reached the service");
+        !client.read_events("other_user_refused").is_empty()
+    });
+    assert_eq!(client.read_events("other_user_refused")[0]["is_owner_known"], false);
 }
 
 #[test]

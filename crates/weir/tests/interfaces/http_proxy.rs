@@ -462,7 +462,7 @@ fn browser_is_told_to_name_the_origin_of_a_pages_own_forms() {
 
 #[test]
 fn last_chunk_precedes_the_fin_of_a_connection_that_is_not_persistent() {
-    let fixture = Fixture::start(ALLOW_OTHER_USERS);
+    let fixture = Fixture::start(&[]);
     let (mut application, mut service) = fixture.start_http_exchange("Connection: close\r\n", "200 OK\r\n");
     service.write_all(b"a").unwrap();
     drop(service);
@@ -484,7 +484,7 @@ fn answer_unconfirmed_upload(fixture: &Fixture, response: &str) -> (TcpStream, T
 
 #[test]
 fn close_of_a_service_that_lacks_a_part_of_the_upload_is_announced() {
-    let fixture = Fixture::start(ALLOW_OTHER_USERS);
+    let fixture = Fixture::start(&[]);
     for response in [
         "HTTP/1.1 401 Unauthorized\r\nContent-Length: 0\r\nConnection: close\r\n\r\n",
         "HTTP/1.0 401 Unauthorized\r\nContent-Length: 0\r\n\r\n",
@@ -497,7 +497,7 @@ fn close_of_a_service_that_lacks_a_part_of_the_upload_is_announced() {
 
 #[test]
 fn lost_upload_is_a_reset_whatever_request_follows_it() {
-    let fixture = Fixture::start(ALLOW_OTHER_USERS);
+    let fixture = Fixture::start(&[]);
     for request in [&format_request("other", "/"), &format_request("a.example", "/"), CONNECT_REQUEST, "\0"] {
         let (mut application, service, _) = answer_unconfirmed_upload(&fixture, &format_response(""));
         application.write_all(request.as_bytes()).unwrap();
@@ -509,7 +509,7 @@ fn lost_upload_is_a_reset_whatever_request_follows_it() {
 
 #[test]
 fn data_that_the_service_read_before_its_reset_is_confirmed() {
-    let fixture = Fixture::start(ALLOW_OTHER_USERS);
+    let fixture = Fixture::start(&[]);
     let (mut application, mut service) = fixture.open_tunnel(Interface::HttpConnect);
     let (client, connector) = (fixture.get_client_node(), fixture.network.get_node("connector-0"));
     fill_buffers(&mut application);
@@ -526,7 +526,7 @@ fn data_that_the_service_read_before_its_reset_is_confirmed() {
 
 #[test]
 fn connection_stays_open_if_a_closing_service_has_read_each_upload() {
-    let (fixture, body) = (Fixture::start(ALLOW_OTHER_USERS), "a".repeat(70_000));
+    let (fixture, body) = (Fixture::start(&[]), "a".repeat(70_000));
     let mut application = send_request(fixture.client.http, "");
     for _ in 0..100 {
         write!(application, "PUT http://app/ HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
@@ -541,7 +541,7 @@ fn connection_stays_open_if_a_closing_service_has_read_each_upload() {
 
 #[test]
 fn close_behind_surplus_input_reaches_a_silent_service() {
-    let fixture = Fixture::start(ALLOW_OTHER_USERS);
+    let fixture = Fixture::start(&[]);
     let request = format_request("app", "/");
     for (early_input, late_input) in [("\r\n", ""), ("", "\r\n"), (&request[..], ""), ("", &request[..])] {
         let mut application = send_request(fixture.client.http, format!("{request}{early_input}"));
@@ -556,7 +556,7 @@ fn close_behind_surplus_input_reaches_a_silent_service() {
 
 #[test]
 fn fin_does_not_overtake_the_early_data_of_an_upgrade() {
-    let fixture = Fixture::start(ALLOW_OTHER_USERS);
+    let fixture = Fixture::start(&[]);
     let application = send_request(fixture.client.http, format!("GET http://app/ HTTP/1.1\r\n{UPGRADE_HEADERS}\r\nup"));
     application.shutdown(Shutdown::Write).unwrap();
     let mut service = fixture.app.accept_connection();
@@ -567,7 +567,7 @@ fn fin_does_not_overtake_the_early_data_of_an_upgrade() {
 
 #[test]
 fn http_1_0_keep_alive_reuses_the_stream_if_the_service_agrees() {
-    let fixture = Fixture::start(ALLOW_OTHER_USERS);
+    let fixture = Fixture::start(&[]);
     let request = "GET http://app/ HTTP/1.0\r\nConnection: Keep-Alive\r\n\r\n";
     let mut application = send_request(fixture.client.http, request.repeat(2));
     let mut service = fixture.app.accept_connection();

@@ -1,9 +1,8 @@
 //! Open bugs. Each test is expected to fail.
 
-use std::{io::Write, os::unix::process::CommandExt, process::Command, thread::sleep, time::Duration};
+use std::{io::Write, thread::sleep, time::Duration};
 
-use super::{fixture::*, guards::find_watcher};
-use crate::support::*;
+use super::fixture::*;
 
 /// Plays a browser, whose form names its origin unless the page's referrer policy is `no-referrer`.
 #[test]
@@ -32,28 +31,6 @@ fn reset_behind_unread_data_is_visible_to_a_poll() {
     reset_connection(service);
     sleep(Duration::from_secs(4));
     application.take_error().unwrap().expect("the socket has no error 4 s after the reset");
-}
-
-/// Both processes are stopped, so that the reset always precedes the lookup of the socket's owner. `should_panic` would
-/// fail a run without root, so this test checks the expected failure itself.
-#[test]
-fn owners_data_arrives_if_a_reset_follows_at_once() {
-    if !rustix::process::geteuid().is_root() {
-        return eprintln!("Not root: no other user is available.");
-    }
-    let fixture = Fixture::start(&[]);
-    let (client, _other_process) =
-        (fixture.get_client_node(), Process::spawn(Command::new("sleep").arg("600").uid(4321)));
-    let processes = [client.clone(), Node { pid: find_watcher(&fixture), ..client.clone() }];
-    processes.iter().for_each(Node::pause);
-    reset_connection(send_request(fixture.client.forwards["app"], "job"));
-    processes.iter().for_each(Node::resume);
-    let is_delivered = wait_for_value("the client has decided", || {
-        let is_refused = !client.read_events("other_user_refused").is_empty();
-        fixture.app.try_accept_connection().map(|_| true).or(is_refused.then_some(false))
-    });
-    assert!(!is_delivered, "the expected failure did not occur: the owner's data arrived");
-    assert_eq!(client.read_events("other_user_refused")[0]["is_owner_known"], false);
 }
 
 /// The headers are those of Chromium's form on `https://login.example`.

@@ -377,7 +377,7 @@ fn descriptor_exhaustion_costs_new_connections_only() {
 
 #[test]
 fn connector_logs_the_source_port_of_a_cancelled_open() {
-    let fixture = Fixture::start(ALLOW_OTHER_USERS);
+    let fixture = Fixture::start(&[]);
     let mut sources = Vec::new();
     for delay_us in (0..3000).step_by(5) {
         let application = connect_tcp(fixture.client.forwards["app"]).unwrap();
