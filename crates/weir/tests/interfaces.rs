@@ -4,6 +4,7 @@ mod support;
 
 mod interfaces {
     mod bursts;
+    mod byte_counts;
     mod commands;
     mod connector_state;
     mod differential;

@@ -5,7 +5,7 @@ use std::{
     io::{self, IsTerminal, Read, Write},
     net::Shutdown,
     pin::pin,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -21,7 +21,7 @@ use super::{
     stdio::{OutputSocket, ResetFlag, StandardStream, wait_for_error, wait_for_lost_reader},
 };
 use crate::{
-    control::{ControlClient, ControlError, OpenTunnel},
+    control::{ControlClient, ControlError, Diagnosis, OpenTunnel},
     socket::CopyError,
 };
 
@@ -58,8 +58,8 @@ impl Write for &TunnelSocket {
     }
 }
 
-/// Succeeds only if both applications have all data. Each direction has a blocking thread. `hangup` cuts the stream.
-/// `is_embedded` if the client ends with this process.
+/// Succeeds only if the stream is complete and its offsets equal the sizes of the input and the output. Each direction
+/// has a blocking thread. `hangup` cuts the stream. `is_embedded` if the client ends with this process.
 pub async fn copy_standard_streams(
     control: &ControlClient,
     service: &Destination,
@@ -78,6 +78,7 @@ pub async fn copy_standard_streams(
     let (upload_socket, download_socket) = (socket.clone(), socket.clone());
     let (is_duplex, exclusive_socket) = (input.is_duplex, output.duplicate_exclusive_socket());
     let discard_size = if output_socket.is_some() { MAX_DISCARD_SIZE } else { 0 };
+    let (input_count, output_count) = (input.byte_count.clone(), output.byte_count.clone());
     let (upload_guard, upload_end) = oneshot::channel::<()>();
     let upload = spawn_thread(move || {
         let _guard = upload_guard;
@@ -103,16 +104,28 @@ pub async fn copy_standard_streams(
     });
     let report = report.map(Result::ok).shared();
     let (upload_sender, upload_result) = oneshot::channel();
-    // The stream of a service that has closed completes even if the input is still open.
-    let confirm_upload = async {
-        let confirmed_offset = report.clone().await.and_then(|report| report.confirmed_offset);
-        io::stdin().is_terminal() || confirmed_offset.is_none() || upload_result.await == Ok(confirmed_offset)
+    let compare_sizes = |report: &Diagnosis| {
+        let (input_size, output_size) = (input_count.load(Relaxed), output_count.load(Relaxed));
+        let Some((confirmed_offset, received_offset)) = report.confirmed_offset.zip(report.received_offset) else {
+            return Err(CommandError::OffsetsUnknown(service.clone()));
+        };
+        if output_size != received_offset {
+            Err(CommandError::OutputIncomplete { service: service.clone(), output_size, received_offset })
+        } else if input_size != confirmed_offset {
+            Err(CommandError::InputUndelivered { service: service.clone(), input_size, confirmed_offset })
+        } else {
+            Ok(())
+        }
     };
+    // The stream of a service that has closed completes even if the input is still open.
+    let wait_for_input_end = async { io::stdin().is_terminal() || matches!(upload_result.await, Ok(Some(_))) };
     let finish = async {
         // The far end counts what reached this socket as confirmed, so all of it is written before a break is reported.
         let is_download_complete = download.await.expect("the download thread does not panic")?;
-        let is_complete =
-            is_download_complete && report.clone().await.is_some_and(|report| report.is_ok()) && confirm_upload.await;
+        let is_complete = is_download_complete
+            && report.clone().await.is_some_and(|report| report.is_ok())
+            && wait_for_input_end.await
+            && report.clone().await.is_some_and(|report| compare_sizes(&report).is_ok());
         if let Some(output_socket) = output_socket.as_ref().filter(|_| !is_complete) {
             output_socket.wait_for_delivery().await;
         }
@@ -199,7 +212,9 @@ pub async fn copy_standard_streams(
     // The shutdown of an embedded client delays the exit.
     output_socket.iter().for_each(|socket| _ = platform::disconnect_socket((&socket.0).into()));
     Err(match report.await {
-        Some(report) if report.is_ok() => CommandError::InputUndelivered(service.clone()),
+        Some(report) if report.is_ok() => {
+            compare_sizes(&report).err().unwrap_or(CommandError::TunnelFailed(service.clone()))
+        }
         Some(report) => ControlError::Failed(report).into(),
         None => CommandError::ClientStopped(service.clone(), format_offset("client_stopped", last_offset.get())),
     })
@@ -231,7 +246,7 @@ fn upload_input(
         // The input's writer may read no output until its write returns.
         Err(CopyError::Write(_)) => return input.close_input().map(|()| None).map_err(CommandError::Input),
     }
-    Ok(Some(input.byte_count))
+    Ok(Some(input.byte_count.load(Relaxed)))
 }
 
 /// Returns whether the socket reached EOF.

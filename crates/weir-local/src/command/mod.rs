@@ -93,8 +93,20 @@ enum CommandError {
     InputDiscarded(io::Error, String),
     #[error("The stream to {0} was reset: the client stopped {1}")]
     ClientStopped(Destination, String),
-    #[error("the stream to {0} was reset: input followed the service's close")]
-    InputUndelivered(Destination),
+    #[error(
+        "the stream to {service} ended with input undelivered [input_size={input_size} \
+         confirmed_offset={confirmed_offset}]"
+    )]
+    InputUndelivered { service: Destination, input_size: u64, confirmed_offset: u64 },
+    #[error(
+        "the output differs in size from the stream from {service} [output_size={output_size} \
+         received_offset={received_offset}]"
+    )]
+    OutputIncomplete { service: Destination, output_size: u64, received_offset: u64 },
+    #[error("the running client gave no offsets for the stream to {0}; it may be another release")]
+    OffsetsUnknown(Destination),
+    #[error("the connection to the client failed before the end of the stream to {0}")]
+    TunnelFailed(Destination),
     /// With the message of the stream's report.
     #[error("SIGHUP cut the stream. {0}")]
     Hangup(String),

@@ -4,7 +4,10 @@ use std::{
     fs::File,
     io::{self, Read, Write},
     net::Shutdown,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -137,7 +140,8 @@ impl OutputSocket {
 
 pub struct StandardStream {
     file: File,
-    pub byte_count: u64,
+    /// Readable while a thread is blocked on the stream.
+    pub byte_count: Arc<AtomicU64>,
     /// Input and output share it if they are one socket.
     reset_flag: Arc<ResetFlag>,
     /// Input and output are one socket.
@@ -151,13 +155,13 @@ impl StandardStream {
         #[cfg(unix)]
         let _ = socket2::SockRef::from(&file).set_out_of_band_inline(true);
         let reset_flag = if is_duplex { output.reset_flag.clone() } else { Arc::default() };
-        Ok(Self { file, byte_count: 0, reset_flag, is_duplex })
+        Ok(Self { file, byte_count: Arc::default(), reset_flag, is_duplex })
     }
 
     pub fn open_output() -> io::Result<Self> {
         let file = system::duplicate_stream(io::stdout())?;
         let is_duplex = system::is_same_socket(&file, &system::duplicate_stream(io::stdin())?)?;
-        Ok(Self { file, byte_count: 0, reset_flag: Arc::default(), is_duplex })
+        Ok(Self { file, byte_count: Arc::default(), reset_flag: Arc::default(), is_duplex })
     }
 
     /// Gives EOF to the reader of the process's standard output.
@@ -198,10 +202,10 @@ impl StandardStream {
                 result => break result?,
             }
         };
-        if (self.byte_count..self.byte_count + size as u64).contains(&BULK_THRESHOLD) {
+        let offset = self.byte_count.fetch_add(size as u64, Relaxed);
+        if (offset..offset + size as u64).contains(&BULK_THRESHOLD) {
             enlarge_pipe(&self.file);
         }
-        self.byte_count += size as u64;
         Ok(size)
     }
 }
