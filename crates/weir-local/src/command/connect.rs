@@ -50,7 +50,14 @@ impl Read for &TunnelSocket {
 
 impl Write for &TunnelSocket {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
-        self.reset_flag.guard_write(|| (&self.socket.0).write(data))
+        self.reset_flag.guard_write(|| match (&self.socket.0).write(data)? {
+            // After the peer's FIN, Wine 10 returns this instead of blocking.
+            0 if cfg!(windows) && !data.is_empty() => {
+                std::thread::sleep(Duration::from_millis(1));
+                Err(io::ErrorKind::Interrupted.into())
+            }
+            size => Ok(size),
+        })
     }
 
     fn flush(&mut self) -> io::Result<()> {
