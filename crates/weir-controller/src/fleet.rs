@@ -43,7 +43,7 @@ pub enum NodeHealth {
     Isolated,
     /// It lacks the newest directory.
     Outdated,
-    /// It polls, but runs version 0.1.0, which sends no reports, or the database cannot store them.
+    /// It polls, but has not reported yet, or the database cannot store its reports.
     Unreported,
 }
 

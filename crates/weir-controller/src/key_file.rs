@@ -13,8 +13,7 @@ use weir_directory::{Authority, RecordKey, SigningKey, StateDirectory};
 use crate::error::Error;
 
 pub(crate) const FILE_NAME: &str = "network-key";
-/// Starts the storage key of a network that never ran 0.1.0, and leaves 192 random bits. Earlier releases read the
-/// file too, so it has no room for another field.
+/// Starts the storage key of a network that never ran 0.1.0, and leaves 192 random bits.
 const AUDIT_TAG_MARKER: &[u8] = b"auditing";
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -338,6 +338,11 @@ impl ControlPlane {
             if self.contact.send_replace(Contact::Refused) != Contact::Refused {
                 tracing::error!(event = "node_refused", %error);
             }
+        } else if let Error::Directory(DirectoryError::UpgradeRequired(_)) = error {
+            // The node misses every later revocation, so it must not look healthy.
+            if self.contact.send_replace(Contact::Refused) != Contact::Refused {
+                tracing::error!(event = "directory_refused", %error);
+            }
         } else if *self.contact.borrow() != Contact::Refused {
             self.contact.send_replace(Contact::Unreachable);
             if is_first {

@@ -22,7 +22,6 @@ async def run_scenario():
         regions=get_option("regions", 1),
         settings=[f"connector.relay_count={get_option('relay_count', 6)}"],
     )
-    select_old_nodes(network)
     ports = {name: 9001 + index for index, name in enumerate(network.connectors)}
     listeners = {name: start_listener(port, echo_bytes) for name, port in ports.items()}
     start_listener(SERVICE_PORT, echo_bytes)

@@ -1,11 +1,8 @@
 """Adds topology edits, labelled services and a record of requests to harness.py (an unchanged copy of bugs/streams/harness.py)."""
 
-import re
 import tomllib
 
 from harness import *
-
-OLD_BINARY = get_option("old_binary", "")
 
 
 def load_topology(network):
@@ -31,13 +28,6 @@ async def apply_topology(network, topology):
 def append_config(network, name, text):
     with open(network.nodes[name]["config"], "a") as file:
         file.write("\n" + text + "\n")
-
-
-def select_old_nodes(network):
-    """old=REGEX runs the matching nodes with old_binary=PATH."""
-    for name, node in network.nodes.items():
-        if re.match(get_option("old", "$^"), name):
-            node["command"][0] = OLD_BINARY
 
 
 async def connect_local(network, client, interface):

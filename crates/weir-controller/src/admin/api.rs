@@ -18,12 +18,12 @@ pub use crate::{
 };
 
 /// [`AdminRequest`] to [`AdminResponse`], with an [`AdminCertificate`] as the authorization.
-pub(crate) const ADMIN_PATH: &str = "/v1/admin";
+pub(crate) const ADMIN_PATH: &str = "/v3/admin";
 /// For [`AdminRequest::SkipCatchUpWithKey`], the network's newest key signs the admin's public key in this context.
 pub(crate) const SKIP_CONTEXT: &str = "weir/2 skip-catch-up";
 pub(crate) const ADMIN_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// The query of a request, which earlier releases ignore.
+/// The query of a request.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct RequestOptions {
     /// The command's random id. With it, the tokens of a reply count as undelivered until

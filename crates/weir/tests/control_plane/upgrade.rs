@@ -109,10 +109,17 @@ impl Fixture {
         if output.status.success() { Ok(()) } else { Err(format!("{output:?}")) }
     }
 
-    #[track_caller]
-    fn assert_revoked(&self, name: &str) {
-        let error = self.ping_service(name).unwrap_err();
-        assert!(error.contains("revoked"), "{name}: {error}");
+    /// Waits until a relay refuses the client `name` as revoked once more. `identity` is the name in its credential.
+    fn wait_for_refusal(&self, name: &str, identity: &str) {
+        let count_refusals = || {
+            let logs =
+                INFRASTRUCTURE.map(|(node, _)| fs::read_to_string(self.get_path(&format!("{node}.log"))).unwrap());
+            let peer = format!(r#""event":"link_refused","peer":"{identity}""#);
+            logs.concat().lines().filter(|line| line.contains(&peer) && line.contains("has been revoked")).count()
+        };
+        let previous_count = count_refusals();
+        let _client = Process::spawn(&mut self.create_node_command(name, &["ping", "echo"]));
+        wait_until(&format!("a relay refuses {identity}"), || count_refusals() > previous_count);
     }
 }
 
@@ -129,7 +136,7 @@ fn check_restoration(fixture: &Fixture) {
     wait_until("a client reaches the service without a controller", || fixture.ping_service("gus").is_ok());
     wait_until("relay-3 has the newest directory", || fixture.load_directory("relay-3").version() == version);
     assert_eq!(fixture.load_directory("gus").list_hosts().count(), 1);
-    fixture.assert_revoked("hal");
+    fixture.wait_for_refusal("hal", "hal");
 
     fs::remove_file(fixture.get_path("controller/published-directory")).unwrap();
     if fixture.server.is_none() {
@@ -137,7 +144,7 @@ fn check_restoration(fixture: &Fixture) {
     }
     let _controller = fixture.start_node(("controller", "controller"));
     fixture.wait_for_new_format();
-    fixture.assert_revoked("hal");
+    fixture.wait_for_refusal("hal", "hal");
     // The record of `dee` is older than the cutoff, and only the relays have that of `gus`.
     assert_eq!(["dee", "gus"].map(|name| fixture.ping_service(name)), [Ok(()), Ok(())]);
     assert!(!fixture.load_directory("gus").is_format_1());
@@ -145,7 +152,9 @@ fn check_restoration(fixture: &Fixture) {
     let find_row = |name: &str| rows.iter().find(|row| row["name"] == name).unwrap_or_else(|| panic!("{rows:?}"));
     assert_eq!([&find_row(LONG_NAME)["groups"][0], &find_row("eve")["kind"]], ["field", "admin"]);
     fixture.run_admin(&["revoke", LONG_NAME]);
-    wait_until("the revocation applies", || fixture.ping_service("gus").is_err_and(|it| it.contains("revoked")));
+    let is_enforced = |(name, _)| fixture.load_directory(name).contents().get_minimum_generation(LONG_NAME) > 0;
+    wait_until("every node has the revocation", || INFRASTRUCTURE.into_iter().all(is_enforced));
+    fixture.wait_for_refusal("gus", LONG_NAME);
 }
 
 fn check_network(fixture: &Fixture) {
