@@ -53,7 +53,11 @@ pub(super) fn find_table(text: &str, options: &ColumnOptions) -> Result<Table, R
     let selected_title = options.name_column.as_deref().filter(|it| it.parse::<usize>().is_err());
     let is_name_title = |field: &str| match selected_title {
         Some(title) => normalize_text(field) == normalize_text(title),
-        None => NAME_TITLES.contains(&normalize_text(field).as_str()),
+        // A column's number does not mark the header, so a groups title may.
+        None => {
+            NAME_TITLES.contains(&normalize_text(field).as_str())
+                || (options.name_column.is_some() && is_group_title(field))
+        }
     };
     // A report's title has labels with values, such as `User:,jsmith`.
     let is_label = |row: &Row| {

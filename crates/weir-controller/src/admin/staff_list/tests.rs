@@ -116,6 +116,7 @@ fn two_columns_for_one_role_need_an_option() {
         assert!(columns.iter().all(|number| error.contains(&format!("column {number} "))), "{text:?}: {error}");
         assert_eq!(read_list(text, arguments).unwrap(), [expected], "{text:?}");
     }
+    assert_eq!(read_list("Login,Groups\nada,it\n", &["--name-column=1"]).unwrap(), ["ada: it"]);
     let text = "User,Groups,Technician,Group\nada,field,bo,it\n";
     assert_refused(&["--name-column=user"], &[(text, "line 1: column 2 (\"Groups\") and column 4 (\"Group\")")]);
     assert_refused(&["--groups-column=5"], &[(text, "line 1: the header has no column \"5\" for --groups-column")]);
