@@ -498,7 +498,12 @@ impl AdminRun<'_> {
         };
         let credential = self.select_controllers(stored.clone());
         let (response, address) = credential.post_request(&self.context.dialer, &get_target, &request).await?;
-        let renewal = stored.update_file(&path, &response, address);
+        let controllers = match self.context.admin.controllers.is_empty() {
+            true => stored.merge_controllers(&self.context.dialer, &response, &address).await,
+            // The listed addresses may be unreachable from here.
+            false => response.status.controllers.clone(),
+        };
+        let renewal = stored.update_file(&path, &response, controllers);
         Ok((response, renewal))
     }
 

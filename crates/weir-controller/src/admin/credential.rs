@@ -7,7 +7,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use weir_directory::{Name, SigningKey, StateDirectory, VerifyingKey};
 use weir_enrollment::{
     Client,
@@ -28,6 +30,8 @@ use crate::{
     transaction::create_serial_number,
 };
 
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_PREVIOUS_ADDRESS_COUNT: usize = 8;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -89,13 +93,36 @@ impl AdminCredential {
         Ok(directory.save_file(file_name, self)?)
     }
 
-    /// Applies `response`, which came from `address`, to the file that held `self` before the request.
-    pub(super) fn update_file(&self, path: &Path, response: &AdminResponse, address: String) -> Result<(), Error> {
-        let mut controllers = response.status.controllers.clone();
-        // A restored database can name former addresses, so the one that works stays until another has answered.
-        if self.controllers.contains(&address) && !controllers.contains(&address) {
-            controllers.push(address);
-        }
+    /// Returns the addresses to store after `response`, which came from `address`. A listed address may be mistyped, so
+    /// the previous ones stay until every listed one answers.
+    pub(super) async fn merge_controllers(
+        &self,
+        dialer: &Dialer,
+        response: &AdminResponse,
+        address: &str,
+    ) -> Vec<String> {
+        let listed = &response.status.controllers;
+        let previous: Vec<_> = self.controllers.iter().filter(|it| !listed.contains(it)).cloned().collect();
+        let probe_address = async |address: &String| {
+            let credential = Self { controllers: vec![address.clone()], ..self.clone() };
+            let status = timeout(PROBE_TIMEOUT, credential.send_request(dialer, &AdminRequest::GetStatus)).await;
+            matches!(status, Ok(Ok(_)))
+        };
+        let unconfirmed = listed.iter().filter(|it| !previous.is_empty() && *it != address);
+        let is_confirmed = !join_all(unconfirmed.map(probe_address)).await.contains(&false);
+        // A restored database can name former addresses, so the one that works stays in any case.
+        let (working, others): (Vec<_>, Vec<_>) = previous.into_iter().partition(|it| it == address);
+        let others = others.into_iter().take(if is_confirmed { 0 } else { MAX_PREVIOUS_ADDRESS_COUNT });
+        listed.iter().cloned().chain(working).chain(others).collect()
+    }
+
+    /// Applies `response` and the merged `controllers` to the file that held `self` before the request.
+    pub(super) fn update_file(
+        &self,
+        path: &Path,
+        response: &AdminResponse,
+        controllers: Vec<String>,
+    ) -> Result<(), Error> {
         let has_new_controllers = response.status.catching_up.is_none() && controllers != self.controllers;
         if !has_new_controllers && response.newest_key == self.pinned_key && response.renewed_certificate.is_none() {
             return Ok(());

@@ -62,6 +62,20 @@ async fn restored_controller_does_not_replace_the_working_address() {
     assert_eq!(load_addresses(), [current.to_string()]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn mistyped_address_does_not_replace_that_of_a_replica() {
+    let database = PostgreSql::start(reserve_address());
+    let mut network = Network::start_with(2, |config| config.database = Some(database.get_url())).await;
+    let (first, second, mistyped) = (network.addresses[0], network.addresses[1], reserve_address());
+    network.apply_topology(&format!("controllers = ['{first}', '{mistyped}']\n{TOPOLOGY}")).await.unwrap();
+    network.run_admin("nodes").await.unwrap();
+    network.stop_replica(0).await;
+    network.run_admin("revoke --force ada").await.unwrap();
+
+    network.apply_topology(&format!("controllers = ['{second}']\n{TOPOLOGY}")).await.unwrap();
+    assert_eq!(AdminCredential::load(&network.get_path("admin")).unwrap().controllers, [second.to_string()]);
+}
+
 #[tokio::test]
 async fn renewal_follows_a_link_and_keeps_the_owner() {
     let network = Network::start().await;
