@@ -97,9 +97,8 @@ async fn forward_connection(
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn revocations_beside_enrollments_keep_their_deadline() {
-    let database = MeteredDatabase::start().await;
+/// `start_fault` slows the database once the network is set up.
+async fn revoke_beside_enrollments(database: &MeteredDatabase, start_fault: impl FnOnce()) {
     let network = Network::start_with(2, |config| config.database = Some(database.url.clone())).await;
     let names: Vec<_> = (0..40_000).map(|index| format!("person-{index:05}@example.com")).collect();
     network.run_admin(&format!("revoke --force {}", names.join(" "))).await.unwrap();
@@ -111,7 +110,7 @@ async fn revocations_beside_enrollments_keep_their_deadline() {
         network.run_admin_as(context, "nodes").await.unwrap();
     }
 
-    *database.traffic.lock().unwrap() = Traffic { idle_at: Some(Instant::now()), ..Traffic::default() };
+    start_fault();
     let tokens = stream::iter(reply["tokens"].as_array().unwrap().iter().zip(&joiners));
     let enroll_all = tokens.for_each_concurrent(10, async |(issued, name)| {
         network.enroll(issued["token"].as_str().unwrap(), name).await.unwrap();
@@ -125,6 +124,28 @@ async fn revocations_beside_enrollments_keep_their_deadline() {
         }
     };
     tokio::join!(enroll_all, revoke_repeatedly);
+}
+
+/// A deferred trigger delays each commit while it holds the write lock, as a slow `fsync` does.
+#[tokio::test(flavor = "multi_thread")]
+async fn revocations_behind_a_slow_disk_keep_their_deadline() {
+    let database = MeteredDatabase::start().await;
+    let statements = "CREATE FUNCTION delay_commit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN \
+                      IF current_setting('test.is_delayed', true) IS DISTINCT FROM 'yes' THEN \
+                      PERFORM set_config('test.is_delayed', 'yes', true), pg_sleep(0.4); END IF; RETURN NULL; END $$; \
+                      CREATE CONSTRAINT TRIGGER slow_disk AFTER UPDATE ON network INITIALLY DEFERRED \
+                      FOR EACH ROW EXECUTE FUNCTION delay_commit()";
+    revoke_beside_enrollments(&database, || _ = database.server.execute_sql(statements)).await;
+    let query = "SELECT COUNT(*) FROM audit_log WHERE action = 'revoke' AND subject LIKE 'leaver-%'";
+    assert_eq!(database.server.execute_sql(query), "6");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revocations_beside_enrollments_keep_their_deadline() {
+    let database = MeteredDatabase::start().await;
+    let limit_rate =
+        || *database.traffic.lock().unwrap() = Traffic { idle_at: Some(Instant::now()), ..Traffic::default() };
+    revoke_beside_enrollments(&database, limit_rate).await;
     // In no other order could these writes hold a revocation for its deadline either.
     let total_size = database.traffic.lock().unwrap().total_size;
     assert!(total_size < BYTES_PER_SECOND * REVOCATION_DEADLINE.as_secs() as usize, "{total_size} bytes");
