@@ -155,8 +155,9 @@ impl Database {
                 PostgreSqlUrl { driver_url, server: None } => AnyConnectOptions::from_url(&driver_url)?,
                 PostgreSqlUrl { driver_url, server: Some(server) } => {
                     let operation = format!("cannot connect to the database at {}:{}", server.address, server.port);
-                    let opened =
-                        Tunnel::open(driver_url, server, primary.clone()).await.map_err(Error::from_io(operation))?;
+                    let opened = Tunnel::open(driver_url, server, primary.clone(), state_directory.path())
+                        .await
+                        .map_err(Error::from_io(operation))?;
                     tunnel.insert(opened).connect_options.clone()
                 }
             },

@@ -15,6 +15,8 @@ use super::{tls::TlsMode, url::Server};
 const SSL_REQUEST: [u32; 2] = [8, 80_877_103];
 /// The type of an ErrorResponse message.
 const ERROR_RESPONSE: u8 = b'E';
+/// The driver always sends this startup parameter, and PgBouncer refuses it. No column has a floating-point type.
+const FLOAT_PARAMETER: &[u8] = b"\0extra_float_digits\x002\0";
 
 pub(super) trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 
@@ -101,6 +103,11 @@ async fn read_startup_message(driver: &mut UnixStream) -> io::Result<Vec<u8>> {
     let mut message = length.to_be_bytes().to_vec();
     message.resize(message.len().max(length as usize), 0);
     driver.read_exact(&mut message[4..]).await?;
+    if let Some(index) = message.windows(FLOAT_PARAMETER.len()).position(|bytes| bytes == FLOAT_PARAMETER) {
+        message.drain(index + 1..index + FLOAT_PARAMETER.len());
+        let length = message.len() as u32;
+        message[..4].copy_from_slice(&length.to_be_bytes());
+    }
     Ok(message)
 }
 
@@ -127,6 +134,30 @@ mod tests {
             drop(peer);
             assert!(server.start_session(&mut driver).await.is_ok(), "{startup:?}");
         }
+    }
+
+    #[tokio::test]
+    async fn startup_message_has_only_parameters_that_pgbouncer_accepts() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("postgres://weir@{}/weir?sslmode=disable", listener.local_addr().unwrap());
+        let config = crate::ControllerConfig { database: Some(url), ..Default::default() };
+        let state_directory = weir_directory::StateDirectory::new("unused");
+        let read_parameters = async {
+            loop {
+                let mut stream = listener.accept().await.unwrap().0;
+                let Ok(length) = stream.read_u32().await else { continue };
+                let mut body = vec![0; length as usize - 4];
+                stream.read_exact(&mut body).await.unwrap();
+                break String::from_utf8(body.split_off(4)).unwrap();
+            }
+        };
+        let parameters = tokio::select! {
+            parameters = read_parameters => parameters,
+            result = crate::database::Database::connect(&config, &state_directory) => panic!("{:?}", result.err()),
+        };
+        let mut names: Vec<_> = parameters.strip_suffix("\0\0").unwrap().split('\0').step_by(2).collect();
+        names.sort_unstable();
+        assert_eq!(names, ["DateStyle", "TimeZone", "client_encoding", "database", "user"]);
     }
 
     #[test]

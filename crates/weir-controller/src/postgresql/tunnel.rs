@@ -1,6 +1,13 @@
 //! Carries the driver's connections to the server, and drops them all when the server stops answering.
 
-use std::{fs::Permissions, io, os::unix::fs::PermissionsExt, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs::Permissions,
+    io,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use sqlx::{AnyConnection, AnyPool, ConnectOptions, Connection, any::AnyConnectOptions};
 use tempfile::TempDir;
@@ -30,9 +37,10 @@ pub(crate) struct Tunnel {
 
 impl Tunnel {
     /// Dials the server once first, because the driver could report a failure only as a closed socket.
-    pub async fn open(driver_url: Url, server: Server, primary: Arc<Primary>) -> io::Result<Self> {
+    pub async fn open(driver_url: Url, server: Server, primary: Arc<Primary>, state_path: &Path) -> io::Result<Self> {
         server.connect().await?;
-        let socket = DriverSocket::bind(driver_url, server.port)?;
+        let socket =
+            DriverSocket::bind(driver_url, server.port, [std::env::temp_dir(), std::path::absolute(state_path)?])?;
         let (connect_options, mut tasks) = (socket.connect_options.clone(), JoinSet::new());
         let (sender, options) = watch::channel(connect_options.clone());
         tasks.spawn(accept_connections(socket, Arc::new(server), sender, primary.resets.subscribe()));
@@ -57,19 +65,31 @@ struct DriverSocket {
     path: PathBuf,
     driver_url: Url,
     connect_options: AnyConnectOptions,
+    parent_paths: [PathBuf; 2],
     _directory: TempDir,
 }
 
 impl DriverSocket {
-    fn bind(driver_url: Url, port: u16) -> io::Result<Self> {
+    /// Uses the first writable one of `parent_paths`. The temporary directory comes first, since a socket's path has at
+    /// most about 100 bytes, but a container may have only its state directory.
+    fn bind(driver_url: Url, port: u16, parent_paths: [PathBuf; 2]) -> io::Result<Self> {
         // Whoever can open the socket has the client certificate's rights.
-        let directory =
-            tempfile::Builder::new().prefix("weir-").permissions(Permissions::from_mode(0o700)).tempdir()?;
+        let create_directory = |parent: &Path| {
+            tempfile::Builder::new().prefix("weir-").permissions(Permissions::from_mode(0o700)).tempdir_in(parent)
+        };
+        let directory = create_directory(&parent_paths[0]).or_else(|_| create_directory(&parent_paths[1]))?;
         let (path, mut url) = (directory.path().join(format!(".s.PGSQL.{port}")), driver_url.clone());
         url.query_pairs_mut().append_pair("host", &directory.path().to_string_lossy());
         url.query_pairs_mut().append_pair("sslmode", "disable");
         let connect_options = AnyConnectOptions::from_url(&url).map_err(io::Error::other)?.disable_statement_logging();
-        Ok(Self { listener: UnixListener::bind(&path)?, path, driver_url, connect_options, _directory: directory })
+        Ok(Self {
+            listener: UnixListener::bind(&path)?,
+            path,
+            driver_url,
+            connect_options,
+            parent_paths,
+            _directory: directory,
+        })
     }
 }
 
@@ -91,7 +111,7 @@ async fn accept_connections(
             },
             // A cleaner of the temporary directory may remove the socket, and then anyone can take its path.
             _ = socket_checks.tick() => if !socket.path.exists() {
-                match DriverSocket::bind(socket.driver_url.clone(), server.port) {
+                match DriverSocket::bind(socket.driver_url.clone(), server.port, socket.parent_paths.clone()) {
                     Ok(replacement) => {
                         options.send_replace(replacement.connect_options.clone());
                         socket = replacement;
@@ -149,4 +169,17 @@ async fn connect_to_primary(options: &watch::Receiver<AnyConnectOptions>, primar
         primary.check_new_connection(&mut connection).await.map(|()| connection)
     };
     timeout(2 * PROBE_TIMEOUT, connect).await.ok()?.ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn socket_is_in_the_state_directory_if_the_temporary_one_is_not_writable() {
+        let (state, url) = (tempfile::tempdir().unwrap(), "postgres://database.example/weir".parse().unwrap());
+        let socket = DriverSocket::bind(url, 5432, [state.path().join("absent"), state.path().into()]).unwrap();
+        assert_eq!(socket.path.ancestors().nth(2), Some(state.path()));
+        UnixStream::connect(&socket.path).await.unwrap();
+    }
 }

@@ -104,7 +104,9 @@ async fn certificates_of_the_postgresql_manual_and_plaintext_rules_work_as_with_
                     openssl req -new -x509 -nodes -out $name.crt -keyout $name.key -subj /CN=root.test; done
                   openssl req -new -nodes -out server.csr -keyout server.key -subj /CN=database.test
                   openssl x509 -req -in server.csr -CA root.crt -CAkey root.key -CAcreateserial -out signed.crt
-                  openssl req -new -x509 -key server.key -subj /CN=database.test -out own.crt";
+                  openssl req -new -x509 -key server.key -subj /CN=database.test -out own.crt
+                  openssl req -new -x509 -key server.key -subj /CN=database.test -out address.crt \
+                    -addext subjectAltName=IP:192.0.2.1";
     let output = Command::new("sh").args(["-ec", script]).current_dir(directory.path()).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     let (database, state_directory) = (PostgreSql::start(address), StateDirectory::new(directory.path()));
@@ -119,7 +121,7 @@ async fn certificates_of_the_postgresql_manual_and_plaintext_rules_work_as_with_
         Controller::open(config, state_directory.clone()).await.is_ok()
     };
     let read_file = |name| std::fs::read_to_string(directory.path().join(name)).unwrap();
-    for (certificate, root) in [("signed.crt", "root.crt"), ("own.crt", "own.crt")] {
+    for (certificate, root) in [("signed.crt", "root.crt"), ("address.crt", "address.crt"), ("own.crt", "own.crt")] {
         database.enable_tls(&read_file(certificate), &read_file("server.key"));
         assert!(can_connect("database.test", None).await && can_connect("database.test", Some(root)).await, "{root}");
         assert!(!can_connect("other.test", Some(root)).await && !can_connect("database.test", Some("other.crt")).await);
