@@ -9,7 +9,7 @@ use std::{
 use rand::{SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 use weir_directory::{
-    Contents, Directory, DirectoryError, Identity, IdentityOverride, Record, RelayStatus, Role, Scope,
+    Contents, Directory, DirectoryError, Head, Identity, IdentityOverride, Record, RelayStatus, Role, Scope, Signed,
     SignedCredential, SignedStatus, Status, StatusBody, StatusTable, Update, decode, encode,
     path::{PathModel, Risk},
 };
@@ -129,12 +129,26 @@ pub fn run_input(input: &[u8]) {
     }
 }
 
+/// Tables of format 1 are converted before their hashes are checked, so they need only a signed head.
+fn create_format_1_update(head: &Signed<Head>) -> Update {
+    let names = ["0+@.cutoff", "0+@-0123456789a", "0+@0123456789ab0abcdefgh", "0+@0123456789ab1abcdefgh", "ada"];
+    let identities = names.map(|name| (name, 1u8, Some(IdentityOverride::default())));
+    let services = [("app", 1u8, Some(("york", 1u32 << 16 | 80, vec![1u8], vec!["app.example:80"])))];
+    let (base_version, variant, empty_tables) = (0u8, 1u8, [0u8; 5]);
+    decode(&encode(&(head, base_version, variant, empty_tables, &services[..], &identities[..]))).unwrap()
+}
+
 pub fn create_seeds() -> Vec<Vec<u8>> {
     let (network, identity) = (&*NETWORK, NETWORK.get_first_identity());
     let inputs = [
         Input::Update { has_base: false, scope: Scope::Full, update: network.create_update(0).into() },
         Input::Update { has_base: true, scope: Scope::Full, update: network.create_update(1).into() },
         Input::Update { has_base: true, scope: Scope::Public, update: network.create_update(1).into() },
+        Input::Update {
+            has_base: false,
+            scope: Scope::Full,
+            update: create_format_1_update(network.next_directory.head()).into(),
+        },
         Input::Status { signed: SignedStatus::new(identity, create_status(identity)), age_ms: 0 },
         Input::Credential(identity.signed_credential.clone()),
         Input::UnsignedRecords(network.create_update(0).replace_records(Vec::new())),

@@ -30,6 +30,29 @@ fn reads_format_1() {
     assert_eq!(directory.contents().get_minimum_generation("revoked"), 6);
 }
 
+/// The files are from the network of `de75b2e` in the fixtures of the `weir` crate, whose script shows its history.
+#[test]
+fn reserved_names_of_format_1_become_records() {
+    let state_directory = StateDirectory::new(format!("{FIXTURE_DIRECTORY}-marks"));
+    let directory =
+        state_directory.load_directory(&state_directory.load_identity().unwrap().unwrap()).unwrap().unwrap();
+    let (contents, bo) = (directory.contents(), parse_name("bo"));
+    let names: Vec<_> = contents.identities.iter().map(|(name, _)| name.as_str()).collect();
+    assert_eq!(names, ["ada", "bo", "cy", "eve", "gus.whose.name.needs.several.parts@example.com", "hal"]);
+    assert_eq!(contents.list_admins(), [parse_name("eve")]);
+    assert_eq!(contents.list_checkpoint_bounds(), (1..=29).collect());
+    assert_eq!(contents.get_token_groups_generation(&parse_name("hal")), 1_799_529_559_732);
+    assert_eq!([contents.get_name_cutoff(&bo), contents.get_cutoff_generation()], [1_799_529_554_000; 2]);
+
+    // Only its record admits a credential from before the cutoff.
+    let dee = state_directory.load_migrated_file::<Identity, migration::Identity>("dee").unwrap().unwrap();
+    assert!(dee.credential().generation < contents.get_cutoff_generation());
+    assert_eq!(directory.admit(&dee.signed_credential, directory.head().issued_at), Ok(()));
+    let unrecorded = Credential { generation: dee.credential().generation + 1, ..dee.credential().clone() };
+    let signed = SignedCredential { credential: Signed::new(&create_key(1), unrecorded), key_index: 1 };
+    assert_eq!(directory.check_revocation(&signed), Err(AdmissionError::Revoked));
+}
+
 #[test]
 fn a_directory_of_format_1_is_saved_forwarded_and_updated() {
     let identity = StateDirectory::new(FIXTURE_DIRECTORY).load_identity().unwrap().unwrap();

@@ -145,7 +145,7 @@ fn check_restoration(fixture: &Fixture) {
     let _controller = fixture.start_node(("controller", "controller"));
     fixture.wait_for_new_format();
     fixture.wait_for_refusal("hal", "hal");
-    // The record of `dee` is older than the cutoff, and only the relays have that of `gus`.
+    // Only its record admits `dee`, which is older than the cutoff. The backup lacks `gus`.
     assert_eq!(["dee", "gus"].map(|name| fixture.ping_service(name)), [Ok(()), Ok(())]);
     assert!(!fixture.load_directory("gus").is_format_1());
     let rows = parse_rows(&fixture.run_admin(&["list", "--json"]));
