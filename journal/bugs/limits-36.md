@@ -10,6 +10,6 @@ Found by CI and a model developer.
 
 **Fix.** Only the tests changed. The first two run while no other deployment does, with the same limits and workloads. The PostgreSQL server of the two `database_traffic` tests runs with `fsync=off`, so their deadlines cover the link and no longer the disk.
 
-**Test.** The isolated tests no longer cover a rate that collapses under load, which is the product's open part. `networks::access::known_issues::satellite_download_keeps_its_rate_beside_other_deployments` keeps that case as an expected failure, which may pass.
+**Test.** Each of the first two also has a copy, `..._under_cpu_load`, with the same limits, which runs beside one busy thread for each CPU. They replace a copy that ran beside the other tests and accepted any result. Heavier loads can still make the rate collapse, which is the product's open part.
 
-**Cost.** CI takes over a minute longer.
+**Cost.** None in CI, where they run on reserved CPUs beside the other tests.

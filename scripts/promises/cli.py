@@ -91,6 +91,8 @@ def parse_arguments() -> argparse.Namespace:
     options = parser.parse_args()
     if not options.binary.is_file():
         parser.error(f"--binary {options.binary} does not exist; run `cargo build --release -p weir`")
+    if os.geteuid() != 0:
+        print("Not root: skipping the check of confirmed_offset against the data that an aborting reader left unread")
     if os.geteuid() != 0 and (skipped := [name for name in options.scenarios if name in PACKET_SCENARIOS]):
         print(f"Not root: skipping {', '.join(skipped)}")
         options.scenarios = [name for name in options.scenarios if name not in skipped]

@@ -9,6 +9,46 @@ use rustix::process::Signal;
 
 use crate::{load::Load, scenario::*, support::*};
 
+const ARGUMENTS: &str = "--clients 4 --set connector.share_threads=true";
+
+/// Twice gives each worker a thread and takes it away again, while clients 1 to 3 run bulk transfers and `open_options`.
+/// `finish_loads` gets their loads after each round.
+fn move_workers(scenario: &mut Scenario<'_>, open_options: &str, mut finish_loads: impl FnMut([Load; 3])) {
+    let lasting_load = scenario.start_load(0, "--probes 8 --circuits 8");
+    scenario.wait_for_streams(0, 8);
+    let connector = scenario.get_node("connector-0").clone();
+    let count_threads = || connector.read_metric("weir_connector_active_threads");
+    let config = fs::read_to_string(&connector.config).unwrap();
+    // On a small machine no load can fill the connector's first thread.
+    let set_sharing = |is_shared: bool| {
+        let text = config.replace("share_threads = true", &format!("share_threads = {is_shared}"));
+        fs::write(&connector.config, text).unwrap();
+        connector.send_signal(Signal::HUP);
+    };
+    for _ in 0..2 {
+        let options = format!("{open_options} --bulk 2 --direction both --circuits 4");
+        let closed_count = connector.read_events("stream_closed").len();
+        let loads = [1, 2, 3].map(|client_index| scenario.start_load(client_index, &options));
+        wait_until("the loads have started", || connector.read_metric("weir_connector_streams") >= 14.0);
+        connector.wait_for_events("stream_closed", closed_count + 10);
+        set_sharing(false);
+        wait_until("each worker has a thread", || count_threads() == 4.0);
+        set_sharing(true);
+        finish_loads(loads);
+        wait_until("the workers share a thread", || count_threads() == 1.0);
+    }
+    lasting_load.assert_success();
+    assert_eq!(connector.read_events("link_closed").len() + connector.read_events("stream_interrupted").len(), 0);
+}
+
+/// The 75 opens per second are below the lowest rate to which an overloaded connector limits them, so none may fail.
+#[test]
+fn streams_continue_while_workers_leave_the_first_thread_and_return() {
+    run_scenario(ARGUMENTS, |mut scenario| {
+        move_workers(&mut scenario, "--request-rate 25", |loads| _ = loads.map(Load::assert_success));
+    });
+}
+
 /// Ends `load`, asserts that every stream that opened ran to its end, and returns how many did and were refused.
 fn count_stream_outcomes(load: Load) -> (u64, u64) {
     let report = load.finish();
@@ -18,43 +58,23 @@ fn count_stream_outcomes(load: Load) -> (u64, u64) {
     (report.classes.values().map(|it| it.finished).sum(), refused_count)
 }
 
+/// The open loops fill the CPUs. After 5 s of overload, the connector may refuse streams that have waited 2 s.
 #[test]
-fn streams_continue_while_workers_leave_the_first_thread_and_return() {
-    run_scenario("--clients 4 --set connector.share_threads=true", |mut scenario| {
-        let lasting_load = scenario.start_load(0, "--probes 8 --circuits 8");
-        scenario.wait_for_streams(0, 8);
-        let connector = scenario.get_node("connector-0").clone();
-        let count_threads = || connector.read_metric("weir_connector_active_threads");
-        let config = fs::read_to_string(&connector.config).unwrap();
-        // On a small machine no load can fill the connector's first thread.
-        let set_sharing = |is_shared: bool| {
-            let text = config.replace("share_threads = true", &format!("share_threads = {is_shared}"));
-            fs::write(&connector.config, text).unwrap();
-            connector.send_signal(Signal::HUP);
-        };
+fn overloaded_connector_refuses_only_streams_that_have_waited() {
+    run_scenario(ARGUMENTS, |mut scenario| {
         let (mut refused_counts, started_at) = ([0; 3], SystemTime::now());
-        for _ in 0..2 {
-            let options = "--open-loops 32 --bulk 2 --direction both --circuits 4";
-            let loads = [1, 2, 3].map(|client_index| scenario.start_load(client_index, options));
-            wait_until("the loads have started", || connector.read_metric("weir_connector_streams") >= 14.0);
-            set_sharing(false);
-            wait_until("each worker has a thread", || count_threads() == 4.0);
-            set_sharing(true);
+        move_workers(&mut scenario, "--open-loops 32", |loads| {
             let counts = loads.map(count_stream_outcomes);
             let (completed_count, refused_count) = counts.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
             assert!(completed_count > refused_count, "completed and refused streams of each client: {counts:?}");
             refused_counts.iter_mut().zip(counts).for_each(|(total, (_, count))| *total += count);
-            wait_until("the workers share a thread", || count_threads() == 1.0);
-        }
-        lasting_load.assert_success();
+        });
         println!("measured connector threads: {refused_counts:?} streams refused");
-        // The open loops fill the CPUs. After 5 s of overload, the connector must refuse streams that have waited 2 s.
         for (client_index, count) in (1..).zip(refused_counts) {
             for refusal in scenario.get_client(client_index).wait_for_events("stream_refused", count as usize) {
                 assert!(refusal["reason"] == "busy" && refusal["age_ms"].as_u64() >= Some(2000), "{refusal}");
                 assert!(paths::parse_timestamp(&refusal) >= started_at + Duration::from_secs(5), "{refusal}");
             }
         }
-        assert_eq!(connector.read_events("link_closed").len() + connector.read_events("stream_interrupted").len(), 0);
     });
 }

@@ -69,8 +69,10 @@ fn assert_streams_continue(mode: ModeSetting, fill_relay: impl FnOnce(&mut Conne
             thread::sleep(Duration::from_millis(20));
             scenario.get_node("relay-0").read_metric("weir_relay_reserved_bytes")
         };
-        let reserved_bytes = (0..10).map(read_sample).fold(f64::INFINITY, f64::min);
-        assert!(reserved_bytes < f64::from(4 << 20) * 7.0 / 8.0, "{reserved_bytes} bytes leave no credit pool");
+        let mut samples: [f64; 11] = std::array::from_fn(read_sample);
+        samples.sort_by(f64::total_cmp);
+        let median = samples[samples.len() / 2];
+        assert!(median < f64::from(4 << 20) * 7.0 / 8.0, "the reserved bytes {samples:?} leave no credit pool");
     });
 }
 

@@ -143,6 +143,12 @@ fn windows_grow_on_a_satellite_link() {
     check_satellite_download();
 }
 
+#[test]
+fn windows_grow_on_a_satellite_link_under_cpu_load() {
+    require_lab!();
+    isolation::run_under_cpu_load(check_satellite_download);
+}
+
 fn check_satellite_download() {
     let deployment = start_deployment(6);
     let client = deployment.start_client("ship");
@@ -220,16 +226,4 @@ fn client_links_to_a_nearer_region_that_appears_after_its_start() {
     deployment.run_admin(&["apply", path.to_str().unwrap()]);
     deployment.relays[3].start();
     wait_until("the client has a link to relay-3", || list_relays().iter().any(|relay| relay["name"] == "relay-3"));
-}
-
-mod known_issues {
-    /// limits-27: the download can time out if the other tests saturate the CPUs.
-    #[test]
-    fn satellite_download_keeps_its_rate_beside_other_deployments() {
-        use super::*;
-
-        require_lab!();
-        let result = std::panic::catch_unwind(check_satellite_download);
-        println!("{}", if result.is_ok() { "passed" } else { "failed as expected" });
-    }
 }

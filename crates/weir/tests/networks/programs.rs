@@ -209,8 +209,18 @@ fn chromium_follows_the_pac_file_and_survives_a_relay_kill() {
 #[test]
 fn smbclient_survives_a_relay_kill() {
     require_lab!();
-    // smbclient requests the whole payload at once, with a timeout of 20 s.
     isolation::reserve_machine();
+    check_smbclient_copies();
+}
+
+#[test]
+fn smbclient_survives_a_relay_kill_under_cpu_load() {
+    require_lab!();
+    isolation::run_under_cpu_load(check_smbclient_copies);
+}
+
+/// smbclient requests the whole payload at once, with a timeout of 20 s.
+fn check_smbclient_copies() {
     let mut scenario = Scenario::start();
     let (site, share) = (&scenario.deployment.connector, scenario.deployment.directory().to_owned());
     let config = format!(

@@ -3,7 +3,13 @@
 //! One deployment per CPU saturates the machine. Each test has its own thread, whose end releases the lock. The lock serves
 //! `cargo test`. Nextest gives each test a process, and isolates the group `load-sensitive` of `.config/nextest.toml`.
 
-use std::{any::Any, cell::OnceCell, sync::RwLock};
+use std::{
+    any::Any,
+    cell::OnceCell,
+    hint::spin_loop,
+    sync::{Arc, RwLock},
+    thread,
+};
 
 static MACHINE_LOCK: RwLock<()> = RwLock::new(());
 
@@ -23,4 +29,20 @@ pub fn reserve_machine() {
 /// Waits while another test has reserved the machine.
 pub fn share_machine() {
     MACHINE_GUARD.with(|guard| _ = guard.get_or_init(|| Box::new(MACHINE_LOCK.read())));
+}
+
+/// Reserves the machine, and runs `test` while one busy thread for each of its CPUs competes with it.
+pub fn run_under_cpu_load(test: impl FnOnce()) {
+    reserve_machine();
+    // The threads end when this is dropped, which a panic does too.
+    let owner = Arc::new(());
+    for _ in 0..thread::available_parallelism().unwrap().get() {
+        let observer = Arc::downgrade(&owner);
+        thread::spawn(move || {
+            while observer.strong_count() > 0 {
+                spin_loop();
+            }
+        });
+    }
+    test();
 }
