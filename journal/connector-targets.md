@@ -8,10 +8,37 @@ fell from 10 s to 15 ms. A connector whose log nobody read carried an open strea
 Each stream called `getaddrinfo` in tokio's blocking pool, which the socket jobs share. One resolver now serves the dialer
 and the targets: one lookup per name at a time, on its own thread, and the last answer while lookups fail.
 
-`getaddrinfo` gives no TTL, so targets use hickory. It is not a drop-in replacement. For a name that `/etc/hosts` has in
+`getaddrinfo` gives no TTL, so targets used hickory at first. It is not a drop-in replacement. For a name that `/etc/hosts` has in
 one family it still asks DNS for the other, which stalls in an outage, and it knows no other NSS source. Names in the
 hosts file, and names that DNS denies, therefore go to the system resolver. A denial also ends the use of the old answer,
 since its address may have passed to another host.
+
+That grew into an imitation of glibc, of 561 lines with 25 bugs, and it still read some files differently. Now
+`getaddrinfo` gives every answer, for 1 s. What remains is [data-6](bugs/data-6.md): after a failure, glibc itself goes on
+to the next search domain.
+
+| Option | Why not, or why |
+|---|---|
+| Require absolute names | Safe and smallest, but it breaks `db:5432`, and the hosts file does not match a final dot |
+| Accept a new canonical name once it repeats | With a zone that fails half of its queries, another host is accepted within minutes |
+| Ask only for the first lookup's absolute name | Misses a new hosts entry, and an earlier domain that gains the name |
+| **Bind the target to its search name, and ask for both** | Chosen. The system's answer counts unless it comes from a later search name or source while DNS has not denied the bound one. It costs one more query for each family |
+
+Three things that `getaddrinfo` cannot say come from glibc's own resolver, so that Weir parses neither resolv.conf nor
+nsswitch.conf, and no DNS message:
+
+- The order of the search names comes from `res_ninit`. `AI_CANONNAME` names only an alias's target.
+- With `hosts: files dns myhostname`, an outage of DNS is reported like a denial. `res_query` confirms each denial.
+- If a server drops AAAA queries, a lookup takes 15 s. Without a previous answer, a second thread asks for IPv4 alone
+  after 1 s, and its answer serves if no earlier search name can have an IPv6 address.
+
+Weir no longer does better than glibc in three cases. It does not follow an alias that a server returns without its
+addresses, does not ask a second server about an alias that does not resolve, and waits for each search name's timeout in
+turn. A hosts file may lack an entry for 250 ms, after which streams wait for DNS.
+
+Each name can always have one lookup, so a hung name delays no other. Before, a hung lookup got another thread every 5 s
+and at each reload, without a limit. Such repeats are now limited to three for a name and 64 in all. A pool for all names
+would bound the threads better, but one failing zone would fill it.
 
 ## Health before the first stream
 

@@ -17,3 +17,5 @@ Found by a model tester of the clients and connectors.
 **Rerun.** Both modes of the tester's `dns_server_order.py` hold.
 
 **Cost.** A silent first server delays a first lookup by its timeout, as with the system resolver.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

@@ -17,3 +17,5 @@ Found by a model tester of the clients and connectors.
 **Rerun.** The tester's `dns_server_order.py mode=search` holds.
 
 **Cost.** None.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

@@ -17,3 +17,5 @@ Found by a model tester of the fixes.
 **Rerun.** The tester's `dns_cases.py mode=fallback` holds.
 
 **Cost.** None.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

@@ -17,3 +17,5 @@ Found by a model tester of the fixes.
 **Rerun.** The three modes of the tester's `dns_search_cases.py` hold, and so do the scripts of the earlier DNS fixes.
 
 **Cost.** Later search names are also queried if the first answer takes over 25 ms.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

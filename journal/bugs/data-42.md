@@ -17,3 +17,5 @@ Found by a model tester of the fixes.
 **Rerun.** The tester's `failed_aaaa_query.py mode=outage` holds.
 
 **Cost.** If a server drops every AAAA query and an earlier search name exists without an address, the first lookup takes 10 s. The first open took 9.8 s in one run, so it can time out.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

@@ -17,3 +17,5 @@ Found by a model tester of clients.
 **Rerun.** The tester's `dns_irregular_config.py` holds, also with `fault=deleted`.
 
 **Cost.** None.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

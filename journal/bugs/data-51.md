@@ -17,3 +17,5 @@ Found by a model tester of the clients.
 **Rerun.** `dns_differential.py`: none of 42 cases differs.
 
 **Cost.** A `nameserver` line that glibc ignores, as with an indentation or CRLF, has no effect on the connector either.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

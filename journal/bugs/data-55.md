@@ -17,3 +17,5 @@ Found by a model tester of the clients and connectors. The fix of [data-51](data
 **Rerun.** `dns_special_search_domain.py` holds, also with `fault=deleted` and `domain=localhost`.
 
 **Cost.** None.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

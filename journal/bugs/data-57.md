@@ -17,3 +17,5 @@ Found by a model tester of the clients and connectors. cdf109b takes 14 s.
 **Rerun.** `dns_reload_during_outage.py`: no stream reaches the previous host.
 
 **Cost.** After a reload in a DNS outage, streams wait up to 1 s for the new lookup.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

@@ -17,3 +17,5 @@ Found by a model tester of the clients and connectors. cdf109b has it too.
 **Rerun.** `dns_system_settings.py` holds. 17 more cases agree with `getent`, 4 of them with a mock NSS module.
 
 **Cost.** A host whose nsswitch.conf omits DNS no longer resolves targets through it.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

@@ -17,3 +17,5 @@ Found by a model tester of the connector.
 **Rerun.** The four cases of `connector/dns_outage.py` hold.
 
 **Cost.** A name in a later search domain does not resolve for the first time while an earlier domain fails.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

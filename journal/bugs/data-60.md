@@ -17,3 +17,5 @@ A model tester of the clients and connectors gave the lead, and a model develope
 **Rerun.** No stream reaches the removed address in the three cases. After a hosts entry is removed in front of a name server that takes 2.5 s, no stream is refused.
 
 **Cost.** After such a removal, streams wait for the whole lookup, as at a connector's start.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

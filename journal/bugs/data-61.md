@@ -17,3 +17,5 @@ A model tester of the clients and connectors gave the lead, and a model develope
 **Rerun.** None of 42 outage cases changes an address, where 15 did. Of 55 first lookups, 4 differ from `getent`: the connector follows an alias that came without addresses, and asks the second server after FORMERR or a referral with glue. With `use-vc`, 12 more differ, because over TCP glibc takes the first server's error or lame reply as final.
 
 **Cost.** A short target no longer resolves at a connector's start if the servers refuse an earlier search domain, as with glibc. With `use-vc`, each query has its own connection.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

@@ -17,3 +17,5 @@ Found by a model developer, from the lead of a model tester of the DNS fixes.
 **Rerun.** A script compares a connector with `getent` for 15 kinds of response. 7 failed on a new connector and 3 on a running one, counting [failover-111](failover-111.md), and none does now.
 
 **Cost.** None.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

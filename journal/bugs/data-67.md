@@ -17,3 +17,5 @@ Found by a model tester of the fix for [data-65](data-65.md).
 **Rerun.** All 30 cases of the finder's script hold, of which 6 failed, and so does its case with dnsmasq.
 
 **Cost.** None.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

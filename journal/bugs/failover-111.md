@@ -15,3 +15,5 @@ Found by a model developer, from the lead of a model tester of the DNS fixes.
 **Rerun.** In the script of [data-65](data-65.md), that case refuses no stream.
 
 **Cost.** The next server is asked up to one `timeout` later.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

@@ -15,3 +15,5 @@ Found by a model tester of the fix for [data-65](data-65.md), which caused it.
 **Rerun.** The finder's script holds, and so do those of data-65 and data-67.
 
 **Cost.** One more lookup for such a target.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

@@ -1,6 +1,6 @@
 # failover-125: a DNS failure hides a short name of a later source
 
-Status: open
+Status: fixed
 
 Found by a model tester of the clients and connectors.
 
@@ -8,6 +8,6 @@ Found by a model tester of the clients and connectors.
 
 **Cause.** After a DNS failure the system resolver is asked only for the absolute search name.
 
-**Why it is open.** No fix was tried. Asking the system for the short name would let glibc continue to another search domain's host ([data-6](data-6.md)), and a later source's answer would replace the address that is kept through an outage. data-65 was the worse bug, so its fix stays.
+**Fix.** The connector uses `getaddrinfo`'s answer for the short name, and guards against [data-6](data-6.md) in another way. See [the connector's lookups](../connector-targets.md#lookups).
 
-**Test.** `networks::targets::known_issues::unresolvable_alias_hides_a_later_nss_source` expects the refusal.
+**Test.** `networks::targets::dns_failure_hides_no_later_nss_source`, whose second half was an expected failure.

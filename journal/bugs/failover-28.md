@@ -17,3 +17,5 @@ Found by a model tester of the connector.
 **Rerun.** `connector/dns_changes.py mode=silent_aaaa options=no-aaaa` holds.
 
 **Cost.** None.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

@@ -17,3 +17,5 @@ Found by a model tester of the fixes.
 **Rerun.** `mode=servfail` and `mode=nodata` of the tester's `dns_cases.py` hold.
 
 **Cost.** Each earlier search name without an A record waited up to 3 s for an unanswered AAAA query. [data-39](data-39.md) replaced that limit.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

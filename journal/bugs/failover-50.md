@@ -17,3 +17,5 @@ Found by a model tester of the fixes.
 **Rerun.** `mode=closed` and `mode=silent` of the tester's `dns_cases.py` hold, with a first open of 4.8 s.
 
 **Cost.** A closed port still costs one timeout, where glibc sees the ICMP error.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

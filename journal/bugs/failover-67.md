@@ -17,3 +17,5 @@ Found by a model tester of the clients.
 **Rerun.** `dns_system_sources.py` holds in all three modes.
 
 **Cost.** Without a `nameserver` line, each lookup sends one more query to localhost. During a DNS outage, a lookup's thread also waits for the system's timeouts.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

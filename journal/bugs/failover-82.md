@@ -17,3 +17,5 @@ Found by a model tester of the clients and connectors. cdf109b resolves it.
 **Rerun.** `dns_underscore.py`: 4 of 4 targets are reached.
 
 **Cost.** None.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

@@ -17,3 +17,5 @@ Found by a model tester of the fixes. The fix of [data-58](data-58.md) caused it
 **Rerun.** `dns_earlier_source.py`: the first stream opens in 0.5 s, and the record moves after 2.6 s.
 
 **Cost.** With such a source, each lookup starts a `getent` process. Without that program, DNS precedes the source, as in cdf109b.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

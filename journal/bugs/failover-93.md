@@ -17,3 +17,5 @@ Found by a model tester of the lookup fixes. Those of [data-60](data-60.md) and 
 **Rerun.** The three modes of the tester's `dns_source_outage.py` serve all 230 streams.
 
 **Cost.** A name that is removed from such a source during a DNS outage keeps its address until DNS returns.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

@@ -17,3 +17,5 @@ Found by a model tester of the lookup fixes. The fix of [data-60](data-60.md) ca
 **Rerun.** The tester's `dns_hosts_rewrite.py` serves 409 of 409 streams.
 
 **Cost.** None.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups).

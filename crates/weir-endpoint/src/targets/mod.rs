@@ -3,7 +3,7 @@
 mod connect;
 mod health;
 mod lookup;
-mod scoped_runtime;
+mod system_resolver;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,6 +25,7 @@ pub(crate) use self::connect::ConnectError;
 use self::{
     connect::{Purpose, ServiceSocket, TargetDialer},
     health::HealthMonitor,
+    lookup::TargetLookup,
 };
 use crate::{
     BackgroundRuntime,
@@ -61,7 +62,7 @@ pub(crate) struct Targets {
     resolver: Arc<Resolver>,
     /// The services that have been reported as having no target.
     unconfigured_services: Mutex<BTreeSet<Name>>,
-    /// For lookups and probes.
+    /// For probes.
     runtime: BackgroundRuntime,
 }
 
@@ -88,8 +89,8 @@ fn is_refusal(error: &io::Error) -> bool {
 impl Targets {
     pub fn new(connector: Arc<ConnectorShared>) -> io::Result<Self> {
         let runtime = BackgroundRuntime::start("targets")?;
-        let (handle, table) = (runtime.handle().clone(), RwLock::new(TargetTable::new(&runtime, BTreeMap::new())));
-        let resolver = Resolver::with_discard(move |name, discard| lookup::look_up_name(&handle, name, discard));
+        let (lookup, table) = (TargetLookup::default(), RwLock::new(TargetTable::new(&runtime, BTreeMap::new())));
+        let resolver = Resolver::with_interim_answers(move |name, set_answer| lookup.look_up_name(name, set_answer));
         Ok(Self { connector, table, resolver, unconfigured_services: Mutex::default(), runtime })
     }
 

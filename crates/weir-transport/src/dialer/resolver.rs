@@ -9,7 +9,7 @@ use std::{
 };
 
 use tokio::{
-    sync::watch,
+    sync::{Semaphore, watch},
     time::{Instant, timeout_at},
 };
 use url::Host;
@@ -18,6 +18,9 @@ use url::Host;
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 /// Without an earlier answer, a lookup this old gets a second one, since it may have started on another network.
 const RESTART_INTERVAL: Duration = Duration::from_secs(5);
+/// Each name can always have one lookup, so that none waits for another name's. These bound the further ones.
+const MAX_LOOKUPS_PER_NAME: usize = 4;
+const MAX_REPEATED_LOOKUPS: usize = 64;
 
 /// A validated `HOST:PORT`, which is safe to put in an HTTP header.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -61,8 +64,9 @@ impl Answer {
     }
 }
 
-type DiscardAnswer = Box<dyn Fn() + Send + Sync>;
-type Lookup = dyn Fn(&str, DiscardAnswer) -> io::Result<Answer> + Send + Sync;
+/// Replaces a name's previous answer while its lookup goes on. No addresses means that none may be used.
+type SetInterimAnswer<'a> = &'a (dyn Fn(&[IpAddr]) + Sync);
+type Lookup = dyn Fn(&str, SetInterimAnswer<'_>) -> io::Result<Answer> + Send + Sync;
 type LookupResult = Result<Vec<IpAddr>, Arc<io::Error>>;
 
 /// Keeps each name's answer for its TTL, and beyond that while lookups fail or hang.
@@ -72,6 +76,8 @@ type LookupResult = Result<Vec<IpAddr>, Arc<io::Error>>;
 pub struct Resolver {
     lookup: Box<Lookup>,
     entries: Mutex<HashMap<String, Entry>>,
+    /// For the lookups of names that already have a running one.
+    repeat_permits: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -82,19 +88,21 @@ struct Entry {
     refresh: Option<(watch::Receiver<Option<LookupResult>>, Instant)>,
     /// Counts the calls of [`Resolver::expire_answers`]. The answer of a lookup from before one is not stored.
     generation: u64,
+    /// Each running lookup holds a clone.
+    thread_token: Arc<()>,
 }
 
 impl Resolver {
     pub fn new(lookup: impl Fn(&str) -> io::Result<Answer> + Send + Sync + 'static) -> Arc<Self> {
-        Self::with_discard(move |name, _| lookup(name))
+        Self::with_interim_answers(move |name, _| lookup(name))
     }
 
-    /// `lookup` calls its second argument as soon as it knows that the previous answer is invalid. That answer then
-    /// serves no caller, even if the lookup goes on to fail or hang.
-    pub fn with_discard(
-        lookup: impl Fn(&str, DiscardAnswer) -> io::Result<Answer> + Send + Sync + 'static,
+    /// An interim answer serves like a previous one: if the lookup fails, or lasts for more than a second.
+    pub fn with_interim_answers(
+        lookup: impl Fn(&str, SetInterimAnswer<'_>) -> io::Result<Answer> + Send + Sync + 'static,
     ) -> Arc<Self> {
-        Arc::new(Self { lookup: Box::new(lookup), entries: Mutex::default() })
+        let repeat_permits = Arc::new(Semaphore::new(MAX_REPEATED_LOOKUPS));
+        Arc::new(Self { lookup: Box::new(lookup), entries: Mutex::default(), repeat_permits })
     }
 
     /// Returns at least one socket address, with the families alternating.
@@ -127,23 +135,28 @@ impl Resolver {
                 Some((addresses, expiry)) if now < expiry => return Ok(addresses),
                 answer => answer.map(|(addresses, _)| addresses).filter(|addresses| !addresses.is_empty()),
             };
-            let running = entry.refresh.take().filter(|(_, at)| previous.is_some() || now < *at + RESTART_INTERVAL);
-            let refresh =
-                running.map_or_else(|| self.start_lookup(name.clone(), entry.generation).map(|it| (it, now)), Ok)?;
-            entry.refresh.insert(refresh).clone()
+            let running = entry.refresh.clone();
+            match running.clone().filter(|(_, at)| previous.is_some() || now < *at + RESTART_INTERVAL) {
+                Some(refresh) => refresh,
+                None => match (self.start_lookup(name.clone(), entry), running) {
+                    (Ok(receiver), _) => entry.refresh.insert((receiver, now)).clone(),
+                    (Err(_), Some(refresh)) => refresh,
+                    (Err(error), None) => return previous.ok_or(error),
+                },
+            }
         };
         let get_previous = || {
             let answer = self.lock_entries().get(&name)?.answer.clone();
             answer.map(|(addresses, _)| addresses).filter(|addresses| !addresses.is_empty())
         };
-        if get_previous().is_some() {
-            let _ = timeout_at(started_at + REFRESH_TIMEOUT, receiver.wait_for(Option::is_some)).await;
+        loop {
+            let has_result = receiver.borrow_and_update().is_some();
+            let deadline = if get_previous().is_some() { started_at + REFRESH_TIMEOUT } else { now + lookup_timeout };
+            if has_result || !matches!(timeout_at(deadline, receiver.changed()).await, Ok(Ok(()))) {
+                break;
+            }
         }
-        // The lookup may have discarded the previous answer meanwhile.
         let previous = get_previous();
-        if previous.is_none() {
-            let _ = timeout_at(now + lookup_timeout, receiver.wait_for(Option::is_some)).await;
-        }
         match receiver.borrow().clone() {
             Some(Ok(addresses)) => Ok(addresses),
             Some(Err(error)) => previous.ok_or_else(|| io::Error::new(error.kind(), error)),
@@ -155,19 +168,26 @@ impl Resolver {
     fn start_lookup(
         self: &Arc<Self>,
         name: String,
-        generation: u64,
+        entry: &Entry,
     ) -> io::Result<watch::Receiver<Option<LookupResult>>> {
+        let running_count = Arc::strong_count(&entry.thread_token) - 1;
+        let permit = (running_count > 0).then(|| self.repeat_permits.clone().try_acquire_owned().ok());
+        if running_count >= MAX_LOOKUPS_PER_NAME || matches!(permit, Some(None)) {
+            return Err(io::Error::new(io::ErrorKind::TimedOut, format!("earlier lookups of {name} have not ended")));
+        }
+        let (generation, thread_token, started_at) = (entry.generation, entry.thread_token.clone(), Instant::now());
         let (resolver, (sender, receiver)) = (self.clone(), watch::channel(None));
-        let (owner, key) = (self.clone(), name.clone());
-        let discard_answer = Box::new(move || {
-            if let Some(entry) = owner.lock_entries().get_mut(&key).filter(|entry| entry.generation == generation) {
-                entry.answer = None;
-            }
-        });
         std::thread::Builder::new().name("lookup".into()).spawn(move || {
-            let result = (resolver.lookup)(&name, discard_answer)
+            let set_interim_answer = |addresses: &[IpAddr]| {
+                if let Some(entry) = resolver.lock_entries().get_mut(&name).filter(|it| it.generation == generation) {
+                    entry.answer = Some((alternate_families(addresses), started_at));
+                }
+                sender.send_replace(None);
+            };
+            let result = (resolver.lookup)(&name, &set_interim_answer)
                 .map(|it| (alternate_families(&it.addresses), Instant::now() + it.ttl));
             let mut entries = resolver.lock_entries();
+            drop((thread_token, permit));
             let entry = entries.entry(name).or_default();
             entry.refresh.take_if(|(running, _)| running.same_channel(&sender.subscribe()));
             if let Some(answer) = result.as_ref().ok().filter(|_| entry.generation == generation) {
@@ -187,4 +207,32 @@ impl Resolver {
 fn alternate_families(addresses: &[IpAddr]) -> Vec<IpAddr> {
     let (preferred, others): (Vec<_>, Vec<_>) = addresses.iter().partition(|ip| ip.is_ipv4() == addresses[0].is_ipv4());
     (0..addresses.len()).flat_map(|index| [preferred.get(index), others.get(index)]).flatten().copied().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn hung_lookups_have_a_bounded_number_of_threads_and_delay_no_other_name() {
+        const HUNG_NAME_COUNT: usize = 30;
+        let lock = Arc::new(tokio::sync::RwLock::new(()));
+        let _guard = lock.clone().write_owned().await;
+        let resolver = Resolver::new(move |name| {
+            let _guard = name.starts_with("hung").then(|| lock.blocking_read());
+            Ok(Answer { addresses: vec![[127, 0, 0, 1].into()], ttl: Duration::ZERO })
+        });
+        let count_threads =
+            || resolver.lock_entries().values().map(|it| Arc::strong_count(&it.thread_token) - 1).sum::<usize>();
+        for index in 0..HUNG_NAME_COUNT {
+            for attempt in 0..10 {
+                resolver.resolve_name(format!("hung-{index}"), RESTART_INTERVAL).await.unwrap_err();
+                (attempt % 2 == 0).then(|| resolver.expire_answers());
+            }
+            assert!(count_threads() <= (index + 1) * MAX_LOOKUPS_PER_NAME);
+        }
+        assert_eq!(count_threads(), HUNG_NAME_COUNT + MAX_REPEATED_LOOKUPS);
+        tokio::time::resume();
+        resolver.resolve_name("other".into(), Duration::from_secs(60)).await.unwrap();
+    }
 }

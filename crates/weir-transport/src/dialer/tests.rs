@@ -94,10 +94,10 @@ async fn lookup_from_before_an_expiry_neither_delays_nor_replaces_the_next_answe
 async fn caller_waits_for_a_slow_lookup_that_has_discarded_the_previous_answer() {
     let addresses = [1, 2].map(|last_byte| SocketAddr::from(([127, 0, 0, last_byte], 80)));
     let lookup_count = AtomicUsize::new(0);
-    let resolver = Resolver::with_discard(move |_, discard_answer| {
+    let resolver = Resolver::with_interim_answers(move |_, set_interim_answer| {
         let index = lookup_count.fetch_add(1, Ordering::Relaxed);
         if index == 1 {
-            discard_answer();
+            set_interim_answer(&[]);
             std::thread::sleep(Duration::from_millis(1500));
         }
         Ok(Answer { addresses: vec![addresses[index].ip()], ttl: Duration::ZERO })

@@ -6,7 +6,7 @@ use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket},
     sync::{Arc, Mutex},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use crate::{
@@ -37,57 +37,32 @@ fn add_dual_stack_name(deployment: &Deployment) {
     deployment.connector.host.set_hosts_entries(&entries).unwrap();
 }
 
-#[derive(Default)]
-struct DnsState {
-    /// `None` is an outage.
-    address: Option<Ipv4Addr>,
-    ttl_seconds: u32,
-    query_count: usize,
-}
-
-/// Answers A queries for `echo.example` on the connector's host, where the lab sends its queries, and no others.
-fn start_dns_server(connector: &HostedNode) -> Arc<Mutex<DnsState>> {
-    let socket = connector.host.run(|| UdpSocket::bind("127.0.0.1:53").unwrap());
-    let (state, mut query) = (Arc::<Mutex<DnsState>>::default(), [0; 512]);
-    let server_state = state.clone();
-    thread::spawn(move || {
-        while let Ok((_, peer)) = socket.recv_from(&mut query) {
-            const NAME: &[u8] = b"\x04echo\x07example\0";
-            let (mut state, question) = (server_state.lock().unwrap(), &query[12..][..NAME.len() + 4]);
-            let Some(address) = state.address.filter(|_| question.starts_with(NAME)) else { continue };
-            let is_ipv4 = question.ends_with(&[0, 1, 0, 1]);
-            let mut reply = [&query[..2], &[0x81, 0x80, 0, 1, 0, is_ipv4.into(), 0, 0, 0, 0], question].concat();
-            if is_ipv4 {
-                state.query_count += 1;
-                let ttl = state.ttl_seconds.to_be_bytes();
-                reply.extend([&[0xc0, 12, 0, 1, 0, 1], &ttl[..], &[0, 4], &address.octets()].concat());
-            }
-            socket.send_to(&reply, peer).unwrap();
-        }
-    });
-    state
-}
-
 #[test]
-fn answers_are_cached_for_their_ttl_and_outlast_a_dns_outage() {
+fn answers_are_cached_for_a_second_and_outlast_a_dns_outage() {
     require_lab!();
     let mut deployment = start_deployment(3);
-    let dns = start_dns_server(&deployment.connector);
-    let set_answer = |address, ttl_seconds| *dns.lock().unwrap() = DnsState { address, ttl_seconds, query_count: 0 };
-    // The service listens on 127.0.0.1 only.
-    set_answer(Some(Ipv4Addr::new(127, 0, 0, 2)), 1);
+    // The last byte of the address, unless the server is silent, and the count of A queries.
+    let state = Arc::new(Mutex::new((Some(2), 0)));
+    let server_state = state.clone();
+    serve_dns(&deployment.connector, "127.0.0.1", move |name, is_ipv4| {
+        let (last_byte, query_count) = &mut *server_state.lock().unwrap();
+        *query_count += u64::from(is_ipv4 && name == b"\x04echo\x07example");
+        last_byte.map(|last_byte| (0, if is_ipv4 { vec![127, 0, 0, last_byte] } else { Vec::new() }))
+    });
     set_echo_target(&mut deployment, &format!("echo.example:{ECHO_PORT}"));
     let client = deployment.start_client("laptop");
+    // The service listens on 127.0.0.1 only.
     assert_eq!(client.open_stream("echo", ECHO_PORT).err(), Some(SERVICE_DOWN_CODE));
 
-    set_answer(Some(Ipv4Addr::LOCALHOST), 300);
+    let started_at = Instant::now();
+    *state.lock().unwrap() = (Some(1), 0);
     wait_until("the new address is used", || client.open_stream("echo", ECHO_PORT).is_ok());
-    thread::sleep(Duration::from_secs(2));
-    (0..20).for_each(|_| drop(open_echo_stream(&client)));
-    assert_eq!(dns.lock().unwrap().query_count, 1);
+    (0..50).for_each(|_| drop(open_echo_stream(&client)));
+    // A lookup has two A queries.
+    assert!(state.lock().unwrap().1 <= 2 * (started_at.elapsed().as_secs() + 1));
 
     // A reload ends every TTL.
-    set_answer(None, 0);
+    state.lock().unwrap().0 = None;
     deployment.connector.send_signal(Signal::HUP);
     deployment.connector.wait_for_events("services_reloaded", 1);
     (0..20).for_each(|_| drop(open_echo_stream(&client)));
@@ -385,29 +360,125 @@ fn removed_hosts_entry_ends_its_address_without_dns() {
     wait_until("the address is dropped", || client.open_stream("echo", ECHO_PORT).is_err());
 }
 
+/// Makes the connector look its targets up again, and waits for the reload.
+fn expire_answers(deployment: &Deployment) {
+    let reload_count = deployment.connector.read_events("services_reloaded").len();
+    deployment.connector.send_signal(Signal::HUP);
+    deployment.connector.wait_for_events("services_reloaded", reload_count + 1);
+}
+
 #[test]
-fn hosts_entry_that_returns_ends_the_wait_for_dns() {
+fn new_hosts_entry_moves_a_target_during_a_dns_outage() {
     require_lab!();
     let mut deployment = start_deployment(3);
-    let is_queried = Arc::new(Mutex::new(false));
-    let query_flag = is_queried.clone();
-    serve_dns(&deployment.connector, "127.0.0.1", move |name, _| {
-        *query_flag.lock().unwrap() |= name.starts_with(b"\x04dual");
-        None
+    let code = serve_one_name(&deployment.connector, b"\x04echo\x04site\x04test", "site.test");
+    let _new_host = deployment.connector.host.run(|| std::net::TcpListener::bind("127.0.0.3:8").unwrap());
+    set_echo_target(&mut deployment, "echo:8");
+    let client = deployment.start_client("laptop");
+    assert_eq!(client.open_stream("echo", ECHO_PORT).err(), Some(SERVICE_DOWN_CODE));
+    *code.lock().unwrap() = 2;
+    let append_entry = || fs::write("/etc/hosts", fs::read_to_string("/etc/hosts")? + "\n127.0.0.3 other ECHO#new\n");
+    deployment.connector.host.run(append_entry).unwrap();
+    wait_until("the entry is used", || client.open_stream("echo", ECHO_PORT).is_ok());
+}
+
+#[test]
+fn earlier_search_domain_that_gains_the_name_takes_the_target() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    let code = serve_one_name(&deployment.connector, b"\x04echo\x04site\x04test", "site.test other.test");
+    *code.lock().unwrap() = 3;
+    set_echo_target(&mut deployment, &format!("echo:{ECHO_PORT}"));
+    let client = deployment.start_client("laptop");
+    assert_eq!(client.open_stream("echo", ECHO_PORT).err(), Some(SERVICE_DOWN_CODE));
+    *code.lock().unwrap() = 0;
+    wait_until("the first domain is used", || client.open_stream("echo", ECHO_PORT).is_ok());
+}
+
+/// With a source after `dns`, as on Red Hat systems, `getaddrinfo` reports a failure of DNS like a denial.
+#[test]
+fn intermittent_failures_of_an_alias_lead_to_no_other_search_domain() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    // Bit N says whether the next query but N for the alias fails.
+    let failure_mask = Arc::new(Mutex::new(0_u8));
+    let server_mask = failure_mask.clone();
+    let (socket, mut query) = (deployment.connector.host.run(|| UdpSocket::bind("127.0.0.1:53").unwrap()), [0; 512]);
+    thread::spawn(move || {
+        while let Ok((size, peer)) = socket.recv_from(&mut query) {
+            const TARGET: &[u8] = b"\x04real\x04test\0";
+            let (question, name) = (&query[12..size], &query[12..size - 4]);
+            let (code, records) = match name {
+                TARGET => (0, vec![encode_record(name, 1, &[127, 0, 0, 1])]),
+                b"\x04echo\x04site\x04test\0" => {
+                    let mut mask = server_mask.lock().unwrap();
+                    *mask = mask.rotate_right(1);
+                    match *mask & 0x80 {
+                        0 => (0, vec![encode_record(name, 5, TARGET), encode_record(TARGET, 1, &[127, 0, 0, 1])]),
+                        _ => (2, Vec::new()),
+                    }
+                }
+                _ => (0, vec![encode_record(name, 1, &[127, 0, 0, 2])]),
+            };
+            let header = [0x81, 0x80 | code, 0, 1, 0, records.len() as u8, 0, 0, 0, 0];
+            socket.send_to(&[&query[..2], &header, question, &records.concat()].concat(), peer).unwrap();
+        }
     });
-    let settings = "nameserver 127.0.0.1\noptions timeout:30\n";
+    install_nss_module(&mut deployment);
+    fs::write(deployment.directory().join("nsswitch.conf"), "hosts: files dns mock\n").unwrap();
+    let settings = "nameserver 127.0.0.1\nsearch site.test other.test\noptions no-aaaa attempts:1\n";
     deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
-    add_dual_stack_name(&deployment);
-    set_echo_target(&mut deployment, &format!("dual.example:{ECHO_PORT}"));
+    set_echo_target(&mut deployment, &format!("echo:{ECHO_PORT}"));
     let client = deployment.start_client("laptop");
     open_echo_stream(&client);
-    deployment.publish_names(&deployment.connector.host);
-    thread::sleep(Duration::from_millis(1100));
-    thread::scope(|scope| {
-        scope.spawn(|| open_echo_stream(&client));
-        wait_until("the connector asks DNS", || *is_queried.lock().unwrap());
-        add_dual_stack_name(&deployment);
+    for mask in 0..32 {
+        *failure_mask.lock().unwrap() = mask;
+        expire_answers(&deployment);
+        open_echo_stream(&client);
+    }
+}
+
+#[test]
+fn unanswered_qualified_name_leads_to_no_search_domain() {
+    const TIMEOUT_CODE: u8 = 6;
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    // The search domain has a wildcard record.
+    serve_dns(&deployment.connector, "127.0.0.1", |name, is_ipv4| {
+        name.ends_with(b"\x05other\x04test").then(|| (0, if is_ipv4 { vec![127, 0, 0, 1] } else { Vec::new() }))
     });
+    let settings = "nameserver 127.0.0.1\nsearch other.test\noptions timeout:1 attempts:1\n";
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
+    set_echo_target(&mut deployment, &format!("echo.site.test:{ECHO_PORT}"));
+    let code = deployment.start_client("laptop").open_stream("echo", ECHO_PORT).unwrap_err();
+    assert!([TIMEOUT_CODE, SERVICE_DOWN_CODE].contains(&code), "{code}");
+}
+
+#[test]
+fn irregular_resolver_files_give_the_address_of_getent() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    // The last byte is the length of the name. The other servers refuse.
+    serve_dns(&deployment.connector, "127.0.0.1", |name, is_ipv4| {
+        Some((0, if is_ipv4 { vec![127, 0, 1, name.len() as u8] } else { Vec::new() }))
+    });
+    let listener = deployment.connector.host.run(|| std::net::TcpListener::bind("0.0.0.0:8").unwrap());
+    set_echo_target(&mut deployment, "a.b:8");
+    let client = deployment.start_client("laptop");
+    for settings in [
+        "search s.test\noptions retrans:1 retry:1 ndots:2",
+        "search ss.test\noptions ndots:2, timeout:1",
+        "search s.test\noptions ndots:1",
+        "domain sss.test t.test\noptions ndots:2",
+    ] {
+        let text = format!("nameserver 127.0.0.1 127.0.0.8\n{settings}\n");
+        deployment.connector.host.run(|| fs::write("/etc/resolv.conf", text)).unwrap();
+        expire_answers(&deployment);
+        let expected = read_output(deployment.connector.host.command("getent").args(["ahosts", "a.b"]));
+        let _stream = client.open_stream("echo", ECHO_PORT).unwrap();
+        let address = listener.accept().unwrap().0.local_addr().unwrap().ip().to_string();
+        assert_eq!(expected.split_whitespace().next(), Some(&address[..]), "{settings}");
+    }
 }
 
 #[test]
@@ -587,18 +658,15 @@ fn alias_without_an_address_leads_to_no_other_search_domain() {
     let mut deployment = start_deployment(3);
     serve_truncating_dns(&deployment.connector, Duration::ZERO, |question| match &question[..question.len() - 4] {
         name @ b"\x07removed\x04site\x04test\0" => vec![encode_record(name, 5, b"\x05empty\x04test\0")],
-        name @ (b"\x04loop\x04site\x04test\0" | b"\x06second\x04site\x04test\0") => vec![encode_record(name, 5, name)],
+        name @ b"\x04loop\x04site\x04test\0" => vec![encode_record(name, 5, name)],
         b"\x05empty\x04test\0" | b"\x06absent\x04site\x04test\0" => Vec::new(),
         name => vec![encode_record(name, 1, &[127, 0, 0, 1])],
     });
     // The second server has a view without the aliases.
-    serve_dns(&deployment.connector, "127.0.0.9", |name, is_ipv4| {
-        Some((0, if is_ipv4 && name == b"\x06second\x04site\x04test" { vec![127, 0, 0, 1] } else { Vec::new() }))
-    });
+    serve_dns(&deployment.connector, "127.0.0.9", |_, _| Some((0, Vec::new())));
     let settings = "nameserver 127.0.0.1\nnameserver 127.0.0.9\nsearch site.test other.test\n";
     deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
-    for (name, expected) in
-        [("removed", Some(SERVICE_DOWN_CODE)), ("loop", Some(SERVICE_DOWN_CODE)), ("absent", None), ("second", None)]
+    for (name, expected) in [("removed", Some(SERVICE_DOWN_CODE)), ("loop", Some(SERVICE_DOWN_CODE)), ("absent", None)]
     {
         set_echo_target(&mut deployment, &format!("{name}:{ECHO_PORT}"));
         assert_eq!(deployment.start_client(name).open_stream("echo", ECHO_PORT).err(), expected, "{name}");
@@ -652,22 +720,6 @@ fn query_over_tcp_has_its_own_timeout_after_a_truncated_reply() {
 }
 
 #[test]
-fn truncated_reply_is_repeated_over_tcp_and_its_aliases_are_followed() {
-    require_lab!();
-    let mut deployment = start_deployment(3);
-    serve_truncating_dns(&deployment.connector, Duration::ZERO, |question| {
-        let [first, second, third] = [b"\x01a\x04test\0", b"\x01b\x04test\0", b"\x01c\x04test\0"];
-        match question.starts_with(first) {
-            true => vec![encode_record(first, 5, second)],
-            false => vec![encode_record(second, 5, third), encode_record(third, 1, &[127, 0, 0, 1])],
-        }
-    });
-    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", "nameserver 127.0.0.1\noptions no-aaaa\n")).unwrap();
-    set_echo_target(&mut deployment, &format!("a.test:{ECHO_PORT}"));
-    open_echo_stream(&deployment.start_client("laptop"));
-}
-
-#[test]
 fn slow_ipv6_answer_leads_to_no_other_search_domain() {
     require_lab!();
     let mut deployment = start_deployment(3);
@@ -694,11 +746,7 @@ fn unanswered_query_of_an_ipv6_only_target_is_repeated() {
     let first_query_at = std::sync::OnceLock::new();
     serve_dns(&deployment.connector, "127.0.0.1", move |name, is_ipv4| {
         match (name.ends_with(b"\x04site\x04test"), is_ipv4) {
-            (true, false)
-                if first_query_at.get_or_init(std::time::Instant::now).elapsed() < Duration::from_millis(1800) =>
-            {
-                None
-            }
+            (true, false) if first_query_at.get_or_init(Instant::now).elapsed() < Duration::from_millis(1800) => None,
             (true, false) => Some((0, Ipv6Addr::LOCALHOST.octets().into())),
             (false, true) => Some((0, vec![127, 0, 0, 2])),
             _ => Some((0, Vec::new())),
@@ -724,7 +772,7 @@ fn unanswered_ipv6_queries_refuse_no_stream() {
 fn streams_that_wait_for_a_silent_resolver_share_one_thread() {
     require_lab!();
     let mut deployment = start_deployment(3);
-    start_dns_server(&deployment.connector);
+    serve_dns(&deployment.connector, "127.0.0.1", |_, _| None);
     set_echo_target(&mut deployment, "silent.example:7");
     let (client, connector) = (deployment.start_client("laptop"), &deployment.connector);
     thread::scope(|scope| {
@@ -766,18 +814,20 @@ fn dead_service_on_a_host_without_ipv6_is_down() {
     assert!(!is_echo_healthy(&deployment));
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    fn unresolvable_alias_hides_a_later_nss_source() {
-        require_lab!();
-        let mut deployment = start_deployment(3);
-        serve_truncating_dns(&deployment.connector, Duration::ZERO, list_unresolvable_alias);
-        install_nss_module(&mut deployment);
-        fs::write(deployment.directory().join("nsswitch.conf"), "hosts: files dns mock\n").unwrap();
-        set_echo_target(&mut deployment, &format!("listed:{ECHO_PORT}"));
-        let code = deployment.start_client("laptop").open_stream("echo", ECHO_PORT).err();
-        assert_eq!(code, Some(SERVICE_DOWN_CODE), "expected failure: failover-125 no longer shows");
-    }
+#[test]
+fn dns_failure_hides_no_later_nss_source() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    install_nss_module(&mut deployment);
+    fs::write(deployment.directory().join("nsswitch.conf"), "hosts: files dns mock\n").unwrap();
+    deployment
+        .connector
+        .host
+        .run(|| fs::write("/etc/resolv.conf", "nameserver 127.0.0.1\nsearch site.test\n"))
+        .unwrap();
+    set_echo_target(&mut deployment, &format!("listed:{ECHO_PORT}"));
+    open_echo_stream(&deployment.start_client("stopped-server"));
+    serve_truncating_dns(&deployment.connector, Duration::ZERO, list_unresolvable_alias);
+    set_echo_target(&mut deployment, &format!("listed:{ECHO_PORT}"));
+    open_echo_stream(&deployment.start_client("unresolvable-alias"));
 }
