@@ -1,6 +1,6 @@
 # failover-117: a second name server that resolves an alias is not asked
 
-Status: fixed
+Status: a limit of the system resolver
 
 Found by a model tester of the fix for [data-67](data-67.md), which caused it.
 
@@ -15,3 +15,5 @@ Found by a model tester of the fix for [data-67](data-67.md), which caused it.
 **Rerun.** The finder's script holds.
 
 **Cost.** None.
+
+**Later.** `getaddrinfo` [replaced this code](../connector-targets.md#lookups), so the connector again fails here as every other program on its host does. The case `second` was removed.
