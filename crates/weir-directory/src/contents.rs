@@ -1,13 +1,10 @@
 //! The directory's tables, and their encoding as records.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Fingerprint, GroupId, Name, PublicKeys, Record, Role, SealedEnrollment, Service, Table, UnknownRecordError,
-    table::Key,
-};
+use crate::{Fingerprint, GroupId, Name, PublicKeys, Record, Role, Service, Table, UnknownRecordError, table::Key};
 
 /// The key of the only entry of [`Contents::settings`].
 const NETWORK_KEY: &str = "network";
@@ -35,6 +32,14 @@ pub struct IdentityOverride {
     pub minimum_generation: u64,
     /// Replaces the groups in the credential.
     pub groups: Option<Vec<GroupId>>,
+}
+
+/// An [`crate::EnrollmentRecord`] as the directory holds it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SealedEnrollment {
+    pub generation: u64,
+    /// Of the name, the groups and the padding.
+    pub ciphertext: Arc<[u8]>,
 }
 
 /// What the topology sets for the whole network.

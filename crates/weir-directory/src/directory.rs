@@ -9,9 +9,10 @@ use crate::{
     AdmissionError, Contents, Credential, GroupId, Head, KeyChain, Mesh, Name, PublicKeys, Relay, Role, Scope, Service,
     Signed, SignedCredential, SignedHead, UnixSeconds, UnknownRecordError, Update,
     hash_tree::{HashTree, Leaf},
+    head::verify_head,
     migration,
     resolution::HostIndex,
-    update::{Changes, verify_head},
+    update::Changes,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

@@ -2,14 +2,15 @@
 //!
 //! Each is keyed by a fingerprint, so that it names nobody. The directory's signature authenticates it.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 use aws_lc_rs::cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey};
 use data_encoding::BASE32_DNSSEC;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::{
-    Contents, Credential, GroupId, IdentityOverride, Key, Name, PublicKeys, Table, decode, encode, keys::compute_hash,
+    Contents, Credential, Fingerprint, GroupId, IdentityOverride, Name, PublicKeys, SealedEnrollment, Table, decode,
+    encode, keys::compute_hash,
 };
 
 /// Follows the name in the fingerprint of the entry that holds the generation up to which a token's mark is cleared.
@@ -22,35 +23,12 @@ const NONCE_PREFIX: &str = "0+@";
 /// hash, so a record has 140 bits of that hash or more.
 const PADDING_SIZE: usize = 10;
 
-/// The leading bits of a value's SHA-256, followed by zeros.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Fingerprint(pub [u8; 8]);
-
-impl Fingerprint {
-    fn new(value: &impl Serialize, bit_count: u32) -> Self {
-        let prefix = u64::from_be_bytes(*compute_hash(value).first_chunk().expect("a hash has 32 bytes"));
-        Self((prefix & !(u64::MAX >> bit_count)).to_be_bytes())
-    }
-}
-
-impl Key for Fingerprint {
-    type Borrowed = Self;
-}
-
 fn compute_mark_key(value: &impl Serialize) -> Fingerprint {
     Fingerprint::new(value, MARK_FINGERPRINT_BITS)
 }
 
 fn compute_cleared_mark_key(name: &Name) -> Fingerprint {
     compute_mark_key(&(name, CLEARED_MARK_LABEL))
-}
-
-/// An [`EnrollmentRecord`] as the directory holds it.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct SealedEnrollment {
-    pub generation: u64,
-    /// Of the name, the groups and the padding.
-    pub ciphertext: Arc<[u8]>,
 }
 
 /// An AES-256-CTR key that only controllers have.

@@ -10,7 +10,9 @@ mod credential;
 mod destination;
 mod directory;
 mod enrollment_record;
+mod fingerprint;
 mod hash_tree;
+mod head;
 pub mod health;
 mod keys;
 mod mesh;
@@ -29,12 +31,14 @@ mod update;
 
 pub use account_lease::AccountLease;
 pub use authority::Authority;
+use contents::SealedEnrollment;
 pub use contents::{Connector, Contents, IdentityOverride, Relay, Scope, Settings};
 pub use credential::{AdmissionError, Credential, GroupId, Identity, MAX_CREDENTIAL_SIZE, Role, SignedCredential};
 pub use destination::{DOMAIN_SUFFIX, Destination, DestinationError, PortError, normalize_host};
 pub use directory::{AccessError, Directory, DirectoryError};
 pub use enrollment_record::{EnrollmentRecord, RecordKey};
-use enrollment_record::{Fingerprint, SealedEnrollment};
+use fingerprint::Fingerprint;
+pub use head::{Head, SignedHead};
 pub use keys::{KeyChain, NodeKeys, PublicKeys, Signature, SigningKey, VerifyingKey};
 pub use mesh::{Mesh, Placement};
 pub use name::{Name, NameError};
@@ -47,7 +51,7 @@ pub use status::{
 };
 pub use store::{StateDirectory, StoreError, write_private_file};
 pub use table::{Key, Table};
-pub use update::{Head, SignedHead, Update};
+pub use update::Update;
 
 /// Seconds since the Unix epoch.
 pub type UnixSeconds = u64;

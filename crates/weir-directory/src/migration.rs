@@ -15,7 +15,7 @@ use serde::{
 
 use crate::{
     Connector, Credential, Destination, Fingerprint, GroupId, Head, IdentityOverride, KeyChain, Name, NodeKeys, Relay,
-    Scope, SealedEnrollment, Signature, Signed, keys::compute_hash, update::Changes,
+    Scope, SealedEnrollment, Signature, Signed, keys::compute_hash,
 };
 
 /// Set in the encoded port if the service's hosts follow.
@@ -47,16 +47,10 @@ impl From<Identity> for crate::Identity {
 /// Format 1 of [`crate::Update`].
 #[derive(Deserialize)]
 pub struct Update {
-    head: Head,
-    signature: Signature,
-    base_version: u64,
-    contents: Contents,
-}
-
-impl From<Update> for crate::Update {
-    fn from(Update { head, signature, base_version, contents }: Update) -> Self {
-        Self { head: Signed::from_value(head, signature), base_version, changes: Changes::Format1(contents.into()) }
-    }
+    pub(crate) head: Head,
+    pub(crate) signature: Signature,
+    pub(crate) base_version: u64,
+    pub(crate) contents: Contents,
 }
 
 /// The version and the value of each name.
