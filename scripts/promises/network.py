@@ -103,14 +103,17 @@ class Node:
         wait_until(f"{self.name} is {metric}", lambda: self.read_metrics().get(metric))
 
     def read_log(self) -> list[dict[str, Any]]:
-        """Omits at most one partial line per SIGKILL (state-73). Linux cuts a write only between two pages."""
-        data, allowed_count = bytearray(self.log.read_bytes()), self.kill_count
-        for offset in reversed(range(mmap.PAGESIZE, len(data) + 1, mmap.PAGESIZE)):
-            start = data.rfind(b"\n", 0, offset) + 1
-            if allowed_count and start < offset and (offset == len(data) or data.startswith(b'{"timestamp"', offset)):
-                del data[start:offset]
+        """Omits at most one partial line per SIGKILL. Linux cuts a write only between two pages."""
+        lines, end_offset, allowed_count = [], -1, self.kill_count
+        for line in self.log.read_bytes().splitlines():
+            end_offset += len(line) + 1
+            try:
+                lines.append(json.loads(line))
+            except ValueError:
+                if not allowed_count or end_offset % mmap.PAGESIZE or line.count(b'{"timestamp"') > 1:
+                    raise
                 allowed_count -= 1
-        return [json.loads(line) for line in data.splitlines()]
+        return lines
 
     def read_path_changes(self) -> list[PathChange]:
         """A client logs them at the level `debug`."""

@@ -254,6 +254,8 @@ def run_revocation_and_disks(harness: Harness) -> None:
         for node in nodes:
             node.stop_process()
             node.restore_snapshot(*lost_files)
+            if "controller.db*" in lost_files:
+                network.run_command(node.name, "admin", "recover")
         for node in nodes:
             node.restart_process()
         for node in nodes:
