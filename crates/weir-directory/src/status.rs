@@ -37,6 +37,8 @@ pub struct RelayStatus {
     pub region_rtts: BTreeMap<Name, u32>,
     /// RTT in microseconds to each attached connector.
     pub connector_rtts: BTreeMap<Name, u32>,
+    /// The connectors whose last link to this relay has failed.
+    pub lost_connectors: BTreeMap<Name, ConnectorLoss>,
     /// What all paths through the relay suffer, as far as it can tell.
     pub impairment: Impairment,
     /// The worst of its links to relays and connectors. Healthy links are not listed.
@@ -44,8 +46,18 @@ pub struct RelayStatus {
     pub extensions: Extensions,
 }
 
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConnectorLoss {
+    /// The time from the failure to the signing of the status.
+    pub age_ms: u32,
+    /// The connector's side closed a link that had been answering. Otherwise the link went silent or was refused.
+    pub is_closed: bool,
+}
+
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConnectorStatus {
+    /// Changes when the connector restarts.
+    pub process: u64,
     pub unhealthy_services: Vec<Name>,
     pub extensions: Extensions,
 }
@@ -59,7 +71,9 @@ impl Status {
     fn truncate_lists(&mut self) {
         while self.count_encoded_bytes() > MAX_STATUS_SIZE {
             let has_removed = match &mut self.body {
-                StatusBody::Relay(body) => body.connector_rtts.pop_last().is_some(),
+                StatusBody::Relay(body) => {
+                    body.lost_connectors.pop_last().is_some() || body.connector_rtts.pop_last().is_some()
+                }
                 StatusBody::Connector(body) => body.unhealthy_services.pop().is_some(),
             };
             if !has_removed {

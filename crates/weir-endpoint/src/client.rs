@@ -31,6 +31,7 @@ use weir_transport::{DialError, Dialer, DialerConfig, Mode};
 use crate::{
     Event, InputFilter, SocketAdapter, Stream, StreamError,
     endpoint::{Endpoint, SHUTDOWN_POLL_INTERVAL, flush_resets},
+    process_files::ProcessFiles,
     pump::{ApplicationSocket, Attachment, Owner, PumpContext},
     regions::track_regions,
     stream::Reports,
@@ -203,14 +204,19 @@ impl Client {
         account_lease: Option<AccountLease>,
     ) -> Self {
         let account = AccountId(account_lease.as_ref().map_or_else(rand::random, |lease| lease.account));
-        let node = weir_proto::client::Client::new(
+        let mut node = weir_proto::client::Client::new(
             state.identity.borrow().clone(),
             directory,
             config,
             account,
             rand::random(),
         );
+        let (process_files, predecessors) = state_directory.as_ref().map(|it| ProcessFiles::open(it.path())).unzip();
+        let now = Clock::default().now();
+        node.set_process(rand::random());
+        predecessors.into_iter().flatten().for_each(|record| node.end_predecessor(now, record));
         let mut worker = ClientWorker {
+            process_files,
             groups: watch::Sender::new(node.groups().to_vec()),
             saved_mode: dialer.get_mode(),
             endpoint: Endpoint::new(node, state, dialer),
@@ -483,6 +489,13 @@ impl Client {
             reset_count + node.count_unacknowledged_sessions()
         };
         flush_resets(|| async { self.handle.call(reset_streams).await.unwrap_or(0) }).await;
+        let save_record = |worker: &mut ClientWorker| {
+            let node = &worker.endpoint.node;
+            Some(worker.process_files.take()?.save_record(node.create_final_record(), node.has_predecessors()))
+        };
+        if let Some(task) = self.handle.call(save_record).await.flatten() {
+            let _ = task.await;
+        }
         // Lets the tasks that follow the last streams pass their reports on.
         tokio::time::sleep(SHUTDOWN_POLL_INTERVAL).await;
     }
@@ -532,6 +545,7 @@ struct ClientWorker {
     endpoint: Endpoint,
     state_directory: Option<StateDirectory>,
     _account_lease: Option<AccountLease>,
+    process_files: Option<ProcessFiles>,
     saved_mode: Option<Mode>,
     groups: watch::Sender<Vec<GroupId>>,
     pings: HashMap<u64, oneshot::Sender<PingResult>>,
@@ -637,6 +651,11 @@ impl ClientWorker {
         }
         let fetched = state.directory.borrow().as_ref().filter(|it| it.version() > node.directory().version()).cloned();
         fetched.into_iter().for_each(|directory| node.set_directory(directory));
+        if let Some(files) = &self.process_files
+            && let Some(record) = node.take_changed_record()
+        {
+            files.save_record(record, node.has_predecessors());
+        }
         if !pump.is_empty() {
             state.fetch_request.notify_one();
         }

@@ -22,6 +22,7 @@ mod connector;
 mod endpoint;
 mod events;
 mod metrics;
+mod process_files;
 mod pump;
 mod regions;
 mod stream;

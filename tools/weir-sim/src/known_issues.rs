@@ -3,10 +3,7 @@
 use std::time::Duration;
 
 use weir_directory::Role;
-use weir_proto::{
-    Instant,
-    wire::{Outcome, Reason},
-};
+use weir_proto::{Instant, wire::Reason};
 
 use crate::{
     Failure, Simulation, StreamHandle,
@@ -34,8 +31,7 @@ pub enum KnownIssue {
     /// A `circuit_buffer_limit` below `MIN_CIRCUIT_BUFFER_LIMIT` leaves a session three cells per round trip, so after a
     /// failover a stream waits for its turn up to `SLOW_CIRCUIT_ROUND_TRIPS` beyond its deadline.
     DelayOnSlowCircuit,
-    /// A degraded relay among three loses a link, and no circuit is rebuilt before the deadline, so streams are reset.
-    /// The far end reports the loss when it learns of it.
+    /// One of three relays is so degraded that the other two cannot link to it, and report that too few relays work.
     LossAmongThreeRelays,
 }
 
@@ -85,22 +81,14 @@ impl Simulation {
         };
         let rtt = self.topology.hosts[self.streams[handle.0].plan.client_host.0].access.rtt;
         let has_three_relays = self.topology.select_hosts(Role::Relay).len() == 3;
-        let is_known_loss = |reason: Reason, time: Instant| {
-            let is_link_loss =
-                matches!(reason, Reason::RelayLinkLost | Reason::ConnectorLinkLost | Reason::ClientLinkSilent);
-            has_three_relays && is_link_loss && is_relay_degraded(time - AFTEREFFECT)
-        };
-        let has_known_loss = self.streams[handle.0].ends().any(|end| {
-            matches!((end.outcome, end.closed_at), (Some(Outcome::Reset(reason)), Some(time)) if is_known_loss(reason, time))
-        });
         let (wait, since, excess) = match violation {
             Violation::Delay { wait, since, excess } => (wait, since, excess),
-            Violation::Loss(Reason::StreamUnknown | Reason::Finished) | Violation::Interruption => {
-                return has_known_loss.then_some(KnownIssue::LossAmongThreeRelays);
+            Violation::Loss(Reason::TooFewRelays)
+                if has_three_relays && is_relay_degraded(self.clock.now - AFTEREFFECT) =>
+            {
+                return Some(KnownIssue::LossAmongThreeRelays);
             }
-            Violation::Loss(reason) => {
-                return is_known_loss(reason, self.clock.now).then_some(KnownIssue::LossAmongThreeRelays);
-            }
+            Violation::Loss(_) | Violation::Interruption => return None,
         };
         if wait == Wait::Data && is_relay_degraded(since) && excess <= MAX_DEGRADATION_EXCESS {
             return Some(KnownIssue::DelayByDegradedRelay);
@@ -117,8 +105,7 @@ impl Simulation {
             let recovered_at = match disturbance.kind {
                 DisturbanceKind::Degradation => disturbance.ended_at,
                 DisturbanceKind::ConnectionLoss => since,
-                DisturbanceKind::Silence if is_brief => disturbance.ended_at,
-                DisturbanceKind::Crash if is_brief && rtt > MAX_REBUILD_RTT => disturbance.ended_at,
+                DisturbanceKind::Silence | DisturbanceKind::Crash if is_brief => disturbance.ended_at,
                 _ => return false,
             };
             self.clock.now <= recovered_at + FAILOVER_TIMEOUT + rebuild_time

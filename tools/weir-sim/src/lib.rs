@@ -34,7 +34,7 @@ pub use load_trial::{Bottleneck, LoadResult, LoadTrial};
 pub use network::{LinkLocation, PortStatistics, SocketId, TcpAlgorithm};
 pub use process::{take_connector_events, use_session};
 pub use promises::Expectation;
-pub use random_scenario::{Summary, explore_seeds, run_seed};
+pub use random_scenario::{Summary, explore_seeds, run_scenario, run_seed};
 pub use simulation::{Failure, Interceptor, Route, Simulation};
 pub use topology::{AccessLink, HostId, Topology};
 pub use weir_link::{DrawnLink, LinkConfig, QueueLimit, Trace, draw_link};

@@ -1,6 +1,6 @@
 //! Replays one seed with a trace, explores many, or measures a large network.
 
-use std::{num::NonZeroUsize, process::ExitCode};
+use std::{num::NonZeroUsize, process::ExitCode, time::Duration};
 
 use clap::Parser;
 use serde_json::json;
@@ -16,6 +16,9 @@ enum Command {
         /// `info` shows faults and stream reports, `debug` adds links and circuits, and `trace` every record
         #[arg(long, default_value = "info")]
         level: Level,
+        /// Replaces the lease that the seed draws, and leaves out its long outage
+        #[arg(long)]
+        lease_seconds: Option<u64>,
     },
     /// Runs many seeds and lists those that fail
     Explore {
@@ -46,7 +49,7 @@ enum Command {
 }
 
 fn describe_result(result: &weir_sim::LoadResult) -> serde_json::Value {
-    let to_millis = |time: std::time::Duration| time.as_micros() as f64 / 1e3;
+    let to_millis = |time: Duration| time.as_micros() as f64 / 1e3;
     json!({
         "unloaded_median_ms": to_millis(result.unloaded_median),
         "loaded_median_ms": to_millis(result.loaded_median),
@@ -62,9 +65,10 @@ fn describe_result(result: &weir_sim::LoadResult) -> serde_json::Value {
 
 fn main() -> ExitCode {
     let (summary, failures) = match Command::parse() {
-        Command::Run { seed, level } => {
+        Command::Run { seed, level, lease_seconds } => {
             weir_sim::print_trace(level);
-            match weir_sim::run_seed(seed) {
+            let run_with_lease = |seconds| weir_sim::run_scenario(seed, Some(Duration::from_secs(seconds)), false);
+            match lease_seconds.map_or_else(|| weir_sim::run_seed(seed), run_with_lease) {
                 Ok(summary) => (Some(summary), Vec::new()),
                 Err(failure) => (None, vec![(seed, failure.to_string())]),
             }

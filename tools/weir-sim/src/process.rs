@@ -156,6 +156,9 @@ impl Simulation {
                     AccountId(first_worker as u64),
                     StdRng::from_seed(self.rng.random()),
                 );
+                client.set_process(first_worker as u64 + 1);
+                let predecessors = self.process_records.get(&host).into_iter().flatten();
+                predecessors.for_each(|record| client.end_predecessor(now, record.clone()));
                 client.set_region_rtts(self.topology.measure_region_rtts(host));
                 vec![Machine::Client(Box::new(client))]
             }
@@ -199,7 +202,12 @@ impl Simulation {
         for worker in &mut self.workers[std::mem::take(&mut process.workers)] {
             let (directory, side) = match std::mem::replace(&mut worker.machine, Machine::Killed) {
                 Machine::Relay(relay) => (relay.shared().get_directory(), Side::Service),
-                Machine::Client(client) => (Some(client.directory().clone()), Side::Client),
+                Machine::Client(client) => {
+                    let records = self.process_records.entry(host).or_default();
+                    records.retain(|_| client.has_predecessors());
+                    records.push(client.create_process_record());
+                    (Some(client.directory().clone()), Side::Client)
+                }
                 Machine::Connector(connector) => (connector.shared().get_directory(), Side::Service),
                 Machine::Killed => continue,
             };

@@ -6,7 +6,7 @@ use weir_directory::{Role, path::Path};
 use weir_proto::{
     Instant,
     endpoint::{ReportKind, StreamReport},
-    wire::{Outcome, Reason, Teardown},
+    wire::{Lease, Outcome, PATH_RELAY_COUNT, Reason, Teardown},
 };
 
 use crate::{
@@ -19,8 +19,9 @@ use crate::{
 pub(crate) const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
 /// On a path with a higher RTT only a standby resumes a stream within `FAILOVER_TIMEOUT`.
 pub(crate) const MAX_REBUILD_RTT: Duration = Duration::from_millis(150);
-/// Above this RTT, a connector waits up to `REDIAL_TIMEOUT` for a client whose connections were closed.
-const MAX_REDIAL_RTT: Duration = Duration::from_millis(300);
+/// How long a connector may be silent beside a replica, less the error in dating its failure.
+const MIN_CONNECTOR_SILENCE: Duration = Duration::from_secs(25);
+/// For a dial and a build over a satellite link.
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(8);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long after its end a disturbance can still cause a report, through TCP's backoff and the protocol's timeouts.
@@ -66,6 +67,8 @@ pub(crate) struct Exposure {
     seen_at: Instant,
     /// The session had no standby, on a path whose RTT is above `MAX_REBUILD_RTT`.
     pub lacked_alternative: bool,
+    /// Another circuit of the session avoided the relay.
+    had_standby: bool,
 }
 
 impl Simulation {
@@ -118,6 +121,7 @@ impl Simulation {
                         disturbance_index: index,
                         seen_at: now,
                         lacked_alternative: lacks_alternative,
+                        had_standby: !paths.iter().copied().all(has_relay),
                     });
                     if is_active && now == disturbance.started_at && stream.service.is_some() {
                         self.clock.schedule(now + FAILOVER_TIMEOUT, Event::VerifyFailover(handle, index));
@@ -140,7 +144,9 @@ impl Simulation {
         let lacked_alternative = self.topology.hosts[stream.plan.client_host.0].access.rtt > MAX_REBUILD_RTT;
         match stream.exposures.iter_mut().find(|it| it.disturbance_index == disturbance_index) {
             Some(exposure) => exposure.seen_at = seen_at,
-            None => stream.exposures.push(Exposure { disturbance_index, seen_at, lacked_alternative }),
+            None => {
+                stream.exposures.push(Exposure { disturbance_index, seen_at, lacked_alternative, had_standby: true })
+            }
         }
     }
 
@@ -170,16 +176,25 @@ impl Simulation {
         self.streams[handle.0].exposures.iter().filter(move |it| since <= it.seen_at + FAILOVER_TIMEOUT)
     }
 
-    /// Returns when a stream that has waited from `since` on must have resumed or been reset.
-    fn get_deadline(&self, handle: StreamHandle, since: Instant) -> Instant {
-        let rtt = self.topology.hosts[self.streams[handle.0].plan.client_host.0].access.rtt;
-        let get_endpoint_deadline = |(disturbance, side): (&Disturbance, Side)| match disturbance.kind {
-            DisturbanceKind::Drain => Instant::ZERO,
-            DisturbanceKind::Crash if side == Side::Client && rtt > MAX_REDIAL_RTT => {
-                since.max(disturbance.started_at) + REDIAL_TIMEOUT
+    /// Returns the lease that the configuration gives every stream.
+    pub fn get_lease(&self) -> Duration {
+        let lease = self.topology.connector_config.roaming_timeout.map_or(Lease::DEFAULT, Lease::from);
+        lease.limit_to(self.topology.client_config.roaming_timeout).duration()
+    }
+
+    /// Returns when the end at `side`, which has waited from `since` on, must have resumed or been reset.
+    fn get_deadline(&self, handle: StreamHandle, side: Side, wait: Wait, since: Instant) -> Instant {
+        let get_endpoint_deadline = |(disturbance, disturbed_side): (&Disturbance, Side)| {
+            let recovery_deadline = disturbance.ended_at + AFTEREFFECT;
+            match (disturbance.kind, disturbed_side) {
+                (DisturbanceKind::Drain, _) => Instant::ZERO,
+                (DisturbanceKind::Revocation, _) | (DisturbanceKind::Crash, Side::Service) => {
+                    disturbance.started_at + FAILOVER_TIMEOUT
+                }
+                // A paused process resets nothing, and data can wait before any report.
+                _ if disturbed_side == side || wait == Wait::Data => recovery_deadline,
+                _ => recovery_deadline.min(since + self.get_lease()),
             }
-            DisturbanceKind::Crash | DisturbanceKind::Revocation => disturbance.started_at + FAILOVER_TIMEOUT,
-            _ => disturbance.ended_at + AFTEREFFECT,
         };
         self.select_endpoint_disturbances(handle, since)
             .map(get_endpoint_deadline)
@@ -188,7 +203,7 @@ impl Simulation {
 
     /// Fails if a wait that began at `since` has passed its deadline.
     fn check_deadline(&mut self, handle: StreamHandle, side: Side, wait: Wait, since: Instant) -> Result<(), Failure> {
-        let excess = self.clock.now - self.get_deadline(handle, since);
+        let excess = self.clock.now - self.get_deadline(handle, side, wait, since);
         if excess.is_zero() {
             return Ok(());
         }
@@ -268,7 +283,7 @@ impl Simulation {
             self.record_late_exposure(handle, cause);
         }
         if let Some(Outcome::Reset(reason) | Outcome::Refused(reason)) = outcome {
-            self.check_loss(handle, reason)?;
+            self.check_loss(handle, reason, interrupted_at.unwrap_or(now))?;
         }
         if !self.is_availability_expected(handle) {
             return Ok(());
@@ -302,39 +317,84 @@ impl Simulation {
             || self.select_endpoint_disturbances(handle, now).any(|(it, _)| it.kind != DisturbanceKind::Drain)
     }
 
-    /// Fails unless an application or a fault explains why the stream was reset or refused.
-    pub(crate) fn check_loss(&mut self, handle: StreamHandle, reason: Reason) -> Result<(), Failure> {
+    /// Fails unless an application or a row of the reset rule explains why a stream that has been interrupted from `since`
+    /// on was reset or refused.
+    pub(crate) fn check_loss(&mut self, handle: StreamHandle, reason: Reason, since: Instant) -> Result<(), Failure> {
         let stream = &self.streams[handle.0];
         let is_aborted = stream.ends().any(|end| end.is_aborted);
         if reason == Reason::ApplicationReset && !is_aborted {
             return Err(self.create_stream_failure(handle, "ApplicationReset although no application aborted"));
         }
+        // The first end's loss has been judged.
+        let has_both_lost =
+            stream.ends().filter(|end| end.outcome.is_some_and(|it| it != Outcome::Complete)).count() > 1;
+        let is_unsent = stream.service.is_none() && stream.client.as_ref().is_none_or(|end| end.opened_at.is_none());
         let is_unopened = stream.client.as_ref().is_none_or(|end| end.opened_at.is_none());
-        let is_fatal = |(disturbance, side): (&Disturbance, Side)| {
-            let duration = disturbance.ended_at.min(self.clock.now) - disturbance.started_at;
-            let is_roaming = (side, disturbance.kind) == (Side::Client, DisturbanceKind::Silence)
-                && duration < self.topology.client_config.roaming_timeout;
-            is_unopened || !(is_roaming || disturbance.kind == DisturbanceKind::Drain)
-        };
-        let removes_relay = |disturbance: &Disturbance| {
-            let is_down = match disturbance.kind {
-                DisturbanceKind::Drain => is_unopened,
-                DisturbanceKind::Degradation | DisturbanceKind::ConnectionLoss => false,
-                _ => true,
-            };
-            is_down
-                && self.topology.get_role(disturbance.host) == Role::Relay
-                && self.clock.now <= disturbance.ended_at + REDIAL_TIMEOUT
-        };
-        let is_explained = !self.is_availability_expected(handle)
+        let is_open_failure = (is_unopened && stream.refused_count > 0)
+            || (is_unsent || (is_unopened && reason == Reason::Timeout))
+                && (self.select_endpoint_disturbances(handle, since).next().is_some()
+                    || self.has_lacked_relays(|kind| kind != DisturbanceKind::ConnectionLoss));
+        if !self.is_availability_expected(handle)
             || is_aborted
-            || (stream.refused_count > 0 && is_unopened)
-            || (self.topology.select_hosts(Role::Relay).len() <= 3 && self.disturbances.iter().any(removes_relay))
-            || self.select_endpoint_disturbances(handle, self.clock.now).any(is_fatal);
-        if is_explained {
+            || has_both_lost
+            || is_open_failure
+            || self.is_reset_allowed(handle, reason, since)
+        {
             Ok(())
         } else {
             self.report_violation(handle, Violation::Loss(reason), &format!("lost: {reason:?}"))
+        }
+    }
+
+    /// Whether recent disturbances of the kinds that `is_counted` accepts have left one or two relays.
+    fn has_lacked_relays(&self, is_counted: impl Fn(DisturbanceKind) -> bool) -> bool {
+        let is_recent = |it: &&Disturbance| is_counted(it.kind) && self.clock.now <= it.ended_at + REDIAL_TIMEOUT;
+        let mut relays = self.topology.select_hosts(Role::Relay);
+        relays.retain(|&relay| self.disturbances.iter().filter(is_recent).all(|it| it.host != relay));
+        (1..PATH_RELAY_COUNT).contains(&relays.len())
+    }
+
+    /// Whether the injected faults make true the row of the reset rule that `reason` names.
+    fn is_reset_allowed(&self, handle: StreamHandle, reason: Reason, since: Instant) -> bool {
+        let (now, lease) = (self.clock.now, self.get_lease());
+        let mut disturbances = self.select_endpoint_disturbances(handle, since);
+        let get_duration = |disturbance: &Disturbance| disturbance.ended_at.min(now) - disturbance.started_at;
+        match reason {
+            Reason::Refused(_) => disturbances.any(|(it, _)| it.kind == DisturbanceKind::Revocation),
+            Reason::ClientRestarted => {
+                disturbances.any(|(it, side)| (it.kind, side) == (DisturbanceKind::Crash, Side::Client))
+            }
+            Reason::StreamUnknown | Reason::ConnectorClosed => {
+                disturbances.any(|(it, side)| (it.kind, side) == (DisturbanceKind::Crash, Side::Service))
+                    || (reason == Reason::StreamUnknown && self.is_reset_allowed(handle, Reason::LeaseExpired, since))
+            }
+            Reason::TooFewRelays => {
+                self.has_lacked_relays(|kind| matches!(kind, DisturbanceKind::Crash | DisturbanceKind::Silence))
+            }
+            Reason::ConnectorSilent => {
+                let site = Some(self.streams[handle.0].plan.site);
+                self.topology.hosts.iter().filter(|host| host.site == site).count() > 1
+                    && disturbances.any(|(it, side)| side == Side::Service && get_duration(it) >= MIN_CONNECTOR_SILENCE)
+            }
+            // With the shortest lease, a stream must survive only a failover to a standby over a short path.
+            Reason::LeaseExpired if lease == Lease::MIN.duration() => {
+                let rtt = self.topology.hosts[self.streams[handle.0].plan.client_host.0].access.rtt;
+                let is_slow = |exposure: &Exposure| {
+                    let kind = self.disturbances[exposure.disturbance_index].kind;
+                    rtt > MAX_REBUILD_RTT
+                        || !exposure.had_standby
+                        || matches!(kind, DisturbanceKind::Degradation | DisturbanceKind::ConnectionLoss)
+                };
+                disturbances.any(|(it, _)| it.kind != DisturbanceKind::Drain)
+                    || self.has_lacked_relays(|_| true)
+                    || self.select_exposures(handle, since).any(is_slow)
+            }
+            Reason::LeaseExpired => {
+                let is_fatal =
+                    |it: &Disturbance| it.kind == DisturbanceKind::Crash || get_duration(it) + AFTEREFFECT >= lease;
+                disturbances.any(|(it, _)| is_fatal(it) && now + FAILOVER_TIMEOUT >= it.started_at + lease)
+            }
+            _ => false,
         }
     }
 }

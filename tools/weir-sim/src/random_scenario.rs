@@ -11,21 +11,26 @@ use std::{
     time::Duration,
 };
 
-use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rand::{
+    RngExt, SeedableRng,
+    rngs::StdRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 use weir_directory::Role;
 use weir_proto::{Instant, connector::ServiceLimits, endpoint::ReportKind, link::Connection, wire::CpuLoad};
 
 use crate::{
     AccessLink, Application, Degradation, Direction, Expectation, Failure, Fault, HostId, KnownIssue, Simulation,
-    Source, StreamHandle, StreamPlan, Topology, create_credit_interceptor, get_service_name,
+    Source, StreamHandle, StreamPlan, Topology, create_credit_interceptor, get_service_name, promises::DisturbanceKind,
 };
 
 /// Covers the start of a network without a controller.
 const WARM_UP: Duration = Duration::from_secs(4);
 /// Between one fault's recovery and the next fault, when availability is expected.
 const FAULT_SPACING: Duration = Duration::from_secs(16);
-/// Beyond the roaming timeout. It covers the timeout of an open and the longest stall of a reader.
+/// Beyond the lease. It covers the timeout of an open and the longest stall of a reader.
 const STALL_TIMEOUT: Duration = Duration::from_secs(35);
+const LONG_OUTAGE_PROBABILITY: f64 = 0.125;
 
 /// What one or more runs did.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -71,9 +76,17 @@ pub fn explore_seeds(seeds: Range<u64>, thread_count: usize) -> (Summary, Vec<(u
 
 /// Even seeds have one fault at a time and expect availability. Odd seeds overlap faults and shrink buffers.
 pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
+    let rng = &mut StdRng::seed_from_u64(seed.rotate_left(32));
+    let lease = [None, None, Some(5), Some(60)].choose(rng).and_then(|seconds| seconds.map(Duration::from_secs));
+    run_scenario(seed, lease, rng.random_bool(LONG_OUTAGE_PROBABILITY))
+}
+
+/// Runs the topology, workload and faults of `seed` with the connector's `roaming_timeout`.
+pub fn run_scenario(seed: u64, roaming_timeout: Option<Duration>, has_long_outage: bool) -> Result<Summary, Failure> {
     let expectation = if seed.is_multiple_of(2) { Expectation::Availability } else { Expectation::Safety };
     let mut generator = Generator { rng: StdRng::seed_from_u64(!seed), is_harsh: expectation == Expectation::Safety };
-    let topology = generator.draw_topology();
+    let mut topology = generator.draw_topology();
+    topology.connector_config.roaming_timeout = roaming_timeout;
     tracing::info!(?expectation, ?topology);
     let mut simulation = Simulation::new(topology, seed);
     simulation.expectation = expectation;
@@ -116,7 +129,14 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         }
         simulation.run_for(recovered_at - simulation.now())?;
     }
-    simulation.run_until_idle(simulation.topology.client_config.roaming_timeout + STALL_TIMEOUT)?;
+    if has_long_outage {
+        simulation.run_for((recovered_at + FAULT_SPACING).max(simulation.now() + FAULT_SPACING) - simulation.now())?;
+        generator.add_streams(&mut simulation);
+        simulation.run_for(generator.draw_duration(6000))?;
+        generator.run_long_outage(&mut simulation)?;
+        recovered_at = simulation.now();
+    }
+    simulation.run_until_idle(simulation.get_lease() + STALL_TIMEOUT)?;
     check_recovery(&mut simulation, recovered_at)?;
     let streams = simulation.streams();
     let client_ends = streams.iter().filter_map(|stream| stream.client.as_ref());
@@ -171,11 +191,8 @@ impl Generator {
         topology.has_controller = self.rng.random_bool(0.8);
         topology.relay_config.worker_count = self.choose(&[1, 1, 1, 2]);
         topology.relay_config.circuit_buffer_limit = self.choose(&[8 << 10, 64 << 10, 16 << 20, 16 << 20]);
-        let roaming_timeout = Duration::from_secs(self.choose(&[15, 15, 15, 60]));
-        topology.relay_config.client_link_timeout = roaming_timeout;
-        topology.client_config.roaming_timeout = roaming_timeout;
+        topology.relay_config.client_link_timeout = Duration::from_secs(self.choose(&[15, 15, 15, 60]));
         topology.connector_config.worker_count = 1 + topology.hosts.len() as u8 % 4;
-        topology.connector_config.roaming_timeout = roaming_timeout;
         topology.client_config.idle_circuit_timeout = Duration::from_secs(self.choose(&[2, 6, 20]));
         if self.is_harsh {
             topology.relay_config.total_buffer_limit = self.choose(&[256 << 10, 1 << 20, 512 << 20]);
@@ -280,6 +297,31 @@ impl Generator {
         simulation.schedule_fault(Duration::ZERO, Fault::Degrade(host, degradation));
         simulation.schedule_fault(duration, Fault::Recover(host));
         duration
+    }
+
+    /// Fails a client, a connector, a whole site or all relays for up to 10 minutes. The hosts return one by one.
+    fn run_long_outage(&mut self, simulation: &mut Simulation) -> Result<(), Failure> {
+        let role = self.choose(&[Role::Client, Role::Connector, Role::Relay]);
+        let mut hosts = simulation.topology.select_hosts(role);
+        if role != Role::Relay && self.rng.random() {
+            hosts = vec![self.choose(&hosts)];
+        }
+        let create_fault: fn(HostId) -> Fault = match (self.rng.random_range(0..3), role) {
+            (0, _) => Fault::Pause,
+            (1, Role::Relay) => Fault::Crash,
+            _ => |host| Fault::Cut(host, Direction::Both),
+        };
+        // Without any relay, every client has an outage.
+        let clients = if role == Role::Relay { simulation.topology.select_hosts(Role::Client) } else { Vec::new() };
+        clients.iter().for_each(|&client| simulation.record_disturbance(client, DisturbanceKind::Silence));
+        hosts.iter().try_for_each(|&host| simulation.inject_fault(create_fault(host)))?;
+        simulation.run_for(Duration::from_secs(self.choose(&[6, 10, 20, 40, 40, 90, 90, 600])))?;
+        hosts.shuffle(&mut self.rng);
+        for host in hosts {
+            simulation.run_for(self.draw_duration(6000))?;
+            simulation.inject_fault(Fault::Recover(host))?;
+        }
+        clients.into_iter().try_for_each(|client| simulation.inject_fault(Fault::Recover(client)))
     }
 
     /// Starts one fault now, and returns the time until its recovery.

@@ -11,7 +11,7 @@ use weir_directory::VerifyingKey;
 use weir_proto::{
     Instant,
     budget::Budget,
-    client::Client,
+    client::{Client, ProcessRecord},
     connector::ConnectorShared,
     endpoint::{StreamId, StreamReport},
     link::Connection,
@@ -30,7 +30,7 @@ use crate::{
 /// In Unix seconds. Each seed adds an offset, because some timers are aligned with the wall clock.
 const START_TIME: u64 = 1_800_000_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Covers the longest retention of any state: the roaming timeout, the idle circuit timeout and TCP's backoff.
+/// Covers the longest retention of any state: the lease, the idle circuit timeout and TCP's backoff.
 const IDLE_MARGIN: Duration = Duration::from_secs(60);
 
 /// A promise or an invariant that did not hold.
@@ -72,6 +72,8 @@ pub struct Simulation {
     pub(crate) clock: Clock,
     pub(crate) network: Network,
     pub(crate) processes: Vec<Process>,
+    /// By client: what its state directory says of the processes that have been killed.
+    pub(crate) process_records: BTreeMap<HostId, Vec<ProcessRecord>>,
     pub(crate) workers: Vec<Worker>,
     /// By socket: the worker that owns it and its state. `None` for a closed or a raw socket.
     pub(crate) socket_states: Vec<Option<(usize, SocketState)>>,
@@ -106,6 +108,7 @@ impl Simulation {
             enrollment,
             rng,
             clock: Clock::new(started_at),
+            process_records: BTreeMap::new(),
             workers: Vec::new(),
             socket_states: Vec::new(),
             streams: Vec::new(),
@@ -166,7 +169,7 @@ impl Simulation {
     pub fn run_until_idle(&mut self, timeout: Duration) -> Result<(), Failure> {
         self.run_until_closed(timeout)?;
         let config = &self.topology.client_config;
-        let deadline = self.clock.now + config.roaming_timeout + config.idle_circuit_timeout + IDLE_MARGIN;
+        let deadline = self.clock.now + self.get_lease() + config.idle_circuit_timeout + IDLE_MARGIN;
         while let Err(failure) = self.check_idle() {
             if self.clock.now >= deadline {
                 return Err(failure);
@@ -243,6 +246,15 @@ impl Simulation {
 
     pub fn streams(&self) -> &[Stream] {
         &self.streams
+    }
+
+    pub fn list_stream_handles(&self) -> Vec<StreamHandle> {
+        (0..self.streams.len()).map(StreamHandle).collect()
+    }
+
+    /// The client's next process then knows nothing of the earlier ones, as with a read-only state directory.
+    pub fn discard_process_records(&mut self, client: HostId) {
+        self.process_records.remove(&client);
     }
 
     pub fn get_stream(&self, handle: StreamHandle) -> &Stream {

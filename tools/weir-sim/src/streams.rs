@@ -21,7 +21,7 @@ impl Simulation {
         stream.has_started = true;
         let key = match client.open_stream(now, get_service_name(stream.plan.site), stream.plan.isolation_key) {
             Ok(key) => key,
-            Err(reason) => return self.check_loss(handle, reason),
+            Err(reason) => return self.check_loss(handle, reason, self.clock.now),
         };
         let end = stream.client.insert(StreamEnd::new(now, state.host, worker, (0, key), &stream.plan.client));
         if stream.plan.is_optimistic {

@@ -80,7 +80,10 @@ impl Connector {
         let (service_count, worker_count) = (initial_targets.len(), config.worker_count.max(1));
         tracing::info!(event = "connector_started", name = %identity.name(), service_count, worker_count);
         let receive_buffer_budget = PumpContext::create_receive_buffer_budget(config.buffer_limit);
-        let shared = ConnectorShared::new(clock.now(), identity, directory, ConnectorConfig { worker_count, ..config });
+        let descriptor_limit = weir_transport::platform::get_descriptor_limit().ok().and_then(|it| it.try_into().ok());
+        let descriptor_limit = config.descriptor_limit.min(descriptor_limit.unwrap_or(usize::MAX));
+        let config = ConnectorConfig { worker_count, descriptor_limit, ..config };
+        let shared = ConnectorShared::new(clock.now(), identity, directory, config);
         let directories = state.directory.clone();
         shared.set_directory_observer(move |directory| publish_directory(&directories, directory));
         let targets = Arc::new(Targets::new(shared.clone()).map_err(StartError::Thread)?);
@@ -143,6 +146,15 @@ impl Connector {
             node.is_synchronized() && self.control_plane.is_member(!node.get_attached_relays().is_empty());
         metrics.add_gauge("synchronized", "1 while the directory is known to be current", is_synchronized);
         metrics.add_gauge("accepting_streams", "0 while draining or unable to log", node.is_accepting_streams());
+        let parking = node.get_parking_statistics();
+        metrics.add_gauge("parked_sessions", "Sessions whose outage has outlasted a failover", parking.session_count);
+        metrics.add_gauge("parked_streams", "Streams of parked sessions", parking.stream_count);
+        metrics.add_gauge("parked_bytes", "What parked sessions hold of buffer_limit", parking.reserved_bytes);
+        metrics.add_counter(
+            "evicted_sessions",
+            "Parked sessions that a quota has ended",
+            parking.evicted_session_count,
+        );
         let (healthy, configured) = (ServiceGauges::default(), ServiceGauges::default());
         for (service, health) in node.list_service_health() {
             let label = [("service", service.to_string())];

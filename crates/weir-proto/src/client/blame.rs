@@ -70,7 +70,7 @@ impl Client {
                 (teardown.reporter.iter().collect(), FAILURE_PENALTY)
             }
             // This client's own outage explains the silence. A penalty would cancel the builds that cross the relay.
-            Reason::ClientLinkSilent if self.entries.offline_at > now - teardown.silence() => return,
+            Reason::ClientLinkSilent if self.get_last_silence() > now - teardown.silence() => return,
             // Only a closed link gets here. While a silent one is open, path selection sees it directly.
             Reason::ClientLinkSilent if self.is_online() => (teardown.neighbor.iter().collect(), SHORT_PENALTY),
             Reason::RelayLinkLost if self.is_reporter_suspect(now, teardown) => {

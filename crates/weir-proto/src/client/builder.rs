@@ -14,7 +14,10 @@ use weir_directory::{
 use super::{Client, blame::FAILURE_PENALTY};
 use crate::{
     Instant,
-    endpoint::{Circuit, CircuitKey, SessionKey, expiry::RECONNECT_TIMEOUT, timeouts::UNKNOWN_RTT},
+    endpoint::{
+        Circuit, CircuitKey, SessionKey,
+        timeouts::{RECONNECT_TIMEOUT, UNKNOWN_RTT},
+    },
     handshake::{CONNECTOR_HOP_INDEX, Initiator},
     link::LinkId,
     wire::{Acceptance, HOP_COUNT, Introduction, Message, Reason, Teardown, Violation, decode_prefix},
@@ -163,8 +166,6 @@ impl Client {
         let (layer, payload) = initiator.finish(reply)?;
         circuit.layers.push(layer);
         if circuit.layers.len() < HOP_COUNT {
-            let (relay, sent_at) = (state.path.as_ref().map(|it| it.relays[hop_index].clone()), state.stage_started_at);
-            relay.into_iter().for_each(|relay| self.record_relay_answer(relay, sent_at));
             self.continue_build(now, key);
             return Ok(());
         }
@@ -173,7 +174,8 @@ impl Client {
     }
 
     /// Makes the circuit a subflow, if the connector still has the session that `token` names.
-    fn finish_build(&mut self, now: Instant, circuit: CircuitKey, Acceptance { token, ended }: Acceptance) {
+    fn finish_build(&mut self, now: Instant, circuit: CircuitKey, acceptance: Acceptance) {
+        let Acceptance { token, ended, process, lease } = acceptance;
         let state = &self.circuits[circuit];
         let (key, rtt, Some(path)) = (state.session, now - state.stage_started_at, &state.path) else { return };
         let delay = self.create_model(now, Vec::new(), false, false).rate_path(path).delay
@@ -183,11 +185,14 @@ impl Client {
             return;
         }
         let session = &mut self.sessions[key];
+        self.is_record_changed |= session.token.is_none();
         if *session.token.get_or_insert(token) != token {
             // Bytes that the connector may have delivered before it forgot the session are never sent again.
             ended.into_iter().for_each(|ended| self.restart_lost_opens(now, key, ended));
             return self.abandon_session(now, key, Reason::StreamUnknown);
         }
+        (session.predecessor, self.engine.sessions[key].lease) = (None, lease.limit_to(self.config.roaming_timeout));
+        session.watch.process = Some((process, now));
         tracing::debug!(event = "circuit_built", relays = ?path.relays, ?rtt);
         self.entries.refusals.record_admission(now, &path.relays[0]);
         self.isolation.record_success(&path.relays[0], &session.route.site);
@@ -203,8 +208,12 @@ impl Client {
             replaced.is_draining = true;
         }
         self.engine.probe_subflow(now, circuit);
-        // The token shows that the session lives, and the connector holds it for this circuit's first cell.
-        self.engine.end_outage(now, key);
+        // The token shows that the session lives. The connector learns that from this circuit's first cell, and if that
+        // may come after the end of a lease, only its reply shows that the streams have resumed.
+        if !self.engine.is_lease_ending(now + rtt, key) {
+            self.engine.end_outage(now, key);
+        }
+        self.clear_observations(key);
         if self.has_connector_left(key) {
             self.reroute_streams(now, key);
         }
@@ -238,9 +247,13 @@ impl Client {
         let hop_index = self.engine.circuits[key].layers.len();
         let next_hop = path.relays.get(hop_index).unwrap_or(&path.connector).clone();
         let payload = if hop_index == usize::from(CONNECTOR_HOP_INDEX) {
-            let (signed_credential, session) =
-                (self.identity.signed_credential.clone(), self.engine.sessions[session].id);
-            weir_directory::encode(&Introduction { signed_credential, session, subflow: subflow_id })
+            let (signed_credential, id) = (self.identity.signed_credential.clone(), self.engine.sessions[session].id);
+            weir_directory::encode(&Introduction {
+                process: self.process,
+                predecessor: self.sessions[session].predecessor.map(|(process, _)| process),
+                lease_limit: self.config.roaming_timeout.map(Into::into),
+                ..Introduction::new(signed_credential, id, subflow_id)
+            })
         } else {
             Vec::new()
         };
@@ -296,7 +309,9 @@ impl Client {
         let connectors = self.get_attached_connectors(&state.route.site);
         connectors.filter(|name| !state.excluded_connectors.contains(name)).map(move |name| {
             let is_unsuitable = service.is_some_and(|service| !self.is_connector_suitable(name, service));
-            ((self.is_penalized(now, name), is_unsuitable), name)
+            let is_interrupted =
+                self.engine.sessions.values().any(|it| it.peer.as_ref() == Some(name) && it.outage().is_some());
+            ((self.is_penalized(now, name) || is_interrupted, is_unsuitable), name)
         })
     }
 

@@ -56,7 +56,7 @@ impl Client {
     /// Whether streams are held without a relay, and have been for `min_duration` or since before a suspension.
     pub fn has_streams_without_relay(&self, now: Instant, min_duration: Duration) -> bool {
         let mut outages =
-            self.engine.sessions.values().filter(|it| !it.streams.is_empty()).filter_map(|it| it.outage.as_ref());
+            self.engine.sessions.values().filter(|it| !it.streams.is_empty()).filter_map(|it| it.outage());
         // A failure is dated by its report, so the time in a suspension does not count toward the outage.
         let has_resumed = now - self.resumed_at < min_duration && self.resumed_at > Instant::ZERO;
         let are_dials_late = self.have_dials_failed() || now - self.resumed_at >= RESUMED_DIAL_TIMEOUT;

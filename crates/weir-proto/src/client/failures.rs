@@ -13,7 +13,7 @@ use crate::{
     Instant,
     endpoint::{
         CircuitKey, SessionKey, Subflow, SubflowState,
-        expiry::{MIN_DETECTION_DELAY, RESUME_TIMEOUT, get_hold_after_silence},
+        timeouts::{MAX_DETECTION_DELAY, MAX_MEASURED_SILENCE, MIN_DETECTION_DELAY},
     },
     handshake::CONNECTOR_HOP_INDEX,
     link::{Link, LinkHealth, LinkId},
@@ -46,17 +46,12 @@ pub(super) fn add_transit_time(link: &Link<CircuitKey>, teardown: Teardown) -> T
 
 impl Client {
     pub(super) fn handle_circuit_lost(&mut self, now: Instant, circuit: CircuitKey, teardown: &Teardown) {
-        // A relay has released the circuit while this client was away.
-        if teardown.reason == Reason::ClientLinkSilent && teardown.reporter.is_some() {
-            self.entries.offline_at = now;
-        }
-        self.engine.report_failure(now, circuit, teardown, RESUME_TIMEOUT);
+        self.engine.report_failure(now, circuit, teardown, MAX_DETECTION_DELAY);
         if teardown.reason == Reason::Busy {
             self.overload.record_delay(now, Duration::from_millis(teardown.retry_after_ms.into()) / 2, &mut self.rng);
         }
         let Some(state) = self.remove_circuit(now, circuit, teardown.reason) else { return };
         let (key, is_urgent) = (state.session, now >= self.get_urgent_time(now, state.session));
-        self.record_evidence(now, key, state.path.as_ref().filter(|_| state.is_ready()), teardown);
         if teardown.reason == Reason::IdentityLimit
             && is_urgent
             && !state.is_ready()
@@ -102,7 +97,7 @@ impl Client {
     /// Finds out which entry links still work, and drops the builds that would wait for the failed relay.
     fn prepare_recovery(&mut self, now: Instant, key: SessionKey) {
         self.defer_review(now, key);
-        if self.engine.sessions[key].outage.is_none() {
+        if self.engine.sessions[key].outage().is_none() {
             return;
         }
         self.sessions[key].backoff = Backoff::default();
@@ -129,7 +124,7 @@ impl Client {
 
     fn handle_circuit_silent(&mut self, now: Instant, circuit: CircuitKey, teardown: &Teardown) {
         let Some(key) = self.circuits.get(circuit).map(|state| state.session) else { return };
-        self.engine.report_failure(now, circuit, teardown, get_hold_after_silence(teardown.silence()));
+        self.engine.report_failure(now, circuit, teardown, MAX_MEASURED_SILENCE);
         // The answer to the next query says whether other relays have lost this one too.
         self.entries.invalidate_statuses(&self.sessions[key].route.site);
         self.prepare_recovery(now, key);
@@ -143,9 +138,8 @@ impl Client {
         let move_at = now + self.engine.get_idle_delay(now, key, now);
         match notice {
             Notice::ClientSilent => {
-                let teardown = Teardown::new(Reason::ClientLinkSilent);
+                let teardown = self.engine.sessions[key].describe_client_silence();
                 self.handle_circuit_silent(now, circuit, &teardown);
-                self.entries.offline_at = now;
                 self.engine.probe_subflow(now, circuit);
             }
             Notice::Draining { hop_index: CONNECTOR_HOP_INDEX.. } => self.stop_accepting(now, key),
@@ -201,7 +195,7 @@ impl Client {
         for subflow in subflows {
             let (SubflowState::Suspect(since), circuit) = (subflow.state, subflow.circuit) else { continue };
             let is_responsive = self.get_health(now, self.circuits[circuit].link) == LinkHealth::Responsive;
-            let started_at = if is_responsive { since.max(self.get_offline_time(now)) } else { now };
+            let started_at = if is_responsive { since.max(self.get_last_silence()) } else { now };
             let timeout = SUBFLOW_TIMEOUT + 2 * subflow.rtt();
             let report_at = if subflow.is_reported() { Instant::NEVER } else { started_at + timeout };
             let destroy_at = started_at.max(delivered_at.min(since + MAX_SATURATED_DELAY)) + timeout;
@@ -235,11 +229,17 @@ impl Client {
         let is_full = teardown.reason == Reason::BufferLimit && self.sessions[key].token.is_none();
         let has_detour = is_full && self.avoid_full_node(now, key, teardown);
         let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
-        // Streams that are held have seconds left. Others can let a storm pass.
+        // Interrupted streams are to resume within seconds. Others can let a storm pass.
         let is_overloaded =
             !has_detour && matches!(teardown.reason, Reason::Busy | Reason::BufferLimit | Reason::Timeout);
+        let is_long_outage = session.is_parked() || session.is_closed() || state.predecessor.is_some();
         let (first, longest) = match is_urgent {
-            true if is_overloaded && (session.outage.is_none() || session.streams.is_empty()) => (50, 4000),
+            // The queries of `request_observations` end this backoff when the connector is back.
+            true if is_long_outage && (state.watch.is_connector_absent() || session.streams.is_empty()) => {
+                (500, 30_000)
+            }
+            true if is_long_outage => (20, if is_overloaded { 4000 } else { 1000 }),
+            true if is_overloaded && (session.outage().is_none() || session.streams.is_empty()) => (50, 4000),
             true if teardown.reason == Reason::Busy => (50, 2000),
             true => (20, 500),
             false => (1000, 30_000),
@@ -260,7 +260,7 @@ impl Client {
                 teardown.reason,
                 Reason::SiteOffline | Reason::ConnectorNotAttached | Reason::ConnectorLinkLost
             );
-        if state.token.is_none() {
+        if state.token.is_none() && state.predecessor.is_none() {
             // One last relay knows only its own links, and over a slow link two attempts take longer than the timeout.
             let is_final = matches!(teardown.reason, Reason::SiteOffline | Reason::IdentityLimit | Reason::Refused(_))
                 || is_site_unreachable
@@ -272,7 +272,7 @@ impl Client {
                 self.remove_session(now, key, reason);
             }
         } else if is_connector_missing && has_no_subflow {
-            // The connector is probably gone. Its streams wait out their timeout, and new ones go to a replica.
+            // The connector is probably gone. Its streams wait for the reset rule, and new ones go to a replica.
             self.stop_accepting(now, key);
         } else if !is_urgent {
             self.defer_review(now, key);

@@ -72,13 +72,13 @@ impl Client {
             is_silent: link.is_silent(),
             has_bulk_connection: link.has_bulk_connection(),
         });
-        let sessions = self.sessions.iter().filter(|(_, state)| state.expired_at.is_none());
+        let sessions = self.sessions.iter().filter(|(key, _)| !self.engine.sessions[*key].is_closed());
         let sessions = sessions.map(|(key, state)| SessionSnapshot {
             site: state.route.site.clone(),
             active_path: self.get_subflow_path(key, 0).cloned(),
             standby_path: self.get_subflow_path(key, 1).cloned(),
             stream_count: self.engine.sessions[key].streams.len(),
-            is_interrupted: self.engine.sessions[key].outage.is_some(),
+            is_interrupted: self.engine.sessions[key].outage().is_some(),
         });
         let services = self.directory.contents().services.iter();
         let services = services.filter(|(name, _)| self.directory.authorize(&self.groups, name.as_str()).is_ok());
@@ -105,7 +105,7 @@ impl Client {
         let site = self.directory.contents().services.get(service.as_str())?.site.clone();
         let mut keys = self.routes.get(&Route { site, isolation_key })?.iter().copied();
         keys.find_map(|key| {
-            let is_ready = self.sessions[key].is_accepting && self.engine.sessions[key].outage.is_none();
+            let is_ready = self.sessions[key].is_accepting && self.engine.sessions[key].outage().is_none();
             self.get_subflow_path(key, 0).filter(|_| is_ready)
         })
     }

@@ -11,9 +11,11 @@ mod inspect;
 mod isolation;
 mod lookups;
 mod moves;
+mod observations;
 mod opens;
 mod overload;
 mod planning;
+mod predecessors;
 mod refusals;
 mod requests;
 mod sessions;
@@ -31,6 +33,7 @@ use self::{
     inspect::Ping,
     isolation::Isolation,
     lookups::Lookups,
+    observations::RelayReports,
     overload::{Overload, PollTimer},
     requests::{Request, Route},
     sessions::SessionState,
@@ -38,6 +41,7 @@ use self::{
 pub use self::{
     inspect::{ClientSnapshot, LinkSnapshot, PingResult, SessionSnapshot},
     moves::SubflowStatistics,
+    predecessors::ProcessRecord,
 };
 use crate::{
     Instant, Node,
@@ -56,8 +60,8 @@ const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Debug, Clone)]
 pub struct ClientConfig {
     pub buffer_limit: usize,
-    /// How long streams are held while this client's own network is down.
-    pub roaming_timeout: Duration,
+    /// Shortens the leases that connectors give to this client's streams.
+    pub roaming_timeout: Option<Duration>,
     /// How long the circuits to a site stay ready after its last stream.
     pub idle_circuit_timeout: Duration,
     /// Keep further circuits ready for each session, for hedges, copies and moves.
@@ -69,7 +73,7 @@ impl Default for ClientConfig {
     fn default() -> Self {
         Self {
             buffer_limit: 256 << 20,
-            roaming_timeout: Duration::from_secs(60),
+            roaming_timeout: None,
             idle_circuit_timeout: Duration::from_secs(15 * 60),
             standby_circuits: true,
             tuning: Tuning::default(),
@@ -87,6 +91,9 @@ pub struct Client {
     newer_controllers: Option<Vec<String>>,
     rng: StdRng,
     account: AccountId,
+    /// See [`Self::set_process`].
+    process: u64,
+    is_record_changed: bool,
     directory: Arc<Directory>,
     statuses: StatusTable,
     groups: Vec<GroupId>,
@@ -105,6 +112,7 @@ pub struct Client {
     unresolved_streams: Vec<StreamKey>,
     lookups: Lookups,
     isolation: Isolation,
+    relay_reports: RelayReports,
     /// Relays and connectors to avoid, and until when.
     penalties: BTreeMap<Name, Instant>,
     /// Relays that may be slow, and until when other paths are preferred.
@@ -150,6 +158,8 @@ impl Client {
         let engine = Engine::new(Budget::new(config.buffer_limit), true);
         Self {
             account,
+            process: 0,
+            is_record_changed: false,
             static_key: StaticKey::new(identity.keys.agreement),
             groups: identity.credential().groups.clone(),
             identity,
@@ -170,6 +180,7 @@ impl Client {
             unresolved_streams: Vec::new(),
             lookups: Lookups::default(),
             isolation: Isolation::default(),
+            relay_reports: RelayReports::default(),
             penalties: BTreeMap::new(),
             suspects: BTreeMap::new(),
             offline_sites: BTreeMap::new(),

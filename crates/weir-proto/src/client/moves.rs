@@ -343,7 +343,7 @@ impl Client {
                 return (Some((next.circuit, MoveReason::Unanswered)), now);
             }
             // An idle session's outage has its own time for the probe.
-            if session.outage.is_none() {
+            if session.outage().is_none() {
                 self.engine.probe_subflow(now, next.circuit);
             }
             return (None, Instant::NEVER);
@@ -442,7 +442,7 @@ impl Client {
     /// Destroys one subflow that the session has no use for, once the connector has left it too.
     fn remove_surplus_subflows(&mut self, now: Instant, key: SessionKey) {
         let session = &self.engine.sessions[key];
-        if session.outage.is_some()
+        if session.outage().is_some()
             || !session.preferred().is_some_and(|it| self.is_usable(now, it) && it.answered_at != Instant::ZERO)
         {
             return;

@@ -26,7 +26,7 @@ impl Client {
                 subflow.is_suspect() || subflow.answered_at.max(self.circuits[subflow.circuit].stage_started_at) < since
             };
             // Without subflows nothing leaves before a handshake.
-            !session.subflows.is_empty() && (session.outage.is_some() || session.subflows.iter().all(is_doubtful))
+            !session.subflows.is_empty() && (session.outage().is_some() || session.subflows.iter().all(is_doubtful))
         };
         let is_doubtful = is_unproven(self.resumed_at);
         // `Open`s must leave in the order of their indexes.
@@ -49,7 +49,7 @@ impl Client {
 
     /// The connector has answered on one of the session's circuits.
     pub(super) fn release_opens(&mut self, now: Instant, key: SessionKey) {
-        if self.engine.sessions.get(key).is_none_or(|it| it.outage.is_some()) || !self.has_held_opens(key) {
+        if self.engine.sessions.get(key).is_none_or(|it| it.outage().is_some()) || !self.has_held_opens(key) {
             return;
         }
         for stream in self.engine.get_stream_keys(key) {

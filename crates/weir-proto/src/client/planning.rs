@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Instant,
-    endpoint::{MAX_SUBFLOW_COUNT, SessionKey, Subflow, SubflowState, expiry::RESUME_TIMEOUT},
+    endpoint::{MAX_SUBFLOW_COUNT, SessionKey, Subflow, SubflowState, timeouts::RESUME_TIMEOUT},
     link::LinkId,
     wire::{Reason, Teardown},
 };
@@ -108,7 +108,7 @@ impl Client {
             IDLE_BYPASS_DELAY
         };
         let overload_end = self.engine.sessions[key].get_overload_end();
-        let is_interrupted = self.engine.sessions[key].outage.is_some();
+        let is_interrupted = self.engine.sessions[key].outage().is_some();
         let crosses_failed_relay = |subflow: &Subflow| {
             let worked_at = self.circuits[subflow.circuit].stage_started_at.max(subflow.answered_at);
             // Only a penalty that began after that lasts until this time.
@@ -158,7 +158,7 @@ impl Client {
             }
             // A new subflow may become the preferred one when it first answers.
             let session = &self.engine.sessions[key];
-            let is_settled = session.outage.is_none()
+            let is_settled = session.outage().is_none()
                 && session.subflows.iter().skip(1).all(|it| it.answered_at != Instant::ZERO || it.is_suspect());
             if !is_settled || !self.can_start_build(false) || !self.review_role(now, key) {
                 break;
@@ -310,8 +310,8 @@ impl Client {
     /// degraded, because a build exposes a failed relay at once, and passes a degraded one.
     fn create_urgent_risk_function(&self, now: Instant, key: SessionKey) -> impl Fn(&Name) -> Risk {
         let (session, implicated) = (&self.engine.sessions[key], self.list_implicated_relays(now, key));
-        let get_risk = self.create_risk_function(now, session.outage.is_some());
-        let is_unexplained = session.outage.is_none() && session.is_in_use(now) && !implicated.is_empty();
+        let get_risk = self.create_risk_function(now, session.outage().is_some());
+        let is_unexplained = session.outage().is_none() && session.is_in_use(now) && !implicated.is_empty();
         let (silent_regions, late_dials) = (self.list_silent_regions(now), self.list_late_dials(now));
         let may_be_degraded = silent_regions.is_empty() && (is_unexplained || self.is_session_degraded(now, key));
         move |name: &Name| {
@@ -325,7 +325,7 @@ impl Client {
             if may_be_degraded {
                 let is_just_reported = risk.remaining_penalty > FAILURE_PENALTY - SHORT_PENALTY;
                 // Each report shortens the earlier penalties, so two failed relays would otherwise take turns.
-                let is_unreachable = session.outage.is_some()
+                let is_unreachable = session.outage().is_some()
                     && risk.failed_count > 0
                     && self.entries.select_relays().any(|entry| self.isolation.list_unreachable(entry).contains(name));
                 risk.implication_count = count + REPORT_WEIGHT * u8::from(is_just_reported || is_unreachable);

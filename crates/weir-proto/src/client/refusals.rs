@@ -49,13 +49,6 @@ impl Refusals {
     pub fn get_any(&self) -> Option<AdmissionError> {
         self.get_verdict().or(self.by_relay.values().next().map(|&(error, _)| error))
     }
-
-    /// Whether refusals, and not the client's own network, explain that it has no link. Any relay on a path can set
-    /// `outdated`, so it explains nothing.
-    pub fn explains_disconnection(&self, now: Instant) -> bool {
-        self.get_quorum_error().is_some()
-            || self.by_relay.values().any(|&(_, refused_at)| now - refused_at < RECENT_TIME)
-    }
 }
 
 #[cfg(test)]
@@ -67,11 +60,10 @@ mod tests {
     }
 
     #[test]
-    fn one_relay_makes_no_quorum_and_soon_explains_nothing() {
+    fn one_relay_makes_no_quorum() {
         let (mut refusals, now) = (Refusals::default(), Instant::ZERO);
         (0..5).for_each(|_| refusals.record_refusal(now, &get_name(0), AdmissionError::Revoked, true));
         assert_eq!(refusals.get_verdict(), None);
-        assert!(!refusals.explains_disconnection(now + RECENT_TIME));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use super::{Client, credentials::is_outdated, failures::SITE_OFFLINE_TIMEOUT};
 use crate::{
     Instant,
     endpoint::{Phase, SessionKey, StreamEvent, StreamKey},
-    wire::{Outcome, Reason},
+    wire::{Lease, Outcome, Reason},
 };
 
 /// Covers a cold start over a satellite link and the connector's connect timeout.
@@ -148,6 +148,8 @@ impl Client {
         self.engine.streams[key].refusal_deadline = request.get_refusal_deadline();
         let (isolation_key, excluded_connectors) = (request.isolation_key, request.attempts.refusals.clone());
         let session = self.find_session(now, &service, isolation_key, excluded_connectors);
+        let lease = self.directory.get_service_roaming_timeout(service.as_str()).map(Lease::from);
+        self.engine.streams[key].lease = lease.map(|lease| lease.limit_to(self.config.roaming_timeout));
         self.engine.streams[key].service = service;
         let session = match session {
             Ok(session) => session,
@@ -178,9 +180,13 @@ impl Client {
     ) -> Result<SessionKey, Reason> {
         let entry = self.directory.contents().services.get(service.as_str()).ok_or(Reason::UnknownService)?;
         let route = Route { site: entry.site.clone(), isolation_key };
+        let has_replica = self.directory.mesh().get_connectors(&route.site).len() > excluded_connectors.len() + 1;
         let candidates = self.routes.get(&route).into_iter().flatten().copied().filter(|&key| {
             let state = &self.sessions[key];
+            // A replica serves the stream sooner than a connector that may be gone.
+            let is_bypassed = has_replica && self.engine.sessions[key].outage().is_some() && self.is_online();
             state.is_accepting
+                && !is_bypassed
                 && match &self.engine.sessions[key].peer {
                     Some(connector) => !excluded_connectors.contains(connector),
                     None => state.excluded_connectors == excluded_connectors,
@@ -190,7 +196,7 @@ impl Client {
             let session = &self.engine.sessions[key];
             let is_unsuitable =
                 session.peer.as_ref().is_some_and(|connector| !self.is_connector_suitable(connector, service));
-            (is_unsuitable, session.outage.is_some() || session.subflows.is_empty())
+            (is_unsuitable, session.outage().is_some() || session.subflows.is_empty())
         });
         let key = best.or_else(|| self.create_session(now, route, excluded_connectors)).ok_or(Reason::BufferLimit)?;
         self.sessions[key].last_used_at = now;
@@ -283,7 +289,7 @@ impl Client {
             // The service may have accepted the stream, which then lasts as long as its session, like an open one.
             // So does one whose probe of an idle session has met the outage.
             let has_started = stream.phase == Phase::Opening || (stream.is_open_held && request.precedes_outage);
-            let is_interrupted = has_started && session.is_some_and(|it| it.outage.is_some());
+            let is_interrupted = has_started && session.is_some_and(|it| it.outage().is_some());
             request.created_at = request.created_at.max(if is_interrupted { now } else { self.resumed_at });
             stream.refusal_deadline = request.get_refusal_deadline();
             // An earlier refusal is the result if a further replica's answer could arrive too late.

@@ -1,24 +1,20 @@
-//! The life of a session: its creation, its expiry and its removal.
+//! The life of a session: its creation, its lease and its removal.
 
 use std::time::Duration;
 
 use rand::RngExt;
-use weir_directory::{AdmissionError, Name, path::Path};
+use weir_directory::{Name, path::Path};
 
-use super::{Client, Route, copies::CopyPolicy, degradation::DegradedPeriod, moves::MoveHistory, planning::Review};
+use super::{
+    Client, Route, copies::CopyPolicy, degradation::DegradedPeriod, moves::MoveHistory, observations::ConnectorWatch,
+    planning::Review,
+};
 use crate::{
     Instant,
-    endpoint::{
-        CircuitKey, SessionKey,
-        expiry::{MAX_IDLE_HOLD, RECONNECT_TIMEOUT, RESUME_TIMEOUT, get_roaming_hold},
-    },
+    endpoint::{CircuitKey, SessionKey, timeouts::RESUME_TIMEOUT},
     time::Backoff,
-    wire::{HOP_COUNT, Outcome, Reason},
+    wire::{Lease, Outcome, Reason},
 };
-
-/// For the reply to a handshake that reached the connector just in time. It is what `RESUME_TIMEOUT` and the poll
-/// interval leave of the promised 5 s.
-const REPLY_MARGIN: Duration = Duration::from_millis(450);
 
 pub(super) struct SessionState {
     pub route: Route,
@@ -40,10 +36,9 @@ pub(super) struct SessionState {
     pub copies: CopyPolicy,
     /// When builds that find no connector stop being repeated. The first such build sets it.
     pub offline_at: Option<Instant>,
-    /// When a teardown last said that the connector is gone or refuses the session.
-    pub connector_lost_at: Option<Instant>,
-    /// When an outage reset the streams. The session stays for `RECONNECT_TIMEOUT`, to tell a connector that holds them.
-    pub expired_at: Option<Instant>,
+    pub watch: ConnectorWatch,
+    /// The earlier process whose end this session is to tell its connector, and until when it tries.
+    pub predecessor: Option<(u64, Instant)>,
     pub created_at: Instant,
     pub last_used_at: Instant,
     pub queued_deadline: Instant,
@@ -58,6 +53,7 @@ impl Client {
         excluded_connectors: Vec<Name>,
     ) -> Option<SessionKey> {
         let key = self.engine.create_session(self.rng.random(), None, self.engine.create_account())?;
+        self.engine.sessions[key].lease = Lease::DEFAULT.limit_to(self.config.roaming_timeout);
         self.routes.entry(route.clone()).or_default().push(key);
         let state = SessionState {
             route,
@@ -73,8 +69,8 @@ impl Client {
             moves: MoveHistory::default(),
             copies: CopyPolicy::default(),
             offline_at: None,
-            connector_lost_at: None,
-            expired_at: None,
+            watch: ConnectorWatch::default(),
+            predecessor: None,
             created_at: now,
             last_used_at: now,
             queued_deadline: Instant::NEVER,
@@ -90,6 +86,7 @@ impl Client {
     /// Resets the session's streams and destroys its circuits.
     pub(super) fn remove_session(&mut self, now: Instant, key: SessionKey, reason: Reason) {
         let Some(state) = self.sessions.remove(key) else { return };
+        self.is_record_changed = true;
         let subflows: Vec<_> = self.engine.sessions[key].subflows.iter().map(|subflow| subflow.circuit).collect();
         self.engine.remove_session(now, key, reason);
         for circuit in state.builds.into_iter().chain(subflows) {
@@ -118,20 +115,25 @@ impl Client {
                 && session.streams.is_empty()
                 && session.next_stream_index > 0
                 && !session.has_undelivered_data()
-                && !session.has_signals_in_transit(now)
         };
         let mut idle: Vec<_> =
             self.sessions.iter().filter(|(key, _)| is_idle(*key)).map(|(key, it)| (it.last_used_at, key)).collect();
+        // A `Destroy` would discard an `End` that is queued on the way. One that left as an answer has asked for no reply.
+        for (_, key) in
+            idle.extract_if(.., |(_, key)| self.engine.sessions[*key].has_unacknowledged_end()).collect::<Vec<_>>()
+        {
+            let circuit = self.engine.sessions[key].preferred().map(|subflow| subflow.circuit);
+            circuit.into_iter().for_each(|circuit| self.engine.probe_subflow(now, circuit));
+        }
         idle.sort_unstable();
         idle.truncate(idle.len().div_ceil(2));
         idle.into_iter().for_each(|(_, key)| self.remove_session(now, key, Reason::Finished));
     }
 
-    /// Counts the sessions whose connector may not have a stream's last signal, such as its `End`. An expired session is
-    /// left out, because its connector has been unreachable for the whole hold.
+    /// Counts the sessions whose connector may not have a stream's last signal, such as its `End`. A closed session is
+    /// left out, because its connector has been unreachable for too long.
     pub fn count_unacknowledged_sessions(&self) -> usize {
-        let unexpired = self.sessions.iter().filter(|(_, state)| state.expired_at.is_none());
-        let sessions = unexpired.map(|(key, _)| &self.engine.sessions[key]);
+        let sessions = self.engine.sessions.values().filter(|session| !session.is_closed());
         sessions.filter(|session| !session.streams.is_empty() || session.has_unacknowledged_stream_signals()).count()
     }
 
@@ -157,7 +159,7 @@ impl Client {
 
     /// Takes the session's next steps, and arms its timer for the one after.
     pub(super) fn maintain_session(&mut self, now: Instant, key: SessionKey) {
-        let steps = [Self::check_expiry, Self::check_circuits, Self::select_preferred, Self::plan_builds];
+        let steps = [Self::review_lease, Self::check_circuits, Self::select_preferred, Self::plan_builds];
         for step in steps {
             if self.sessions.contains_key(key) {
                 let time = step(self, now, key);
@@ -166,83 +168,45 @@ impl Client {
         }
     }
 
-    fn check_expiry(&mut self, now: Instant, key: SessionKey) -> Instant {
-        if let Some(expired_at) = self.sessions[key].expired_at {
-            // A circuit that works may need longer for the data that precedes an `End`.
-            let session = &self.engine.sessions[key];
-            let removed_at = expired_at + if session.outage.is_some() { RECONNECT_TIMEOUT } else { MAX_IDLE_HOLD };
-            if now >= removed_at || !session.is_awaited(now) {
-                self.remove_session(now, key, Reason::Timeout);
-            }
-            return removed_at;
-        }
-        self.poll_lost_connector(now, key);
-        self.check_degraded_relays(now, key);
-        let (is_path_expected, reconnects_until) =
-            (self.is_path_expected(now, key), self.get_reconnect_deadline(now, key));
-        let (session, state) = (&mut self.engine.sessions[key], &mut self.sessions[key]);
-        if session.is_awaited(now) {
+    /// Removes a session that nothing waits for, and applies the reset rule to one in an outage.
+    fn review_lease(&mut self, now: Instant, key: SessionKey) -> Instant {
+        let (session, state) = (&self.engine.sessions[key], &mut self.sessions[key]);
+        let is_awaited = session.is_awaited(now) || state.predecessor.is_some_and(|(_, until)| now < until);
+        if is_awaited {
             state.last_used_at = now;
         }
         // A session that is not working keeps trying only while something waits for it.
         let is_reusable = !session.subflows.is_empty() && state.is_accepting;
         let idle_at = state.last_used_at + if is_reusable { self.config.idle_circuit_timeout } else { RESUME_TIMEOUT };
-        if now > idle_at {
+        if now > idle_at || (session.is_closed() && !is_awaited) {
             self.remove_session(now, key, Reason::Timeout);
             return Instant::NEVER;
         }
-        let Some(outage) = &mut session.outage else { return idle_at };
-        if is_path_expected {
-            outage.path_expected_at = self.poll_timer.get_next_time(now);
+        if session.outage().is_none() {
+            self.clear_observations(key);
+            return idle_at;
         }
-        let (expires_at, reason) =
-            (outage.get_expiry_time(self.config.roaming_timeout).max(reconnects_until), outage.cause.reason);
-        let deadline = outage.failed_at + outage.hold;
-        if session.subflows.is_empty() && self.refusal() == Some(AdmissionError::Revoked) {
-            self.abandon_session(now, key, Reason::Refused(AdmissionError::Revoked));
-        } else if now >= expires_at {
-            self.expire_session(now, key, reason);
+        match self.engine.review_outage(now, key, &self.collect_observations(now, key)) {
+            Ok(review_at) => review_at.min(idle_at).min(self.request_observations(now, key)),
+            Err(reason) => {
+                self.close_session(now, key, reason);
+                now
+            }
         }
-        expires_at.min(self.poll_timer.get_next_time(now).max(deadline))
     }
 
-    /// Resets the streams of a session that has no path. Those that no service can have seen start again.
-    fn expire_session(&mut self, now: Instant, key: SessionKey, reason: Reason) {
+    /// Resets the session's streams. Those that no service can have seen start again.
+    fn close_session(&mut self, now: Instant, key: SessionKey, reason: Reason) {
         self.reroute_streams(now, key);
-        if self.engine.sessions[key].streams.is_empty() {
+        let session = &mut self.engine.sessions[key];
+        let has_connector_state = !matches!(reason, Reason::StreamUnknown | Reason::Refused(_));
+        if session.is_closed() || session.streams.is_empty() || !has_connector_state {
             return self.remove_session(now, key, reason);
         }
+        session.state.close();
         for stream in self.engine.get_stream_keys(key) {
             self.engine.end_stream(now, stream, Outcome::Reset(reason));
         }
         self.fail_pings(key, reason);
-        self.sessions[key].expired_at = Some(now);
-    }
-
-    /// Returns until when no evidence resets the session, because this client has been offline during its outage.
-    fn get_reconnect_deadline(&self, now: Instant, key: SessionKey) -> Instant {
-        let Some(outage) = &self.engine.sessions[key].outage else { return Instant::ZERO };
-        let resumed_at = Some(self.resumed_at).filter(|&time| time > self.sessions[key].created_at);
-        let offline_at = self.get_offline_time(now).max(resumed_at.unwrap_or(Instant::ZERO));
-        if offline_at < outage.failed_at {
-            return Instant::ZERO;
-        }
-        (offline_at + RECONNECT_TIMEOUT).min(outage.failed_at + get_roaming_hold(self.config.roaming_timeout))
-    }
-
-    /// Whether a path may exist. Evidence to the contrary waits for the subflows and the last hop that may yet answer,
-    /// and until a client that has been offline has had the time to replace its circuits. That time does not extend the
-    /// hold for a lost connector, which no new circuit reaches.
-    fn is_path_expected(&self, now: Instant, key: SessionKey) -> bool {
-        let session = &self.engine.sessions[key];
-        let Some(outage) = &session.outage else { return true };
-        let is_awaited =
-            !session.streams.is_empty() || (session.is_awaited(now) && now < outage.failed_at + MAX_IDLE_HOLD);
-        let awaits_connector = |&build: &CircuitKey| self.engine.circuits[build].layers.len() == HOP_COUNT - 1;
-        session.subflows.iter().any(|subflow| !self.is_link_failing(now, self.circuits[subflow.circuit].link))
-            || (now < outage.failed_at + outage.hold + REPLY_MARGIN
-                && self.sessions[key].builds.iter().any(awaits_connector))
-            || (now < self.get_reconnect_deadline(now, key) && !self.is_connector_lost(now, key))
-            || (is_awaited && !self.is_path_ruled_out(now, key))
     }
 }

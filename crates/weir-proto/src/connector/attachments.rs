@@ -6,23 +6,23 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use rand::{RngExt, rngs::StdRng};
 use weir_directory::{ConnectorStatus, Directory, DirectoryError, Name, Scope, SignedStatus, Status, StatusBody};
 
-use super::{Connector, ConnectorShared, LinkCircuitKey, outages::RelayHistory};
+use super::{Connector, ConnectorShared, LinkCircuitKey};
 use crate::{
     Instant,
     endpoint::{
-        expiry::{PATH_RELAY_COUNT, RECONNECT_TIMEOUT, RESUME_TIMEOUT, SURVIVAL_EXTENSION, get_roaming_hold},
+        reset_rule::{ShortageReport, find_relay_shortage},
         timeouts::UNKNOWN_RTT,
     },
     gossip::{MAX_GOSSIP_SIZE, STATUS_REFRESH_INTERVAL},
     link::{Dial, Link, LinkId, LinkOptions, SERVER_HEARTBEAT, credit::CreditPolicy},
     time::Backoff,
-    wire::{CloseReason, Gossip, Reason, Teardown},
+    wire::{CloseReason, Gossip, PATH_RELAY_COUNT, Reason},
 };
 
 /// A relay that has not answered by then is passed over, although its dial goes on.
 const SLOW_DIAL: Duration = Duration::from_secs(1);
-/// The longest backoff of a relay that is being probed.
-const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// A relay is heard while it has answered a ping that is at most this old.
+const MAX_ANSWER_AGE: Duration = Duration::from_millis(1500);
 const SETTLED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const LOAD_CHANGE_INTERVAL: Duration = Duration::from_secs(3);
 /// The status must fit in one gossip, so it lists this many unhealthy services at most.
@@ -37,26 +37,16 @@ pub(super) struct Attachments {
     /// The highest sequence of this connector's statuses that a relay has shown.
     held_sequence: u64,
     last_refusal: Option<CloseReason>,
-    /// When the last link that had been admitted closed.
-    disconnected_at: Instant,
-    /// When a link failed or closed with circuits, until a relay has been heard after that.
-    circuits_lost_at: Option<Instant>,
-    /// That link went silent, so its sessions are held even among three relays, once its relay answers again.
-    was_link_silent: bool,
-    /// When a relay was last heard after such a loss.
-    survived_at: Option<Instant>,
 }
 
 struct RelayState {
     /// By the index of the relay's worker.
     links: Vec<Option<LinkState>>,
     backoff: Backoff,
-    /// When a link that this relay had admitted last failed.
-    failed_at: Instant,
     /// When the last ping that this relay has answered was sent.
     answered_at: Instant,
-    /// The last call of [`ConnectorShared::probe_relay`].
-    probed_at: Option<Instant>,
+    /// From its last gossip.
+    shortage: Option<ShortageReport>,
     /// The relay has closed its last link only because this connector's credential was outdated.
     needs_renewal: bool,
     is_draining: bool,
@@ -88,10 +78,6 @@ impl LinkState {
 impl RelayState {
     fn is_attached(&self) -> bool {
         self.links.iter().all(|link| link.as_ref().is_some_and(LinkState::is_usable))
-    }
-
-    fn was_probed_since(&self, since: Instant) -> bool {
-        self.probed_at >= Some(since)
     }
 
     fn has_usable_link(&self) -> bool {
@@ -127,15 +113,6 @@ impl ConnectorShared {
         attachments.relays.iter().filter(|(_, relay)| relay.is_attached()).map(|(name, _)| name.clone()).collect()
     }
 
-    /// Dials the relay `name` even if it is not selected, so that [`Attachments::get_history`] shows whether it works.
-    pub(super) fn probe_relay(&self, now: Instant, name: &Name) {
-        let mut attachments = self.attachments.lock();
-        attachments.relays.get_mut(name).into_iter().for_each(|relay| relay.probed_at = Some(now));
-        if attachments.assign_missing_links(now, name, self.config.worker_count) {
-            self.wake_workers();
-        }
-    }
-
     /// Why a relay last refused this connector's credential.
     pub fn take_refusal(&self) -> Option<CloseReason> {
         self.attachments.lock().last_refusal.take()
@@ -151,29 +128,16 @@ impl Attachments {
             .for_each(|relay| relay.backoff = Backoff::default());
     }
 
-    pub fn get_history(&self) -> RelayHistory {
-        let is_working =
-            |relay: &RelayState| relay.needs_renewal || relay.links.iter().flatten().any(|it| it.is_welcomed);
-        let select_relays = |is_attached: bool| {
-            let relays = self.relays.iter().filter(|(_, it)| (is_working(it) && !it.is_draining) == is_attached);
-            relays.map(|(name, relay)| (name.clone(), relay.failed_at)).collect()
-        };
-        let mut answer_times: Vec<_> =
-            self.relays.values().filter(|it| !it.is_draining).map(|it| it.answered_at).collect();
-        answer_times.sort_unstable();
-        RelayHistory {
-            attached: select_relays(true),
-            detached: select_relays(false),
-            worked_at: answer_times.into_iter().nth_back(PATH_RELAY_COUNT - 1).unwrap_or_default(),
-            disconnected_at: self.disconnected_at,
-        }
+    pub fn find_relay_shortage(&self, now: Instant) -> Option<Instant> {
+        let heard = self.relays.iter().filter(|(_, it)| it.has_usable_link() && now - it.answered_at <= MAX_ANSWER_AGE);
+        let names: Vec<_> = heard.clone().map(|(name, _)| name).collect();
+        find_relay_shortage(&names, heard.map(|(_, relay)| relay.shortage.as_ref()))
     }
 
     /// Returns whether a link must be dialed or closed.
     fn plan_links(&mut self, now: Instant, shared: &ConnectorShared, rng: &mut StdRng) -> bool {
         let Some(directory) = shared.get_directory() else { return false };
-        let min_count = if shared.outages.lock().is_counting_relays { PATH_RELAY_COUNT + 1 } else { 0 };
-        let relay_count = shared.config.relay_count.max(min_count);
+        let relay_count = shared.config.relay_count;
         let mut selected = self.select_relays(now, &directory, relay_count, true, rng);
         // While too few relays are attached, streams cannot wait for the dials of failed ones to turn out slow.
         if self.relays.values().filter(|relay| relay.is_attached()).count() < PATH_RELAY_COUNT {
@@ -192,9 +156,7 @@ impl Attachments {
             has_changed |= self.assign_missing_links(now, name, shared.config.worker_count);
         }
         self.relays.retain(|name, relay| {
-            // The client of a held session may choose a probed relay by its status, and has no build to spare.
-            let is_unused = relay.links.iter().flatten().all(|link| !link.has_circuits)
-                && !relay.was_probed_since(now - get_roaming_hold(shared.config.roaming_timeout));
+            let is_unused = relay.links.iter().flatten().all(|link| !link.has_circuits);
             let is_listed = directory.get_node(name.as_str()).is_some();
             if !is_listed || (is_settled && is_unused && !selected.contains(name) && relay.is_attached()) {
                 for link in relay.links.iter_mut().flatten() {
@@ -236,9 +198,8 @@ impl Attachments {
             let relay = self.relays.entry(name.clone()).or_insert_with(|| RelayState {
                 links: vec![None],
                 backoff: Backoff::default(),
-                failed_at: Instant::ZERO,
                 answered_at: Instant::ZERO,
-                probed_at: None,
+                shortage: None,
                 needs_renewal: false,
                 is_draining: false,
                 random_cost: Duration::from_micros(rng.random_range(0..1000)),
@@ -351,14 +312,10 @@ impl Connector {
         let Some(relay) = attachments.relays.get_mut(name) else { return };
         relay.find_index(self.worker_index, id).into_iter().for_each(|index| relay.links[index] = None);
         if relay.links.iter().all(Option::is_none) {
-            (relay.links, relay.is_draining) = (vec![None], false);
+            (relay.links, relay.is_draining, relay.shortage) = (vec![None], false, None);
         }
         relay.needs_renewal =
             matches!(reason, CloseReason::Refused(error) if Reason::Refused(error).is_outdated_credential());
-        let has_failed = link.is_welcomed() && !matches!(reason, CloseReason::Idle | CloseReason::Refused(_));
-        if has_failed {
-            relay.failed_at = now;
-        }
         match reason {
             CloseReason::Unavailable { retry_after_ms } => {
                 relay.backoff.postpone(now, Duration::from_millis(retry_after_ms.min(10_000).into()), &mut self.rng);
@@ -367,23 +324,10 @@ impl Connector {
             CloseReason::Idle if !is_remote => {}
             // The links to all of a relay's workers fail together, which counts once.
             _ if !relay.backoff.is_due(now) => {}
-            _ => {
-                let is_probed = relay.was_probed_since(now - MAX_PROBE_INTERVAL);
-                let longest = if is_probed { MAX_PROBE_INTERVAL } else { Duration::from_secs(4) };
-                relay.backoff.record_failure(now, Duration::from_millis(100), longest, &mut self.rng);
-            }
+            _ => relay.backoff.record_failure(now, Duration::from_millis(100), Duration::from_secs(4), &mut self.rng),
         }
         if let CloseReason::Refused(_) = reason {
             attachments.last_refusal = Some(reason);
-        }
-        let mut links = attachments.relays.values().flat_map(|relay| relay.links.iter().flatten());
-        if link.is_welcomed() && links.all(|other| !other.is_welcomed) {
-            attachments.disconnected_at = now;
-        }
-        // The relay also reports the loss to builds whose `Create` has not arrived.
-        if link.circuit_count() > 0 || has_failed {
-            attachments.circuits_lost_at = Some(now);
-            attachments.was_link_silent = reason == CloseReason::Silent || link.is_overdue(now);
         }
     }
 
@@ -405,6 +349,7 @@ impl Connector {
         }
         if let Some(relay) = attachments.relays.get_mut(&name) {
             relay.is_draining |= gossip.is_draining;
+            relay.shortage = gossip.relay_shortage.map(|shortage| ShortageReport::new(now, shortage));
             let own_version = directory.as_ref().map_or(0, |directory| directory.version());
             relay.outdated_version = Some(gossip.directory_version).filter(|&version| version < own_version);
             attachments.check_at = now;
@@ -416,19 +361,8 @@ impl Connector {
     fn publish_status(&mut self, now: Instant, attachments: &mut Attachments) {
         let shared = &self.shared;
         let unhealthy_services = shared.services.lock().unhealthy.iter().take(MAX_LISTED_SERVICES).cloned().collect();
-        let answered_at = self.links.iter().filter_map(|(_, link)| link.get_answered_ping_time()).max();
-        if let Some(lost_at) = attachments.circuits_lost_at.filter(|&lost_at| answered_at >= Some(lost_at))
-            && let history = attachments.get_history()
-            && (history.has_path(now, lost_at - RESUME_TIMEOUT, &Teardown::new(Reason::ConnectorLinkLost))
-                || (attachments.was_link_silent && history.worked_at >= lost_at && now - lost_at < RESUME_TIMEOUT))
-        {
-            attachments.circuits_lost_at = None;
-            attachments.survived_at = Some(now);
-        }
-        let survived_at = attachments.survived_at.filter(|&time| now - time < RECONNECT_TIMEOUT);
-        let extensions =
-            survived_at.iter().map(|time| (SURVIVAL_EXTENSION, weir_directory::encode(&time.as_micros()))).collect();
-        let body = StatusBody::Connector(ConnectorStatus { unhealthy_services, extensions });
+        let status = ConnectorStatus { unhealthy_services, process: shared.process, ..ConnectorStatus::default() };
+        let body = StatusBody::Connector(status);
         let load_percent = shared.get_load_percent();
         let is_current = attachments.published.as_ref().is_some_and(|(published_at, signed)| {
             let (last, age) = (&signed.status, now - *published_at);

@@ -38,6 +38,7 @@ impl Dispatcher {
         let session = &mut *handle.0.lock();
         let had_events = session.engine.has_events();
         let result = operation(session);
+        session.update_parking();
         self.route_link_commands(session);
         self.schedule_timer(session);
         // Earlier events have put the session in a queue already.
@@ -66,7 +67,7 @@ impl Dispatcher {
     }
 
     fn schedule_timer(&mut self, session: &mut ConnectorSession) {
-        let deadline = session.engine.next_deadline().round_up(TIMER_STEP);
+        let deadline = session.next_deadline().round_up(TIMER_STEP);
         let (queued_deadline, worker_index) = session.timer;
         if deadline == queued_deadline {
             return;
@@ -89,7 +90,7 @@ impl Dispatcher {
             let Some(session): Option<Arc<_>> = self.timers.pop_first().and_then(|(_, it)| it.upgrade()) else {
                 continue;
             };
-            self.use_session(&SessionHandle(session), |session| session.engine.handle_timeout(now));
+            self.use_session(&SessionHandle(session), |session| session.handle_timeout(now));
         }
     }
 }

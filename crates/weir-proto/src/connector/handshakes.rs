@@ -12,7 +12,7 @@ use super::{
 use crate::{
     Instant,
     budget::{Budget, Reservation},
-    endpoint::{Circuit, CircuitKey, MemoryAccount, expiry::get_roaming_hold},
+    endpoint::{Circuit, CircuitKey, MemoryAccount, timeouts::RECONNECT_TIMEOUT},
     handshake::{CONNECTOR_HOP_INDEX, Responder},
     handshake_queue::{HandshakeRequest, HandshakeTurn},
     link::LinkId,
@@ -22,6 +22,9 @@ use crate::{
 
 /// Beyond this many circuits that have not joined, the oldest is destroyed. A client needs one round trip.
 const MAX_UNJOINED_COUNT: usize = 16_384;
+
+/// Relays keep the circuits of a silent client for as long, by default.
+const UNJOINED_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// By the time of the handshake, the session's number and the circuit's key in it.
 pub(super) type UnjoinedCircuits = BTreeMap<(Instant, u64, CircuitKey), Arc<SessionAddress>>;
@@ -89,19 +92,26 @@ impl Connector {
         };
         let (responder, payload) =
             Responder::start(CONNECTOR_HOP_INDEX, &self.shared.static_key, request, &mut self.rng)?;
-        let Introduction { signed_credential, session: id, subflow } =
-            decode_prefix(&payload).ok_or(Violation::HandshakeFailed)?;
+        let introduction: Introduction = decode_prefix(&payload).ok_or(Violation::HandshakeFailed)?;
+        let Introduction { session: id, subflow, predecessor, .. } = introduction;
         let directory = self.shared.get_directory().ok_or(Reason::Busy)?;
-        let signed_credential = self.admit_client(&directory, &responder, signed_credential)?;
+        let signed_credential = self.admit_client(&directory, &responder, &introduction.signed_credential)?;
+        if let Some(predecessor) = predecessor {
+            self.supersede_sessions(now, &signed_credential.credential.name, predecessor);
+        }
         let verified_credential = (signed_credential.clone(), directory.version());
-        let (handle, reservation) = self.find_or_create_session(now, verified_credential, id, is_urgent)?;
+        let (handle, reservation) = self.find_or_create_session(now, verified_credential, &introduction, is_urgent)?;
         if self.shared.is_refusing_circuits() {
-            handle.0.lock().admit_draining_circuit(self.worker_index, self.drain_announced_at.unwrap_or(now))?;
+            let (worker_index, announced_at) = (self.worker_index, self.drain_announced_at.unwrap_or(now));
+            self.use_session(&handle, |session| session.admit_draining_circuit(worker_index, announced_at))?;
         }
         // The key exchange runs without the session's lock, which the worker of another subflow may need.
-        let token = handle.0.lock().token;
+        let (token, lease) = self
+            .use_session(&handle, |session| Some((session.token, session.engine.sessions.get(session.key)?.lease)))
+            .ok_or(Reason::Busy)?;
         let ended = self.shared.registry.lock().ended_sessions.get(&id);
-        let (layer, reply) = responder.finish(&weir_directory::encode(&Acceptance { token, ended }))?;
+        let acceptance = Acceptance { token, ended, process: self.shared.process, lease };
+        let (layer, reply) = responder.finish(&weir_directory::encode(&acceptance))?;
         let worker_index = self.worker_index;
         let add_circuit = |session: &mut super::ConnectorSession| {
             if session.has_ended() {
@@ -139,12 +149,13 @@ impl Connector {
         &self,
         directory: &Directory,
         responder: &Responder,
-        signed: SignedCredential,
+        signed: &SignedCredential,
     ) -> Result<Arc<SignedCredential>, Reason> {
         let name = &signed.credential.name;
         let verified = self.shared.registry.lock().clients.get(name).map(|it| it.verified_credential.clone());
-        let verified = verified.filter(|(known, version)| **known == signed && *version == directory.version());
-        let (is_verified, signed) = (verified.is_some(), verified.map_or_else(|| Arc::new(signed), |(known, _)| known));
+        let verified = verified.filter(|(known, version)| **known == *signed && *version == directory.version());
+        let (is_verified, signed) =
+            (verified.is_some(), verified.map_or_else(|| Arc::new(signed.clone()), |(known, _)| known));
         let credential = &signed.credential;
         let verdict = if responder.remote_key() != Some(&credential.keys.agreement) {
             Err(AdmissionError::KeyMismatch)
@@ -167,12 +178,12 @@ impl Connector {
         &mut self,
         now: Instant,
         verified_credential: (Arc<SignedCredential>, u64),
-        id: [u8; 16],
+        introduction: &Introduction,
         is_urgent: bool,
     ) -> Result<(SessionHandle, Reservation), Reason> {
         let registry = &mut *self.shared.registry.lock();
-        let name = verified_credential.0.credential.name.clone();
-        let client = registry.clients.entry(name).or_insert_with(|| ClientState {
+        let (name, id) = (verified_credential.0.credential.name.clone(), introduction.session);
+        let client = registry.clients.entry(name.clone()).or_insert_with(|| ClientState {
             sessions: BTreeMap::new(),
             verified_credential: verified_credential.clone(),
             account: MemoryAccount::new(&self.shared.budget),
@@ -188,20 +199,26 @@ impl Connector {
         if !client.sessions.contains_key(&id) {
             registry.last_session_number += 1;
             let number = registry.last_session_number;
-            let handle = SessionHandle::create(now, &self.shared, client, id, number, self.rng.random());
-            registry.sessions.insert(number, handle.ok_or(Reason::BufferLimit)?);
+            self.shared.parking.lock().make_room(0);
+            let Some(handle) =
+                SessionHandle::create(now, &self.shared, client, introduction, number, self.rng.random())
+            else {
+                registry.remove_unused_client(&name);
+                return Err(Reason::BufferLimit);
+            };
+            registry.sessions.insert(number, handle);
             client.sessions.insert(id, number);
         }
         Ok((registry.sessions[&client.sessions[&id]].clone(), client.circuit_count.create_reservation()))
     }
 
-    /// A client that loses its network just after the handshake may come back within the roaming timeout.
     pub(super) fn expire_unjoined_circuits(&mut self, now: Instant) {
-        let hold = get_roaming_hold(self.shared.config.roaming_timeout);
+        let timeout = self.shared.config.roaming_timeout.map_or(UNJOINED_TIMEOUT, |it| it + RECONNECT_TIMEOUT);
+        let timeout = timeout.min(UNJOINED_TIMEOUT);
         let pop_expired = || {
             let mut circuits = self.shared.unjoined_circuits.lock();
             let is_full = circuits.len() > MAX_UNJOINED_COUNT;
-            circuits.first_entry().filter(|it| is_full || now - it.key().0 >= hold).map(|it| it.remove_entry())
+            circuits.first_entry().filter(|it| is_full || now - it.key().0 >= timeout).map(|it| it.remove_entry())
         };
         for ((.., key), address) in std::iter::from_fn(pop_expired) {
             let Some(handle) = address.get_handle() else { continue };

@@ -31,6 +31,8 @@ pub(super) enum Message {
     Connect(Weak<Mutex<ConnectorSession>>, StreamKey),
     /// At this time the stream had waited too long for an overloaded path.
     Refuse(Weak<Mutex<ConnectorSession>>, StreamKey, crate::Instant),
+    /// A quota ends the session, unless it has resumed meanwhile.
+    Evict(Weak<Mutex<ConnectorSession>>),
     /// Shared state has changed, so the worker should not wait for its next tick.
     Tick,
 }

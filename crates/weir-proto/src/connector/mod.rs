@@ -10,13 +10,15 @@ mod drain;
 mod ended_sessions;
 mod handshakes;
 mod inbox;
+mod leases;
 mod open_throttle;
-mod outages;
+mod parking;
 mod renewal;
 mod report;
 mod services;
 mod session;
 mod shared;
+mod teardowns;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -32,9 +34,10 @@ use weir_directory::{DirectoryError, Name, Update};
 use self::{
     dispatcher::Dispatcher,
     inbox::{LinkCommand, Message},
-    outages::LostCircuits,
+    teardowns::LostCircuits,
 };
 pub use self::{
+    parking::ParkingStatistics,
     services::ServiceLimits,
     session::{ConnectorSession, SessionHandle},
     shared::ConnectorShared,
@@ -59,8 +62,10 @@ pub struct ConnectorConfig {
     pub worker_count: u8,
     /// How many relays to attach to.
     pub relay_count: usize,
-    /// How long streams are held while their client's own network is down.
-    pub roaming_timeout: Duration,
+    /// The lease of the streams whose service has none in the directory. It replaces the network's.
+    pub roaming_timeout: Option<Duration>,
+    /// The most descriptors that the process may have open. Parked sessions give way before it is reached.
+    pub descriptor_limit: usize,
     pub max_streams_per_identity: usize,
     pub max_circuits_per_identity: usize,
     /// The services that this connector has a target for.
@@ -74,7 +79,8 @@ impl Default for ConnectorConfig {
             buffer_limit: 1 << 30,
             worker_count: 1,
             relay_count: 6,
-            roaming_timeout: Duration::from_secs(60),
+            roaming_timeout: None,
+            descriptor_limit: usize::MAX,
             max_streams_per_identity: 4096,
             max_circuits_per_identity: 1024,
             services: BTreeMap::new(),
@@ -198,6 +204,10 @@ impl Connector {
                     let Some(handle) = session.upgrade().map(SessionHandle) else { continue };
                     self.use_session(&handle, |session| session.refuse_stream(now, key, Reason::Busy));
                 }
+                Message::Evict(session) => {
+                    let Some(handle) = session.upgrade().map(SessionHandle) else { continue };
+                    self.use_session(&handle, |session| session.review_lease(now, Some(Reason::Evicted)));
+                }
                 Message::Tick => self.tick_at = Instant::ZERO,
             }
         }
@@ -230,6 +240,10 @@ impl Connector {
             self.maintain_shared_state(now);
             self.shared.services.lock().release_deferred(now);
         }
+        if now >= self.sweep_at {
+            self.sweep_at = now + SWEEP_INTERVAL;
+            self.sweep_circuits(now);
+        }
         self.maintain_attachments(now);
         self.send_renewal();
     }
@@ -237,13 +251,16 @@ impl Connector {
     fn maintain_shared_state(&mut self, now: Instant) {
         let directory = self.shared.get_directory();
         self.shared.synchronization.lock().update(now, directory.as_deref());
-        self.expire_sessions(now);
-        if now >= self.sweep_at {
-            self.sweep_at = now + SWEEP_INTERVAL;
-            let is_directory_expired = directory.is_some_and(|it| self.shared.get_unix_time() >= it.head().expires_at);
-            self.expire_unjoined_circuits(now);
-            self.use_all_sessions(|session| session.enforce_expiry(now, is_directory_expired));
-            self.shared.registry.lock().clients.retain(|_, client| !client.sessions.is_empty());
+        self.observe_relay_shortage(now);
+        self.expire_unjoined_circuits(now);
+    }
+
+    /// Visits only the sessions that have a circuit, so a parked one costs nothing.
+    fn sweep_circuits(&mut self, now: Instant) {
+        let directory = self.shared.get_directory();
+        let is_directory_expired = directory.is_some_and(|it| self.shared.get_unix_time() >= it.head().expires_at);
+        for (handle, _) in self.circuits.keys().filter_map(|key| find_session(&self.circuits, key)) {
+            self.dispatcher.use_session(handle, |session| session.enforce_expiry(now, is_directory_expired));
         }
     }
 }

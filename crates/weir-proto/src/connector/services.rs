@@ -127,6 +127,7 @@ impl ConnectorSession {
             self.shared.services.lock().unadmitted_count += 1;
         })?;
         self.engine.streams[key].destination = destination;
+        self.engine.streams[key].lease = Some(self.select_lease(Some(&service)));
         self.engine.streams[key].send.apply_grant(granted);
         self.engine.attach_stream(now, key, self.key, index);
         Ok(key)
@@ -160,17 +161,22 @@ impl ConnectorSession {
         let limits = services.limits.get(service).ok_or(Reason::ServiceNotConfigured)?;
         let is_unresponsive = services.is_unresponsive(service);
         let state = services.states.entry(service.clone()).or_default();
+        let (mut parking, identity) = (self.shared.parking.lock(), &self.signed_credential.credential.name);
         if self.shared.is_draining() {
             return Err(Reason::Draining);
         } else if services.is_audit_log_blocked {
             return Err(Reason::AuditLogBlocked);
         } else if has_replica && is_unresponsive {
             return Err(Reason::ServiceUnhealthy);
-        } else if state.stream_count >= limits.max_streams {
+        } else if state.stream_count >= limits.max_streams && !parking.evict_from_service(service) {
             return Err(Reason::ServiceLimit);
-        } else if account.count_streams() >= self.shared.config.max_streams_per_identity {
+        } else if account.count_streams() >= self.shared.config.max_streams_per_identity
+            && !parking.evict_from_identity(identity)
+        {
             return Err(Reason::IdentityLimit);
         }
+        parking.make_room(services.stream_count);
+        drop(parking);
         let key =
             self.engine.create_stream(now, service.clone(), Phase::Opening, &account).ok_or(Reason::BufferLimit)?;
         (state.stream_count, services.last_ticket) = (state.stream_count + 1, services.last_ticket + 1);
@@ -307,6 +313,7 @@ mod tests {
     use crate::{
         Node,
         connector::{Connector, ConnectorConfig},
+        wire::Introduction,
     };
 
     const NOW: Instant = Instant::ZERO;
@@ -328,8 +335,9 @@ mod tests {
         let limits = ServiceLimits { max_pending_connects: 1, ..ServiceLimits::default() };
         let services = [(first.clone(), limits), (second.clone(), limits)].into();
         let mut connector = create_connector(ConnectorConfig { services, ..ConnectorConfig::default() });
-        let credential = (Arc::new(connector.shared.identity.signed_credential.clone()), 0);
-        let (handle, _) = connector.find_or_create_session(NOW, credential, [0; 16], true).unwrap();
+        let introduction = Introduction::new(connector.shared.identity.signed_credential.clone(), [0; 16], 0);
+        let credential = (Arc::new(introduction.signed_credential.clone()), 0);
+        let (handle, _) = connector.find_or_create_session(NOW, credential, &introduction, true).unwrap();
         let waiting = connector.use_session(&handle, |session| {
             let abandoned = session.admit_stream(NOW, &first, false).unwrap();
             session.engine.remove_stream(NOW, abandoned, Outcome::Reset(Reason::ApplicationReset));

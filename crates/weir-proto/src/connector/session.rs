@@ -20,16 +20,17 @@ use super::{
     ConnectorShared, LinkCircuitKey,
     drain::DRAINING_NOTICE,
     inbox::{LinkCommand, SessionAddress},
+    parking::ParkingKey,
     shared::ClientState,
 };
 use crate::{
     Instant,
     budget::Reservation,
     endpoint::{
-        CircuitKey, Engine, MAX_SUBFLOW_COUNT, SessionKey, SignalHandler, StreamKey, expiry::RECONNECT_TIMEOUT,
+        CircuitKey, Engine, MAX_SUBFLOW_COUNT, SessionKey, SignalHandler, StreamKey, timeouts::RECONNECT_TIMEOUT,
     },
     link::{Attachment, LinkTable},
-    wire::{Lane, Outcome, Payload, Reason, Routing, Signal, Violation, read_message},
+    wire::{Introduction, Lane, Lease, Outcome, Payload, Reason, Routing, Signal, Violation, read_message},
 };
 
 /// Names a session for [`super::Connector::use_session`].
@@ -55,7 +56,15 @@ pub struct ConnectorSession {
     pub(super) has_joined: bool,
     pub(super) highest_subflow: Option<u32>,
     pub(super) last_used_at: Instant,
-    pub(super) failed_links: super::outages::FailedLinks,
+    /// These two are from the first [`Introduction`].
+    pub(super) client_process: u64,
+    pub(super) client_lease_limit: Option<Lease>,
+    /// When another process of the identity said that `client_process` had ended.
+    pub(super) superseded_at: Option<Instant>,
+    /// The timer of [`Self::review_lease`], which is the only one of a parked session without circuits.
+    pub(super) review_at: Instant,
+    /// What the quotas count while the session is parked: its key there, and its live streams.
+    pub(super) parking_entry: Option<(ParkingKey, usize)>,
     /// The ticket of each stream that connects to its service or waits to.
     pub(super) connect_tickets: BTreeMap<StreamKey, u64>,
     /// With the index of the worker that has the link.
@@ -89,16 +98,17 @@ impl SessionHandle {
         now: Instant,
         shared: &Arc<ConnectorShared>,
         client: &ClientState,
-        id: [u8; 16],
+        introduction: &Introduction,
         number: u64,
         token: u64,
     ) -> Option<Self> {
         let (mut engine, signed_credential) =
             (Engine::new(shared.budget.clone(), false), &client.verified_credential.0);
-        let key = engine.create_session(id, Some(signed_credential.credential.name.clone()), client.account.clone())?;
+        let peer = Some(signed_credential.credential.name.clone());
+        let key = engine.create_session(introduction.session, peer, client.account.clone())?;
         let (worker_index, inboxes) = (AtomicU8::new(0), shared.inboxes.clone());
         Some(Self(Arc::new_cyclic(|session| {
-            Mutex::new(ConnectorSession {
+            let mut session = ConnectorSession {
                 shared: shared.clone(),
                 address: Arc::new(SessionAddress { session: session.clone(), worker_index, inboxes }),
                 engine,
@@ -109,14 +119,20 @@ impl SessionHandle {
                 circuits: Vec::new(),
                 has_joined: false,
                 highest_subflow: None,
-                failed_links: Default::default(),
+                client_process: introduction.process,
+                client_lease_limit: introduction.lease_limit,
+                superseded_at: None,
+                review_at: now + RECONNECT_TIMEOUT,
+                parking_entry: None,
                 last_used_at: now,
                 connect_tickets: BTreeMap::new(),
                 teardowns: Vec::new(),
                 timer: (Instant::NEVER, 0),
                 queued_at: None,
                 driver_state: None,
-            })
+            };
+            session.engine.sessions[key].lease = session.select_lease(None);
+            Mutex::new(session)
         })))
     }
 }
@@ -222,7 +238,7 @@ impl ConnectorSession {
         let session = &self.engine.sessions[self.key];
         let is_dropped = |id: &u32| session.routing.order.contains(id) && !routing.order.contains(id);
         let dropped: Vec<_> = session.subflows.iter().filter(|it| is_dropped(&it.id)).map(|it| it.circuit).collect();
-        // The last subflow must end with a report, which starts the session's expiry.
+        // The last subflow must end with a report, which starts the session's outage.
         if dropped.len() < session.subflows.len() {
             for key in dropped {
                 self.remove_circuit(now, key, &self.shared.create_teardown(Reason::Finished));
@@ -261,13 +277,6 @@ impl ConnectorSession {
         });
         if self.find_replacement().is_some_and(|index| now - self.circuits[index].created_at > RECONNECT_TIMEOUT) {
             self.finish_replacement(now);
-        }
-        // A session that no circuit has joined has no outage to expire.
-        if self.circuits.is_empty()
-            && self.engine.sessions.get(self.key).is_some_and(|session| session.outage.is_none())
-            && now - self.last_used_at > RECONNECT_TIMEOUT
-        {
-            self.end_session(now, Reason::Timeout);
         }
     }
 }

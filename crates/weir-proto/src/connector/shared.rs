@@ -1,6 +1,7 @@
 //! What a connector's workers share: the sessions, the directory, and every limit.
 //!
 //! A thread locks one session at most. With it, it may take any lock here, and with one of these it locks no session.
+//! `parking` may be locked last, after any of the others.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,7 +20,7 @@ use super::{
     ended_sessions::EndedSessions,
     handshakes::UnjoinedCircuits,
     inbox::{Inbox, Message},
-    outages::Outages,
+    parking::{Parking, ParkingStatistics},
     services::Services,
 };
 use crate::{
@@ -49,7 +50,11 @@ pub struct ConnectorShared {
     pub(super) registry: Mutex<Registry>,
     pub(super) attachments: Mutex<Attachments>,
     pub(super) services: Mutex<Services>,
-    pub(super) outages: Mutex<Outages>,
+    pub(super) parking: Mutex<Parking>,
+    /// Since when the relays have reported that fewer than three of them work.
+    pub(super) relay_shortage_since: Mutex<Option<Instant>>,
+    /// Tells this process from others of the same connector.
+    pub(super) process: u64,
     pub(super) unjoined_circuits: Mutex<UnjoinedCircuits>,
     pub(super) synchronization: Mutex<Synchronization>,
     directory: RwLock<Option<Arc<Directory>>>,
@@ -71,6 +76,20 @@ pub(super) struct Registry {
     pub ended_sessions: EndedSessions,
 }
 
+impl Registry {
+    pub fn remove_session(&mut self, identity: &Name, id: &[u8; 16], number: u64) {
+        self.sessions.remove(&number);
+        self.clients.get_mut(identity).into_iter().for_each(|client| _ = client.sessions.remove(id));
+        self.remove_unused_client(identity);
+    }
+
+    pub fn remove_unused_client(&mut self, identity: &Name) {
+        if self.clients.get(identity).is_some_and(|client| client.sessions.is_empty()) {
+            self.clients.remove(identity);
+        }
+    }
+}
+
 pub(super) struct ClientState {
     /// Session numbers by id. Each identity has its own ids, so one client cannot take over another's streams.
     pub sessions: BTreeMap<[u8; 16], u64>,
@@ -89,10 +108,12 @@ impl ConnectorShared {
         directory: Option<Arc<Directory>>,
         mut config: ConnectorConfig,
     ) -> Arc<Self> {
+        let budget = Budget::new(config.buffer_limit);
         Arc::new(Self {
             static_key: StaticKey::new(identity.keys.agreement),
             identity,
-            budget: Budget::new(config.buffer_limit),
+            parking: Mutex::new(Parking::new(budget.clone(), config.descriptor_limit)),
+            budget,
             gossip_budget: Budget::new(crate::link::ENDPOINT_GOSSIP_BUDGET),
             allowances: AllowanceSource::Connector(Arc::default()),
             circuit_count: Budget::new(usize::MAX),
@@ -100,7 +121,8 @@ impl ConnectorShared {
             registry: Mutex::default(),
             attachments: Mutex::default(),
             services: Mutex::new(Services::new(std::mem::take(&mut config.services))),
-            outages: Mutex::default(),
+            relay_shortage_since: Mutex::default(),
+            process: now.as_micros(),
             unjoined_circuits: Mutex::default(),
             synchronization: Mutex::new(Synchronization::new(now, None)),
             directory: RwLock::new(directory),
@@ -161,6 +183,16 @@ impl ConnectorShared {
 
     pub(super) fn list_sessions(&self) -> Vec<SessionHandle> {
         self.registry.lock().sessions.values().cloned().collect()
+    }
+
+    pub(super) fn list_client_sessions(&self, identity: &Name) -> Vec<SessionHandle> {
+        let registry = self.registry.lock();
+        let numbers = registry.clients.get(identity).into_iter().flat_map(|client| client.sessions.values());
+        numbers.map(|number| registry.sessions[number].clone()).collect()
+    }
+
+    pub fn get_parking_statistics(&self) -> ParkingStatistics {
+        self.parking.lock().statistics()
     }
 
     pub fn set_unix_time(&self, unix_time: UnixSeconds) {

@@ -137,6 +137,11 @@ impl Holding {
         self.own.size()
     }
 
+    /// Includes the floor.
+    pub fn total_size(&self) -> usize {
+        self.total.size()
+    }
+
     pub fn set_window(&mut self, window: usize) {
         self.window.resize(usize::from(window > MIN_WINDOW));
         self.transfer.iter_mut().for_each(|(_, reservation)| reservation.resize(window));

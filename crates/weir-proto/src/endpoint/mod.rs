@@ -8,6 +8,7 @@ mod circuit;
 mod memory;
 mod receive_half;
 mod report;
+pub(crate) mod reset_rule;
 mod ring_buffer;
 mod send_half;
 mod session;
@@ -24,7 +25,7 @@ use weir_directory::Name;
 pub(crate) use self::{
     circuit::Circuit,
     memory::MemoryAccount,
-    session::{MAX_SUBFLOW_COUNT, Session, SessionEvent, SignalHandler, Subflow, SubflowState, expiry},
+    session::{MAX_SUBFLOW_COUNT, Session, SessionEvent, SignalHandler, Subflow, SubflowState},
     stream::{Phase, Stream},
 };
 pub use self::{
@@ -117,7 +118,9 @@ impl Engine {
     pub(crate) fn add_statistics(&self, mut statistics: EngineStatistics) -> EngineStatistics {
         for stream in self.streams.values().filter(|stream| stream.is_live()) {
             statistics.stream_count += 1;
-            statistics.unbounded_wait = statistics.unbounded_wait.or(stream.find_unbounded_wait());
+            statistics.unbounded_wait = statistics
+                .unbounded_wait
+                .or(stream.find_unbounded_wait().filter(|_| !self.is_stream_suspended(stream)));
             statistics.buffered_bytes += stream.send.retained() + stream.receive.buffered();
             statistics.spare_capacity_bytes += stream.send.capacity() - stream.send.retained();
             statistics.spare_capacity_bytes += stream.receive.capacity() - stream.receive.buffered();

@@ -66,6 +66,10 @@ pub struct StreamReport {
     /// Bytes given to the local application.
     pub received_offset: u64,
     pub age: Duration,
+    /// While the stream is interrupted: the time until its lease ends.
+    pub lease_remaining: Option<Duration>,
+    /// For a reset that has ended an interruption: the reason of that interruption.
+    pub interrupted_by: Option<Reason>,
 }
 
 impl StreamReport {
@@ -81,6 +85,8 @@ impl StreamReport {
             confirmed_offset: 0,
             received_offset: 0,
             age: Duration::ZERO,
+            lease_remaining: None,
+            interrupted_by: None,
         }
     }
 }
@@ -103,8 +109,10 @@ impl Engine {
             Some(_) => {}
         }
         let interruption = self.streams[key].interruption.take().map(|cause| *cause);
+        let interrupted_by = interruption.as_ref().map(|cause| cause.reason);
         let cause = interruption.filter(|cause| Some(cause.reason) == reason).or(reason.map(Teardown::new));
-        let report = self.create_report(now, key, kind, cause);
+        let mut report = self.create_report(now, key, kind, cause);
+        report.interrupted_by = interrupted_by;
         self.events.push_back(StreamEvent::Closed(key, outcome, report));
     }
 
@@ -153,6 +161,8 @@ impl Engine {
             confirmed_offset: stream.send.confirmed_offset(),
             received_offset: stream.receive.delivered(),
             age: now - stream.created_at,
+            lease_remaining: self.get_remaining_lease(now, stream).filter(|_| kind == ReportKind::Interrupted),
+            interrupted_by: None,
         })
     }
 }

@@ -11,6 +11,7 @@ use weir_directory::{DirectoryError, Name, Role, Scope};
 
 use super::{
     Relay, neighbors::LinkState, renewal::RenewedCredential, statuses::Insertion, updates::get_gossip_headroom,
+    witness::Shortage,
 };
 use crate::{
     Instant, TokenBucket,
@@ -51,6 +52,7 @@ struct Announcement {
     /// The key index and expiry of the renewed credential.
     renewal: Option<(u32, u64)>,
     is_draining: bool,
+    shortage: Option<(Instant, usize, bool)>,
 }
 
 #[derive(Default)]
@@ -61,6 +63,7 @@ pub(super) struct GossipState {
     reported_version: Option<u64>,
     is_peer_synchronized: bool,
     is_peer_subscribed: bool,
+    pub has_peer_shortage: bool,
     is_subscribed: bool,
     /// When this relay last wanted the link for gossip or for measuring a region.
     needed_at: Instant,
@@ -103,6 +106,7 @@ impl Relay {
         state.gossip.reported_version = Some(gossip.directory_version);
         state.gossip.peer_version = state.gossip.peer_version.max(Some(gossip.directory_version));
         state.gossip.is_peer_subscribed = gossip.is_subscribed;
+        state.gossip.has_peer_shortage = gossip.relay_shortage.is_some();
         state.gossip.is_peer_synchronized = gossip.is_synchronized;
         // Only clients have groups, and without them a credential's size is bounded.
         if let Some(signed) = gossip.credential.take().filter(|it| it.credential.groups.is_empty()) {
@@ -149,6 +153,7 @@ impl Relay {
             },
             renewal: self.shared.renewed_credential.lock().as_ref().map(|it| (it.key_index, it.credential.expires_at)),
             is_draining: self.is_draining,
+            shortage: self.shared.shortage.lock().as_ref().map(Shortage::get_version),
         }
     }
 
@@ -240,6 +245,7 @@ impl Relay {
             let create_evidence = |directory| self.shared.with_synchronization(|it, _| it.create_evidence(directory));
             gossip.catch_up = self.directory.as_deref().map(create_evidence);
         }
+        gossip.relay_shortage = self.shared.shortage.lock().as_ref().and_then(|it| it.create_report(now, peer.role));
         if has_news && link.is_dialer() {
             gossip.credential = self.shared.renewed_credential.lock().clone();
         }

@@ -13,6 +13,7 @@ mod shared;
 mod shedding;
 mod statuses;
 mod updates;
+mod witness;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -31,6 +32,7 @@ use self::{
     gossip::PeerSearch,
     neighbors::{ClientLinks, LinkState, Neighbor},
     publication::Publication,
+    witness::Witness,
 };
 use crate::{
     Instant, Node,
@@ -148,6 +150,7 @@ pub struct Relay {
     handshakes: HandshakeQueue<CircuitKey>,
     peer_search: PeerSearch,
     publication: Publication,
+    witness: Witness,
     statistics: RelayStatistics,
     is_draining: bool,
     /// The last sweep found that circuits should move to other relays.
@@ -178,6 +181,7 @@ impl Relay {
             handshakes: HandshakeQueue::new(HANDSHAKE_COST),
             peer_search: PeerSearch::default(),
             publication: Publication::default(),
+            witness: Witness::Uninformed { since: Instant::ZERO },
             statistics: RelayStatistics::default(),
             is_draining: false,
             is_hot: false,
@@ -263,6 +267,7 @@ impl Relay {
         self.process_link_events(now);
         if self.worker_index == 0 {
             self.maintain_gossip_links(now);
+            self.observe_relays(now);
             self.monitor_health(now);
             self.publish_status(now);
             self.share_unreachable_relays();

@@ -23,7 +23,7 @@ use crate::{
 
 const IDLE_HEARTBEAT: Duration = Duration::from_secs(5);
 const MAX_CLIENT_HEARTBEAT: Duration = Duration::from_secs(60);
-/// Shorter than a stream's resume deadline, so that a client learns in time that it must choose another relay.
+/// Shorter than a failover, so that a client learns in time that it must choose another relay.
 const DIAL_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A relay that returns with an old disk cannot dial the relays that were added since. They must reach it before it
 /// takes the relays that it knows for a majority.
@@ -41,10 +41,15 @@ const GUARANTEED_LINKS_PER_IDENTITY: usize = 16;
 /// New client links leave memory for this many circuits for each link. Otherwise they would fill a relay while a site is
 /// offline, and no circuit would fit afterwards.
 const CIRCUITS_PER_CLIENT_LINK: usize = 2;
+/// A peer that finds a link silent closes it. By then this end's ping has been unanswered for at least this long.
+const MIN_SILENT_PING_AGE: Duration = Duration::from_secs(1);
+/// A link keeps its short heartbeat for this long after [`Relay::observe_relays`] has asked for it.
+const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CLIENT_GOSSIP_SIZE: usize = 1 << 10;
 
 pub(super) struct LinkState {
     pub gossip: GossipState,
+    pub watched_at: Instant,
     idle_sweep_count: u32,
     reservation: Option<Reservation>,
 }
@@ -63,7 +68,16 @@ pub(super) struct Neighbor {
     pub link: Option<LinkId>,
     /// The last link or dial failed. Until one succeeds, extensions fail at once instead of waiting for a timeout.
     pub is_down: bool,
+    /// How its last admitted link ended, until it has another.
+    pub loss: Option<LinkLoss>,
     backoff: Backoff,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct LinkLoss {
+    pub failed_at: Instant,
+    /// The peer's side closed a link that had been answering, as it does when its process ends.
+    pub is_closed: bool,
 }
 
 pub(super) fn select_unreachable_relays<'a>(
@@ -159,7 +173,8 @@ impl Relay {
     }
 
     fn register_link(&mut self, id: LinkId, role: Role, reservation: Option<Reservation>) {
-        let state = LinkState { gossip: GossipState::default(), idle_sweep_count: 0, reservation };
+        let state =
+            LinkState { gossip: GossipState::default(), watched_at: Instant::ZERO, idle_sweep_count: 0, reservation };
         self.link_states.insert(id, state);
         if role != Role::Client {
             self.infrastructure_links.push(id);
@@ -317,7 +332,7 @@ impl Relay {
         }
         if *role != Role::Client {
             self.infrastructure_links.retain(|&other| other != id);
-            self.replace_neighbor_link(now, id, link, reason);
+            self.replace_neighbor_link(now, id, link, reason, is_remote);
         }
         let circuit_reason = match (role, reason) {
             (Role::Client, CloseReason::Refused(error)) => Reason::Refused(error),
@@ -332,7 +347,14 @@ impl Relay {
         link.create_teardown(now, circuit_reason, reason)
     }
 
-    fn replace_neighbor_link(&mut self, now: Instant, id: LinkId, closed: &Link<CircuitSide>, reason: CloseReason) {
+    fn replace_neighbor_link(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        closed: &Link<CircuitSide>,
+        reason: CloseReason,
+        is_remote: bool,
+    ) {
         let name = &closed.peer().name;
         // The cause of a silence may have cut idle links too, which their own heartbeats show seconds later.
         let was_silent = closed.is_welcomed()
@@ -352,9 +374,16 @@ impl Relay {
             self.infrastructure_links.iter().copied().find(|&id| self.links.get(id).is_some_and(is_alternative));
         if neighbor.link.is_some() {
             // Nothing is dialed while there is a link, so no later event would clear this.
-            neighbor.is_down = false;
+            (neighbor.is_down, neighbor.loss) = (false, None);
         } else if reason != CloseReason::Idle {
             neighbor.is_down = true;
+            if closed.is_welcomed() {
+                let failed_at = now - closed.create_teardown(now, Reason::RelayLinkLost, reason).silence();
+                let is_closed = is_remote
+                    && matches!(reason, CloseReason::ConnectionLost | CloseReason::Shutdown)
+                    && closed.get_ping_age(now) < MIN_SILENT_PING_AGE;
+                neighbor.loss = Some(LinkLoss { failed_at, is_closed });
+            }
             if was_silent {
                 self.connect_to_relay(now, name);
             } else {
@@ -417,7 +446,7 @@ impl Relay {
         }
         for &id in &self.infrastructure_links {
             let (Some(link), Some(state)) = (self.links.get(id), self.link_states.get_mut(id)) else { continue };
-            if link.peer().role != Role::Relay || link.circuit_count() > 0 {
+            if link.peer().role != Role::Relay || link.circuit_count() > 0 || now - state.watched_at < WATCH_TIMEOUT {
                 state.idle_sweep_count = 0;
                 continue;
             }

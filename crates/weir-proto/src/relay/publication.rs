@@ -13,6 +13,7 @@ use weir_directory::{
 use super::{
     Relay,
     health::{HealthMonitor, LinkSample, Workload},
+    neighbors::LinkLoss,
     statuses::StatusQuota,
 };
 use crate::{
@@ -32,6 +33,9 @@ const MAX_DEGRADED_LINK_COUNT: usize = 16;
 /// A report of a link waits up to this long for each neighbor, so that few of a degraded relay's neighbors send one.
 const REPORT_DELAY_PER_NEIGHBOR: Duration = Duration::from_millis(25);
 const MAX_REPORT_DELAY: Duration = Duration::from_secs(4);
+
+/// How long statuses say that a connector was lost, for the clients that were away then.
+const LOSS_RETENTION: Duration = Duration::from_secs(24 * 3600);
 
 pub(super) struct Publication {
     pub monitor: HealthMonitor,
@@ -162,6 +166,15 @@ impl Relay {
         let mut body = RelayStatus { impairment, degraded_links, ..RelayStatus::default() };
         for (name, rtt) in self.select_neighbor_rtts(Role::Connector) {
             body.connector_rtts.insert(name.clone(), to_u32(rtt.as_micros()));
+        }
+        for (name, neighbor) in &self.neighbors {
+            if let Some(LinkLoss { failed_at, is_closed }) =
+                neighbor.loss.filter(|it| now - it.failed_at < LOSS_RETENTION)
+                && directory.contents().connectors.get(name.as_str()).is_some()
+            {
+                let loss = body.lost_connectors.entry(name.clone()).or_default();
+                (loss.age_ms, loss.is_closed) = (to_u32((now - failed_at).as_millis()), is_closed);
+            }
         }
         for (name, rtt) in self.select_neighbor_rtts(Role::Relay) {
             let Some(region) = directory.get_relay_region(name) else { continue };

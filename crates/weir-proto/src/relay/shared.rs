@@ -16,7 +16,10 @@ use weir_directory::{
     health::{HealthView, Impairment},
 };
 
-use super::{RelayConfig, health::LinkSample, placement::Placements, statuses::StatusStore, updates::UpdateCache};
+use super::{
+    RelayConfig, health::LinkSample, placement::Placements, statuses::StatusStore, updates::UpdateCache,
+    witness::Shortage,
+};
 use crate::{
     Instant,
     budget::Budget,
@@ -44,6 +47,7 @@ pub struct RelayShared {
     pub(super) link_samples: Mutex<Vec<Vec<(Name, LinkSample)>>>,
     /// The relays that the first worker cannot reach. Only it keeps links that carry no circuits.
     pub(super) unreachable_relays: Mutex<BTreeSet<Name>>,
+    pub(super) shortage: Mutex<Option<Shortage>>,
     pub(super) bandwidth_pool: Option<BandwidthPool>,
     pub(super) credit_pool: CreditPool,
     pub(super) placements: Mutex<Placements>,
@@ -87,6 +91,7 @@ impl RelayShared {
             credit_pool: CreditPool::new(config.total_buffer_limit),
             link_samples: Mutex::new(vec![Vec::new(); config.worker_count.into()]),
             unreachable_relays: Mutex::default(),
+            shortage: Mutex::default(),
             bandwidth_pool: config.bandwidth_limit.map(|limit| BandwidthPool::new(limit, config.worker_count)),
             placements: Mutex::default(),
             client_link_count: AtomicUsize::new(0),

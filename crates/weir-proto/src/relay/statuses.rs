@@ -69,7 +69,7 @@ pub(super) struct StatusStore {
     change_count: u64,
     /// The sources of the latest changes, oldest first. It is no longer than the table.
     changes: VecDeque<Name>,
-    /// For each connector, the relays whose status has listed it. Some may no longer do so.
+    /// For each connector, the relays whose status has listed it as attached or lost. Some may no longer do so.
     attachments: BTreeMap<Name, BTreeSet<Name>>,
     quotas: BTreeMap<Name, StatusQuota>,
     /// Each degraded relay, with the neighbors whose statuses show it. `None` after a change, until it is needed.
@@ -79,6 +79,11 @@ pub(super) struct StatusStore {
 fn is_attached(table: &StatusTable, relay: &Name, connector: &Name) -> bool {
     let body = table.get(relay.as_str()).map(|status| &status.body);
     matches!(body, Some(StatusBody::Relay(body)) if body.connector_rtts.contains_key(connector))
+}
+
+fn has_lost(table: &StatusTable, relay: &Name, connector: &Name) -> bool {
+    let body = table.get(relay.as_str()).map(|status| &status.body);
+    matches!(body, Some(StatusBody::Relay(body)) if body.lost_connectors.contains_key(connector))
 }
 
 fn mentions_health(status: &Status) -> bool {
@@ -122,7 +127,7 @@ impl StatusStore {
         self.degraded_relays.take_if(|_| concerns_health);
         self.quotas.entry(name.clone()).or_insert_with(|| StatusQuota::new(2.0)).try_spend(uptime, status);
         if let StatusBody::Relay(body) = body {
-            for connector in body.connector_rtts.keys() {
+            for connector in body.connector_rtts.keys().chain(body.lost_connectors.keys()) {
                 self.attachments.entry(connector.clone()).or_default().insert(name.clone());
             }
         }
@@ -137,7 +142,8 @@ impl StatusStore {
         self.quotas.retain(|name, _| self.table.get(name.as_str()).is_some());
         self.degraded_relays = None;
         self.attachments.retain(|connector, relays| {
-            relays.retain(|relay| is_attached(&self.table, relay, connector));
+            relays
+                .retain(|relay| is_attached(&self.table, relay, connector) || has_lost(&self.table, relay, connector));
             !relays.is_empty()
         });
     }
@@ -163,7 +169,8 @@ impl StatusStore {
 
     /// Returns the statuses that bear on a path from `entry` to `sites`: those of the entry relay, the sites'
     /// connectors, the relays that they are attached to, and a random few healthy middle relays. For each of
-    /// them that is degraded, and each degraded relay near the entry, it adds the statuses that show it.
+    /// them that is degraded, and each degraded relay near the entry, it adds the statuses that show it. For a
+    /// connector that no reachable relay has, it adds those of the relays that have lost it.
     pub fn select_for_client(
         &mut self,
         directory: &Directory,
@@ -187,6 +194,12 @@ impl StatusStore {
                     && (is_degraded_allowed || !degraded_relays.contains_key(name))
             };
             self.add_middles(directory, entry, &mut selected, is_usable, rng);
+        }
+        for connector in sites.iter().flat_map(|site| directory.mesh().get_connectors(site)) {
+            let relays = self.attachments.get(connector).into_iter().flatten();
+            if !relays.clone().any(|it| is_attached(&self.table, it, connector) && !unreachable_relays.contains(it)) {
+                selected.extend(relays.filter(|relay| has_lost(&self.table, relay, connector)));
+            }
         }
         // The client may hold an older status of a degraded relay, which it would otherwise trust until it expires.
         let is_adjacent = |name| {

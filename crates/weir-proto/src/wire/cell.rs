@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 pub const CELL_SIZE: usize = 256;
 /// Three relays and the connector.
 pub const HOP_COUNT: usize = 4;
+/// The last hop is the connector.
+pub const PATH_RELAY_COUNT: usize = HOP_COUNT - 1;
 
 /// The bytes of one cell.
 pub type Payload = [u8; CELL_SIZE];

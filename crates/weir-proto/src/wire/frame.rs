@@ -225,6 +225,17 @@ pub struct Gossip {
     pub credential: Option<Arc<SignedCredential>>,
     /// From a client: how many bytes of a large update, which the answer leaves out, the relay may send separately.
     pub update_window: u32,
+    /// From a relay.
+    pub relay_shortage: Option<RelayShortage>,
+}
+
+/// The sender has seen the number of working relays fall below that of a path.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RelayShortage {
+    /// Includes the sender.
+    pub working_relays: Vec<Name>,
+    /// The time since the failure.
+    pub age_ms: u32,
 }
 
 /// What a relay tells a neighbor that has not caught up.

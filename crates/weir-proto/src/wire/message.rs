@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use weir_directory::{Destination, Name, SignedCredential};
 
-use super::{Lane, Outcome, Teardown, Violation};
+use super::{Lane, Lease, Outcome, Teardown, Violation};
 
 pub const LENGTH_SIZE: usize = 2;
 
@@ -111,6 +111,11 @@ pub enum Signal {
         offset: u64,
         is_repeated: bool,
     },
+    /// The connector sends this when the service has accepted the stream.
+    Lease {
+        stream: u64,
+        lease: Lease,
+    },
     #[serde(other)]
     Unknown,
 }
@@ -143,6 +148,18 @@ pub struct Introduction {
     pub session: [u8; 16],
     /// The id of the subflow that the circuit becomes.
     pub subflow: u32,
+    /// Tells the client's process from others of its identity.
+    pub process: u64,
+    /// A process of the same identity that has ended, and whose sessions the connector may still hold.
+    pub predecessor: Option<u64>,
+    /// No stream of the session gets a longer lease.
+    pub lease_limit: Option<Lease>,
+}
+
+impl Introduction {
+    pub fn new(signed_credential: SignedCredential, session: [u8; 16], subflow: u32) -> Self {
+        Self { signed_credential, session, subflow, process: 0, predecessor: None, lease_limit: None }
+    }
 }
 
 /// The payload of the connector's reply.
@@ -151,6 +168,10 @@ pub struct Acceptance {
     pub token: u64,
     /// The connector's earlier state of the same session, if it remembers one.
     pub ended: Option<EndedSession>,
+    /// The `process` of the connector's statuses.
+    pub process: u64,
+    /// For a stream until its `Signal::Lease` arrives.
+    pub lease: Lease,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 mod cell;
 mod chunk;
 mod frame;
+mod lease;
 mod message;
 mod paced;
 mod reason;
@@ -12,15 +13,16 @@ mod run;
 #[cfg(test)]
 mod tests;
 
-pub use cell::{CELL_SIZE, CircuitId, HOP_COUNT, Lane, Payload};
+pub use cell::{CELL_SIZE, CircuitId, HOP_COUNT, Lane, PATH_RELAY_COUNT, Payload};
 pub(crate) use chunk::CHUNK_HEADER_SIZE;
 pub use chunk::{
     MAX_BODY_SIZE, MAX_CHUNK_LENGTH, MIN_BODY_SIZE, TAG_SIZE, count_chunk_cells, get_body_mut, get_body_size,
 };
 pub use frame::{
     AccountId, CatchUpEvidence, Frame, Gossip, Hello, Item, MAX_RECORD_SIZE, MIN_RECORD_CAPACITY, Notice, Purpose,
-    RecordWriter, read_item,
+    RecordWriter, RelayShortage, read_item,
 };
+pub use lease::Lease;
 pub use message::{
     Acceptance, BodyWriter, Break, EndedSession, Introduction, LENGTH_SIZE, Message, Progress, Routing, Signal,
     encode_item, get_item_size, read_message,

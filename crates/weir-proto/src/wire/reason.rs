@@ -120,9 +120,26 @@ pub enum Reason {
     AuditLogBlocked,
     #[error("the last probe of the service failed")]
     ServiceUnhealthy,
+    #[error("the stream did not resume within its roaming timeout")]
+    LeaseExpired,
+    #[error("fewer than three relays work")]
+    TooFewRelays,
+    #[error("the connector closed its links and has not returned")]
+    ConnectorClosed,
+    #[error("the connector has been silent for 30 s, and a replica has not")]
+    ConnectorSilent,
+    #[error("the client has restarted")]
+    ClientRestarted,
+    #[error("the connector needed the interrupted stream's resources for other clients")]
+    Evicted,
 }
 
 impl Reason {
+    /// Whether a renewal ends the refusal.
+    pub(crate) fn is_outdated_credential(self) -> bool {
+        matches!(self, Self::Refused(AdmissionError::Expired | AdmissionError::RetiredKey))
+    }
+
     /// Whether a replica may accept a stream that one connector has refused for this reason.
     pub fn is_specific_to_connector(self) -> bool {
         use Reason::*;
@@ -172,6 +189,12 @@ impl Reason {
             Self::StreamUnknown => "stream_unknown",
             Self::ServiceNotConfigured => "service_not_configured",
             Self::AuditLogBlocked => "audit_log_blocked",
+            Self::LeaseExpired => "lease_expired",
+            Self::TooFewRelays => "too_few_relays",
+            Self::ConnectorClosed => "connector_closed",
+            Self::ConnectorSilent => "connector_silent",
+            Self::ClientRestarted => "client_restarted",
+            Self::Evicted => "evicted",
         }
     }
 }

@@ -9,7 +9,7 @@ use weir_proto::{client::ClientConfig, link::Tuning};
 
 use super::{
     KeyError, deserialize_table,
-    value::{MIB, parse_duration, parse_size},
+    value::{MIB, parse_duration, parse_optional_duration, parse_size},
 };
 
 #[derive(Debug, Deserialize)]
@@ -17,8 +17,8 @@ use super::{
 pub struct ClientSettings {
     #[serde(deserialize_with = "parse_size::<MIB, _>")]
     buffer_limit: usize,
-    #[serde(deserialize_with = "parse_duration::<0, _>")]
-    roaming_timeout: Duration,
+    #[serde(deserialize_with = "parse_optional_duration::<0, _>")]
+    roaming_timeout: Option<Duration>,
     #[serde(deserialize_with = "parse_duration::<1000, _>")]
     idle_circuit_timeout: Duration,
     standby_circuits: bool,

@@ -16,7 +16,8 @@ use weir_proto::{
 use super::{
     DEFAULT_DRAIN_TIMEOUT,
     value::{
-        HostPort, MIB, parse_count, parse_duration, parse_interval, parse_limit, parse_rate, parse_size, parse_text,
+        HostPort, MIB, parse_count, parse_duration, parse_interval, parse_limit, parse_optional_duration, parse_rate,
+        parse_size, parse_text,
     },
 };
 
@@ -29,8 +30,8 @@ pub struct ConnectorSettings {
     buffer_limit: usize,
     #[serde(deserialize_with = "parse_count::<1, 1000, _>")]
     relay_count: usize,
-    #[serde(deserialize_with = "parse_duration::<0, _>")]
-    roaming_timeout: Duration,
+    #[serde(deserialize_with = "parse_optional_duration::<0, _>")]
+    roaming_timeout: Option<Duration>,
     #[serde(deserialize_with = "parse_limit")]
     max_streams_per_identity: usize,
     #[serde(deserialize_with = "parse_limit")]
@@ -88,7 +89,7 @@ impl ConnectorSettings {
         }
     }
 
-    /// The connector fills in `services` from [`Self::to_targets`].
+    /// The connector fills in `descriptor_limit`, and `services` from [`Self::to_targets`].
     pub fn to_connector_config(&self) -> ConnectorConfig {
         ConnectorConfig {
             buffer_limit: self.buffer_limit,
@@ -97,8 +98,8 @@ impl ConnectorSettings {
             roaming_timeout: self.roaming_timeout,
             max_streams_per_identity: self.max_streams_per_identity,
             max_circuits_per_identity: self.max_circuits_per_identity,
-            services: BTreeMap::new(),
             tuning: Tuning { pacing: self.pacing, bulk_connection: self.bulk_connection },
+            ..ConnectorConfig::default()
         }
     }
 

@@ -57,8 +57,14 @@ pub fn parse_duration<'de, const MIN_MILLISECONDS: u64, D: Deserializer<'de>>(
     })
 }
 
+pub fn parse_optional_duration<'de, const MIN_MILLISECONDS: u64, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Duration>, D::Error> {
+    parse_duration::<MIN_MILLISECONDS, D>(deserializer).map(Some)
+}
+
 pub fn parse_interval<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Duration>, D::Error> {
-    parse_duration::<10, D>(deserializer).map(Some)
+    parse_optional_duration::<10, D>(deserializer)
 }
 
 pub fn parse_text<'de, T: FromStr<Err: Display>, D: Deserializer<'de>>(deserializer: D) -> Result<T, D::Error> {

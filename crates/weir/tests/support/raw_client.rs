@@ -89,8 +89,7 @@ impl RawClient {
     pub fn add_hop(&mut self, hop_index: u8, name: &str, keys: PublicKeys, identity: &Identity) -> Result<(), Refusal> {
         let (static_key, circuit, is_urgent) = (StaticKey::new(identity.keys.agreement), self.circuit, true);
         let signed_credential = identity.signed_credential.clone();
-        let introduction =
-            weir_directory::encode(&Introduction { signed_credential, session: rand::random(), subflow: 0 });
+        let introduction = weir_directory::encode(&Introduction::new(signed_credential, rand::random(), 0));
         let payload = if hop_index == CONNECTOR_HOP_INDEX { introduction.as_slice() } else { &[] };
         let (initiator, request) =
             Initiator::start(hop_index, &static_key, &keys.agreement, payload, &mut rand::rng()).unwrap();

@@ -80,7 +80,7 @@ fn a_paused_client_keeps_its_circuits_on_small_relays() -> TestResult {
 #[test]
 fn peers_that_grant_unlimited_credit_and_never_read_harm_no_other() -> TestResult {
     const PEER_COUNT: usize = 6;
-    let mut topology = create_topology(3);
+    let mut topology = create_strict_topology(3);
     (topology.relay_config.total_buffer_limit, topology.relay_config.circuit_buffer_limit) = (4 << 20, 256 << 10);
     let raw_hosts: Vec<_> = (0..PEER_COUNT).map(|_| topology.add_client(0, AccessLink::BROADBAND)).collect();
     let (mut simulation, client) = start_simulation(topology, 1)?;

@@ -165,6 +165,7 @@ fn random_messages_from_a_path_do_not_panic_the_client() {
             accepted_count += usize::from(path.destroy_reason.is_none());
         }
         (0..40).for_each(|_| path.run_client(seconds(1)));
+        (0..30).for_each(|_| path.run_client(seconds(30)));
         assert_eq!((path.client.engine().stream_count(), path.client.engine().budget().reserved()), (0, 0));
     }
     assert!(accepted_count > 200, "only {accepted_count} cells got past the first checks");

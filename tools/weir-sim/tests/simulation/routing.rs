@@ -1112,7 +1112,7 @@ mod known_issues {
 
     /// The client cannot know that the service has not accepted the stream.
     #[test]
-    #[should_panic(expected = "Reset(")]
+    #[should_panic(expected = "the condition was not met within 25s")]
     fn an_open_that_leaves_just_after_its_connector_hangs_reaches_a_replica() {
         let (mut simulation, client, connector) = start_idle_session(create_replicated_topology(6), 1).unwrap();
         assert_eq!(complete_request(&mut simulation, client, 0).unwrap(), connector);

@@ -1,7 +1,7 @@
 //! Random scenarios, and proof that the simulator's checks can fail.
 
 use weir_proto::wire::Frame;
-use weir_sim::{Fault, KnownIssue, StreamPlan, explore_seeds, run_seed};
+use weir_sim::{Fault, KnownIssue, StreamPlan, explore_seeds, run_scenario, run_seed};
 
 use crate::support::*;
 
@@ -22,22 +22,28 @@ fn scenarios_that_once_failed_keep_every_promise() {
         7228606, 7245056, 7245678, 7247124, 7276798, 9000924, 9002669, 50045340, 50085310, 50093760, 510018452,
         510048865, 530030900, 510054348, 530029758, 550059347,
     ];
-    // The failing seed shows failover-57.
-    assert_failing_seeds(seeds, [19610], "waited for data for more than 5 s", |seed| {
-        assert_absent(KnownIssue::DelayAmongThreeRelays, [seed]);
-        Ok(())
-    });
+    for seed in seeds {
+        run_scenario(seed, None, false).unwrap();
+        let issues = run_scenario(seed, Some(seconds(5)), false).unwrap().known_issue_counts;
+        assert!(!issues.contains_key(&KnownIssue::DelayAmongThreeRelays), "seed {seed}");
+    }
 }
 
 fn assert_absent(issue: KnownIssue, seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
-        assert!(!run_seed(seed).unwrap().known_issue_counts.contains_key(&issue), "seed {seed} shows {issue:?}");
+        assert!(
+            !run_scenario(seed, None, false).unwrap().known_issue_counts.contains_key(&issue),
+            "seed {seed} shows {issue:?}"
+        );
     }
 }
 
 #[test]
 fn scenarios_that_once_lost_a_stream_among_three_relays_lose_none() {
-    assert_absent(KnownIssue::LossAmongThreeRelays, [8100512, 530027708, 530034322]);
+    assert_absent(
+        KnownIssue::LossAmongThreeRelays,
+        [8100512, 530027708, 530034322, 8301698, 82000332, 530016808, 530010130, 530016754, 530051028, 530073606],
+    );
 }
 
 #[test]
@@ -92,14 +98,14 @@ fn the_checks_find_a_stuck_stream() -> TestResult {
 }
 
 mod known_issues {
-    use super::{KnownIssue, assert_absent, run_seed};
+    use super::{KnownIssue, assert_absent, run_scenario};
 
     /// Two delays and a loss behind a degraded relay among three, which are outside their classes.
     #[test]
     #[should_panic(expected = "stream ")]
     fn no_degraded_relay_among_three_fails_a_run() {
         for seed in [560000590, 560002092, 560017596] {
-            run_seed(seed).unwrap();
+            run_scenario(seed, None, false).unwrap();
         }
     }
 
@@ -108,14 +114,14 @@ mod known_issues {
     fn no_random_scenario_fails_outside_the_known_classes() {
         let mut seeds =
             vec![700040292, 700052862, 700090445, 700136302, 700144730, 700158766, 700160966, 700176142, 700192602];
-        seeds.retain(|&seed| run_seed(seed).is_err());
+        seeds.retain(|&seed| run_scenario(seed, None, false).is_err());
         assert!(seeds.is_empty(), "failing seeds: {seeds:?}");
     }
 
     /// Any change of timing can hide this one, so the test prints its result.
     #[test]
     fn a_drain_interrupts_no_stream_at_128_kbit_s() {
-        println!("known issue: {:?}", run_seed(560017684).map(drop));
+        println!("known issue: {:?}", run_scenario(560017684, None, false).map(drop));
     }
 
     /// These delays on long paths are outside their classes' bounds.
@@ -123,7 +129,7 @@ mod known_issues {
     #[should_panic(expected = "for more than 5 s")]
     fn no_delay_on_a_long_path_fails_a_run() {
         for seed in [540012320, 540013934, 550044060, 550059076, 550061696] {
-            run_seed(seed).unwrap();
+            run_scenario(seed, None, false).unwrap();
         }
     }
 
@@ -137,15 +143,6 @@ mod known_issues {
     #[should_panic(expected = "shows DelayByDegradedRelay")]
     fn data_flows_within_5_seconds_of_a_degradation() {
         assert_absent(KnownIssue::DelayByDegradedRelay, [70001464, 70005274, 70000874, 70003138, 70003028, 70000082]);
-    }
-
-    #[test]
-    #[should_panic(expected = "shows LossAmongThreeRelays")]
-    fn a_degraded_relay_among_three_resets_no_stream() {
-        assert_absent(
-            KnownIssue::LossAmongThreeRelays,
-            [8301698, 82000332, 530016808, 530010130, 530016754, 530051028, 530073606],
-        );
     }
 
     #[test]

@@ -283,7 +283,8 @@ fn relays_cannot_link_a_client_across_restarts() -> TestResult {
         simulation.run_until_closed(seconds(5))?;
         [Fault::Crash(host), Fault::Recover(host)].into_iter().try_for_each(|it| simulation.inject_fault(it))?;
     }
-    assert_eq!(accounts.borrow().len(), 3);
+    // The first client's third process has built a circuit to end the sessions of its second.
+    assert_eq!(accounts.borrow().len(), 4);
     Ok(())
 }
 

@@ -15,10 +15,7 @@ use super::{ACTIVE_HEARTBEAT, Entry, IDLE_HEARTBEAT};
 use crate::{
     Instant,
     client::{Client, TIMEOUT_CHECK_INTERVAL},
-    endpoint::{
-        expiry::{REDIAL_ROUND_TRIPS, RESUME_TIMEOUT},
-        timeouts::{DIAL_TIMEOUT, UNKNOWN_RTT},
-    },
+    endpoint::timeouts::{DIAL_TIMEOUT, REDIAL_ROUND_TRIPS, RESUME_TIMEOUT, UNKNOWN_RTT},
     gossip::MAX_GOSSIP_SIZE,
     link::{Dial, LinkHealth, LinkId, LinkOptions, credit::CreditPolicy},
     wire::CloseReason,
@@ -42,6 +39,8 @@ const MAX_RESPONSIVE_COUNT: usize = 4;
 const MAX_ENTRY_COUNT: usize = 8;
 /// A link that was dialed for a session gets this long to receive its circuit.
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(3);
+/// A silent link may revive until its relay gives it up, which is after this time by default.
+const SILENT_LINK_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Client {
     /// Keeps one link, or two while there are sessions. Returns when to check again.
@@ -129,8 +128,8 @@ impl Client {
         self.poll_timer.get_next_time(now)
     }
 
-    /// Counts the overdue dials that `MAX_CONCURRENT_DIALS` does not apply to. If the entry relays have failed, connectors
-    /// hold the streams only for `RESUME_TIMEOUT`, which ends before a dial to another failed relay is stale.
+    /// Counts the overdue dials that `MAX_CONCURRENT_DIALS` does not apply to. If the entry relays have failed, the
+    /// failover is due within `RESUME_TIMEOUT`, which ends before a dial to another failed relay is stale.
     fn count_exempt_dials(&self, now: Instant) -> usize {
         let lost = self.links.iter().filter(|&(id, _)| self.is_link_lost(now, id));
         if lost.map(|(_, link)| link.get_ping_age(now)).all(|silence| silence >= RESUME_TIMEOUT)
@@ -351,13 +350,13 @@ impl Client {
         let options = LinkOptions {
             credit: CreditPolicy::for_endpoint(),
             heartbeat_interval: IDLE_HEARTBEAT,
-            silence_grace: self.config.roaming_timeout.max(Duration::from_secs(1)),
+            silence_grace: SILENT_LINK_TIMEOUT,
             max_gossip_size: MAX_GOSSIP_SIZE,
             tuning: self.config.tuning,
         };
         // A relay that needs much longer is raced by another.
         // One whose neighbors have all just closed their links has probably restarted with them, and has a queue.
-        // The next dial and its build must still fit in the connector's hold.
+        // The next dial and its build must still fit in a failover.
         let restart_delay = if self.may_relays_have_restarted(now) {
             RESTART_DIAL_STAGGER.saturating_sub(REDIAL_ROUND_TRIPS * self.entries.last_rtt)
         } else {
@@ -374,7 +373,6 @@ impl Client {
             is_superseded: false,
             is_requested: false,
             is_late: false,
-            isolated_since: None,
             used_at: now,
             redialed_at: Instant::ZERO,
             build_failed_at: Instant::ZERO,

@@ -4,7 +4,6 @@
 //! failed relay from a failed access network: in the second case all links go silent.
 
 mod dialing;
-mod evidence;
 mod queries;
 
 use std::{
@@ -17,7 +16,6 @@ use weir_directory::{
     path::{PathCost, PathModel},
 };
 
-use self::evidence::RelayReports;
 use super::{
     Client,
     refusals::{REFUSAL_QUORUM, Refusals},
@@ -26,8 +24,7 @@ use crate::{
     Instant,
     endpoint::{
         CircuitKey,
-        expiry::RESUME_TIMEOUT,
-        timeouts::{DIAL_TIMEOUT, UNKNOWN_RTT},
+        timeouts::{DIAL_TIMEOUT, RESUME_TIMEOUT, UNKNOWN_RTT},
     },
     link::{Link, LinkHealth, LinkId},
     time::Backoff,
@@ -64,16 +61,8 @@ pub(super) struct Entries {
     last_rtt: Duration,
     /// How long the last successful dial took.
     last_dial_time: Duration,
-    reports: RelayReports,
-    /// The last evidence that this client's own network was at fault.
-    pub offline_at: Instant,
     /// When this client last had links, and all were silent.
     silent_at: Instant,
-    /// When a new connection last showed a fault of this client's own network.
-    reconnected_at: Instant,
-    /// The relay that last answered a new connection after only its own had failed, and when. That is such evidence too,
-    /// unless the relay turns out to lose its other links as well.
-    reconnection: Option<(Name, Instant)>,
     /// The relays whose connections have recently failed, and when.
     closed_links: Vec<(Name, Instant)>,
     pub refusals: Refusals,
@@ -92,8 +81,6 @@ struct Entry {
     is_requested: bool,
     /// The other links have been pinged because this one's reply is late.
     is_late: bool,
-    /// Since when this link has been late while another one answers.
-    isolated_since: Option<Instant>,
     /// When the link connected, until it has had a circuit.
     used_at: Instant,
     /// When another connection to the same relay was last dialed.
@@ -111,10 +98,6 @@ impl Entries {
         self.list.iter_mut().for_each(|entry| entry.is_superseded = true);
         self.backoffs.clear();
         self.refusals = Refusals::default();
-    }
-
-    fn get_offline_time(&self) -> Instant {
-        self.reconnection.as_ref().map_or(self.offline_at, |(_, time)| self.offline_at.max(*time))
     }
 
     fn find(&self, link: LinkId) -> Option<&Entry> {
@@ -195,14 +178,9 @@ impl Client {
         self.entries.failed_dial_count >= REFUSAL_QUORUM
     }
 
-    /// Returns the last time at which this client's own network was at fault, as far as it can tell.
-    pub(super) fn get_offline_time(&self, now: Instant) -> Instant {
-        let is_heard = self.links.iter().any(|(_, link)| link.get_health(now) == LinkHealth::Responsive);
-        if is_heard || self.entries.refusals.explains_disconnection(now) {
-            self.entries.get_offline_time()
-        } else {
-            now
-        }
+    /// Returns when this client was last suspended, or had links of which all were silent.
+    pub(super) fn get_last_silence(&self) -> Instant {
+        self.entries.silent_at.max(self.resumed_at)
     }
 
     /// Why the network refuses this client's credential, once enough nodes agree. An admitted link clears it.
@@ -306,7 +284,7 @@ impl Client {
             // The loss of a subflow that the session has just left is still a break.
             let subflows =
                 session.preferred().into_iter().chain(session.subflows.iter().filter(|it| !it.is_released()));
-            let builds = self.sessions[key].builds.iter().copied().filter(|_| session.outage.is_some());
+            let builds = self.sessions[key].builds.iter().copied().filter(|_| session.outage().is_some());
             for circuit in subflows.map(|it| it.circuit).chain(builds) {
                 let link = self.circuits[circuit].link;
                 active_links.extend(Some(link).filter(|link| !active_links.contains(link)));
@@ -335,7 +313,6 @@ impl Client {
             let is_late = self.links.get(entry.link).is_some_and(|link| link.is_overdue(now));
             has_become_late |= !std::mem::replace(&mut entry.is_late, is_late) && is_late;
         }
-        self.compare_entries(now);
         if has_become_late {
             self.check_all_links(now);
             self.request_tick();
@@ -352,67 +329,20 @@ impl Client {
         links.map(Link::overdue_at).min().unwrap_or(Instant::NEVER)
     }
 
-    /// Two things show a fault of this client's own network: a relay whose connection failed answers a new one, and
-    /// no other relay has lost it, or no relay could be heard until a dial that took too long.
     pub(super) fn handle_entry_connected(&mut self, now: Instant, id: LinkId) {
         let Some(link) = self.links.get(id) else { return };
-        let (name, others) = (&link.peer().name, self.entries.list.iter().filter(|entry| entry.link != id));
+        let name = &link.peer().name;
         self.entries.closed_links.retain(|(_, closed_at)| now - *closed_at < RESUME_TIMEOUT);
-        let is_late = |entry: &&Entry| self.get_health(now, entry.link) >= LinkHealth::Late;
-        let late_links = others.clone().filter(is_late).filter_map(|entry| self.links.get(entry.link));
-        let closed_times = self.entries.closed_links.iter().filter(|(closed, _)| closed == name).map(|it| it.1);
-        let late_times = late_links.clone().filter(|it| it.peer().name == *name).map(|it| now - it.get_ping_age(now));
-        // Only the first new connection after a failure dates the return of the network.
-        let is_known = |time: Instant| {
-            time <= self.entries.reconnected_at
-                && others.clone().any(|entry| self.get_health(now, entry.link) == LinkHealth::Responsive)
-        };
-        let is_reconnection =
-            closed_times.chain(late_times).any(|time| !is_known(time) && !self.has_surviving_link(now, id, time));
-        let was_offline = others.clone().all(|entry| self.get_health(now, entry.link) != LinkHealth::Responsive)
-            && (now - link.created_at() > self.get_dial_time() + Duration::from_millis(500)
-                || late_links.clone().any(|it| it.get_ping_age(now) > RESUME_TIMEOUT)
-                || self.have_dials_failed());
-        // One degraded relay does not explain the failure of a link to another.
-        let closed_relays = self.entries.closed_links.iter().map(|(relay, _)| relay);
-        let has_other_failure = late_links.map(|it| &it.peer().name).chain(closed_relays).any(|relay| relay != name);
-        if was_offline || (is_reconnection && has_other_failure) {
-            self.entries.offline_at = now;
-        } else if is_reconnection
-            && !self.select_failed_links(now).any(|(reporter, relay)| reporter.is_some() && relay == name)
-            && let Some((other, time)) = self.entries.reconnection.replace((name.clone(), now))
-            && other != *name
-        {
-            self.entries.offline_at = self.entries.offline_at.max(time);
-        }
-        if was_offline || is_reconnection {
-            self.entries.reconnected_at = now;
-        }
         let rtt = Some(self.entries.last_rtt).filter(|rtt| !rtt.is_zero()).unwrap_or_else(|| self.get_relay_rtt(name));
         // A dial that has waited out an outage or a sleep says nothing about the relay's load.
-        if link.created_at() > self.entries.silent_at.max(self.resumed_at) {
+        if link.created_at() > self.get_last_silence() {
             self.overload.record_delay(now, now - (link.created_at() + 4 * rtt), &mut self.rng);
         }
         self.entries.last_dial_time = now - link.created_at();
         self.entries.find_mut(id).into_iter().for_each(|entry| entry.used_at = now);
-        self.record_relay_answer(name.clone(), link.created_at());
     }
 
-    /// Whether a link other than `id` was open well before `failed_at` and still works, so that the fault was a relay's.
-    fn has_surviving_link(&self, now: Instant, id: LinkId, failed_at: Instant) -> bool {
-        self.links.iter().any(|(other, link)| {
-            other != id
-                && link.get_health(now) == LinkHealth::Responsive
-                && link.created_at() + 2 * link.rtt() + ACTIVE_HEARTBEAT < failed_at
-                && link.last_received_at() > failed_at + link.rtt() / 2
-        })
-    }
-
-    /// The link may have been silent because this client's own network was down.
     pub(super) fn handle_entry_revived(&mut self, now: Instant, id: LinkId) {
-        if self.links.iter().all(|(other, link)| other == id || link.get_health(now) != LinkHealth::Responsive) {
-            self.entries.offline_at = now;
-        }
         let circuits: Vec<_> = self.links.get(id).into_iter().flat_map(Link::circuits).collect();
         for circuit in circuits {
             let session = self.circuits.get(circuit).and_then(|state| self.engine.sessions.get(state.session));
@@ -454,10 +384,6 @@ impl Client {
             self.record_unfinished_dial(name, now - link.created_at());
         }
         if reason == CloseReason::Idle && !is_remote {
-            // A stale dial has been canceled. Its replacement may connect too quickly to show the outage.
-            if !link.is_connected() && !self.is_online() {
-                self.entries.offline_at = now;
-            }
             return;
         }
         if link.is_connected() {
@@ -474,10 +400,6 @@ impl Client {
         if link.is_welcomed() && matches!(reason, CloseReason::ConnectionLost | CloseReason::Silent) {
             self.entries.closed_links.retain(|(closed, _)| closed != name);
             self.entries.closed_links.push((name.clone(), now));
-            // Relays that restart together report each other first.
-            if self.links.iter().all(|(_, link)| !link.is_welcomed()) {
-                self.entries.reports = RelayReports::default();
-            }
         }
         // Without streams to hold, an offline client has no reason to retry quickly.
         let longest = Duration::from_secs(if self.sessions.is_empty() { 30 } else { 2 });

@@ -138,7 +138,14 @@ impl Client {
         self.remove_former_attachments(id, &gossip);
         insert_statuses(&mut self.statuses, &self.directory, &mut gossip, now);
         self.apply_directory(now);
-        self.record_unreachable_relays(now, id, &gossip.unreachable_relays);
+        let sites = self.entries.find(id).and_then(|entry| Some(entry.sent_query.as_ref()?.0.clone()));
+        self.record_observations(
+            now,
+            id,
+            &sites.unwrap_or_default(),
+            gossip.relay_shortage,
+            &gossip.unreachable_relays,
+        );
         for name in &gossip.unreachable_relays {
             // This client has its own evidence about its entry relays.
             if self.directory.get_node(name.as_str()).is_some() && !self.entries.contains_relay(name) {

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use super::{
-    Session, SessionEvent, Subflow, SubflowState,
-    expiry::{Outage, RESUME_TIMEOUT, estimate_failure_time},
-};
+use super::{Session, SessionEvent, Subflow, SubflowState, lifecycle::Outage};
 use crate::{
     Instant,
-    endpoint::{CircuitKey, Engine, SessionKey},
+    endpoint::{
+        CircuitKey, Engine, SessionKey,
+        timeouts::{MAX_DETECTION_DELAY, MIN_DETECTION_DELAY, RESUME_TIMEOUT},
+    },
+    time::to_u32,
     wire::{Break, Reason, Signal, Teardown},
 };
 
@@ -19,6 +20,12 @@ pub(crate) const IDLE_SPREAD: Duration = Duration::from_millis(900);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Session {
+    /// Returns the cause for a `Notice::ClientSilent`. The entry relay's heartbeat takes longer on a long path.
+    pub fn describe_client_silence(&self) -> Teardown {
+        let silence_ms = to_u32((MAX_DETECTION_DELAY + self.rtt()).as_millis());
+        Teardown { silence_ms, ..Teardown::new(Reason::ClientLinkSilent) }
+    }
+
     /// Both ends have left the subflow of `circuit` while it worked, so its loss no longer interrupts a stream.
     pub fn finish_move(&mut self, circuit: CircuitKey) {
         let left = self.subflows.iter_mut().filter(|subflow| subflow.circuit == circuit);
@@ -28,8 +35,14 @@ impl Session {
 
 impl Engine {
     /// Handles evidence that the subflow of `circuit` does not work. It is a break if the subflow carried the session.
-    /// If it still does, the session is held for `hold` from the failure.
-    pub(crate) fn report_failure(&mut self, now: Instant, circuit: CircuitKey, cause: &Teardown, hold: Duration) {
+    /// The silence in `cause` dates the failure, up to `max_silence` and as far as no later message has had a reply.
+    pub(crate) fn report_failure(
+        &mut self,
+        now: Instant,
+        circuit: CircuitKey,
+        cause: &Teardown,
+        max_silence: Duration,
+    ) {
         let Some(key) = self.circuits.get(circuit).and_then(|circuit| circuit.session) else { return };
         let session = &mut self.sessions[key];
         let Some(index) = session.find_index(circuit) else { return };
@@ -47,9 +60,8 @@ impl Engine {
         }
         let SubflowState::Suspect(noticed_at) = subflow.state else { unreachable!("it has just been marked") };
         let is_reported = std::mem::replace(&mut subflow.is_reported, true);
-        let failed_at = estimate_failure_time(now, cause.silence(), subflow.answered_at);
-        if let Some(outage) = &mut session.outage {
-            outage.hold = outage.hold.max(hold);
+        let failed_at = (now - cause.silence().clamp(MIN_DETECTION_DELAY, max_silence)).max(subflow.answered_at);
+        if session.outage().is_some() {
             return;
         }
         let stream_limit = match left {
@@ -69,25 +81,14 @@ impl Engine {
         let has_path =
             !is_carrier || session.subflows.iter().any(|it| !it.is_suspect() && it.answered_at >= noticed_at);
         if !has_path {
-            let (cause, path_expected_at) = (cause.clone(), Instant::ZERO);
-            session.outage = Some(Outage {
-                cause,
-                failed_at,
-                noticed_at,
-                reported_at: now,
-                hold,
-                path_expected_at,
-                is_abandoned: false,
-                return_deadline: Instant::NEVER,
-            });
+            let answered_at = session.subflows.iter().map(|it| it.answered_at).max().unwrap_or_default();
+            session.state.start_outage(Outage { cause: cause.clone(), failed_at, noticed_at, answered_at });
         }
         let needs_report = !is_reported && !session.streams.is_empty();
         if needs_report {
             session.last_break = (session.last_break.0.saturating_add(1), stream_limit);
             let report = Break { number: session.last_break.0, subflow: id, stream_limit, cause: cause.clone() };
             session.push_report(&Signal::Break(Box::new(report)));
-        }
-        if needs_report {
             self.report_streams(now, key, 0..stream_limit, cause, has_path);
         }
         self.schedule_flush(now, key, failed_at);
@@ -126,7 +127,7 @@ impl Engine {
             let first_index = if report.number == number { reported_limit } else { 0 };
             session.last_break = (report.number, report.stream_limit.max(first_index));
             // A client whose uplink is down still hears this, so only a reply ends its outage.
-            let has_path = session.outage.is_none() || !self.is_client;
+            let has_path = session.outage().is_none() || !self.is_client;
             session.flush_at = match has_path {
                 false => now,
                 true if self.is_client => session.flush_at,
@@ -160,14 +161,21 @@ impl Engine {
     }
 
     pub(crate) fn end_outage(&mut self, now: Instant, key: SessionKey) {
-        if let Some(outage) = self.sessions[key].outage.take() {
+        let was_suspended = self.sessions[key].is_parked() && !self.is_client;
+        if let Some(outage) = self.sessions[key].state.activate() {
             // Those that failed with the first are part of the same break.
             for subflow in &mut self.sessions[key].subflows {
                 let is_unproven =
                     self.is_client && subflow.is_awaiting_reply() && subflow.answered_at < outage.noticed_at;
                 subflow.is_reported |= subflow.is_suspect() || (is_unproven && subflow.answered_at != Instant::ZERO);
             }
-            self.get_stream_keys(key).into_iter().for_each(|stream| self.resume_stream(now, stream));
+            for stream in self.get_stream_keys(key) {
+                self.resume_stream(now, stream);
+                if was_suspended {
+                    self.signal_ready(stream);
+                    self.schedule_stream(now, stream);
+                }
+            }
             if self.is_client {
                 self.session_events.push_back((key, SessionEvent::Recovered));
             }
@@ -181,7 +189,7 @@ impl Engine {
             (session.is_peer_hedging, session.has_hedge_won) = (false, false);
         }
         session.subflows.retain(|subflow| subflow.circuit != circuit);
-        if session.outage.is_some() && session.flush_at == Instant::NEVER {
+        if session.outage().is_some() && session.flush_at == Instant::NEVER {
             session.request_progress(true);
         }
         self.schedule_session(now, key);

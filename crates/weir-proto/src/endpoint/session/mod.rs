@@ -7,7 +7,7 @@
 mod breaks;
 mod channel;
 mod control;
-pub(crate) mod expiry;
+mod lifecycle;
 mod path_load;
 mod receive;
 mod stall;
@@ -28,7 +28,7 @@ pub(super) use self::channel::ChannelSender;
 use self::{
     channel::ChannelReceiver,
     control::{CONTROL_RESERVE_SIZE, DeferredSignals},
-    expiry::Outage,
+    lifecycle::SessionState,
     path_load::AckHold,
     stall::StallDetector,
     throughput::ThroughputMeter,
@@ -45,7 +45,7 @@ use super::{
 use crate::{
     Instant, TokenBucket,
     scheduler::Scheduler,
-    wire::{Lane, Outcome, Reason, Routing},
+    wire::{Lane, Lease, Outcome, Reason, Routing},
 };
 
 /// What a session's streams may send together on the interactive lane, keystrokes aside.
@@ -107,7 +107,9 @@ pub(crate) struct Session {
     /// In the order of `routing`, followed by those that it does not name.
     pub subflows: Vec<Subflow>,
     pub routing: Routing,
-    pub outage: Option<Outage>,
+    pub state: SessionState,
+    /// For a stream that has none of its own yet. The connector decides it.
+    pub lease: Lease,
     pub account: MemoryAccount,
     pub(super) interactive_allowance: TokenBucket,
     memory: Holding,
@@ -123,6 +125,8 @@ pub(crate) struct Session {
     stream_end: u64,
     /// The end of its last signal of any kind from a stream.
     signal_end: u64,
+    /// The end of its last `End`.
+    last_end_offset: u64,
     deferred: DeferredSignals,
     is_routing_pending: bool,
     /// The end of the last `Routing` in the interactive channel.
@@ -195,10 +199,9 @@ impl Session {
         !self.is_acknowledged((Lane::Interactive, self.stream_end.max(self.answer_end)))
     }
 
-    /// Whether a `Destroy` could overtake a stream's last signal. An answer asks for no acknowledgement, so it counts
-    /// as delivered after a round trip.
-    pub(crate) fn has_signals_in_transit(&self, now: Instant) -> bool {
-        self.has_unacknowledged_stream_signals() && now - self.used_at <= self.rtt()
+    /// Whether the far end may still hold a stream that has ended here.
+    pub(crate) fn has_unacknowledged_end(&self) -> bool {
+        !self.is_acknowledged((Lane::Interactive, self.last_end_offset))
     }
 
     pub fn is_routing_acknowledged(&self) -> bool {
@@ -301,7 +304,8 @@ impl Engine {
             next_stream_index: 0,
             subflows: Vec::new(),
             routing: Routing::default(),
-            outage: None,
+            state: SessionState::Connecting,
+            lease: Lease::DEFAULT,
             memory: account.create_holding(Lane::ALL.len() * MIN_LOG_SIZE + CONTROL_RESERVE_SIZE)?,
             account,
             interactive_allowance: TokenBucket::new(INTERACTIVE_RATE, 2.0 * INTERACTIVE_BURST as f64),
@@ -311,6 +315,7 @@ impl Engine {
             answer_end: 0,
             stream_end: 0,
             signal_end: 0,
+            last_end_offset: 0,
             deferred: DeferredSignals::default(),
             is_routing_pending: false,
             routing_end: 0,
@@ -438,7 +443,7 @@ impl Engine {
         if self.is_client {
             self.events.push_back(StreamEvent::Opened(key));
         } else {
-            stream.pending.urgent_ack = true;
+            (stream.pending.urgent_ack, stream.pending.lease) = (true, true);
         }
         self.signal_ready(key);
         self.schedule_stream(now, key);

@@ -173,7 +173,7 @@ impl Engine {
         if self.is_client {
             self.session_events.extend(events.into_iter().flatten().map(|event| (key, event)));
         }
-        if sample.is_some() && session.outage.as_ref().is_some_and(|outage| answered_at >= outage.noticed_at) {
+        if sample.is_some() && session.outage().is_some_and(|outage| answered_at >= outage.noticed_at) {
             self.end_outage(now, key);
         }
         self.schedule_session(now, key);

@@ -45,7 +45,7 @@ impl Session {
     fn select_carrier(&self, lane: Lane) -> Option<usize> {
         let preferred = self.preferred()?;
         // A client that is silent on one link is probably away, and repeated data would only fill other relays' queues.
-        if self.outage.as_ref().is_some_and(|outage| outage.cause.reason == Reason::ClientLinkSilent) {
+        if self.outage().is_some_and(|outage| outage.cause.reason == Reason::ClientLinkSilent) {
             return self.channels[lane as usize].carrier.and_then(|circuit| self.find_index(circuit));
         }
         let answered_after = match preferred.state {
@@ -89,7 +89,7 @@ impl Session {
     pub(in crate::endpoint) fn find_unbounded_wait(&self) -> Option<&'static str> {
         let [interactive, paced @ ..] = &self.channels;
         let needs_reply = self.urgent_end > interactive.sender.acknowledged();
-        // A session without subflows expires.
+        // A lease bounds the wait of a session without subflows.
         let expects_reply = self.subflows.is_empty()
             || self.flush_at != Instant::NEVER
             || self.subflows.iter().any(|it| it.is_awaiting_reply() || it.is_due || it.copy_at != Instant::NEVER);

@@ -138,9 +138,11 @@ impl Engine {
         {
             let Some(stream) = self.streams.get_mut(stream_key).filter(|it| it.session == Some(key)) else { continue };
             let sender = &mut session.channels[INTERACTIVE].sender;
+            let has_end = stream.pending.end;
             let is_urgent =
                 stream.write_control(now, rtt, sender) | stream.write_data(Lane::Interactive, sender, max_end);
             session.signal_end = sender.end();
+            session.last_end_offset = if has_end { sender.end() } else { session.last_end_offset };
             if is_urgent {
                 session.stream_end = if is_answer { session.stream_end } else { sender.end() };
                 *(if is_answer { &mut session.answer_end } else { &mut session.urgent_end }) = sender.end();

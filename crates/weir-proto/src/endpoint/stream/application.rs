@@ -30,10 +30,16 @@ impl Engine {
     /// Returns how many bytes the next [`Self::write_stream`] may take, and reserves memory for them. After 0, a
     /// `Ready` event tells when to ask again.
     pub fn reserve_send_capacity(&mut self, key: StreamKey) -> usize {
+        let is_suspended = self.streams.get(key).is_some_and(|stream| self.is_stream_suspended(stream));
         let Some(stream) = self.get_attached_stream(key).filter(|stream| !stream.send.is_finished()) else { return 0 };
         let max_unsent = stream.get_max_unsent();
         let room = if stream.send.unsent() > max_unsent / 2 { 0 } else { max_unsent - stream.send.unsent() };
         let mut capacity = stream.send.credit().min(room);
+        if is_suspended {
+            // Only the floor is filled. Read together afterwards, a few echoes would count as bulk data.
+            let unconfirmed_size = usize::try_from(stream.send.end() - stream.send.confirmed_offset());
+            capacity = capacity.min(MIN_SEND_BUFFER.saturating_sub(unconfirmed_size.unwrap_or(usize::MAX)));
+        }
         if !stream.memory.try_resize(stream.get_needed_bytes(0, capacity)) {
             capacity = capacity.min(MIN_SEND_BUFFER.max(stream.send.capacity()).saturating_sub(stream.send.retained()));
         }

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Instant, TokenBucket,
     window::WindowEstimator,
-    wire::{Lane, Outcome, Reason, Teardown},
+    wire::{Lane, Lease, Outcome, Reason, Teardown},
 };
 
 const MIN_SEND_BUFFER: usize = 4 << 10;
@@ -57,6 +57,7 @@ pub(crate) struct Pending {
     /// The `total` of a `Returned`.
     pub returned: Option<u64>,
     pub flush: bool,
+    pub lease: bool,
     pub end: bool,
 }
 
@@ -78,6 +79,8 @@ pub(crate) struct Stream {
     pub send: SendHalf,
     pub receive: ReceiveHalf,
     pub pending: Pending,
+    /// Replaces the session's. A client has it from its directory until the connector's arrives.
+    pub lease: Option<Lease>,
     /// Why the stream is interrupted.
     pub interruption: Option<Box<Teardown>>,
     /// Connector only: when the stream is refused unless it has opened.
@@ -235,6 +238,7 @@ impl Engine {
             send: SendHalf::default(),
             receive: ReceiveHalf::default(),
             pending: Pending::default(),
+            lease: None,
             interruption: None,
             deadline: None,
             is_aborting: false,

@@ -46,6 +46,9 @@ impl Stream {
         }
         let confirmed = self.receive.confirmed();
         if self.phase == Phase::Open {
+            if let Some(lease) = self.lease.filter(|_| std::mem::take(&mut self.pending.lease)) {
+                sender.push_signal(&Signal::Lease { stream, lease });
+            }
             if self.pending.ack || self.pending.urgent_ack || confirmed != self.acknowledged {
                 sender.push_signal(&Signal::Ack { stream, confirmed, granted: self.grant_credit(now, rtt) });
                 is_urgent |= std::mem::take(&mut self.pending.urgent_ack);
@@ -99,6 +102,7 @@ impl Engine {
         | Signal::Fin { stream: index, .. }
         | Signal::End { stream: index, .. }
         | Signal::Flush { stream: index }
+        | Signal::Lease { stream: index, .. }
         | Signal::Reclaim { stream: index, .. }
         | Signal::Returned { stream: index, .. }) = signal
         else {
@@ -150,6 +154,8 @@ impl Engine {
                 stream.ack_at = now;
                 self.advance_stream(now, key);
             }
+            Signal::Lease { lease, .. } if self.is_client => stream.lease = Some(lease),
+            Signal::Lease { .. } => return Err(Violation::UnexpectedMessage),
             Signal::Reclaim { keep, .. } => {
                 stream.pending.returned = Some(stream.send.return_credit(keep.max(stream.read_capacity as u64)));
                 self.enqueue_stream(now, key);

@@ -24,8 +24,11 @@ impl Engine {
     }
 
     pub(in crate::endpoint) fn handle_stream_timeout(&mut self, now: Instant, key: StreamKey) {
+        self.streams[key].queued_deadline = Instant::NEVER;
+        if self.is_stream_suspended(&self.streams[key]) {
+            return;
+        }
         let stream = &mut self.streams[key];
-        stream.queued_deadline = Instant::NEVER;
         if let Some((_, reason)) = stream.deadline.filter(|(deadline, _)| now >= *deadline) {
             return self.end_stream(now, key, Outcome::Refused(reason));
         }

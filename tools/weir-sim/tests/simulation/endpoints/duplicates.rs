@@ -14,14 +14,13 @@ enum SessionLoss {
     Restart,
 }
 
-/// Cuts the client off at each 4 ms from the start of its first build until after the service's answer. The client holds
-/// its session for longer than the connector does, as one does whose clock stops during a suspension.
+/// Cuts the client off at each 4 ms from the start of its first build until after the service's answer. The client
+/// sleeps through the end of its lease, and learns from the connector that the session has ended.
 fn run_outages_during_open(loss: SessionLoss) -> TestResult {
     let mut unanswered_count = 0;
     for (cut_ms, changes_address) in (0..120).step_by(4).flat_map(|it| [(it, false), (it, true)]) {
         let mut topology = create_topology(3);
-        (topology.connector_config.roaming_timeout, topology.client_config.roaming_timeout) =
-            (seconds(1), seconds(600));
+        topology.connector_config.roaming_timeout = Some(seconds(15));
         let raw_host = topology.add_client(0, AccessLink::BROADBAND);
         let (mut simulation, client) = start_simulation(topology, cut_ms)?;
         simulation.expectation = Expectation::Safety;
@@ -31,6 +30,7 @@ fn run_outages_during_open(loss: SessionLoss) -> TestResult {
         let handle = simulation.add_stream(StreamPlan { is_optimistic: true, ..plan });
         simulation.run_for(millis(cut_ms))?;
         simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+        simulation.schedule_fault(millis(200), Fault::Pause(client));
         if loss == SessionLoss::Restart {
             simulation.schedule_fault(seconds(1), Fault::Crash(connector));
             simulation.schedule_fault(seconds(2), Fault::Recover(connector));
@@ -51,9 +51,12 @@ fn run_outages_during_open(loss: SessionLoss) -> TestResult {
         }
         simulation.inject_fault(Fault::Recover(client))?;
         simulation.run_until_closed(seconds(40))?;
-        // A refusal would tell the application that it may send the request again.
+        // A refusal would tell the application that it may send the request again. A relay may still have the answer.
         let outcome = simulation.get_stream(handle).client.as_ref().unwrap().outcome;
-        assert!(!is_unanswered || matches!(outcome, Some(Outcome::Reset(_))), "{outcome:?} with cut_ms = {cut_ms}");
+        assert!(
+            !is_unanswered || matches!(outcome, Some(Outcome::Reset(_) | Outcome::Complete)),
+            "{outcome:?} with cut_ms = {cut_ms}"
+        );
         unanswered_count += usize::from(is_unanswered && outcome == Some(Outcome::Reset(Reason::StreamUnknown)));
     }
     assert!(unanswered_count > 0, "no client returned with a delivered request that was still unanswered");

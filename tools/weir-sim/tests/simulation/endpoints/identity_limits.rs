@@ -38,7 +38,7 @@ fn replayed_handshakes_use_none_of_an_identitys_circuits_or_subflows() -> TestRe
 fn half_built_circuits_count_for_no_identity_and_expire() -> TestResult {
     let mut topology = create_topology(3);
     (topology.connector_config.max_circuits_per_identity, topology.connector_config.roaming_timeout) =
-        (CIRCUIT_LIMIT, seconds(5));
+        (CIRCUIT_LIMIT, Some(seconds(5)));
     let (mut simulation, client) = start_simulation(topology, 1)?;
     let mut peer = RawClient::connect_as_host(&mut simulation, client);
     let circuits: Vec<_> = (0..4 * CIRCUIT_LIMIT).map(|_| peer.build_full_circuit(&mut simulation).unwrap()).collect();
@@ -107,7 +107,7 @@ fn the_circuits_of_an_old_address_do_not_hold_a_killed_clients_streams() -> Test
     for (interval, delay) in
         [millis(200), seconds(3600)].into_iter().flat_map(|it| [6, 7, 8, 9, 10, 12, 30].map(|delay| (it, delay)))
     {
-        let (mut simulation, client) = start_simulation(create_topology(6), delay)?;
+        let (mut simulation, client) = start_simulation(create_strict_topology(6), delay)?;
         let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, interval, 1000));
         simulation.schedule_fault(seconds(5), Fault::ChangeAddress(client));
         simulation.schedule_fault(seconds(5 + delay), Fault::Crash(client));
@@ -291,10 +291,9 @@ fn a_stream_opens_after_an_outage_whatever_the_age_of_the_pending_dials() -> Tes
     Ok(())
 }
 
-/// About one seed in eight shows interface-38.
 #[test]
-fn a_session_that_is_removed_at_the_circuit_limit_has_delivered_its_last_signals() {
-    assert_failure_count(0..12, 4, "Some(Some(Complete))", |seed| {
+fn a_session_that_is_removed_at_the_circuit_limit_has_delivered_its_last_signals() -> TestResult {
+    for seed in 0..24 {
         let mut topology = create_topology(6);
         topology.client_config = Default::default();
         topology.connector_config.max_circuits_per_identity = 64;
@@ -318,6 +317,6 @@ fn a_session_that_is_removed_at_the_circuit_limit_has_delivered_its_last_signals
         }
         simulation.run_until_closed(seconds(20))?;
         assert_all_complete(&simulation, seed);
-        Ok(())
-    });
+    }
+    Ok(())
 }

@@ -269,10 +269,10 @@ fn run_random_session(
     (MAX_STEP_COUNT, read_bytes)
 }
 
-/// Runs the endpoint without its links for longer than the roaming timeout.
+/// Runs the endpoint without its links for longer than the default lease.
 fn run_without_links<N: Node>(node: &mut N, start: Instant, drop_events: impl Fn(&mut N)) {
-    for step in 0..480 {
-        while node.advance(start + millis(250 * step)) {}
+    for elapsed in (0..480).map(|step| millis(250 * step)).chain((12..100).map(|step| seconds(10 * step))) {
+        while node.advance(start + elapsed) {}
         while node.links().poll_action().is_some() {}
         drop_events(node);
     }

@@ -30,7 +30,7 @@ fn data_arrives_although_the_reset_precedes_the_open() -> TestResult {
 /// The connector has every byte and both FINs confirmed. The client cannot learn that.
 #[test]
 fn only_the_end_that_lacks_the_last_confirmation_reports_a_reset() -> TestResult {
-    let (mut simulation, client) = start_simulation(create_topology(6), 1)?;
+    let (mut simulation, client) = start_simulation(create_strict_topology(6), 1)?;
     let request = Source::Periodic { size: 100, interval: seconds(2), count: 2 };
     let handle = simulation.add_stream(StreamPlan::new(client, 0, request, Source::Bytes(100)));
     run_until(&mut simulation, seconds(9), |it| it.get_stream(handle).ends().any(|end| end.sent_bytes == 200))?;
@@ -39,10 +39,7 @@ fn only_the_end_that_lacks_the_last_confirmation_reports_a_reset() -> TestResult
     let [client, service] =
         [Side::Client, Side::Service].map(|side| simulation.get_stream(handle).get_end(side).unwrap());
     assert_eq!((client.delivered_bytes, service.delivered_bytes), (100, 200));
-    assert_eq!(
-        [client.outcome, service.outcome],
-        [Outcome::Reset(Reason::ConnectorLinkLost), Outcome::Complete].map(Some)
-    );
+    assert_eq!([client.outcome, service.outcome], [Outcome::Reset(Reason::LeaseExpired), Outcome::Complete].map(Some));
     assert_eq!(client.reports.last().unwrap().1.confirmed_offset, 100);
     Ok(())
 }

@@ -359,7 +359,7 @@ fn assert_reset_among_three_relays(
     get_steps: fn(HostId, HostId, HostId) -> [(u64, Fault); 3],
 ) -> TestResult {
     for seed in 0..12 {
-        let (mut simulation, client) = start_simulation(create_topology(3), seed)?;
+        let (mut simulation, client) = start_simulation(create_strict_topology(3), seed)?;
         simulation.expectation = Expectation::Safety;
         let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(250), 400));
         simulation.run_for(seconds(5) + millis(37 * seed))?;
@@ -388,15 +388,11 @@ fn a_connector_that_hangs_after_a_restart_among_three_relays_is_reset_within_5_s
     })
 }
 
-/// The relay still answers both ends.
+/// The relay still answers both ends, so only the lease ends the streams.
 #[test]
-fn a_relay_among_three_that_reaches_no_other_relay_extends_the_hold_only_up_to_its_limit() -> TestResult {
-    assert_reset_after_relay_partition(seconds(7))
-}
-
-pub fn assert_reset_after_relay_partition(timeout: Duration) -> TestResult {
+fn a_relay_among_three_that_reaches_no_other_relay_resets_within_5_seconds() -> TestResult {
     for seed in 0..12 {
-        let (mut simulation, client) = start_simulation(create_topology(3), seed)?;
+        let (mut simulation, client) = start_simulation(create_strict_topology(3), seed)?;
         simulation.expectation = Expectation::Safety;
         let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(250), 400));
         simulation.run_for(seconds(5) + millis(37 * seed))?;
@@ -405,7 +401,7 @@ pub fn assert_reset_after_relay_partition(timeout: Duration) -> TestResult {
         others.into_iter().try_for_each(|other| simulation.inject_fault(Fault::CutPair(relay, other)))?;
         simulation.run_until_closed(seconds(90))?;
         let delays: Vec<_> = simulation.get_stream(handle).ends().map(|it| it.closed_at.unwrap() - failed_at).collect();
-        assert!(delays.iter().all(|&delay| delay < timeout), "seed {seed}: {delays:?}");
+        assert!(delays.iter().all(|&delay| delay < seconds(5)), "seed {seed}: {delays:?}");
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! Promises that do not hold yet. A test that depends on one seed's timing prints its result instead of asserting it.
 
 use weir_directory::Role;
-use weir_sim::{Expectation, Fault, LinkConfig, LinkLocation, StreamPlan, run_seed};
+use weir_sim::{LinkConfig, LinkLocation, StreamPlan, run_seed};
 
 use crate::support::*;
 
@@ -41,75 +41,4 @@ fn a_degraded_relay_among_three_interrupts_for_at_most_5_seconds() {
     for seed in [42318, 123130] {
         println!("known issue, seed {seed}: {:?}", run_seed(seed).map(|it| it.known_issue_counts));
     }
-}
-
-/// The connector cannot tell this from a partition around the client and its entries, which must reset within 5 s.
-#[test]
-#[should_panic(expected = "the stream was lost")]
-fn a_stream_survives_the_loss_of_both_entries_at_the_start_of_a_sleep() {
-    for seed in 0..6 {
-        let (mut simulation, client) = start_simulation(create_topology(6), seed).unwrap();
-        simulation.expectation = Expectation::Safety;
-        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 400));
-        simulation.run_for(seconds(5)).unwrap();
-        let entries = [0, 1].map(|index| simulation.get_subflow_path(handle, index).unwrap()[0]);
-        entries.into_iter().chain([client]).for_each(|host| simulation.inject_fault(Fault::Pause(host)).unwrap());
-        simulation.schedule_fault(seconds(15), Fault::Recover(client));
-        simulation.run_until_closed(seconds(90)).unwrap();
-        assert!(simulation.get_stream(handle).is_complete(), "seed {seed}: the stream was lost");
-    }
-}
-
-/// The connector cannot tell this from a sleep, which the stream must survive.
-#[test]
-#[should_panic(expected = "the service's connection is open")]
-fn a_service_is_reset_within_5_seconds_if_its_client_dies_without_a_circuit() {
-    for seed in 0..6 {
-        let mut topology = create_topology(6);
-        topology.client_config.standby_circuits = false;
-        let (mut simulation, client) = start_simulation(topology, seed).unwrap();
-        simulation.expectation = Expectation::Safety;
-        let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(100), 400));
-        simulation.run_for(seconds(5)).unwrap();
-        let entry = simulation.get_path(handle).unwrap()[0];
-        [entry, client].into_iter().for_each(|host| simulation.inject_fault(Fault::Crash(host)).unwrap());
-        simulation.run_for(seconds(5)).unwrap();
-        let outcome = simulation.get_stream(handle).service.as_ref().unwrap().outcome;
-        assert!(outcome.is_some(), "seed {seed}: the service's connection is open");
-    }
-}
-
-#[test]
-#[should_panic(expected = "no reset")]
-fn a_link_that_revives_late_postpones_no_reset_for_a_dead_connector() {
-    super::roaming::assert_reset_after_outage(12..46).unwrap();
-}
-
-/// Each link that carries data goes silent, and each new dial succeeds. One session's data stalls the others'
-/// builds. The connector sees nothing after the first teardown, as if the client had died.
-#[test]
-#[should_panic(expected = "streams were lost")]
-fn transfers_among_three_relays_survive_12_seconds_without_large_packets() {
-    let mut lost_seeds = Vec::new();
-    for seed in 0..30 {
-        let (mut simulation, client) = start_simulation(create_topology(3), seed).unwrap();
-        simulation.expectation = Expectation::Safety;
-        let source = weir_sim::Source::Periodic { size: 4000, interval: millis(250), count: 80 };
-        let plan = StreamPlan::new(client, 0, source, source);
-        let handles =
-            [0, 1, 2].map(|isolation_key| simulation.add_stream(StreamPlan { isolation_key, ..plan.clone() }));
-        simulation.run_for(seconds(5) + millis(37 * seed)).unwrap();
-        let relay = simulation.get_path(handles[0]).unwrap()[seed as usize % 3];
-        simulation.inject_fault(Fault::Degrade(relay, weir_sim::Degradation::LargePacketLoss)).unwrap();
-        simulation.schedule_fault(seconds(12), Fault::Recover(relay));
-        simulation.run_until_closed(seconds(90)).unwrap();
-        lost_seeds.extend((!simulation.streams().iter().all(|stream| stream.is_complete())).then_some(seed));
-    }
-    assert!(lost_seeds.is_empty(), "streams were lost on seeds {lost_seeds:?}");
-}
-
-#[test]
-#[should_panic(expected = "seed ")]
-fn a_relay_among_three_that_reaches_no_other_relay_resets_within_5_seconds() {
-    super::degraded::assert_reset_after_relay_partition(seconds(5)).unwrap();
 }

@@ -5,7 +5,9 @@
 mod degraded;
 mod known_issues;
 mod large_update;
+mod leases;
 mod narrowband;
+mod parking;
 mod roaming;
 mod timing;
 mod worldwide;

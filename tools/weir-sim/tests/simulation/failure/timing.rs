@@ -335,7 +335,7 @@ fn a_break_during_a_move_is_reported_at_both_ends_or_at_neither() -> TestResult 
 
 #[test]
 fn a_killed_client_on_a_fast_link_resets_the_service_within_5_seconds() -> TestResult {
-    let (mut simulation, client) = start_client(create_topology(6), AccessLink::BROADBAND, 1)?;
+    let (mut simulation, client) = start_client(create_strict_topology(6), AccessLink::BROADBAND, 1)?;
     let handle = simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(500), 100));
     simulation.schedule_fault(seconds(2), Fault::Crash(client));
     simulation.run_for(seconds(7))?;

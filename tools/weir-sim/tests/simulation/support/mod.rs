@@ -66,6 +66,13 @@ pub fn create_topology(relay_count: usize) -> Topology {
     topology
 }
 
+/// Like [`create_topology`], with `roaming_timeout = "5s"`.
+pub fn create_strict_topology(relay_count: usize) -> Topology {
+    let mut topology = create_topology(relay_count);
+    topology.connector_config.roaming_timeout = Some(seconds(5));
+    topology
+}
+
 /// Returns a network that has finished starting, and its first client.
 pub fn start_simulation(topology: Topology, seed: u64) -> Result<(Simulation, HostId), Failure> {
     if let Some(level) = std::env::var("WEIR_SIM_LOG").ok().and_then(|level| level.parse().ok()) {

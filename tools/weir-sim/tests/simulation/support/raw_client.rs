@@ -145,7 +145,7 @@ impl RawClient {
         let signed_credential = self.identity.signed_credential.clone();
         let session = [self.session_byte; 16];
         self.session_byte = self.session_byte.wrapping_add(1);
-        let introduction = weir_directory::encode(&Introduction { signed_credential, session, subflow: id.0 });
+        let introduction = weir_directory::encode(&Introduction::new(signed_credential, session, id.0));
         for (index, name) in names.iter().enumerate() {
             let hop_index = (index as u8).min(CONNECTOR_HOP_INDEX);
             let key = simulation.enrollment().directory.get_node(name).map_or([9; 32], |(_, keys)| keys.agreement);

@@ -54,7 +54,7 @@ impl ScriptedClients {
         let [client, connector] = [Role::Client, Role::Connector]
             .map(|role| self.enrollment.get_identity(self.topology.select_hosts(role)[0]));
         let (signed_credential, subflow) = (client.signed_credential.clone(), self.circuits.len() as u32);
-        let payload = weir_directory::encode(&Introduction { signed_credential, session: [session_byte; 16], subflow });
+        let payload = weir_directory::encode(&Introduction::new(signed_credential, [session_byte; 16], subflow));
         let (key, remote_key) = (StaticKey::new(client.keys.agreement), connector.credential().keys.agreement);
         let (circuit, hop_index) = (CircuitId(2 * subflow + 2), CONNECTOR_HOP_INDEX);
         let (initiator, handshake) = Initiator::start(hop_index, &key, &remote_key, &payload, &mut self.rng).unwrap();

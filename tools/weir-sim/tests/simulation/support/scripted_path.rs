@@ -186,8 +186,14 @@ impl ScriptedPath {
         let key = StaticKey::new(self.enrollment.get_identity(self.topology.find_host(name).unwrap()).keys.agreement);
         let layers = &mut self.circuits[index].layers;
         let (responder, _) = Responder::start(layers.len() as u8, &key, request, &mut self.rng).unwrap();
-        let (layer, reply) =
-            responder.finish(&weir_directory::encode(&weir_proto::wire::Acceptance { token: 7, ended: None })).unwrap();
+        let (layer, reply) = responder
+            .finish(&weir_directory::encode(&weir_proto::wire::Acceptance {
+                token: 7,
+                ended: None,
+                process: 0,
+                lease: weir_proto::wire::Lease::DEFAULT,
+            }))
+            .unwrap();
         layers.push(layer);
         reply
     }

@@ -1,0 +1,137 @@
+//! Decides the leases of a connector's streams, and holds, parks and ends their sessions.
+
+use weir_directory::Name;
+
+use super::{Connector, ConnectorSession, parking::ParkedSession};
+use crate::{
+    Instant,
+    endpoint::{reset_rule::Observations, timeouts::RECONNECT_TIMEOUT},
+    wire::{EndedSession, Lease, Reason},
+};
+
+impl Connector {
+    /// Lets every session decide again when the relays start to report that too few of them work.
+    pub(super) fn observe_relay_shortage(&mut self, now: Instant) {
+        let since = self.shared.attachments.lock().find_relay_shortage(now);
+        if std::mem::replace(&mut *self.shared.relay_shortage_since.lock(), since).is_none() && since.is_some() {
+            self.use_all_sessions(|session| session.review_at = now);
+        }
+    }
+
+    /// A client of `identity` has said that its process `predecessor` has ended.
+    pub(super) fn supersede_sessions(&mut self, now: Instant, identity: &Name, predecessor: u64) {
+        for handle in self.shared.list_client_sessions(identity) {
+            self.dispatcher.use_session(&handle, |session| session.supersede(now, predecessor));
+        }
+    }
+}
+
+impl ConnectorSession {
+    /// Returns the lease for a stream to `service`, or for the session itself.
+    pub(super) fn select_lease(&self, service: Option<&Name>) -> Lease {
+        let directory = self.shared.get_directory();
+        let timeout = (directory.as_ref().zip(service))
+            .and_then(|(directory, service)| directory.get_service_roaming_timeout(service.as_str()))
+            .or(self.shared.config.roaming_timeout)
+            .or_else(|| directory?.get_network_roaming_timeout());
+        timeout.map_or(Lease::DEFAULT, Lease::from).limit_to(self.client_lease_limit)
+    }
+
+    /// A copied state directory can name a process that still runs, so the session ends only if it does not answer.
+    fn supersede(&mut self, now: Instant, predecessor: u64) {
+        if self.client_process == predecessor {
+            (self.superseded_at, self.review_at) = (Some(now), now);
+            self.circuits.iter().for_each(|circuit| self.engine.probe_subflow(now, circuit.key));
+        }
+    }
+
+    pub(super) fn next_deadline(&self) -> Instant {
+        self.engine.next_deadline().min(self.review_at)
+    }
+
+    pub(super) fn handle_timeout(&mut self, now: Instant) {
+        self.engine.handle_timeout(now);
+        if now >= self.review_at {
+            self.review_lease(now, None);
+        }
+    }
+
+    /// Applies the reset rule, which `end_reason` overrides unless the session has resumed.
+    pub(super) fn review_lease(&mut self, now: Instant, end_reason: Option<Reason>) {
+        self.review_at = Instant::NEVER;
+        let Some(session) = self.engine.sessions.get(self.key) else { return };
+        let Some(outage) = session.outage() else { return self.review_unused_session(now) };
+        let is_superseded = self.superseded_at.is_some_and(|time| outage.answered_at < time);
+        let observations = Observations {
+            end_reason: end_reason.or(is_superseded.then_some(Reason::ClientRestarted)),
+            relay_shortage_since: *self.shared.relay_shortage_since.lock(),
+            ..Observations::default()
+        };
+        match self.engine.review_outage(now, self.key, &observations) {
+            Ok(review_at) => self.review_at = review_at,
+            Err(reason) => self.end_session(now, reason),
+        }
+    }
+
+    /// A session that no circuit has joined has no outage to end it.
+    fn review_unused_session(&mut self, now: Instant) {
+        let ends_at = if self.circuits.is_empty() { self.last_used_at + RECONNECT_TIMEOUT } else { Instant::NEVER };
+        if now >= ends_at {
+            self.end_session(now, Reason::Timeout);
+        } else {
+            self.review_at = ends_at;
+        }
+    }
+
+    /// Counts the session against the quotas for as long as it is parked. The dispatcher calls this after each use.
+    pub(super) fn update_parking(&mut self) {
+        let session = self.engine.sessions.get(self.key).filter(|session| session.is_parked());
+        let parked = session.and_then(|session| Some(((session.outage()?.failed_at, self.number), session)));
+        let stream_count = session.map_or(0, |session| self.count_live_streams(session));
+        let entry = parked.map(|(key, _)| (key, stream_count));
+        let previous = std::mem::replace(&mut self.parking_entry, entry);
+        if previous == entry {
+            return;
+        }
+        let mut parking = self.shared.parking.lock();
+        // A session that is missing there is being evicted.
+        let is_evicted = previous.is_some_and(|(key, _)| parking.remove(key).is_none());
+        let Some((key, session)) = parked.filter(|_| !is_evicted) else { return };
+        let streams = session.streams.values().map(|&key| &self.engine.streams[key]).filter(|it| it.is_live());
+        let mut services: Vec<_> = streams.map(|stream| stream.service.clone()).collect();
+        services.sort_unstable();
+        services.dedup();
+        let (address, identity) = (self.address.clone(), self.signed_credential.credential.name.clone());
+        let reserved_bytes = self.engine.count_reserved_bytes(self.key);
+        parking.insert(key, ParkedSession { address, identity, services, stream_count, reserved_bytes });
+    }
+
+    fn count_live_streams(&self, session: &crate::endpoint::Session) -> usize {
+        session.streams.values().filter(|&&key| self.engine.streams[key].is_live()).count()
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        !self.engine.sessions.contains_key(self.key)
+    }
+
+    /// Resets the session's streams and destroys its circuits. A later circuit gets another token, which tells the
+    /// client that the streams are gone.
+    pub(super) fn end_session(&mut self, now: Instant, reason: Reason) {
+        let Some(session) = self.engine.sessions.get(self.key) else { return };
+        let mut registry = self.shared.registry.lock();
+        registry.remove_session(&self.signed_credential.credential.name, &session.id, self.number);
+        // A state that no circuit has joined may come from a replay, and must not replace the one that the client knows.
+        if self.has_joined || registry.ended_sessions.get(&session.id).is_none() {
+            let ended = EndedSession { token: self.token, stream_limit: session.next_stream_index };
+            registry.ended_sessions.insert(session.id, ended, self.shared.config.buffer_limit);
+        }
+        drop(registry);
+        self.engine.remove_session(now, self.key, reason);
+        let is_refusal = matches!(reason, Reason::Refused(_) | Reason::Protocol(_));
+        let teardown = self.shared.create_teardown(if is_refusal { reason } else { Reason::StreamUnknown });
+        while let Some(circuit) = self.circuits.last() {
+            self.remove_circuit(now, circuit.key, &teardown);
+        }
+        self.review_at = Instant::NEVER;
+    }
+}

@@ -1,0 +1,96 @@
+//! Ends the connector's circuits, and reports their loss to the sessions that they carried.
+
+use super::{CircuitState, Connector, ConnectorSession, ConnectorShared, LinkCircuitKey, inbox::LinkCommand};
+use crate::{
+    Instant,
+    endpoint::{
+        CircuitKey,
+        timeouts::{MAX_DETECTION_DELAY, MAX_MEASURED_SILENCE},
+    },
+    time::to_u32,
+    wire::{Reason, Teardown},
+};
+
+/// About half a millisecond of reports. All of a failed relay's circuits at once would hold up the others for 0.1 s.
+const LOST_CIRCUITS_PER_ROUND: usize = 32;
+
+/// Circuits that their link has released and whose sessions have not been told yet.
+pub(super) struct LostCircuits {
+    keys: Vec<LinkCircuitKey>,
+    teardown: Teardown,
+    lost_at: Instant,
+}
+
+impl ConnectorShared {
+    /// Returns the teardown for a failure that this connector found.
+    pub(super) fn record_circuit_failure(&self, reason: Reason) -> Teardown {
+        if matches!(reason, Reason::IntegrityFailure | Reason::Protocol(_)) {
+            tracing::warn!(event = "circuit_failed", reason = reason.code(), detail = %reason);
+        }
+        self.create_teardown(reason)
+    }
+}
+
+impl Connector {
+    pub(super) fn queue_lost_circuits(&mut self, now: Instant, keys: Vec<LinkCircuitKey>, teardown: Teardown) {
+        self.lost_circuits.push_back(LostCircuits { keys, teardown, lost_at: now });
+    }
+
+    /// Returns whether more are waiting.
+    pub(super) fn remove_lost_circuits(&mut self, now: Instant) -> bool {
+        let mut quota = LOST_CIRCUITS_PER_ROUND;
+        while quota > 0
+            && let Some(mut lost) = self.lost_circuits.pop_front()
+        {
+            let silence_ms = lost.teardown.silence_ms.saturating_add(to_u32((now - lost.lost_at).as_millis()));
+            let (teardown, count) = (Teardown { silence_ms, ..lost.teardown.clone() }, lost.keys.len().min(quota));
+            lost.keys.drain(lost.keys.len() - count..).for_each(|key| self.destroy_circuit(now, key, &teardown));
+            quota -= count;
+            if !lost.keys.is_empty() {
+                self.lost_circuits.push_front(lost);
+            }
+        }
+        !self.lost_circuits.is_empty()
+    }
+
+    pub(super) fn destroy_circuit(&mut self, now: Instant, link_key: LinkCircuitKey, teardown: &Teardown) {
+        match self.circuits.get(link_key).map(|circuit| &circuit.state) {
+            Some(CircuitState::Established(handle, key)) => {
+                self.dispatcher.use_session(handle, |session| session.destroy_circuit(now, *key, teardown));
+            }
+            _ => self.run_link_command(LinkCommand::Destroy(link_key, Box::new(teardown.clone()))),
+        }
+    }
+}
+
+impl ConnectorSession {
+    pub(super) fn handle_silent_client(&mut self, now: Instant, circuit: CircuitKey) {
+        let Some(session) = self.engine.sessions.get(self.key) else { return };
+        self.engine.report_failure(now, circuit, &session.describe_client_silence(), MAX_MEASURED_SILENCE);
+        self.review_at = now;
+    }
+
+    /// Ends a circuit for a reason that this connector found.
+    pub(super) fn fail_circuit(&mut self, now: Instant, key: CircuitKey, reason: Reason) {
+        self.destroy_circuit(now, key, &self.shared.record_circuit_failure(reason));
+    }
+
+    fn destroy_circuit(&mut self, now: Instant, key: CircuitKey, teardown: &Teardown) {
+        self.engine.report_failure(now, key, teardown, MAX_DETECTION_DELAY);
+        self.remove_circuit(now, key, teardown);
+    }
+
+    /// Destroys a circuit without a report.
+    pub(super) fn remove_circuit(&mut self, now: Instant, key: CircuitKey, teardown: &Teardown) {
+        let Some(index) = self.circuits.iter().rposition(|circuit| circuit.key == key) else { return };
+        let circuit = self.circuits.remove(index);
+        if circuit.reservation.size() == 0 {
+            self.shared.unjoined_circuits.lock().remove(&(circuit.created_at, self.number, key));
+        } else if let Some(index) = self.find_replacement() {
+            self.circuits[index].reservation = circuit.reservation;
+        }
+        (self.last_used_at, self.review_at) = (now, now);
+        self.engine.detach_circuit(now, key);
+        self.teardowns.push((circuit.worker_index, LinkCommand::Destroy(circuit.link_key, Box::new(teardown.clone()))));
+    }
+}

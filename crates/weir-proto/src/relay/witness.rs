@@ -1,0 +1,116 @@
+//! Reports that fewer than three relays work, which resets streams. Only the first worker decides this.
+//!
+//! A relay that has just started, was paused or was cut off finds few others too, although they may all be about to
+//! return. So it reports only a fall that it has witnessed: it has seen three relays work, and has heard a peer ever since.
+
+use std::time::Duration;
+
+use weir_directory::{Directory, Name, Role};
+
+use super::Relay;
+use crate::{
+    Instant,
+    link::SERVER_HEARTBEAT,
+    time::to_u32,
+    wire::{PATH_RELAY_COUNT, RelayShortage},
+};
+
+/// Among this many working relays or fewer, a relay watches all the others.
+const SMALL_NETWORK_SIZE: usize = 5;
+/// A longer gap between ticks, or between bytes from any peer, can hide an outage of all relays.
+const MAX_OBSERVATION_GAP: Duration = Duration::from_millis(1500);
+
+#[derive(Debug)]
+pub(super) struct Shortage {
+    since: Instant,
+    /// Includes this relay.
+    working_relays: Vec<Name>,
+    /// The other working relays have seen it too. Otherwise one of them may join this relay to the rest.
+    is_confirmed: bool,
+}
+
+impl Shortage {
+    /// Clients and connectors are told only of a confirmed shortage.
+    pub fn create_report(&self, now: Instant, role: Role) -> Option<RelayShortage> {
+        let (working_relays, age_ms) = (self.working_relays.clone(), to_u32((now - self.since).as_millis()));
+        (self.is_confirmed || role == Role::Relay).then_some(RelayShortage { working_relays, age_ms })
+    }
+
+    /// Changes whenever the report does, apart from its age.
+    pub fn get_version(&self) -> (Instant, usize, bool) {
+        (self.since, self.working_relays.len(), self.is_confirmed)
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Witness {
+    /// Three relays have not been seen to work since this time.
+    Uninformed {
+        since: Instant,
+    },
+    Observing {
+        checked_at: Instant,
+    },
+}
+
+impl Relay {
+    /// Iterates over the enrolled relays, this one included, whose last link or dial has not failed.
+    fn select_working_relays<'a>(&'a self, directory: &'a Directory) -> impl Iterator<Item = &'a Name> {
+        let relays = directory.enrolled_relays().map(|(name, _)| name);
+        relays.filter(|&name| self.neighbors.get(name).is_none_or(|neighbor| !neighbor.is_down))
+    }
+
+    /// Runs on every tick.
+    pub(super) fn observe_relays(&mut self, now: Instant) {
+        let Some(directory) = self.directory.clone() else { return };
+        let links = self.infrastructure_links.iter().filter_map(|&id| self.links.get(id)).filter(|it| it.is_welcomed());
+        let heard_at = links.map(|link| link.last_received_at()).max().unwrap_or_default();
+        self.witness = match self.witness {
+            Witness::Observing { checked_at } if now - checked_at.min(heard_at) > MAX_OBSERVATION_GAP => {
+                Witness::Uninformed { since: now }
+            }
+            Witness::Uninformed { since } if self.count_answering_relays(since) + 1 < PATH_RELAY_COUNT => self.witness,
+            _ => Witness::Observing { checked_at: now },
+        };
+        let working_relays: Vec<_> =
+            self.select_working_relays(&directory).take(SMALL_NETWORK_SIZE + 1).cloned().collect();
+        if working_relays.len() <= SMALL_NETWORK_SIZE {
+            self.watch_relays(now, &working_relays);
+        }
+        let mut shortage = self.shared.shortage.lock();
+        let is_short = working_relays.len() < PATH_RELAY_COUNT && matches!(self.witness, Witness::Observing { .. });
+        *shortage = is_short.then(|| {
+            let relays = directory.enrolled_relays().filter_map(|(name, _)| self.neighbors.get(name));
+            let last_loss_at = relays.filter_map(|neighbor| neighbor.loss).map(|loss| loss.failed_at).max();
+            let is_confirmed = working_relays.iter().filter(|&name| *name != self.shared.name).all(|name| {
+                let state = self.get_neighbor_link(name).and_then(|id| self.link_states.get(id));
+                state.is_some_and(|state| state.gossip.has_peer_shortage)
+            });
+            Shortage {
+                is_confirmed,
+                since: shortage.as_ref().map(|it| it.since).or(last_loss_at).unwrap_or(now),
+                working_relays,
+            }
+        });
+    }
+
+    /// Counts the other relays that have answered a ping that was sent from `since` on.
+    fn count_answering_relays(&self, since: Instant) -> usize {
+        let links = self.neighbors.values().filter_map(|neighbor| self.links.get(neighbor.link?));
+        links.filter(|link| link.peer().role == Role::Relay && link.get_answered_ping_time() >= Some(since)).count()
+    }
+
+    /// Keeps a link with a short heartbeat to each of `relays`, so that its failure is known in time.
+    fn watch_relays(&mut self, now: Instant, relays: &[Name]) {
+        for name in relays.iter().filter(|&name| *name != self.shared.name).cloned().collect::<Vec<_>>() {
+            self.connect_to_relay(now, &name);
+        }
+        // Relays that have dialed each other at once have a second link, which would otherwise outlast the failure.
+        for &id in &self.infrastructure_links {
+            if self.links.get(id).is_some_and(|link| link.peer().role == Role::Relay) {
+                self.link_states[id].watched_at = now;
+                self.links.set_heartbeat_interval(id, SERVER_HEARTBEAT, false);
+            }
+        }
+    }
+}

@@ -1,0 +1,367 @@
+//! Each row of the reset rule, and the outages that no row covers.
+
+use std::time::Duration;
+
+use weir_directory::{AdmissionError, Role};
+use weir_proto::{
+    Instant,
+    endpoint::ReportKind,
+    wire::{Outcome, Reason},
+};
+use weir_sim::{
+    AccessLink, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StreamHandle, StreamPlan, Topology,
+    get_service_name,
+};
+
+use crate::support::*;
+
+type CreateFault = fn(HostId) -> Fault;
+
+fn cut(host: HostId) -> Fault {
+    Fault::Cut(host, Direction::Both)
+}
+
+/// Starts an idle stream, a stream of keystrokes and a transfer in each direction. Each outlasts the next 2 s.
+fn start_workload(mut topology: Topology, access: AccessLink, seed: u64) -> Result<(Simulation, HostId), Failure> {
+    topology.set_access_link(topology.select_hosts(Role::Client)[0], access);
+    let (mut simulation, client) = start_simulation(topology, seed)?;
+    (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 100);
+    let mut idle = StreamPlan::keystrokes(client, 0, seconds(1), 1);
+    idle.client.source = Source::Periodic { size: 1, interval: seconds(40), count: 2 };
+    simulation.add_stream(idle);
+    simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(250), 120));
+    simulation.run_for(seconds(12) + millis(130 * seed))?;
+    let transfer = Source::Bytes(access.uplink_bits_per_second / 2);
+    simulation.add_stream(StreamPlan::new(client, 0, transfer, transfer));
+    simulation.run_for(2 * access.rtt + seconds(1))?;
+    Ok((simulation, client))
+}
+
+fn create_access_link() -> AccessLink {
+    AccessLink::new(4_000_000, millis(40))
+}
+
+fn inject_faults(simulation: &mut Simulation, hosts: &[HostId], create_fault: CreateFault) -> TestResult {
+    hosts.iter().try_for_each(|&host| simulation.inject_fault(create_fault(host)))
+}
+
+/// Asserts that each end that is not on one of `paused_hosts` has written a report of `kind` from `since` on.
+#[track_caller]
+fn assert_reported(simulation: &Simulation, kind: ReportKind, since: Instant, paused_hosts: &[HostId], case: &str) {
+    for end in simulation.streams().iter().flat_map(|it| it.ends()).filter(|end| !paused_hosts.contains(&end.host)) {
+        let has_report = end.reports.iter().any(|(time, report)| *time >= since && report.kind == kind);
+        assert!(has_report, "{case}: no {kind:?} at {:?}: {:?}", end.host, end.reports);
+    }
+}
+
+fn list_outcomes(simulation: &Simulation, host: HostId) -> Vec<Option<Outcome>> {
+    let ends = simulation.streams().iter().flat_map(|stream| stream.ends());
+    ends.filter(|end| end.host == host).map(|end| end.outcome).collect()
+}
+
+fn create_resets(reason: Reason) -> Vec<Option<Outcome>> {
+    vec![Some(Outcome::Reset(reason)); 3]
+}
+
+/// Fails all hosts of `role` for `duration`, and recovers one in each `return_interval`. Both ends must report within 5 s,
+/// and every stream must complete.
+fn assert_outage_survived(
+    topology: Topology,
+    (role, create_fault): (Role, CreateFault),
+    (duration, return_interval): (Duration, Duration),
+    seed: u64,
+) -> TestResult {
+    let (mut simulation, client) = start_workload(topology, create_access_link(), seed)?;
+    let (hosts, failed_at) = (simulation.topology().select_hosts(role), simulation.now());
+    let case = format!("{:?} for {duration:?}, seed {seed}", create_fault(hosts[0]));
+    inject_faults(&mut simulation, &hosts, create_fault)?;
+    simulation.run_for(seconds(5))?;
+    let paused_hosts = if create_fault(client) == Fault::Pause(client) { &hosts[..] } else { &[] };
+    assert_reported(&simulation, ReportKind::Interrupted, failed_at, paused_hosts, &case);
+    simulation.run_for(duration - seconds(5))?;
+    for host in hosts {
+        simulation.inject_fault(Fault::Recover(host))?;
+        simulation.run_for(return_interval)?;
+    }
+    simulation.run_until_closed(seconds(45))?;
+    let outcomes: Vec<_> = simulation.streams().iter().flat_map(|it| it.ends()).map(|end| end.outcome).collect();
+    assert_eq!(outcomes, [Some(Outcome::Complete); 6], "{case}");
+    Ok(())
+}
+
+#[test]
+fn streams_survive_10_minutes_without_their_client() -> TestResult {
+    [cut, Fault::Pause, Fault::StopProxy].into_iter().try_for_each(|create_fault| {
+        assert_outage_survived(create_topology(6), (Role::Client, create_fault), (seconds(600), seconds(0)), 1)
+    })
+}
+
+/// The replica that returns first must not end the sessions of the other.
+#[test]
+fn streams_survive_10_minutes_without_their_site() -> TestResult {
+    for (seed, create_fault) in (0..2).flat_map(|seed| [(seed, cut as CreateFault), (seed, Fault::Pause)]) {
+        let mut topology = create_topology(6);
+        topology.add_connector(0, 0);
+        assert_outage_survived(topology, (Role::Connector, create_fault), (seconds(600), seconds(15)), seed)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn streams_survive_10_minutes_without_any_relay() -> TestResult {
+    [cut, Fault::Pause, Fault::Crash].into_iter().try_for_each(|create_fault| {
+        assert_outage_survived(create_topology(6), (Role::Relay, create_fault), (seconds(600), seconds(0)), 1)
+    })
+}
+
+/// The first two relays to return each find that fewer than three work.
+#[test]
+fn streams_survive_relays_that_return_one_by_one() -> TestResult {
+    for (seed, relay_count) in (0..12).zip([3, 4, 6].into_iter().cycle()) {
+        for create_fault in [cut, Fault::Pause, Fault::Crash] {
+            let times = (seconds(5 + seed), millis(700 * seed));
+            assert_outage_survived(create_topology(relay_count), (Role::Relay, create_fault), times, seed)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn streams_survive_a_restart_of_all_relays_of_which_one_is_back_at_once() -> TestResult {
+    for seed in 0..8 {
+        let (mut simulation, _) = start_workload(create_topology(3 + seed as usize % 4), create_access_link(), seed)?;
+        let relays = simulation.topology().select_hosts(Role::Relay);
+        inject_faults(&mut simulation, &relays, Fault::Crash)?;
+        (0..)
+            .zip(relays)
+            .for_each(|(index, it)| simulation.schedule_fault(millis(100 + 6000 * index), Fault::Recover(it)));
+        simulation.run_until_closed(seconds(45))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn streams_survive_seconds_of_closed_links_or_of_a_silent_connector() -> TestResult {
+    let faults =
+        [(Role::Client, Fault::StopProxy as CreateFault), (Role::Connector, Fault::Pause), (Role::Connector, cut)];
+    for (seed, duration) in (0..).zip([5, 6, 6, 7, 10, 20, 45, 90]) {
+        for fault in faults {
+            assert_outage_survived(
+                create_topology(3 + seed as usize % 4),
+                fault,
+                (seconds(duration), seconds(0)),
+                seed,
+            )?;
+        }
+    }
+    Ok(())
+}
+
+/// The connector finds its links silent and closes them, and the relays get that.
+#[test]
+fn streams_survive_a_site_that_only_sends_or_only_receives() -> TestResult {
+    let faults: [CreateFault; 2] = [|it| Fault::Cut(it, Direction::Inbound), |it| Fault::Cut(it, Direction::Outbound)];
+    for (seed, create_fault) in (0..8).flat_map(|seed| faults.map(|it| (seed, it))) {
+        assert_outage_survived(create_topology(6), (Role::Connector, create_fault), (seconds(12), seconds(0)), seed)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn streams_survive_a_sleep_of_8_hours_within_their_lease() -> TestResult {
+    let mut topology = create_topology(3);
+    topology.connector_config.roaming_timeout = Some(seconds(9 * 3600));
+    let (mut simulation, client) = start_workload(topology, create_access_link(), 1)?;
+    for fault in [Fault::Pause(client), cut(client), Fault::ChangeAddress(client)] {
+        simulation.inject_fault(fault)?;
+    }
+    simulation.run_for(seconds(8 * 3600))?;
+    simulation.inject_fault(Fault::Recover(client))?;
+    simulation.run_until_closed(seconds(10))?;
+    assert!(simulation.streams().iter().all(|stream| stream.is_complete()));
+    Ok(())
+}
+
+#[test]
+fn both_ends_are_reset_when_the_shorter_of_their_settings_has_passed() -> TestResult {
+    for (connector_timeout, client_timeout, lease) in
+        [(None, None, 900), (Some(40), None, 40), (Some(40), Some(3600), 40), (Some(3600), Some(40), 40)]
+    {
+        let mut topology = create_topology(3);
+        topology.connector_config.roaming_timeout = connector_timeout.map(seconds);
+        topology.client_config.roaming_timeout = client_timeout.map(seconds);
+        let (mut simulation, client) = start_workload(topology, create_access_link(), 1)?;
+        let hosts = [client, simulation.topology().select_hosts(Role::Connector)[0]];
+        simulation.inject_fault(cut(client))?;
+        simulation.run_for(seconds(lease - 2))?;
+        hosts.iter().for_each(|&host| assert_eq!(list_outcomes(&simulation, host), [None; 3], "{lease} s"));
+        simulation.run_for(seconds(2))?;
+        hosts
+            .iter()
+            .for_each(|&host| assert_eq!(list_outcomes(&simulation, host), create_resets(Reason::LeaseExpired)));
+    }
+    Ok(())
+}
+
+#[test]
+fn with_a_lease_of_5_seconds_every_outage_resets_both_ends_within_5_seconds() -> TestResult {
+    let one_way: [CreateFault; 2] = [|it| Fault::Cut(it, Direction::Inbound), |it| Fault::Cut(it, Direction::Outbound)];
+    let faults = [cut, Fault::Pause, Fault::Crash, Fault::StopProxy].into_iter().chain(one_way);
+    for (create_fault, role) in
+        faults.flat_map(|it| [Role::Client, Role::Connector, Role::Relay].map(|role| (it, role)))
+    {
+        for (seed, access) in (0..).zip([create_access_link(), create_access_link(), AccessLink::SATELLITE]) {
+            let (mut simulation, _) = start_workload(create_strict_topology(6), access, seed)?;
+            let (hosts, failed_at) = (simulation.topology().select_hosts(role), simulation.now());
+            inject_faults(&mut simulation, &hosts, create_fault)?;
+            simulation.run_for(seconds(5))?;
+            let fault = create_fault(hosts[0]);
+            let stopped_hosts = if matches!(fault, Fault::Pause(_) | Fault::Crash(_)) { &hosts[..] } else { &[] };
+            assert_reported(&simulation, ReportKind::Reset, failed_at, stopped_hosts, &format!("{fault:?}, {seed}"));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn with_a_lease_of_5_seconds_streams_resume_on_their_standby() -> TestResult {
+    for (create_fault, position) in super::RELAY_FAULTS.into_iter().flat_map(|it| (0..3).map(move |index| (it, index)))
+    {
+        let (mut simulation, _) = start_workload(create_strict_topology(8), create_access_link(), position as u64)?;
+        let fault = create_fault(simulation.get_path(get_first_handle(&simulation)).unwrap()[position]);
+        simulation.inject_fault(fault)?;
+        simulation.run_until_closed(seconds(45))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "{fault:?}");
+    }
+    Ok(())
+}
+
+fn get_first_handle(simulation: &Simulation) -> StreamHandle {
+    simulation.list_stream_handles()[0]
+}
+
+#[test]
+fn both_ends_are_reset_within_5_seconds_when_several_relays_fail_and_leave_two() -> TestResult {
+    for (seed, relay_count) in (0..12).zip([4, 5].into_iter().cycle()) {
+        for create_fault in [cut, Fault::Pause, Fault::Crash] {
+            let (mut simulation, client) = start_workload(create_topology(relay_count), create_access_link(), seed)?;
+            let [entry, _, last, connector] = simulation.get_path(get_first_handle(&simulation)).unwrap();
+            let mut relays = simulation.topology().select_hosts(Role::Relay);
+            relays.retain(|relay| ![entry, last].contains(relay));
+            inject_faults(&mut simulation, &relays, create_fault)?;
+            simulation.run_for(seconds(5))?;
+            for host in [client, connector] {
+                assert_eq!(list_outcomes(&simulation, host), create_resets(Reason::TooFewRelays), "seed {seed}");
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_killed_connector_resets_its_streams_within_5_seconds() -> TestResult {
+    for (seed, access) in (0..6).flat_map(|seed| [(seed, create_access_link()), (seed, AccessLink::SATELLITE)]) {
+        let mut topology = create_topology(3 + 2 * seed as usize);
+        topology.relay_config.worker_count = 1 + seed as u8 % 3;
+        let (mut simulation, client) = start_workload(topology, access, seed)?;
+        simulation.inject_fault(Fault::Crash(simulation.topology().select_hosts(Role::Connector)[0]))?;
+        simulation.run_for(seconds(5))?;
+        assert_eq!(list_outcomes(&simulation, client), create_resets(Reason::ConnectorClosed), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_silent_connector_beside_a_replica_resets_after_30_seconds_and_new_streams_do_not_wait() -> TestResult {
+    for (seed, create_fault) in (0..4).flat_map(|seed| [(seed, cut as CreateFault), (seed, Fault::Pause)]) {
+        let mut topology = create_topology(6);
+        topology.add_connector(0, 0);
+        let (mut simulation, client) = start_workload(topology, create_access_link(), seed)?;
+        let (connector, failed_at) = (simulation.get_path(get_first_handle(&simulation)).unwrap()[3], simulation.now());
+        simulation.inject_fault(create_fault(connector))?;
+        run_until(&mut simulation, seconds(5), |it| {
+            count_reports(it.streams()[0].client.as_ref().unwrap(), ReportKind::Interrupted) > 0
+        })?;
+        let handle = simulation.add_stream(StreamPlan::download(client, 0, 1000));
+        run_until(&mut simulation, seconds(1), |it| it.get_stream(handle).is_complete())?;
+        simulation.run_for((failed_at + seconds(28)) - simulation.now())?;
+        assert_eq!(list_outcomes(&simulation, client)[..3], [None; 3], "seed {seed}");
+        simulation.run_for(seconds(3))?;
+        assert_eq!(list_outcomes(&simulation, client)[..3], create_resets(Reason::ConnectorSilent), "seed {seed}");
+        // The client tells the connector, which would otherwise hold the streams for their lease.
+        simulation.inject_fault(Fault::Recover(connector))?;
+        simulation.run_until_closed(seconds(15))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_killed_client_keeps_its_services_connections_until_it_restarts() -> TestResult {
+    for downtime in [millis(1), seconds(2), seconds(100)] {
+        let mut topology = create_topology(6);
+        topology.add_connector(0, 0);
+        let (mut simulation, client) = start_workload(topology, create_access_link(), 1)?;
+        let connector = simulation.get_path(get_first_handle(&simulation)).unwrap()[3];
+        simulation.inject_fault(Fault::Crash(client))?;
+        simulation.run_for(downtime)?;
+        assert_eq!(list_outcomes(&simulation, connector), [None; 3]);
+        simulation.inject_fault(Fault::Recover(client))?;
+        simulation.run_for(seconds(1))?;
+        assert_eq!(list_outcomes(&simulation, connector), create_resets(Reason::ClientRestarted), "{downtime:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_revocation_cuts_parked_streams_within_5_seconds() -> TestResult {
+    let (mut simulation, client) = start_workload(create_topology(6), create_access_link(), 1)?;
+    let connector = simulation.topology().select_hosts(Role::Connector)[0];
+    simulation.inject_fault(cut(client))?;
+    simulation.run_for(seconds(100))?;
+    simulation.inject_fault(Fault::Revoke(client))?;
+    simulation.run_for(seconds(5))?;
+    let expected = create_resets(Reason::Refused(AdmissionError::Revoked));
+    assert_eq!(list_outcomes(&simulation, connector), expected);
+    simulation.inject_fault(Fault::Recover(client))?;
+    simulation.run_for(seconds(5))?;
+    assert_eq!(list_outcomes(&simulation, client), expected);
+    Ok(())
+}
+
+#[test]
+fn a_services_lease_precedes_the_connectors_and_that_the_networks() -> TestResult {
+    for (connector_timeout, default_lease) in [(None, 80), (Some(seconds(50)), 50)] {
+        let mut topology = create_topology(6);
+        topology.connector_config.roaming_timeout = connector_timeout;
+        // Each site has one service, so two more are moved to the first.
+        let sites = [0, 1, 2];
+        sites[1..].iter().for_each(|&site| _ = topology.add_connector(0, site));
+        topology.connector_config.services = sites.map(|site| (get_service_name(site), Default::default())).into();
+        let (mut simulation, client) = start_simulation(topology, 1)?;
+        simulation.expectation = Expectation::Safety;
+        simulation.edit_directory(|contents| {
+            contents.set_roaming_timeout(Some(seconds(80)));
+            let first = contents.services.get(get_service_name(0).as_str()).unwrap().clone();
+            for (site, lease) in [(1, 5), (2, 120)] {
+                let mut service = first.clone();
+                service.roaming_timeout = Some(seconds(lease));
+                contents.services.insert(get_service_name(site), service);
+            }
+        })?;
+        simulation.run_for(seconds(2))?;
+        let handles = sites.map(|site| simulation.add_stream(StreamPlan::keystrokes(client, site, seconds(1), 200)));
+        simulation.run_for(seconds(5))?;
+        let connector = simulation.topology().select_hosts(Role::Connector)[0];
+        assert_eq!(simulation.get_connector(connector).unwrap().count_sessions(), 1);
+        let failed_at = simulation.now();
+        simulation.inject_fault(cut(client))?;
+        simulation.run_until_closed(seconds(130))?;
+        for (handle, lease) in handles.into_iter().zip([default_lease, 5, 120]) {
+            let delays: Vec<_> =
+                simulation.get_stream(handle).ends().map(|it| it.closed_at.unwrap() - failed_at).collect();
+            assert!(delays.iter().all(|delay| (seconds(lease - 2)..seconds(lease)).contains(delay)), "{delays:?}");
+        }
+    }
+    Ok(())
+}

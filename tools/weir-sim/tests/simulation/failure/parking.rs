@@ -1,0 +1,197 @@
+//! What parked sessions cost a connector, and their quotas.
+
+use std::time::Duration;
+
+use weir_directory::Role;
+use weir_proto::{
+    connector::{ParkingStatistics, ServiceLimits},
+    wire::{Outcome, Reason},
+};
+use weir_sim::{
+    AccessLink, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StreamHandle, StreamPlan, Topology,
+    get_service_name,
+};
+
+use crate::support::*;
+
+fn create_network(client_count: usize) -> Topology {
+    let mut topology = create_topology(6);
+    (1..client_count).for_each(|_| _ = topology.add_client(0, AccessLink::BROADBAND));
+    topology.client_config.standby_circuits = false;
+    topology
+}
+
+fn start_network(topology: Topology) -> Result<(Simulation, Vec<HostId>), Failure> {
+    let clients = topology.select_hosts(Role::Client);
+    let (mut simulation, _) = start_simulation(topology, 1)?;
+    (simulation.expectation, simulation.steps_per_conservation_check) = (Expectation::Safety, 100_000);
+    Ok((simulation, clients))
+}
+
+/// Each has a session of its own, and sends a second keystroke after `interval`.
+fn add_sessions(simulation: &mut Simulation, client: HostId, count: u64, interval: Duration) -> Vec<StreamHandle> {
+    let plan = StreamPlan::keystrokes(client, 0, interval, 2);
+    (0..count).map(|isolation_key| simulation.add_stream(StreamPlan { isolation_key, ..plan.clone() })).collect()
+}
+
+fn get_statistics(simulation: &Simulation) -> ParkingStatistics {
+    simulation.get_connector(simulation.topology().select_hosts(Role::Connector)[0]).unwrap().get_parking_statistics()
+}
+
+fn is_evicted(simulation: &Simulation, handle: StreamHandle) -> bool {
+    simulation.get_stream(handle).service.as_ref().unwrap().outcome == Some(Outcome::Reset(Reason::Evicted))
+}
+
+fn count_steps(simulation: &mut Simulation) -> Result<u64, Failure> {
+    let step_count = simulation.step_count();
+    simulation.run_for(seconds(60))?;
+    Ok(simulation.step_count() - step_count)
+}
+
+/// Half of the streams have a service that keeps writing, and the others one that has stopped reading.
+#[test]
+fn parked_sessions_run_no_timer_and_stop_reading() -> TestResult {
+    let mut topology = create_network(1);
+    topology.connector_config.roaming_timeout = Some(seconds(200));
+    let (mut simulation, clients) = start_network(topology)?;
+    for isolation_key in 0..100 {
+        let mut plan = StreamPlan::upload(clients[0], 0, 1 << 30);
+        plan.service.stall = seconds(0)..seconds(3600);
+        if isolation_key % 2 == 0 {
+            let feed = Source::Periodic { size: 5000, interval: seconds(20), count: 1000 };
+            plan = StreamPlan::new(clients[0], 0, Source::Bytes(0), feed);
+        }
+        simulation.add_stream(StreamPlan { isolation_key, start_delay: millis(23 * isolation_key), ..plan });
+    }
+    simulation.run_for(seconds(8))?;
+    simulation.inject_fault(Fault::Crash(clients[0]))?;
+    simulation.run_for(seconds(20))?;
+    let count_sent_bytes =
+        |it: &Simulation| it.streams().iter().map(|it| it.service.as_ref().unwrap().sent_bytes).sum::<u64>();
+    let (sent_bytes, parked_step_count) = (count_sent_bytes(&simulation), count_steps(&mut simulation)?);
+    assert_eq!((get_statistics(&simulation).session_count, count_sent_bytes(&simulation)), (100, sent_bytes));
+    simulation.run_for(seconds(130))?;
+    assert_eq!(get_statistics(&simulation), ParkingStatistics::default());
+    // The services' 150 writes are steps too. A check of each stream in each 2 s would add 3,000.
+    let idle_step_count = count_steps(&mut simulation)?;
+    assert!(parked_step_count < idle_step_count + 600, "{parked_step_count} steps, and {idle_step_count} when idle");
+    Ok(())
+}
+
+/// Three clients fill a limit with 20 streams each and are cut off in turn. Then 20 new streams need room.
+fn assert_oldest_give_way(configure: impl Fn(&mut Topology)) -> TestResult {
+    let mut topology = create_network(4);
+    configure(&mut topology);
+    let (mut simulation, clients) = start_network(topology)?;
+    let parked: Vec<_> = clients[..3].iter().map(|&it| add_sessions(&mut simulation, it, 20, seconds(60))).collect();
+    for &client in &clients[..3] {
+        simulation.run_for(seconds(5))?;
+        simulation.inject_fault(Fault::Cut(client, Direction::Both))?;
+    }
+    simulation.run_for(seconds(6))?;
+    assert_eq!((get_statistics(&simulation).stream_count, get_statistics(&simulation).evicted_session_count), (60, 0));
+    let live = add_sessions(&mut simulation, clients[3], 20, seconds(3));
+    simulation.run_until_streams_closed(&live, seconds(10))?;
+    assert!(live.iter().all(|&handle| simulation.get_stream(handle).is_complete()));
+    let count_evicted = |handles: &Vec<_>| handles.iter().filter(|&&it| is_evicted(&simulation, it)).count();
+    let counts: Vec<_> = parked.iter().map(count_evicted).collect();
+    assert!(counts[0] > 0 && counts.is_sorted_by(|older, newer| older >= newer), "{counts:?}");
+    assert!(counts.iter().sum::<usize>() <= 30, "{counts:?}");
+    clients[..3].iter().try_for_each(|&client| simulation.inject_fault(Fault::Recover(client)))?;
+    simulation.run_until_idle(seconds(70))?;
+    assert!(parked.concat().iter().all(|&it| is_evicted(&simulation, it) || simulation.get_stream(it).is_complete()));
+    Ok(())
+}
+
+#[test]
+fn parked_sessions_give_their_memory_to_a_live_client() -> TestResult {
+    assert_oldest_give_way(|topology| topology.connector_config.buffer_limit = 1800 << 10)
+}
+
+#[test]
+fn parked_sessions_give_their_descriptors_to_a_live_client() -> TestResult {
+    assert_oldest_give_way(|topology| topology.connector_config.descriptor_limit = 120)
+}
+
+#[test]
+fn parked_sessions_give_their_part_of_a_services_limit_to_a_live_client() -> TestResult {
+    let limits = ServiceLimits { max_streams: 60, ..ServiceLimits::default() };
+    assert_oldest_give_way(|topology| _ = topology.connector_config.services.insert(get_service_name(0), limits))
+}
+
+#[test]
+fn an_identity_above_its_share_is_evicted_before_older_sessions() -> TestResult {
+    let mut topology = create_network(3);
+    topology.connector_config.descriptor_limit = 120;
+    let (mut simulation, clients) = start_network(topology)?;
+    let small = add_sessions(&mut simulation, clients[0], 5, seconds(60));
+    add_sessions(&mut simulation, clients[1], 55, seconds(60));
+    for &client in &clients[..2] {
+        simulation.run_for(seconds(5))?;
+        simulation.inject_fault(Fault::Crash(client))?;
+    }
+    simulation.run_for(seconds(6))?;
+    add_sessions(&mut simulation, clients[2], 20, seconds(60));
+    simulation.run_for(seconds(3))?;
+    assert_eq!(get_statistics(&simulation).evicted_session_count, 20);
+    assert!(!small.iter().any(|&handle| is_evicted(&simulation, handle)));
+    Ok(())
+}
+
+/// The client has given up its streams, and cannot tell the connector before the lease ends.
+#[test]
+fn an_identitys_parked_streams_give_way_to_its_new_ones() -> TestResult {
+    let mut topology = create_network(1);
+    topology.connector_config.max_streams_per_identity = 4;
+    let (mut simulation, clients) = start_network(topology)?;
+    add_sessions(&mut simulation, clients[0], 4, seconds(60));
+    simulation.run_for(seconds(2))?;
+    simulation.inject_fault(Fault::Crash(clients[0]))?;
+    simulation.discard_process_records(clients[0]);
+    simulation.inject_fault(Fault::Recover(clients[0]))?;
+    simulation.run_for(seconds(6))?;
+    let live = add_sessions(&mut simulation, clients[0], 4, seconds(1));
+    simulation.run_until_closed(seconds(10))?;
+    assert!(live.iter().all(|&handle| simulation.get_stream(handle).is_complete()));
+    Ok(())
+}
+
+/// Cuts off the site of `client_count` clients with 100 sessions each, and prints what parking and their return take.
+fn park_and_resume(client_count: usize, outage: Duration) -> TestResult {
+    let (mut topology, session_count) = (create_network(client_count), 100 * client_count);
+    topology.connector_config.buffer_limit = 4 << 30;
+    topology.connector_config.worker_count = 4;
+    (topology.relay_config.total_buffer_limit, topology.relay_config.worker_count) = (4 << 30, 4);
+    let limits = ServiceLimits { max_streams: session_count, ..ServiceLimits::default() };
+    topology.connector_config.services.insert(get_service_name(0), limits);
+    let (mut simulation, clients) = start_network(topology)?;
+    let connector = simulation.topology().select_hosts(Role::Connector)[0];
+    for client in clients {
+        add_sessions(&mut simulation, client, 100, seconds(100_000));
+        simulation.run_for(millis(50))?;
+    }
+    simulation.run_for(seconds(10))?;
+    simulation.inject_fault(Fault::Cut(connector, Direction::Both))?;
+    simulation.run_for(outage)?;
+    let (statistics, returned_at) = (get_statistics(&simulation), simulation.now());
+    assert_eq!((statistics.session_count, statistics.evicted_session_count), (session_count, 0));
+    simulation.inject_fault(Fault::Recover(connector))?;
+    while get_statistics(&simulation).session_count > 0 {
+        assert!(simulation.now() - returned_at < seconds(120), "{:?}", get_statistics(&simulation));
+        simulation.run_for(millis(500))?;
+    }
+    println!("{statistics:?} resumed within {:?}", simulation.now() - returned_at);
+    assert!(simulation.streams().iter().flat_map(|stream| stream.ends()).all(|end| !end.is_closed()));
+    Ok(())
+}
+
+#[test]
+fn a_thousand_parked_sessions_return_at_once() -> TestResult {
+    park_and_resume(10, seconds(20))
+}
+
+#[test]
+#[ignore = "a measurement that takes minutes and several GB"]
+fn a_hundred_thousand_parked_sessions_return_at_once() -> TestResult {
+    park_and_resume(1000, seconds(30))
+}
