@@ -32,7 +32,7 @@ pub enum Error {
     MalformedToken,
     #[error("{} already holds the identity {name}, and the token is for another name or network", path.display())]
     IdentityExists { name: Name, path: PathBuf },
-    #[error("{} holds no identity; run `weir enroll TOKEN`", path.display())]
+    #[error("{} holds no identity; run `weir enroll`", path.display())]
     NotEnrolled { path: PathBuf },
     #[error("no controller address is known")]
     NoController,

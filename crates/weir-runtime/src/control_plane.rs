@@ -35,7 +35,7 @@ const MAX_SESSION_REPORT_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
-    #[error("{} holds no identity; run `weir enroll TOKEN`", .0.display())]
+    #[error("{} holds no identity; run `weir enroll`", .0.display())]
     NotEnrolled(PathBuf),
     #[error("{} holds the identity of a {actual}, not of a {expected}", path.display())]
     WrongRole { path: PathBuf, expected: Role, actual: Role },

@@ -132,7 +132,7 @@ impl Diagnosis {
             StartError::NotEnrolled(path) => {
                 let message = format!(
                     "This computer is not enrolled ({} holds no identity); get a token from your administrator and run \
-                     `weir enroll TOKEN`.",
+                     `weir enroll`.",
                     path.display()
                 );
                 Self::new("not_enrolled", message)
@@ -144,7 +144,7 @@ impl Diagnosis {
     }
 
     pub(crate) fn from_admission_error(error: AdmissionError) -> Self {
-        const ENROLL: &str = "get a new token from your administrator and run `weir enroll TOKEN`";
+        const ENROLL: &str = "get a new token from your administrator and run `weir enroll`";
         match error {
             AdmissionError::Revoked => {
                 Self::new("revoked", format!("This client's credential has been revoked; {ENROLL}."))
