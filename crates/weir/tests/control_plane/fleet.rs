@@ -210,9 +210,11 @@ fn closed_address_is_reported_beside_an_open_one_and_when_it_closes_later() {
 #[test]
 fn address_that_no_relay_has_probed_is_reported() {
     let network = start_network(&["--relays=3"]);
+    wait_until("every address is verified", || network.query_admin(&["status"])["problems"] == json!({}));
     ["relay-1", "relay-2"].iter().for_each(|name| network.get_node(name).pause());
     let address = format!("localhost:{}", network.get_node("relay-0").listen.unwrap().port());
     network.apply_topology(|topology| topology["relay"][0]["addresses"] = vec![address.clone()].into());
-    let problems = network.query_admin(&["status"])["problems"].take();
-    assert_eq!(problems["relays with an unverified address"], json!(["relay-0"]), "{problems}");
+    wait_until("the address is unverified", || {
+        network.query_admin(&["status"])["problems"]["relays with an unverified address"] == json!(["relay-0"])
+    });
 }
