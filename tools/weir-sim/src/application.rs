@@ -50,7 +50,7 @@ pub struct Application {
     pub read_bytes_per_second: Option<u64>,
     /// It empties its socket once in each interval, as a slow reader appears to behind a real kernel.
     pub read_interval: Option<Duration>,
-    /// Its endpoint applies the flush timeout of a kernel's socket.
+    /// Its endpoint applies the flush timeout of a kernel's socket, as for any real socket that is blocked.
     pub is_progress_coarse: bool,
     /// When it does not read.
     pub stall: Range<Duration>,
@@ -66,7 +66,7 @@ impl From<Source> for Application {
             closes_after_eof,
             read_bytes_per_second: None,
             read_interval: None,
-            is_progress_coarse: false,
+            is_progress_coarse: true,
             stall,
             abort_after: None,
         }

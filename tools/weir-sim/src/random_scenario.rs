@@ -84,7 +84,11 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
 /// Runs the topology, workload and faults of `seed` with the connector's `roaming_timeout`.
 pub fn run_scenario(seed: u64, roaming_timeout: Option<Duration>, has_long_outage: bool) -> Result<Summary, Failure> {
     let expectation = if seed.is_multiple_of(2) { Expectation::Availability } else { Expectation::Safety };
-    let mut generator = Generator { rng: StdRng::seed_from_u64(!seed), is_harsh: expectation == Expectation::Safety };
+    let mut generator = Generator {
+        rng: StdRng::seed_from_u64(!seed),
+        is_harsh: expectation == Expectation::Safety,
+        is_progress_coarse: !seed.is_multiple_of(5),
+    };
     let mut topology = generator.draw_topology();
     topology.connector_config.roaming_timeout = roaming_timeout;
     tracing::info!(?expectation, ?topology);
@@ -171,6 +175,8 @@ struct Generator {
     rng: StdRng,
     /// Only safety is expected.
     is_harsh: bool,
+    /// Without it, a stall can outlast the flush timeout.
+    is_progress_coarse: bool,
 }
 
 impl Generator {
@@ -231,7 +237,7 @@ impl Generator {
                 Source::Periodic { size, interval: Duration::from_millis(self.choose(&[40, 500, 1000])), count }
             }
         };
-        let mut application = Application::from(source);
+        let mut application = Application { is_progress_coarse: self.is_progress_coarse, ..source.into() };
         application.read_bytes_per_second = self.rng.random_bool(0.2).then_some(max_bytes / 6);
         if self.rng.random_bool(0.25) {
             let start = self.draw_duration(2000);

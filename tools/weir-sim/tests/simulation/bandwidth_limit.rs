@@ -144,8 +144,10 @@ fn keystrokes_do_not_wait_while_many_downloads_start() {
 /// Open bugs. Each test is expected to fail.
 mod known_issues {
     #[test]
-    #[should_panic(expected = "streams were delayed")]
     fn no_stream_is_interrupted_at_8_kbit_s_for_each_download() {
-        super::assert_crowd_is_harmless(200_000, 1..=3);
+        super::assert_failing_seeds(1..=3, 1..=3, "streams were delayed", |seed| {
+            super::assert_crowd_is_harmless(200_000, [seed]);
+            Ok(())
+        });
     }
 }

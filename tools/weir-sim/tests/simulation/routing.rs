@@ -1050,9 +1050,9 @@ mod known_issues {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "not refused: Some(Reset(")]
     fn a_silent_service_is_refused_at_an_rtt_above_one_second() {
-        for (rtt_ms, connect_seconds) in [(1300, 10), (1300, 3), (1600, 10), (1600, 3)] {
+        assert_failing_seeds(0..4, [1, 3], "not refused: Some(Reset(", |index| {
+            let (rtt_ms, connect_seconds) = [(1300, 10), (1300, 3), (1600, 10), (1600, 3)][index as usize];
             let mut topology = create_topology(6);
             (1..5).for_each(|_| _ = topology.add_connector(0, 0));
             topology
@@ -1067,13 +1067,13 @@ mod known_issues {
             for outcome in handles.into_iter().map(|handle| get_outcome(&simulation, handle)) {
                 assert!(matches!(outcome, Some(Outcome::Refused(_))), "not refused: {outcome:?} at {rtt_ms} ms");
             }
-        }
+            Ok(())
+        });
     }
 
     #[test]
-    #[should_panic(expected = "not refused as offline")]
     fn a_site_behind_dead_relays_is_refused_promptly_over_a_satellite_link() {
-        for seed in 0..5 {
+        assert_failing_seeds(0..5, 0..5, "not refused as offline", |seed| {
             let mut topology = Topology::default();
             let relays: Vec<_> = (0..9).map(|index| topology.add_relay(index / 3)).collect();
             let connector = topology.add_connector(0, 0);
@@ -1084,14 +1084,14 @@ mod known_issues {
             simulation.run_for(seconds(13)).unwrap();
             let expected = Some(Outcome::Refused(Reason::SiteOffline));
             assert_eq!(get_outcome(&simulation, handle), expected, "not refused as offline within 5 s");
-        }
+            Ok(())
+        });
     }
 
     /// The dead region looks like a partition with a replica behind it.
     #[test]
-    #[should_panic(expected = "not refused within 2 s")]
     fn a_refusal_beside_a_dead_region_is_prompt_over_a_satellite_link() {
-        for seed in 0..5 {
+        assert_failing_seeds(0..5, 0..5, "not refused within 2 s", |seed| {
             let mut topology = Topology::default();
             let relays: Vec<_> = (0..8).map(|index| topology.add_relay(index / 4)).collect();
             let connectors = [0, 0].map(|region| topology.add_connector(region, 0));
@@ -1107,7 +1107,8 @@ mod known_issues {
             simulation.run_for(seconds(2)).unwrap();
             let expected = Some(Outcome::Refused(Reason::ServiceDown));
             assert_eq!(get_outcome(&simulation, handle), expected, "not refused within 2 s");
-        }
+            Ok(())
+        });
     }
 
     /// The client cannot know that the service has not accepted the stream.

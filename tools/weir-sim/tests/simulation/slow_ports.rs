@@ -1,6 +1,6 @@
 //! Transfers that start together on a slow port should neither interrupt streams nor delay keystrokes for long.
 
-/// Open bugs. A test that depends on one seed's timing prints its result instead of asserting it.
+/// Open bugs.
 mod known_issues {
     use std::time::Duration;
 
@@ -25,9 +25,10 @@ mod known_issues {
         assert!(latency < seconds(3), "latency = {latency:?}");
     }
 
+    /// About two seeds in three fail.
     #[test]
     fn downloads_at_128_kbit_s_interrupt_no_stream() {
-        let result = (1..=24).try_for_each(|seed| {
+        assert_failure_count(1..=24, 19, "no fault touched", |seed| {
             let (mut simulation, client) = start_simulation(create_topology(6), seed)?;
             simulation.update_port(client, |_| NARROW_LINK.parse().unwrap());
             simulation.add_stream(StreamPlan::keystrokes(client, 0, millis(500), 1000));
@@ -35,21 +36,21 @@ mod known_issues {
             (0..4).for_each(|_| _ = simulation.add_stream(StreamPlan::download(client, 0, 1_000_000)));
             simulation.run_for(seconds(60))
         });
-        println!("known issue: {result:?}");
     }
 
+    /// About one seed in three fails.
     #[test]
     fn many_uploaders_on_small_relays_interrupt_no_stream() {
         let mut topology = create_topology(3);
         topology.relay_config.total_buffer_limit = 4 << 20;
         let clients = [(); 300].map(|()| topology.add_client(0, AccessLink::BROADBAND));
         let connector = topology.select_hosts(Role::Connector)[0];
-        let result = start_simulation(topology, 1).and_then(|(mut simulation, _)| {
+        assert_failure_count(1..=3, 2, "no fault touched", |seed| {
+            let (mut simulation, _) = start_simulation(topology.clone(), seed)?;
             simulation.steps_per_conservation_check = 10_000;
             simulation.update_port(connector, |link| link.with_rate_mbit(10.0).with_queue_time(millis(20)));
             clients.iter().for_each(|&client| _ = simulation.add_stream(StreamPlan::upload(client, 0, 1 << 30)));
             simulation.run_for(seconds(30))
         });
-        println!("known issue: {result:?}");
     }
 }

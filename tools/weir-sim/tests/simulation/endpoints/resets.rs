@@ -85,7 +85,7 @@ fn a_reader_that_pauses_gets_all_data_at_any_upload_rate() -> TestResult {
     for upload in [Source::Periodic { size: 10, interval: millis(100), count: 1000 }, Source::Bytes(1 << 40)] {
         let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
         let mut plan = StreamPlan::new(client, 0, upload, Source::Bytes(1 << 40));
-        (plan.client.stall, plan.client.is_progress_coarse) = (seconds(0)..seconds(25), true);
+        plan.client.stall = seconds(0)..seconds(25);
         plan.service.abort_after = Some(seconds(1));
         let handle = simulation.add_stream(plan);
         simulation.run_until_idle(seconds(30))?;

@@ -1,14 +1,13 @@
-//! Promises that do not hold yet. A test that depends on one seed's timing prints its result instead of asserting it.
+//! Promises that do not hold yet.
 
 use weir_directory::Role;
-use weir_sim::{LinkConfig, LinkLocation, StreamPlan, run_seed};
+use weir_sim::{LinkConfig, LinkLocation, StreamPlan};
 
 use crate::support::*;
 
 #[test]
-#[should_panic(expected = "no fault touched")]
 fn a_policer_that_starts_during_a_download_interrupts_no_stream() {
-    for seed in 0..12 {
+    assert_failing_seeds(0..12, [1, 2, 3, 4, 5, 6, 7, 9, 10, 11], "no fault touched", |seed| {
         let (mut simulation, client) = start_simulation(create_topology(6), seed).unwrap();
         let link = LinkConfig::default().with_rate_mbit(20.0).with_queue_time(seconds(1)).with_delay(millis(50));
         simulation.update_port(client, |_| link);
@@ -17,7 +16,8 @@ fn a_policer_that_starts_during_a_download_interrupts_no_stream() {
         simulation.run_for(seconds(11)).unwrap();
         simulation.set_link_config(LinkLocation::Downlink(client), link.with_rate_mbit(0.128).with_policer(20_000));
         simulation.run_for(seconds(25)).unwrap();
-    }
+        Ok(())
+    });
 }
 
 #[test]
@@ -34,11 +34,4 @@ fn many_links_that_share_one_slow_port_interrupt_no_stream() {
         simulation.add_stream(StreamPlan { start_delay: seconds(5), ..StreamPlan::download(client, 0, 1 << 30) });
     }
     simulation.run_for(seconds(35)).unwrap();
-}
-
-#[test]
-fn a_degraded_relay_among_three_interrupts_for_at_most_5_seconds() {
-    for seed in [42318, 123130] {
-        println!("known issue, seed {seed}: {:?}", run_seed(seed).map(|it| it.known_issue_counts));
-    }
 }
