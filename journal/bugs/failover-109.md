@@ -1,6 +1,6 @@
 # failover-109: streams are reset if a region hangs beside a dead one
 
-Status: partly fixed
+Status: fixed
 
 Found by a model tester of the core.
 
@@ -18,6 +18,8 @@ Found by a model tester of the core.
 
 **Remainder.** The simulator still lost a stream at the eighth seed of that test, when all four dials hung. [failover-118](failover-118.md) fixed that, and the test has 60 seeds.
 
-**Still open.** With that fix, the tester's script reset 1 of 300 streams in six runs on a busy machine, against none of 270 without it. That run kept no log, and 300 simulated runs lose no stream, so no test shows it.
+**What remained.** With that fix, the tester's script reset 1 of 300 streams in six runs on a busy machine, against none of 270 without it. That run kept no log, and 300 simulated runs lose no stream, so no test shows it.
 
 **Cost.** After the loss of both entries, the second new dial may go to a farther region.
+
+**With [leases](../leases.md).** No dial races a deadline any more, so a badly chosen one delays a stream and cannot reset it. Failed dials and builds are no input of the reset rule. The tester's script was not run again.

@@ -17,3 +17,5 @@ Found by a model developer, in a rerun of [failover-103](failover-103.md).
 **Rerun.** The tester's `relay_failure_after_outage.py roam=0` passed 4 of 4 runs.
 
 **Cost.** None known.
+
+**With [leases](../leases.md).** The similar scenario can no longer lose a stream either, because failed builds are no input of the reset rule.

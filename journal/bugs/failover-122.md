@@ -1,6 +1,6 @@
 # failover-122: a client on a long path does not leave a region that refuses its dials
 
-Status: partly fixed
+Status: fixed
 
 Found by a model developer, in the simulator.
 
@@ -16,6 +16,8 @@ Found by a model developer, in the simulator.
 
 **Rerun.** In five runs, all 180 streams resumed within 3.6 s. In two further runs that shared their CPUs with five or more other networks, every stream was late.
 
-**Still open.** After several closed links, a client spaces its dials by up to 3 s. If those to the next region meet relays that are cut off, a stream can be reset. At an RTT of 600 ms, data resumes after 5.7 s. `failure::roaming::known_issues::a_stream_survives_a_region_that_crashes_beside_dead_relays_of_the_other` is an expected failure.
+**What remained.** After several closed links, a client spaces its dials by up to 3 s. If those to the next region meet relays that are cut off, a stream can be reset. At an RTT of 600 ms, data resumes after 5.7 s. `failure::roaming::a_stream_survives_a_region_that_crashes_beside_dead_relays_of_the_other` was an expected failure.
 
 **Cost.** After a restart of its region, or a short outage in which dials fail at once, a client may use a farther entry until its next review.
+
+**With [leases](../leases.md).** Dials that meet dead relays delay a stream and no longer reset it, and the test passes on all 100 seeds. The delay at an RTT of 600 ms is that of [failover-68](failover-68.md).

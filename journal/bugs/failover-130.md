@@ -1,6 +1,6 @@
 # failover-130: a client that reaches only one region loses streams if both entries hang
 
-Status: open
+Status: fixed
 
 Found by a model tester of the fix for [failover-109](failover-109.md).
 
@@ -10,4 +10,6 @@ Found by a model tester of the fix for [failover-109](failover-109.md).
 
 **Failed attempts.** The additional dials of [failover-118](failover-118.md) left the count at 83.
 
-**Test.** The simulator's `failure::roaming::known_issues::a_client_that_reaches_only_one_region_survives_the_hang_of_its_entries` is an expected failure.
+**Test.** The simulator's `failure::roaming::a_client_that_reaches_only_one_region_survives_the_hang_of_its_entries` was an expected failure.
+
+**With [leases](../leases.md).** The streams are held until a dial reaches a working relay, and the test passes.

@@ -1,6 +1,6 @@
 # failover-133: a proxy's restart resets streams while an unused region hangs
 
-Status: open
+Status: fixed
 
 Found by a model tester of the routing fixes. It is related to [failover-105](failover-105.md) and to the open part of [failover-122](failover-122.md).
 
@@ -10,4 +10,6 @@ Found by a model tester of the routing fixes. It is related to [failover-105](fa
 
 **Failed attempts.** No fix was tried.
 
-**Test.** The simulator's `failure::roaming::known_issues::a_stream_survives_a_proxy_restart_while_an_unused_region_hangs` is an expected failure. The simulator has no proxy, so the test resets each established link instead of refusing dials. Without the hung region, its 60 seeds lose no stream.
+**Test.** The simulator's `failure::roaming::a_stream_survives_a_proxy_restart_while_an_unused_region_hangs` was an expected failure. The simulator has no proxy, so the test resets each established link instead of refusing dials. Without the hung region, its 60 seeds lose no stream.
+
+**With [leases](../leases.md).** Closed links no longer count as the client's death, so the late dial only delays the streams. The test passes, now with the simulator's stopped proxy.

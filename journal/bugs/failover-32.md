@@ -1,6 +1,6 @@
 # failover-32: a degraded relay among three interrupts streams for over 5 s
 
-Status: partly fixed
+Status: specified behavior, not fixed
 
 Found by a model tester that undid the two changes which 7484f4b made to the simulator. Both stay undone.
 
@@ -14,10 +14,12 @@ through that relay for a sign of a path: 7.4 s. Among exactly three relays, of w
 Seed 3650 failed again after other changes of timing: 7.8 s. An entry that drops large packets goes silent and then answers a new dial, as after a fault of the client's own
 network, for which the streams are held. A client now withdraws that conclusion when a teardown says that the same relay has lost a link to another.
 
-**Still open.** About 4 of 5,700 seeds with three relays. Every path crosses the degraded relay, so while it passes no handshake a stream can only wait or be lost.
+**What remained.** About 4 of 5,700 seeds with three relays. Every path crosses the degraded relay, so while it passes no handshake a stream can only wait or be lost.
 In 123130 the entry reports the client as silent, which the connector cannot tell from a sleep.
 A relay that returns just before the deadline has a similar effect: one end has heard it and holds, and learns only from its next build that the other has reset (83000610, and after a crash on a long path 540036432).
 
 **Tests.** `seeds::scenarios_that_once_failed_keep_every_promise`. `seeds::known_issues::a_stream_among_three_relays_resumes_within_5_seconds` shows the rest.
 
 **Cost.** Among three relays, a client that takes over 2 s to answer on its standby loses its streams when the connector's link to a relay goes silent.
+
+**With [leases](../leases.md).** A stream among three relays waits for a degraded relay, or one that has returned, for its whole lease. That is now the rule, and such waits are more frequent than before, because the streams that used to be reset now wait too. With a lease of 5 s, the seeds above show no late reset. The simulator still counts these waits as `DelayAmongThreeRelays`.

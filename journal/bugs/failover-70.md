@@ -1,6 +1,6 @@
 # failover-70: a degraded relay among three resets streams
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** The simulator, once its checks timed the data itself and no longer excused every loss among three relays.
 
@@ -21,15 +21,17 @@ Status: partly fixed
 Holding for as long as three relays answer, up to 20 s, left 26 seeds with a loss, but caused [failover-107](failover-107.md) and was undone:
 a connector sees the same whether the client's builds are stalled or the client is dead.
 
-**Still open.** Of about 5,700 seeds with three relays, 76 lose a stream, against 152 with only the first fix and a stricter form of the second. A stream is reset if no build succeeds within 4.5 s of the report,
+**What remained.** Of about 5,700 seeds with three relays, 76 lose a stream, against 152 with only the first fix and a stricter form of the second. A stream is reset if no build succeeds within 4.5 s of the report,
 or if the relay answers nothing before the deadline and so looks like one that hangs. A fourth relay avoids it.
 
 **Tests.** `failure::degraded::a_stream_among_three_relays_survives_the_silent_loss_of_one_relays_connections` lost 45 of 60 streams at 700 ms before the client probed.
-The three seeds above are in `seeds`, and failed without their fixes. `seeds::known_issues::a_degraded_relay_among_three_resets_no_stream` and
-`failure::known_issues::transfers_among_three_relays_survive_12_seconds_without_large_packets` show the rest.
+The three seeds above are in `seeds`, and failed without their fixes. `seeds::scenarios_that_once_lost_a_stream_among_three_relays_lose_none` and
+`failure::roaming::transfers_among_three_relays_survive_12_seconds_without_large_packets` showed the rest.
 
 **Changed check.** The far end's `StreamUnknown` or `Finished` after a loss of this class counts with that loss.
 
 **Rerun.** On real processes, with large packets of one of three relays dropped for 12 s: 16 of 40 streams lost before, and 8 after, in five runs each that vary widely.
 
 **Cost.** A reset behind a degraded relay comes up to 2 s later. A silent link costs one ping on each of the worker's links to relays and connectors.
+
+**With [leases](../leases.md).** Only the relays' own report that fewer than three work resets a stream early, and a relay that answers a new dial ends that report. All ten seeds above and the 30 of the large-packet test lose no stream, and the rules for three relays are deleted. A relay that is so degraded that no other can link to it for 4 s counts as failed.

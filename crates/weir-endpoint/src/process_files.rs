@@ -95,3 +95,33 @@ fn lock_predecessor(entry: &fs::DirEntry) -> Option<(ProcessRecord, (PathBuf, Fi
     let connectors = text.lines().filter_map(|line| line.parse().ok()).collect();
     Some((ProcessRecord { process, connectors }, (entry.path(), file)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_record(process: u64, connectors: &[&str]) -> ProcessRecord {
+        ProcessRecord { process, connectors: connectors.iter().map(|name| name.parse().unwrap()).collect() }
+    }
+
+    #[tokio::test]
+    async fn only_a_process_that_has_ended_is_a_predecessor_and_only_until_its_connectors_know() {
+        let directory = tempfile::tempdir().unwrap();
+        let (first, _) = ProcessFiles::open(directory.path());
+        first.save_record(create_record(1, &["connector-a", "connector-b"]), false).await.unwrap();
+        first.save_record(create_record(1, &["connector-b"]), false).await.unwrap();
+        assert_eq!(ProcessFiles::open(directory.path()).1, []);
+        drop(first);
+
+        let (second, records) = ProcessFiles::open(directory.path());
+        assert_eq!(records, [create_record(1, &["connector-b"])]);
+        second.save_record(create_record(2, &[]), true).await.unwrap();
+        drop(second);
+
+        let (third, records) = ProcessFiles::open(directory.path());
+        assert_eq!(records.len(), 1);
+        third.save_record(create_record(3, &["connector-a"]), false).await.unwrap();
+        third.save_record(create_record(3, &[]), false).await.unwrap();
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+    }
+}

@@ -23,6 +23,8 @@ pub(crate) const MAX_REBUILD_RTT: Duration = Duration::from_millis(150);
 const MIN_CONNECTOR_SILENCE: Duration = Duration::from_secs(25);
 /// For a dial and a build over a satellite link.
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(8);
+/// How rarely a client tries to deliver the `End` of a stream that has closed there.
+const END_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long after its end a disturbance can still cause a report, through TCP's backoff and the protocol's timeouts.
 pub(crate) const AFTEREFFECT: Duration = Duration::from_secs(15);
@@ -184,12 +186,19 @@ impl Simulation {
 
     /// Returns when the end at `side`, which has waited from `since` on, must have resumed or been reset.
     fn get_deadline(&self, handle: StreamHandle, side: Side, wait: Wait, since: Instant) -> Instant {
+        let has_client_closed = self.streams[handle.0].client.as_ref().is_some_and(|end| end.outcome.is_some());
         let get_endpoint_deadline = |(disturbance, disturbed_side): (&Disturbance, Side)| {
-            let recovery_deadline = disturbance.ended_at + AFTEREFFECT;
+            let retry_delay = if has_client_closed { END_RETRY_INTERVAL } else { Duration::ZERO };
+            let recovery_deadline = disturbance.ended_at + AFTEREFFECT + retry_delay;
+            let has_outlasted_lease = disturbance.ended_at - disturbance.started_at >= self.get_lease();
             match (disturbance.kind, disturbed_side) {
                 (DisturbanceKind::Drain, _) => Instant::ZERO,
                 (DisturbanceKind::Revocation, _) | (DisturbanceKind::Crash, Side::Service) => {
                     disturbance.started_at + FAILOVER_TIMEOUT
+                }
+                // A process that was paused counts the lease from when it wakes.
+                _ if disturbed_side == side && has_outlasted_lease => {
+                    recovery_deadline.max(disturbance.ended_at + self.get_lease())
                 }
                 // A paused process resets nothing, and data can wait before any report.
                 _ if disturbed_side == side || wait == Wait::Data => recovery_deadline,
@@ -311,7 +320,10 @@ impl Simulation {
                 && now <= disturbance.ended_at + IDLE_LINK_TIMEOUT
                 && cause.is_some_and(|it| it.reason == Reason::ClientLinkSilent)
         };
+        // A stream that opens during an outage is first reported with its reset, which `check_loss` judges.
+        let is_lease_end = cause.is_some_and(|it| it.reason == Reason::LeaseExpired);
         is_late_open
+            || is_lease_end
             || self.disturbances.iter().any(has_lost_idle_link)
             || self.select_exposures(handle, now).next().is_some()
             || self.select_endpoint_disturbances(handle, now).any(|(it, _)| it.kind != DisturbanceKind::Drain)

@@ -46,6 +46,9 @@ pub(super) struct ConnectorWatch {
     answered_at: Instant,
     presence: Presence,
     replica_only_since: Option<Instant>,
+    /// A status that was signed after the failure has a replica. An older one may be that of a relay which has failed
+    /// with the whole site.
+    is_replica_confirmed: bool,
 }
 
 impl ConnectorWatch {
@@ -151,10 +154,10 @@ impl Client {
             if was_absent && !watch.is_connector_absent() {
                 state.backoff = Backoff::default();
             }
-            // A status from before the failure may be that of a relay which has failed with the whole site.
-            let mut replicas = self.directory.mesh().get_connectors(&state.route.site).iter();
-            let is_replica_only = matches!(watch.presence, Presence::Lost { .. })
-                && replicas.any(|replica| view.is_attached(replica, outage.failed_at));
+            let replicas = self.directory.mesh().get_connectors(&state.route.site);
+            let has_replica = |signed_since| replicas.iter().any(|replica| view.is_attached(replica, signed_since));
+            let is_replica_only = matches!(watch.presence, Presence::Lost { .. }) && has_replica(Instant::ZERO);
+            watch.is_replica_confirmed = has_replica(outage.failed_at);
             let since = watch.replica_only_since.filter(|_| now - watch.answered_at < MAX_ANSWER_GAP);
             let first_time = if session.is_parked() { now } else { outage.failed_at };
             watch.replica_only_since = is_replica_only.then(|| since.unwrap_or(first_time));
@@ -224,7 +227,7 @@ impl Client {
                 Presence::Lost { lost_at, is_closed: true } if is_current => Some(lost_at),
                 _ => None,
             },
-            replica_only_since: watch.replica_only_since.filter(|_| is_current),
+            replica_only_since: watch.replica_only_since.filter(|_| is_current && watch.is_replica_confirmed),
         }
     }
 }

@@ -261,7 +261,10 @@ impl ConnectorSession {
         }
         for stream in self.engine.get_stream_keys(self.key) {
             let state = &self.engine.streams[stream];
-            if let Err(reason) = self.authorize_service(&state.service, state.destination.as_deref()) {
+            // An expired directory admits no circuit, and the streams wait for a newer one within their leases.
+            if let Err(reason) = self.authorize_service(&state.service, state.destination.as_deref())
+                && reason != Reason::Refused(AdmissionError::DirectoryExpired)
+            {
                 self.engine.end_stream(now, stream, Outcome::Reset(reason));
             }
         }

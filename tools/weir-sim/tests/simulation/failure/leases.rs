@@ -6,14 +6,14 @@ use weir_directory::{AdmissionError, Role};
 use weir_proto::{
     Instant,
     endpoint::ReportKind,
-    wire::{Outcome, Reason},
+    wire::{CloseReason, Frame, Outcome, Reason},
 };
 use weir_sim::{
     AccessLink, Direction, Expectation, Failure, Fault, HostId, Simulation, Source, StreamHandle, StreamPlan, Topology,
     get_service_name,
 };
 
-use crate::support::*;
+use crate::support::{raw_client::RawClient, *};
 
 type CreateFault = fn(HostId) -> Fault;
 
@@ -362,6 +362,56 @@ fn a_services_lease_precedes_the_connectors_and_that_the_networks() -> TestResul
                 simulation.get_stream(handle).ends().map(|it| it.closed_at.unwrap() - failed_at).collect();
             assert!(delays.iter().all(|delay| (seconds(lease - 2)..seconds(lease)).contains(delay)), "{delays:?}");
         }
+    }
+    Ok(())
+}
+
+/// As a copy of its state directory on another machine would.
+#[test]
+fn a_process_that_answers_keeps_its_streams_although_another_names_it_as_its_predecessor() -> TestResult {
+    let (mut simulation, client) = start_simulation(create_topology(3), 1)?;
+    simulation.expectation = Expectation::Safety;
+    simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(30), 2));
+    simulation.run_for(seconds(5))?;
+    let mut peer = RawClient::connect_as_host(&mut simulation, client);
+    peer.predecessor = Some(simulation.get_client(client).unwrap().create_process_record().process);
+    peer.build_full_circuit(&mut simulation).unwrap();
+    simulation.run_for(seconds(2))?;
+    simulation.inject_fault(cut(client))?;
+    simulation.schedule_fault(seconds(10), Fault::Recover(client));
+    simulation.run_until_closed(seconds(45))?;
+    assert!(simulation.streams().iter().all(|stream| stream.is_complete()));
+    Ok(())
+}
+
+#[test]
+fn streams_wait_for_minutes_while_relays_refuse_an_outdated_credential_or_directory() -> TestResult {
+    for error in [AdmissionError::Expired, AdmissionError::RetiredKey, AdmissionError::DirectoryExpired] {
+        let (mut simulation, client) = start_workload(create_topology(4), create_access_link(), 1)?;
+        let renewed_at = simulation.now() + seconds(120);
+        simulation.interceptor = Some(Box::new(move |route, record| {
+            let is_refused = route.destination == client && route.now < renewed_at;
+            vec![if is_refused { Frame::Close(CloseReason::Refused(error)).encode_record() } else { record }]
+        }));
+        simulation.run_until_closed(seconds(150))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "{error:?}");
+    }
+    Ok(())
+}
+
+/// No relay of the replica has a reason to sign a status when the connector goes silent.
+#[test]
+fn a_replica_on_other_relays_counts_after_about_30_seconds_too() -> TestResult {
+    for seed in 0..4 {
+        let mut topology = Topology::default();
+        (0..16).for_each(|index| _ = topology.add_relay(index % 2));
+        (0..2).for_each(|region| _ = topology.add_connector(region, 0));
+        topology.add_client(0, AccessLink::BROADBAND);
+        topology.connector_config.relay_count = 2;
+        let (mut simulation, client) = start_workload(topology, create_access_link(), seed)?;
+        simulation.inject_fault(cut(simulation.get_path(get_first_handle(&simulation)).unwrap()[3]))?;
+        simulation.run_for(seconds(36))?;
+        assert_eq!(list_outcomes(&simulation, client), create_resets(Reason::ConnectorSilent), "seed {seed}");
     }
     Ok(())
 }

@@ -33,6 +33,7 @@ pub struct RawClient {
     pub cell_count: usize,
     /// The next circuit joins the session whose id is 16 times this byte. It rises with each circuit.
     pub session_byte: u8,
+    pub predecessor: Option<u64>,
     circuits: BTreeMap<CircuitId, Circuit>,
     rng: StdRng,
 }
@@ -45,7 +46,16 @@ impl RawClient {
         let (signed_credential, purpose) = (identity.signed_credential.clone(), Purpose::Link { worker_index: None });
         simulation.write_raw_record(socket, Hello { signed_credential, purpose }.encode());
         let (circuits, rng) = (BTreeMap::new(), StdRng::seed_from_u64(0));
-        let mut client = Self { socket, identity, close_reason: None, cell_count: 0, session_byte: 0, circuits, rng };
+        let mut client = Self {
+            socket,
+            identity,
+            close_reason: None,
+            cell_count: 0,
+            predecessor: None,
+            session_byte: 0,
+            circuits,
+            rng,
+        };
         client.send_frame(
             simulation,
             &Frame::LinkCredit {
@@ -145,7 +155,10 @@ impl RawClient {
         let signed_credential = self.identity.signed_credential.clone();
         let session = [self.session_byte; 16];
         self.session_byte = self.session_byte.wrapping_add(1);
-        let introduction = weir_directory::encode(&Introduction::new(signed_credential, session, id.0));
+        let introduction = weir_directory::encode(&Introduction {
+            predecessor: self.predecessor,
+            ..Introduction::new(signed_credential, session, id.0)
+        });
         for (index, name) in names.iter().enumerate() {
             let hop_index = (index as u8).min(CONNECTOR_HOP_INDEX);
             let key = simulation.enrollment().directory.get_node(name).map_or([9; 32], |(_, keys)| keys.agreement);

@@ -1,0 +1,73 @@
+# Leases
+
+## Problem
+
+Weir lost streams that plain TCP keeps: after 68 s without the client, 4.4 s of closed links, or 5 s without the site or without all relays. Both ends had to prove within 4.5 s that no path existed, each from different information. The rules for that had grown to 758 lines in three files, and 12 bugs came from them.
+
+## The diagnosis
+
+If the verdict was the cause, holding every session for the roaming timeout should save the streams with no other change. One line of `Outage::get_expiry_time` did that, and the simulator's expected failures were run.
+
+| Bug | Before | With the hold alone |
+|---|---|---|
+| failover-22, both entries lost as a sleep starts | Lost | Passes |
+| failover-70, 30 seeds without large packets | Lost | Passes |
+| failover-122, -130, -133 | Lost | Pass |
+| failover-70, recorded seeds | Lost | The first seed fails on a wait of over 5 s instead |
+
+So the dialer delayed these streams, and the verdict lost them.
+
+## Design
+
+`endpoint/reset_rule.rs` has the rule, as one function from observations to a time and a reason. `endpoint/session/lifecycle.rs` has the states. The hard part was to keep the two early resets without a guess.
+
+**Too few relays.**
+
+| Option | Result |
+|---|---|
+| An endpoint counts `unreachable_relays`, as before | Not built. The first relay to return from an outage lists all others |
+| It trusts only a link that predates the failure | Not built. A client whose only entry has died has none |
+| A relay reports a fall that it has witnessed | Chosen. It knows whether it has run and heard a peer throughout |
+| One witness suffices | A client that had just come online heard one end of a cut between two of three relays, and reset, on the 32nd seed of a test |
+| The other working relays must agree | Chosen. It adds one gossip |
+
+A witness must notice in time, and an idle link between relays has a heartbeat of 5 s. So among few relays each watches all the others every 0.5 s.
+
+- Watching only the link in use missed the deadline in 1 of 3,000 seeds. Relays that dial each other at once have a second link, which took over and was found dead 1.7 s later.
+- Watching among up to 8 relays also made the health monitor faster, and a download among 6 relays then moved for 50 ms of extra delay. The limit is 5. The cost: when 4 of 6 relays hung at once, a reset came after 5 s in the ninth case of the test.
+
+**A closed connector.** Each relay signs how and when it lost a connector's link. The client takes the latest loss, if no reachable relay has the connector. A connector that hears nothing closes its links too, so a close counts only if the link had been answering. Records from before the connector's last status or answer are ignored, since a relay keeps one after the connector has moved elsewhere. This replaces status extension 16.
+
+**A silent connector.** The 30 s count from when the client first sees a replica without its connector. Counted from the failure, the replica that returns first from a site's outage would end the other's sessions.
+
+**A restarted client.** Its identity is not enough, because `weir connect` runs many processes of one identity. A lock on a file proves that a process has ended, and the file names its connectors, so the successor need not open a stream or choose the same replica. A copied state directory defeats the lock, so the connector also probes the sessions, and keeps those that answer.
+
+**Quotas.** A fixed quota below the budget would evict during a site's outage, when nobody needs the memory. So the fixed one is 7/8, and the others apply when a new stream needs room. An eviction takes another session's lock and so runs later. The new stream is admitted at once, from the headroom.
+
+## Wrong guesses
+
+- `ClientSilent` was dated 2 s back, and its heartbeat takes up to 3.2 s. That did not matter with a hold of 68 s, and made a lease of 5 s late.
+- A client resumed at the handshake reply, and with a lease of 5 s the connector expired before the circuit's first cell. The client's reset then took another build: 8 s at an RTT of 700 ms. Near the end of a lease it now waits for the connector's reply.
+- A parked session first read nothing. A second of echoes is then one read of over 256 bytes, which counts as bulk data. At 128 kbit/s the worst wait of 200 seeds was 11.6 s, against 9.8 s when it fills the 4 KiB that it has reserved anyway.
+- Three statistical tests at 128 kbit/s changed their counts, and parking, the `Lease` signal and the relays' watch were each suspected and switched off, with no change. Over more seeds the builds are alike: 87 against 83 long waits in 424, and 13 against 20 in 600.
+
+## Results
+
+On real processes, with an unoptimized build on four shared CPUs, one run each. The figures before are those of de75b2e.
+
+| Event | Streams lost before | After |
+|---|---|---|
+| A hotel link is out for 90 s | All, at 68 s | None. An echo returns 0.96 s after the link |
+| The access network answers with RST for 6 s | 4 of 4 | 0 of 4 |
+| A firewall allows one region, and both entries are cut off | All such clients' | 0 of 2 |
+| A site is cut off for 5, 10 or 40 s | All | 0 of 4 each |
+| A site is cut off for 10 s, under load | 8,104 of 8,104 | 0 of 4,104 |
+| A connector pauses, under load | 4,082 after 6 s | 0 of 4,104 after 10 s |
+| All relays are cut off for 10 s, under load | All | 0 of 4,104 |
+| All relays are killed for 10 s, under load | Not run | 0 of 4,104 |
+
+## Cost
+
+- A killed client keeps its service connections for the lease. failover-32, -52, -53, -90 and -107 became specified behavior.
+- A stream of small writes that was parked beside downloads stays behind ([failover-132](bugs/failover-132.md)).
+- The code is not smaller. Without tests, the client's went from 5,263 to 5,217 lines, and that of the connector, the engine and the relay grew by 433. Quotas, predecessors, leases for each service and the witness are new.
