@@ -116,7 +116,7 @@ pub fn run_input(input: &[u8]) {
             }
         }
         Input::Status { signed, age_ms } => {
-            let (status, age) = (signed.status.clone(), Duration::from_millis(age_ms.into()));
+            let (status, age) = (Status::clone(&signed.status), Duration::from_millis(age_ms.into()));
             if StatusTable::default().insert(directory, Arc::new(signed), age, Duration::ZERO) {
                 assert_eq!(status, create_status(identity));
             }

@@ -2,8 +2,12 @@
 //! decodes must survive a round trip.
 
 use rand::{SeedableRng, rngs::StdRng};
+use serde::{Serialize, de::DeserializeOwned};
 use weir_directory::{decode, encode};
-use weir_proto::wire::{Frame, Gossip, Hello, Item, Purpose, read_item, read_message};
+use weir_proto::wire::{
+    Acceptance, Capabilities, Frame, Gossip, Hello, Introduction, Item, Lease, Purpose, decode_prefix, read_item,
+    read_message,
+};
 
 use crate::{
     directory::NETWORK,
@@ -11,10 +15,18 @@ use crate::{
     support::arbitrary::draw_body,
 };
 
+fn check_handshake_payload<T: Serialize + DeserializeOwned>(input: &[u8]) {
+    if let Some(encoded) = decode_prefix::<T>(input).map(|payload| encode(&payload)) {
+        assert_eq!(encode(&decode::<T>(&encoded).unwrap()), encoded);
+    }
+}
+
 pub fn run_input(input: &[u8]) {
     if let Ok(hello) = Hello::decode(input) {
         assert_eq!(Hello::decode(&hello.encode()), Ok(hello));
     }
+    check_handshake_payload::<Introduction>(input);
+    check_handshake_payload::<Acceptance>(input);
     let mut body = input;
     while let Ok(Some((message, _))) = read_message::<weir_proto::wire::Message>(&mut body) {
         assert_eq!(decode(&encode(&message)), Some(message));
@@ -42,6 +54,9 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
     let mut seeds: Vec<_> = capture_records().into_iter().map(|(_, record)| record).collect();
     seeds.push(seeds.iter().find_map(|record| create_keepalive(record)).expect("the network sent no paced record"));
     let signed_credential = NETWORK.get_first_identity().signed_credential.clone();
+    let capabilities = Capabilities { has_datagrams: true };
+    seeds.push(encode(&Introduction { capabilities, ..Introduction::new(signed_credential.clone(), [1; 16], 0) }));
+    seeds.push(encode(&Acceptance { token: 1, ended: None, process: 2, lease: Lease::DEFAULT }));
     seeds.push(Hello { signed_credential, purpose: Purpose::Link { worker_index: None } }.encode());
     let fragment = &encode(&Gossip { update: Some(NETWORK.create_update(0)), ..Gossip::default() });
     seeds.push(Frame::Gossip { is_last: true, fragment }.encode_record());

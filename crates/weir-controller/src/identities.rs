@@ -179,7 +179,6 @@ impl Transaction<'_> {
     pub async fn revoke(&mut self, names: &[Name], allow_unknown: bool) -> Result<(), Error> {
         let (records, mut outdated) = (load_records(self.connection(), Some(names)).await?, Vec::new());
         for name in names {
-            check_unreserved(name).map_err(|message| refuse_input(None, message))?;
             let is_known = records.contains_key(name)
                 || Kind::find_in_topology(self.contents(), name.as_str()).is_some()
                 || self.contents().identities.get(name.as_str()).is_some();
@@ -225,7 +224,6 @@ pub(crate) fn resolve_invitee(
     Invitee { name, groups, .. }: &Invitee,
     record: Option<&Record>,
 ) -> Result<(Kind, Vec<GroupId>), String> {
-    check_unreserved(name)?;
     let kind = Kind::find_in_topology(contents, name.as_str()).unwrap_or(Kind::Technician);
     if find_active_kind(contents, name, record) == Some(Kind::Admin) {
         return Err(format!("{name:?} is the name of an admin"));
@@ -234,14 +232,6 @@ pub(crate) fn resolve_invitee(
         return Err(format!("{name:?} is a {}, which cannot be in groups", kind.as_str()));
     }
     Ok((kind, resolve_groups(contents, groups)?))
-}
-
-pub(crate) fn check_unreserved(name: &Name) -> Result<(), String> {
-    if name.as_str().starts_with("0+@") {
-        Err(format!("{name:?} is reserved for the directory's own entries"))
-    } else {
-        Ok(())
-    }
 }
 
 fn resolve_groups(contents: &Contents, names: &[Name]) -> Result<Vec<GroupId>, String> {

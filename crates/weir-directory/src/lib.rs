@@ -47,7 +47,7 @@ pub use report::{NodeReport, SessionSummary};
 pub use service::{Service, ServiceHealth};
 pub use signed::{Signable, Signed};
 pub use status::{
-    ConnectorStatus, Extensions, MAX_STATUS_SIZE, RelayStatus, SignedStatus, Status, StatusBody, StatusTable,
+    ConnectorLoss, ConnectorStatus, MAX_STATUS_SIZE, RelayStatus, SignedStatus, Status, StatusBody, StatusTable,
 };
 pub use store::{StateDirectory, StoreError, write_private_file};
 pub use table::{Key, Table};

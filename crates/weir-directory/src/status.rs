@@ -4,15 +4,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Identity, Name, Role, Signature, health::Impairment};
+use crate::{Directory, Identity, Name, Role, Signable, Signed, health::Impairment};
 
-const STATUS_CONTEXT: &str = "weir/1 status";
 /// The largest encoded status that a node signs or accepts.
 pub const MAX_STATUS_SIZE: usize = 32 << 10;
-
-/// Fields that later releases add, by tag. A node verifies and passes on those that it does not know, so that a new
-/// field needs no simultaneous upgrade.
-pub type Extensions = BTreeMap<u16, Vec<u8>>;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -43,7 +38,6 @@ pub struct RelayStatus {
     pub impairment: Impairment,
     /// The worst of its links to relays and connectors. Healthy links are not listed.
     pub degraded_links: BTreeMap<Name, Impairment>,
-    pub extensions: Extensions,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +53,10 @@ pub struct ConnectorStatus {
     /// Changes when the connector restarts.
     pub process: u64,
     pub unhealthy_services: Vec<Name>,
-    pub extensions: Extensions,
+}
+
+impl Signable for Status {
+    const CONTEXT: &'static str = "weir/1 status";
 }
 
 impl Status {
@@ -85,14 +82,13 @@ impl Status {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedStatus {
-    pub status: Status,
-    signature: Signature,
+    pub status: Signed<Status>,
 }
 
 impl SignedStatus {
     pub fn new(identity: &Identity, mut status: Status) -> Self {
         status.truncate_lists();
-        Self { signature: identity.keys.signing.sign(STATUS_CONTEXT, &status), status }
+        Self { status: Signed::new(&identity.keys.signing, status) }
     }
 
     pub fn verify(&self, directory: &Directory) -> bool {
@@ -102,8 +98,9 @@ impl SignedStatus {
         };
         directory.get_node(self.status.name.as_str()).is_some_and(|(role, keys)| {
             role == expected_role
-                && self.status.count_encoded_bytes() <= MAX_STATUS_SIZE
-                && keys.signing.verify(STATUS_CONTEXT, &self.status, &self.signature)
+                && self.status.bytes().len() <= MAX_STATUS_SIZE
+                && self.status.check_records().is_ok()
+                && self.status.is_signed_by(keys.signing)
         })
     }
 }
@@ -182,11 +179,11 @@ impl StatusTable {
     }
 
     pub fn get(&self, name: &str) -> Option<&Status> {
-        self.entries.get(name).map(|entry| &entry.signed.status)
+        self.entries.get(name).map(|entry| &*entry.signed.status)
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Status> {
-        self.entries.values().map(|entry| &entry.signed.status)
+        self.entries.values().map(|entry| &*entry.signed.status)
     }
 
     /// Returns a node's status in the form to pass on, and its age.

@@ -76,7 +76,7 @@ fn invalid_options_fail_before_any_file_is_written() {
     for (argument, expected) in [
         ("--set=relay.total_buffer_limit=1MiB", "relay.total_buffer_limit = \"1MiB\": expected a size from 4 MiB"),
         ("--set=client.bufer_limit=1", "client.bufer_limit = 1: unknown field"),
-        ("--set=topology.roaming_timeout=5", "invalid roaming_timeout 5: expected a duration from 1s"),
+        ("--set=topology.roaming_timeout=5", "invalid roaming_timeout 5: expected a duration from 5s"),
         ("--set=topology.regions=[]", "only topology.roaming_timeout can be set"),
         ("--set=router.workers=1", "unknown role \"router\""),
         ("--set=relay.listen=127.0.0.1:1", "sets relay.listen itself"),

@@ -10,7 +10,6 @@ use crate::{
     database::get_unsigned,
     enrollment::check_enrollment,
     error::{Error, refuse_input},
-    identities::check_unreserved,
     records::{Enrollment, Kind, Record, Subject, load_record, save_enrollments},
     transaction::Transaction,
 };
@@ -130,10 +129,9 @@ impl Transaction<'_> {
     }
 }
 
-/// Refuses a name that is reserved, or belongs to a relay, a connector or an unrevoked technician. `subject` is the
+/// Refuses a name that belongs to a relay, a connector or an unrevoked technician. `subject` is the
 /// name's newest.
 pub(super) fn check_admin_name(contents: &Contents, name: &Name, subject: Option<&Subject>) -> Result<(), Refusal> {
-    check_unreserved(name).map_err(|message| refuse_input(None, message))?;
     let stored_kind = subject.filter(|it| !it.is_revoked(contents)).map(|it| it.kind);
     let active_kind = stored_kind.or(Kind::find_in_identities(contents, name.as_str()));
     match Kind::find_in_topology(contents, name.as_str()).or(active_kind) {

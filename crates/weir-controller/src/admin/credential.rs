@@ -24,8 +24,7 @@ use super::{
 };
 use crate::{
     config::ControllerConfig,
-    error::{Error, refuse_input},
-    identities::check_unreserved,
+    error::Error,
     key_file::{KeyFile, split_path},
     transaction::create_serial_number,
 };
@@ -59,7 +58,6 @@ impl AdminCredential {
         name: Name,
         lifetime: Duration,
     ) -> Result<Self, Error> {
-        check_unreserved(&name).map_err(|message| refuse_input(None, message))?;
         let (authority, key) = (KeyFile::load(state_directory)?.authority, SigningKey::generate(&mut rand::rng()));
         let certificate = AdminCertificate::new(
             &authority,
@@ -186,16 +184,6 @@ impl AdminCredential {
         dialer: &Dialer,
         command_id: i64,
     ) -> Result<(), weir_enrollment::Error> {
-        let single_addresses = self.controllers.iter().map(|address| vec![address.clone()]);
-        let attempts: Vec<_> = std::iter::once(self.controllers.clone()).chain(single_addresses).collect();
-        for controllers in attempts {
-            let credential = Self { controllers, ..self.clone() };
-            match credential.send_request(dialer, &AdminRequest::ConfirmDelivery { command_id }).await {
-                // A replica of an earlier release does not know the request, and its own tokens need none.
-                Err(weir_enrollment::Error::Refused(Refusal::InvalidRequest(_))) => {}
-                result => return result.map(drop),
-            }
-        }
-        Ok(())
+        self.send_request(dialer, &AdminRequest::ConfirmDelivery { command_id }).await.map(drop)
     }
 }

@@ -71,7 +71,8 @@ struct PolicyEntry {
 pub struct RoamingTimeout(Duration);
 
 impl RoamingTimeout {
-    const RANGE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(7 * 24 * 3600);
+    /// Endpoints would raise a shorter value to the minimum of a lease.
+    const RANGE: RangeInclusive<Duration> = Duration::from_secs(5)..=Duration::from_secs(7 * 24 * 3600);
 }
 
 impl<'de> Deserialize<'de> for RoamingTimeout {
@@ -80,7 +81,7 @@ impl<'de> Deserialize<'de> for RoamingTimeout {
         let duration = value.as_str().and_then(|text| humantime::parse_duration(text).ok());
         duration.filter(|duration| Self::RANGE.contains(duration)).map(Self).ok_or_else(|| {
             Error::custom(format!(
-                "invalid roaming_timeout {value}: expected a duration from 1s to 7days, such as \"15m\""
+                "invalid roaming_timeout {value}: expected a duration from 5s to 7days, such as \"15m\""
             ))
         })
     }

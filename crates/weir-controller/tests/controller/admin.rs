@@ -217,7 +217,6 @@ async fn offline_admin_gets_no_name_that_the_controller_would_refuse() {
             ("bo", "name of a technician"),
             ("relay-0", "name of a relay"),
             ("york-0", "name of a connector"),
-            ("0+@a", "reserved"),
         ] {
             let error = network.run_admin(&format!("add-admin {name} --offline --output @new")).await.unwrap_err();
             assert!(error.contains(expected), "{error}");
@@ -244,16 +243,6 @@ async fn offline_admin_needs_no_database() {
     fs::remove_file(copy_path).unwrap();
     network.run_admin("add-admin grace --offline --output @new").await.unwrap();
     assert!(!database_path.exists());
-}
-
-#[tokio::test]
-async fn init_refuses_a_reserved_admin_name() {
-    let network = Network::start().await;
-    let mut context = network.create_admin_context();
-    (context.admin.credential, context.state_directory) = (None, network.get_state_directory("other"));
-    let error = network.run_admin_as(&context, "init --address localhost:443 --name 0+@a").await.unwrap_err();
-    assert!(error.contains("reserved"), "{error}");
-    assert!(!network.get_path("other/network-key").exists());
 }
 
 #[tokio::test]

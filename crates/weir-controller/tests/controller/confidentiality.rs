@@ -41,7 +41,10 @@ async fn relays_restore_enrollments_whose_names_they_cannot_read() {
             assert_eq!((&identity["name"], &identity["groups"]), (&name[..].into(), &(*groups).into()));
         }
     }
-    assert!(network.run_admin("revoke --force 0+@.cutoff").await.unwrap_err().contains("reserved"));
+    // A name cannot address a record of another kind.
+    network.run_admin("revoke --force 0+@.cutoff").await.unwrap();
+    relay.synchronize_directory().await;
+    assert_eq!(relay.directory.contents().get_cutoff_generation(), 0);
 }
 
 #[tokio::test]

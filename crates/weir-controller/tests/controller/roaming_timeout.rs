@@ -35,16 +35,16 @@ async fn timeouts_are_previewed_published_listed_and_removed() {
 #[tokio::test]
 async fn invalid_timeout_is_refused_with_its_line() {
     let network = Network::start().await;
-    for value in ["900", "\"900\"", "\"999ms\"", "\"0s\"", "\"-5s\"", "\"7days 1s\"", "\"15M\"", "\"\"", "true"] {
+    for value in ["900", "\"900\"", "\"4999ms\"", "\"0s\"", "\"-5s\"", "\"7days 1s\"", "\"15M\"", "\"\"", "true"] {
         let line = format!("roaming_timeout = {value}");
         for (topology, number) in [(create_topology(&line, ""), 1), (create_topology("", &line), 23)] {
             let error = network.apply_topology(&topology).await.unwrap_err();
             let expected =
-                format!("line {number}: invalid roaming_timeout {value}: expected a duration from 1s to 7days");
+                format!("line {number}: invalid roaming_timeout {value}: expected a duration from 5s to 7days");
             assert!(error.contains(&expected), "{error}");
         }
     }
-    network.apply_topology(&create_topology("roaming_timeout = '7days'", "roaming_timeout = '1s'")).await.unwrap();
+    network.apply_topology(&create_topology("roaming_timeout = '7days'", "roaming_timeout = '5s'")).await.unwrap();
 }
 
 #[tokio::test]

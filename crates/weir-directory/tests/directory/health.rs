@@ -79,18 +79,8 @@ fn degraded_relays_blame_no_neighbor() {
 }
 
 #[test]
-fn an_unknown_extension_is_verified_and_kept() {
+fn a_long_list_is_truncated() {
     let mut network = Network::new();
-    let body = StatusBody::Relay(RelayStatus { extensions: [(7, vec![1, 2])].into(), ..RelayStatus::default() });
-    assert!(network.insert_status("a0", body.clone()));
-    assert_eq!(network.statuses.get("a0").unwrap().body, body);
-}
-
-#[test]
-fn an_oversized_status_is_refused_and_a_long_list_is_truncated() {
-    let mut network = Network::new();
-    let extensions = [(7, vec![0; MAX_STATUS_SIZE])].into();
-    assert!(!network.insert_status("a0", StatusBody::Relay(RelayStatus { extensions, ..RelayStatus::default() })));
     let unhealthy_services = (0..600).map(|index| parse_name(&format!("{index:064}"))).collect();
     let body = ConnectorStatus { unhealthy_services, ..ConnectorStatus::default() };
     assert!(network.insert_status("york-0", StatusBody::Connector(body)));

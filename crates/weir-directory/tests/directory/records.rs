@@ -145,6 +145,22 @@ fn a_credential_can_gain_fields_and_records() {
 }
 
 #[test]
+fn a_status_can_gain_fields_and_records_within_its_size_limit() {
+    let directory = sign_contents(&create_authority(), create_contents(), 1);
+    let key = create_identity(&create_authority(), "relay-0", Role::Relay).keys.signing;
+    let body = StatusBody::Relay(RelayStatus::default());
+    let status = Status { name: parse_name("relay-0"), sequence: 1, load_percent: 0, is_draining: false, body };
+    for (is_critical, field_size, is_accepted) in [(false, 9, true), (true, 9, false), (false, MAX_STATUS_SIZE, false)]
+    {
+        let suffix = (vec![create_record(9, is_critical)], vec![0u8; field_size]);
+        let (bytes, mut table) = (encode(&sign_extended(&key, &status, &suffix)), StatusTable::default());
+        table.insert(&directory, decode(&bytes).unwrap(), Duration::ZERO, Duration::ZERO);
+        let forwarded = table.get_signed("relay-0", Duration::ZERO).map(|(signed, _)| encode(signed));
+        assert_eq!(forwarded, is_accepted.then_some(bytes), "is_critical = {is_critical}, field_size = {field_size}");
+    }
+}
+
+#[test]
 fn roaming_timeouts_reach_a_client() {
     let (mut contents, [short, long]) = (create_contents(), [5, 900].map(Duration::from_secs));
     contents.set_roaming_timeout(Some(long));

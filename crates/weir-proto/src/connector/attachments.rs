@@ -361,7 +361,7 @@ impl Connector {
     fn publish_status(&mut self, now: Instant, attachments: &mut Attachments) {
         let shared = &self.shared;
         let unhealthy_services = shared.services.lock().unhealthy.iter().take(MAX_LISTED_SERVICES).cloned().collect();
-        let status = ConnectorStatus { unhealthy_services, process: shared.process, ..ConnectorStatus::default() };
+        let status = ConnectorStatus { unhealthy_services, process: shared.process };
         let body = StatusBody::Connector(status);
         let load_percent = shared.get_load_percent();
         let is_current = attachments.published.as_ref().is_some_and(|(published_at, signed)| {

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use weir_directory::{DirectoryError, Name, Role, Scope};
+use weir_directory::{DirectoryError, MAX_CREDENTIAL_SIZE, Name, Role, Scope};
 
 use super::{
     Relay, neighbors::LinkState, renewal::RenewedCredential, statuses::Insertion, updates::get_gossip_headroom,
@@ -108,8 +108,8 @@ impl Relay {
         state.gossip.is_peer_subscribed = gossip.is_subscribed;
         state.gossip.has_peer_shortage = gossip.relay_shortage.is_some();
         state.gossip.is_peer_synchronized = gossip.is_synchronized;
-        // Only clients have groups, and without them a credential's size is bounded.
-        if let Some(signed) = gossip.credential.take().filter(|it| it.credential.groups.is_empty()) {
+        // It is stored before it is verified.
+        if let Some(signed) = gossip.credential.take().filter(|it| it.credential.bytes().len() <= MAX_CREDENTIAL_SIZE) {
             state.gossip.renewed_credential = Some(RenewedCredential::new(signed));
         }
         match gossip.update.take().map(|update| self.shared.apply_update(update)) {

@@ -128,7 +128,7 @@ impl Relay {
             is_draining: self.is_draining,
             body: StatusBody::Relay(body),
         };
-        if self.publication.quota.try_spend(get_uptime(now), &status) {
+        if self.publication.quota.try_spend(get_uptime(now), status.count_encoded_bytes()) {
             let signed = Arc::new(SignedStatus::new(&self.shared.identity, status.clone()));
             self.shared.statuses.lock().insert(&directory, signed, Duration::ZERO, get_uptime(now));
             self.publication.last = Some((now, status));

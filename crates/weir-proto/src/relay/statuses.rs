@@ -37,17 +37,18 @@ impl StatusQuota {
         Self::new(1.0)
     }
 
-    fn get_cost(status: &Status) -> usize {
-        status.count_encoded_bytes().clamp(MIN_STATUS_COST, MAX_STATUS_SIZE)
+    /// `size` is that of the status's signed bytes.
+    fn get_cost(size: usize) -> usize {
+        size.clamp(MIN_STATUS_COST, MAX_STATUS_SIZE)
     }
 
-    fn has_room(&mut self, uptime: Duration, status: &Status) -> bool {
-        self.0.refill(Instant::ZERO + uptime) >= Self::get_cost(status)
+    fn has_room(&mut self, uptime: Duration, size: usize) -> bool {
+        self.0.refill(Instant::ZERO + uptime) >= Self::get_cost(size)
     }
 
-    pub fn try_spend(&mut self, uptime: Duration, status: &Status) -> bool {
-        let has_room = self.has_room(uptime, status);
-        self.0.spend(if has_room { Self::get_cost(status) } else { 0 });
+    pub fn try_spend(&mut self, uptime: Duration, size: usize) -> bool {
+        let has_room = self.has_room(uptime, size);
+        self.0.spend(if has_room { Self::get_cost(size) } else { 0 });
         has_room
     }
 }
@@ -55,7 +56,7 @@ impl StatusQuota {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Insertion {
     Stored,
-    /// It is old, of an unknown node, or beyond its node's quota. No signature was checked.
+    /// It is old, of an unknown node, needs a later release, or is beyond its node's quota. No signature was checked.
     Skipped,
     Forged,
 }
@@ -111,12 +112,13 @@ impl StatusStore {
         age: Duration,
         uptime: Duration,
     ) -> Insertion {
-        let status @ Status { name, body, .. } = &signed.status;
-        let held = self.table.get(name.as_str());
+        let status @ Status { name, body, .. } = &*signed.status;
+        let (held, size) = (self.table.get(name.as_str()), signed.status.bytes().len());
         if held.is_some_and(|held| held.sequence >= status.sequence)
             || age >= StatusTable::LIFETIME
+            || signed.status.check_records().is_err()
             || directory.get_node(name.as_str()).is_none()
-            || self.quotas.get_mut(name).is_some_and(|quota| !quota.has_room(uptime, status))
+            || self.quotas.get_mut(name).is_some_and(|quota| !quota.has_room(uptime, size))
         {
             return Insertion::Skipped;
         }
@@ -125,7 +127,7 @@ impl StatusStore {
             return Insertion::Forged;
         }
         self.degraded_relays.take_if(|_| concerns_health);
-        self.quotas.entry(name.clone()).or_insert_with(|| StatusQuota::new(2.0)).try_spend(uptime, status);
+        self.quotas.entry(name.clone()).or_insert_with(|| StatusQuota::new(2.0)).try_spend(uptime, size);
         if let StatusBody::Relay(body) = body {
             for connector in body.connector_rtts.keys().chain(body.lost_connectors.keys()) {
                 self.attachments.entry(connector.clone()).or_default().insert(name.clone());

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use weir_directory::{Destination, Name, SignedCredential};
 
-use super::{Lane, Lease, Outcome, Teardown, Violation};
+use super::{Capabilities, Lane, Lease, Outcome, Teardown, Violation};
 
 pub const LENGTH_SIZE: usize = 2;
 
@@ -35,6 +35,11 @@ pub enum Message<'a> {
     Extended {
         #[serde(serialize_with = "super::serialize_bytes")]
         handshake: &'a [u8],
+    },
+    /// The raw bytes are the next part of a datagram. It bypasses the channels, so it is never repeated.
+    Datagram {
+        flow: u64,
+        is_last: bool,
     },
     #[serde(other)]
     Unknown,
@@ -154,11 +159,21 @@ pub struct Introduction {
     pub predecessor: Option<u64>,
     /// No stream of the session gets a longer lease.
     pub lease_limit: Option<Lease>,
+    /// What the client offers.
+    pub capabilities: Capabilities,
 }
 
 impl Introduction {
     pub fn new(signed_credential: SignedCredential, session: [u8; 16], subflow: u32) -> Self {
-        Self { signed_credential, session, subflow, process: 0, predecessor: None, lease_limit: None }
+        Self {
+            signed_credential,
+            session,
+            subflow,
+            process: 0,
+            predecessor: None,
+            lease_limit: None,
+            capabilities: Capabilities::SUPPORTED,
+        }
     }
 }
 

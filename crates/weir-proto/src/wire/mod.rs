@@ -2,6 +2,7 @@
 //!
 //! A decoder skips what a later release has appended, so such additions need no new [`PROTOCOL_VERSION`].
 
+mod capabilities;
 mod cell;
 mod chunk;
 mod frame;
@@ -13,6 +14,7 @@ mod run;
 #[cfg(test)]
 mod tests;
 
+pub use capabilities::Capabilities;
 pub use cell::{CELL_SIZE, CircuitId, HOP_COUNT, Lane, PATH_RELAY_COUNT, Payload};
 pub(crate) use chunk::CHUNK_HEADER_SIZE;
 pub use chunk::{

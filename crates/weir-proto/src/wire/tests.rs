@@ -170,6 +170,33 @@ fn an_open_with_a_missing_or_malformed_field_is_refused() {
 }
 
 #[test]
+fn a_datagram_has_its_specified_encoding_beside_a_segment() {
+    let messages = [Message::Datagram { flow: 300, is_last: true }, Message::Segment { offset: 1, needs_ack: false }];
+    let mut body = [0; 20];
+    let mut writer = BodyWriter::new(&mut body);
+    messages.iter().for_each(|message| writer.write_item(message, 2).unwrap().copy_from_slice(b"hi"));
+    let length = writer.finish();
+    assert_eq!(body[..length], *b"\0\x06\x06\xac\x02\x01hi\0\x05\0\x01\0hi");
+    let mut rest = &body[..];
+    let decoded: Vec<_> = std::iter::from_fn(|| read_message(&mut rest).unwrap()).collect();
+    assert_eq!(decoded, messages.map(|message| (message, &b"hi"[..])));
+}
+
+#[test]
+fn unknown_capabilities_are_ignored_and_the_fields_after_them_are_read() {
+    let datagrams = Capabilities { has_datagrams: true };
+    for (numbers, expected) in [(vec![], false), (vec![1, u16::MAX], false), (vec![900, 0, 0, 7], true)] {
+        let (offer, next_field): (Capabilities, u8) = decode(&encode(&(&numbers, 42u8))).unwrap();
+        assert_eq!((offer.has_datagrams, next_field), (expected, 42), "{numbers:?}");
+        assert_eq!(
+            [offer.intersect(datagrams), offer.intersect(Capabilities::default())],
+            [offer, Capabilities::default()]
+        );
+    }
+    assert_eq!([encode(&datagrams), encode(&Capabilities::default())], [vec![1, 0], vec![0]]);
+}
+
+#[test]
 fn the_fields_after_an_unknown_reason_are_read() {
     let teardown = Teardown { retry_after_ms: 500, ..Teardown::reported_by(Reason::Busy, &"relay".parse().unwrap()) };
     let other_fields = encode(&teardown).split_off(encode(&teardown.reason).len());

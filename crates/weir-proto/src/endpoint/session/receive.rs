@@ -50,7 +50,8 @@ pub(crate) trait SignalHandler {
                 engine.send_to_hop(circuit, engine.circuits[circuit].layers.len() - 1, &Message::Pong { sent_at });
                 Ok(())
             }
-            Message::Pong { .. } | Message::Unknown => Ok(()),
+            // No session has a flow, and a datagram of an unknown flow is dropped.
+            Message::Datagram { .. } | Message::Pong { .. } | Message::Unknown => Ok(()),
             _ => Err(Violation::UnexpectedMessage),
         }
     }

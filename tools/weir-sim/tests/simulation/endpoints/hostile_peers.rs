@@ -2,7 +2,7 @@
 
 use weir_proto::{
     endpoint::StreamId,
-    wire::{Break, Outcome, Reason, Signal, Teardown},
+    wire::{Break, Message, Outcome, Reason, Signal, Teardown},
 };
 use weir_sim::{AccessLink, Expectation, Source, StreamPlan, get_service_name};
 
@@ -17,6 +17,19 @@ fn encode_open(stream: u64) -> Vec<u8> {
         has_replica: false,
         timeout_ms: 0,
     })
+}
+
+#[test]
+fn a_datagram_without_a_flow_is_dropped_and_its_circuit_stays() -> TestResult {
+    let (mut simulation, host) = start_simulation(create_topology(3), 1)?;
+    let mut peer = RawClient::connect_as_host(&mut simulation, host);
+    let circuit = peer.build_full_circuit(&mut simulation).unwrap();
+    let body = encode_with_bytes(&Message::Datagram { flow: 0, is_last: true }, b"payload");
+    for lane in Lane::ALL {
+        peer.send_body(&mut simulation, circuit, 3, lane, &body);
+        assert!(peer.ping_hop(&mut simulation, circuit, 3), "{lane:?}: {:?}", peer.get_destroy_reason(circuit));
+    }
+    Ok(())
 }
 
 #[test]

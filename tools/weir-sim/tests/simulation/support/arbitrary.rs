@@ -122,6 +122,7 @@ pub fn draw_body(rng: &mut StdRng) -> Vec<u8> {
             5 => Message::Extend { next_hop: draw_name(rng), is_urgent: flag, handshake: &bytes },
             6 => Message::Extended { handshake: &bytes },
             7 => return encode_with_bytes(&(first | 64), &bytes),
+            8 => return encode_with_bytes(&Message::Datagram { flow: first, is_last: flag }, &bytes),
             _ => Message::Progress(Progress {
                 received: Lane::ALL.map(|_| if rng.random_bool(0.9) { 0 } else { first }),
                 progress_count: second,
