@@ -3,6 +3,7 @@
 
 use rand::{SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
+use weir_proto::wire::Lease;
 use weir_sim::get_service_name;
 
 use crate::{
@@ -61,9 +62,9 @@ pub fn run_input(input: &[u8]) {
         path.run_client(millis(1));
     }
     streams.iter().for_each(|&key| path.client.engine().abort_stream(path.now, key));
-    // Without its driver, the client hears nothing for longer than the roaming timeout.
-    for _ in 0..40 {
-        path.now = path.now + seconds(3);
+    // Without its driver, the client hears nothing for longer than its lease.
+    for step_index in 0..80 {
+        path.now = path.now + if step_index == 40 { Lease::DEFAULT.duration() } else { seconds(3) };
         weir_proto::Node::advance(&mut path.client, path.now);
         weir_proto::Node::advance(&mut path.client, path.now + millis(500));
         while path.client.poll_stream_event().is_some() {}
