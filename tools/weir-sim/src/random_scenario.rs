@@ -315,6 +315,7 @@ impl Generator {
         let create_fault: fn(HostId) -> Fault = match (self.rng.random_range(0..3), role) {
             (0, _) => Fault::Pause,
             (1, Role::Relay) => Fault::Crash,
+            (1, Role::Client) => Fault::StopProxy,
             _ => |host| Fault::Cut(host, Direction::Both),
         };
         // Without any relay, every client has an outage.

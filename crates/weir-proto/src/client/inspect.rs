@@ -72,7 +72,11 @@ impl Client {
             is_silent: link.is_silent(),
             has_bulk_connection: link.has_bulk_connection(),
         });
-        let sessions = self.sessions.iter().filter(|(key, _)| !self.engine.sessions[*key].is_closed());
+        let sessions = self.sessions.iter().filter(|&(key, state)| {
+            let session = &self.engine.sessions[key];
+            // One that only ends a predecessor's sessions never accepts a stream.
+            !session.is_closed() && (state.is_accepting || session.next_stream_index > 0)
+        });
         let sessions = sessions.map(|(key, state)| SessionSnapshot {
             site: state.route.site.clone(),
             active_path: self.get_subflow_path(key, 0).cloned(),
