@@ -1,18 +1,15 @@
 # X13: kernel socket buffers are outside the limits
 
-Status: open
+Status: fixed
 
-It is a documented exception. 200 clients that stop reading hold 8.0 MB in the sockets of a 4 MiB relay.
+200 clients that stopped reading held 8.7 MB in the sockets of a 4 MiB relay.
 
-**Cause.** The kernel sizes each socket's buffers itself, and a peer decides how much it sends or leaves unread.
+**Cause.** The kernel sizes each socket's buffers itself, and the relay wrote whatever they took.
 
-**Fix.** None was implemented. A strict bound needs fixed buffer sizes, reserved when a connection is admitted. Even 32 KiB for each
-direction is ten times what an idle link reserves now, and a fixed size turns off the autotuning that long paths need. Charging the measured
-memory afterwards would bound nothing. A client's directory update is now within a window (failover-10.md), which removes one ordinary
-source.
+**Fix.** The relay charges each socket's measured send queue to its budget, and writes no more than the socket's allowance. Admission and
+credit see the smaller budget. [socket-memory.md](../socket-memory.md) has the options and the measurements.
 
-**Tests.** `faults::full_relay::known_issues::kernel_socket_buffers_stay_within_the_limit` prints its result.
+**Still outside the limit.** Up to 4 KiB for each bulk connection, a partial record that a relay without memory leaves in the kernel, and
+what arrives on credit costs the kernel beyond its size.
 
-**Reruns.** The 9,900 stalled downloads of credit.md were not repeated.
-
-**Cost.** None.
+**Tests.** `faults::full_relay::kernel_socket_buffers_stay_within_the_limit`, and `send_memory::tests` in `weir-runtime`.

@@ -55,6 +55,7 @@ impl WorkerHandle {
             reservation: (shared.budget().create_reservation(), handshake_bytes),
         });
         let (relay, load) = (Relay::new(shared.clone(), index, rand::random()), Arc::<Load>::default());
+        let driver = driver.with_send_memory(relay.credit_pool().clone());
         let worker = RelayWorker { relay, driver, clock: clock.clone(), load: load.clone() };
         let (handle, commands) = create_channel();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

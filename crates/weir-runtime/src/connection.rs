@@ -260,6 +260,21 @@ impl ConnectionIo {
         (counts.sent.wrapping_sub(earlier.sent), counts.lost.wrapping_sub(earlier.lost) as i32)
     }
 
+    /// Returns the kernel memory of the bytes that are unsent or unacknowledged. Only Linux reports it.
+    pub fn measure_send_memory(&self) -> usize {
+        let memory = cfg!(target_os = "linux").then(|| platform::get_socket_memory(&self.socket).ok());
+        memory.flatten().map_or(0, |memory| memory.send_bytes)
+    }
+
+    /// Makes the close a reset. The kernel would otherwise keep the send queue for minutes.
+    pub fn discard_on_close(&self) {
+        let _ = self.socket.tcp_stream().set_zero_linger();
+    }
+
+    pub fn count_unsent_bytes(&self) -> usize {
+        self.unsent.len() - self.unsent_offset
+    }
+
     /// Skips the system call for a socket that has carried only heartbeats since it was last found empty.
     pub fn measure_kernel_memory(&mut self) -> usize {
         let memory = (self.was_busy || self.is_write_blocked()).then(|| platform::get_socket_memory(&self.socket).ok());

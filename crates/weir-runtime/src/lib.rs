@@ -14,6 +14,7 @@ pub mod metrics;
 mod path_checker;
 mod ready;
 mod scratch;
+mod send_memory;
 mod timer;
 
 pub use clock::Clock;

@@ -13,7 +13,7 @@ use weir_directory::{Identity, Role};
 use weir_proto::{
     Instant, Node,
     budget::{Budget, Reservation},
-    link::{Action, Connection, Dial, Link, LinkId, OutputUrgency},
+    link::{Action, Connection, Dial, Link, LinkId, OutputUrgency, credit::CreditPool},
     wire::Hello,
 };
 use weir_transport::{DetachedSocket, DialError, Dialer, LinkTls, MAX_RECORD_SIZE, Priority, RecordLayer, platform};
@@ -23,6 +23,7 @@ use crate::{
     backlog::{Backlog, TrafficClass},
     connection::{ConnectionIo, DialedRoute, MIN_BATCH_SIZE, RECORD_OVERHEAD, ReadResult, Token, get_connection_cost},
     path_checker::{CheckCause, PathChecker, has_passed_filters, select_probe_size},
+    send_memory::{SendLimiter, SendMemory},
     with_scratch,
 };
 
@@ -43,6 +44,7 @@ const SYSTEM_CALL_COST: u64 = 16 << 10;
 const BUDGET_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// A partial record that has not grown in this many deferred reads may exceed the socket's receive buffer.
 const MAX_STALLED_READ_COUNT: u8 = 20;
+const MAX_REVIEWS_PER_ROUND: usize = 64;
 
 /// Who asks for a buffer. The value is how many times their total size the buffers must leave available, so that clients
 /// take neither the credit pool nor the buffers of the links that they share.
@@ -84,6 +86,8 @@ struct ConnectionMemory {
     share: Reservation,
     /// [`get_connection_cost`], in the node's budget.
     fixed: Reservation,
+    /// Only at a relay, from the first write.
+    send: Option<Box<SendMemory>>,
 }
 
 struct PendingDial {
@@ -121,6 +125,7 @@ pub struct LinkDriver {
     statistics: LinkStatistics,
     last_dial_error: Option<DialError>,
     path_checker: PathChecker,
+    send_limiter: Option<SendLimiter>,
 }
 
 impl LinkDriver {
@@ -143,7 +148,13 @@ impl LinkDriver {
             deferred_until: Instant::NEVER,
             statistics: LinkStatistics::default(),
             last_dial_error: None,
+            send_limiter: None,
         }
+    }
+
+    /// Counts the sockets' send queues against `pool`.
+    pub fn with_send_memory(self, pool: CreditPool) -> Self {
+        Self { send_limiter: Some(SendLimiter::new(pool, self.options.reservation.1)), ..self }
     }
 
     pub fn poll_ready(&self, context: &Context<'_>) -> bool {
@@ -151,7 +162,7 @@ impl LinkDriver {
     }
 
     pub fn next_deadline(&self) -> Instant {
-        self.deferred_until
+        self.deferred_until.min(self.send_limiter.as_ref().map_or(Instant::NEVER, SendLimiter::next_deadline))
     }
 
     pub fn link_count(&self) -> usize {
@@ -224,7 +235,7 @@ impl LinkDriver {
         }
         let mut share = self.buffers.create_reservation();
         share.resize(io.get_buffer_cost());
-        self.set_slot(token, Slot::Open(Box::new(io), ConnectionMemory { share, fixed }));
+        self.set_slot(token, Slot::Open(Box::new(io), ConnectionMemory { share, fixed, send: None }));
         Ok(())
     }
 
@@ -275,6 +286,7 @@ impl LinkDriver {
                 .drain(..)
                 .for_each(|token| self.reads.push(self.round_started_at, token, classify_connection(node, token)));
         }
+        self.review_send_memory(node);
         for _ in 0..self.reads.count_urgent() {
             self.reads.pop_urgent().into_iter().for_each(|token| self.take_read_turn(node, clock, token));
         }
@@ -299,6 +311,32 @@ impl LinkDriver {
             }
         }
         self.tokens = tokens;
+    }
+
+    /// Returns the budget of sockets that have drained, and repeats the writes that have waited for that.
+    fn review_send_memory(&mut self, node: &mut impl Node) {
+        let now = self.round_started_at;
+        for _ in 0..MAX_REVIEWS_PER_ROUND {
+            let Some(token) = self.send_limiter.as_mut().and_then(|limiter| limiter.pop_due_review(now)) else {
+                return;
+            };
+            if let Some((limiter, memory, io)) = self.get_send_memory(node, token)
+                && limiter.review_socket(now, (token, memory), || io.measure_send_memory())
+            {
+                self.queue_write(node, token);
+            }
+        }
+    }
+
+    fn get_send_memory(
+        &mut self,
+        node: &mut impl Node,
+        token: Token,
+    ) -> Option<(&mut SendLimiter, &mut SendMemory, &ConnectionIo)> {
+        let limiter = self.send_limiter.as_mut()?;
+        let Some(Slot::Open(io, memory)) = self.links.get_mut(&token.0)?.get_mut(token.1.index())? else { return None };
+        let memory = memory.send.get_or_insert_with(|| Box::new(limiter.add_socket(classify_connection(node, token))));
+        Some((limiter, memory, io))
     }
 
     /// Reads a bounded amount from the bulk connections, in turn.
@@ -523,6 +561,14 @@ impl LinkDriver {
         let record_count = plaintext_size.min(SCRATCH_SIZE).div_ceil(weir_transport::MAX_RECORD_PLAINTEXT);
         let mut batch_size =
             plaintext_size.saturating_add(record_count * RECORD_OVERHEAD).clamp(MIN_BATCH_SIZE + 64, SCRATCH_SIZE);
+        let mut unsent_size = 0;
+        if let Some((limiter, memory, io)) = self.get_send_memory(node, token) {
+            let sizes = (MIN_BATCH_SIZE + 64, batch_size);
+            let Some(size) = limiter.limit_write(now, (token, memory), sizes, || io.measure_send_memory()) else {
+                return;
+            };
+            (batch_size, unsent_size) = (size, io.count_unsent_bytes());
+        }
         // Each link has reserved `MIN_BATCH_SIZE` for itself.
         while batch_size > MIN_BATCH_SIZE && !self.reserve_buffers(batch_size, get_buffer_priority(node, token)) {
             batch_size = (batch_size / 2).max(MIN_BATCH_SIZE);
@@ -542,6 +588,11 @@ impl LinkDriver {
             Some(Ok((size, has_more))) => {
                 self.cost += size as u64 + if size > 0 { SYSTEM_CALL_COST } else { 0 };
                 self.statistics.sent_bytes += size as u64;
+                if let Some((limiter, memory, io)) = self.get_send_memory(node, token)
+                    && let written_size @ 1.. = unsent_size + size - io.count_unsent_bytes()
+                {
+                    limiter.record_write(now, (token, memory), written_size, || io.measure_send_memory());
+                }
                 if has_more {
                     self.queue_write(node, token);
                 }
@@ -553,7 +604,10 @@ impl LinkDriver {
 
     fn close_link(&mut self, link: LinkId, mut farewell: Option<Vec<u8>>) {
         for slot in self.links.remove(&link).into_iter().flatten().flatten() {
-            let Slot::Open(mut io, _) = slot else { continue };
+            let Slot::Open(mut io, memory) = slot else { continue };
+            if memory.send.is_some_and(|it| it.is_stalled()) {
+                io.discard_on_close();
+            }
             // The first slot is the interactive connection.
             let mut record = farewell.take().filter(|_| !io.is_write_blocked());
             let write_record = |buffer: &mut [u8]| {

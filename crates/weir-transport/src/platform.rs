@@ -59,6 +59,15 @@ pub fn disable_kernel_pacing(socket: SockRef<'_>) -> io::Result<()> {
     system::set_congestion_control(&socket, None)
 }
 
+/// Sets `TCP_MAXSEG` before `connect`. The SYN announces it, so it also limits the peer. Only Linux can.
+pub fn limit_segment_size(socket: SockRef<'_>, bytes: u32) {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = socket.set_tcp_mss(bytes) {
+        tracing::debug!(event = "socket_option_failed", option = "TCP_MAXSEG", %error);
+    }
+    let _ = (socket, bytes);
+}
+
 /// Sets `TCP_NOTSENT_LOWAT`. Does nothing on Windows, which has no such option.
 pub fn set_unsent_limit(socket: &Socket, bytes: usize) -> io::Result<()> {
     system::set_unsent_limit(&SockRef::from(socket.tcp_stream()), bytes)

@@ -5,7 +5,7 @@ use slotmap::SlotMap;
 use super::{Circuit, CircuitKey, CircuitSide, Relay, Side, queue::BlockPool};
 use crate::{
     Instant,
-    link::{Attachment, CellSource, Connection, Fill, LinkId, LinkTable},
+    link::{Attachment, CellSource, Connection, Fill, LinkId, LinkTable, credit::CreditPool},
     onion::{Layer, Recipient},
     wire::{CpuLoad, Lane, Payload, Reason, Violation},
 };
@@ -105,6 +105,11 @@ impl CellSource<CircuitSide> for Source<'_> {
 }
 
 impl Relay {
+    /// For the driver, whose sockets hold the cells that have left this relay's queues.
+    pub fn credit_pool(&self) -> &CreditPool {
+        &self.shared.credit_pool
+    }
+
     /// An error ends the circuit.
     pub(super) fn handle_cells(
         &mut self,

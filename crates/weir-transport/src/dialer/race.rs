@@ -279,7 +279,7 @@ async fn connect_endpoint(dialer: &Dialer, route: &Route) -> io::Result<TcpStrea
     let socket = if route.hop.endpoint.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     platform::configure_link_socket(SockRef::from(&socket), dialer.congestion_control.as_deref())?;
     if route.has_small_segments {
-        limit_segment_size(SockRef::from(&socket), SMALL_SEGMENT_SIZE);
+        platform::limit_segment_size(SockRef::from(&socket), SMALL_SEGMENT_SIZE);
     }
     timeout(dialer.step_timeout, socket.connect(route.hop.endpoint)).await?
 }
@@ -318,13 +318,4 @@ async fn open_tunnel(stream: TcpStream, target: &Address) -> Result<Socket, Dial
         }
         Err(error) => Err(DialError::Handshake { address, error: error.into() }),
     }
-}
-
-/// Sets `TCP_MAXSEG` before `connect`. The SYN announces it, so it also limits the peer. Only Linux can.
-fn limit_segment_size(socket: SockRef<'_>, bytes: u32) {
-    #[cfg(target_os = "linux")]
-    if let Err(error) = socket.set_tcp_mss(bytes) {
-        tracing::debug!(event = "socket_option_failed", option = "TCP_MAXSEG", %error);
-    }
-    let _ = (socket, bytes);
 }

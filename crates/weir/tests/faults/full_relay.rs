@@ -136,6 +136,17 @@ fn clients_that_fetch_the_directory_slowly_share_one_copy_of_it() {
     stall_directory_fetches(|_, growth| assert!(growth < 4 << 20, "the relay grew by {growth} bytes"));
 }
 
+#[test]
+fn kernel_socket_buffers_stay_within_the_limit() {
+    stall_directory_fetches(|relay, _| {
+        let metrics = relay.read_metrics();
+        let [socket_bytes, buffer_bytes, reserved_bytes] =
+            ["socket_memory", "buffer", "reserved"].map(|name| metrics[&format!("weir_relay_{name}_bytes")]);
+        assert!(socket_bytes + buffer_bytes <= f64::from(4 << 20), "{metrics:#?}");
+        assert!(socket_bytes <= reserved_bytes, "{metrics:#?}");
+    });
+}
+
 /// Returns once the relay has handled every earlier record.
 async fn ping_relay(connection: &mut SecureConnection) {
     connection.write_record(&Frame::Ping { sent_at: 1, heartbeat_ms: 60_000 }.encode_record()).await.unwrap();
@@ -175,17 +186,4 @@ fn cells_behind_a_missing_record_are_freed_with_their_circuits() {
             });
         assert!(final_bytes < initial_bytes + (4 << 20), "the relay grew from {initial_bytes} to {final_bytes} bytes");
     });
-}
-
-/// Open bugs. Each test is expected to fail, and prints its result, because it is skipped without root.
-mod known_issues {
-    #[test]
-    fn kernel_socket_buffers_stay_within_the_limit() {
-        let check_limit = |relay: &super::Node, _| {
-            let byte_count = relay.read_metric("weir_relay_socket_memory_bytes");
-            assert!(byte_count <= f64::from(4 << 20), "socket_memory_bytes = {byte_count}");
-        };
-        let result = std::panic::catch_unwind(|| super::stall_directory_fetches(check_limit));
-        println!("{}", if result.is_ok() { "passed" } else { "failed as expected" });
-    }
 }

@@ -30,6 +30,8 @@ struct Counters {
     usage: Budget,
     /// The part of `usage` that accounts decide about: held cells, and credit that a client may or may not return.
     account_usage: Budget,
+    /// The part of `budget` that the send queues of clients' sockets hold. The driver keeps it.
+    socket_usage: Budget,
     /// For each row of `GRANT_TABLE`, whether the pool has passed `enter_below` and not yet `leave_above`.
     has_reached: [AtomicBool; GRANT_TABLE.len()],
 }
@@ -99,8 +101,9 @@ pub(super) struct PoolUsage {
 
 impl CreditPool {
     pub fn new(limit: usize) -> Self {
-        let (usage, account_usage) = (Budget::new(usize::MAX), Budget::new(usize::MAX));
-        Self(Arc::new(Counters { budget: Budget::new(limit), usage, account_usage, has_reached: Default::default() }))
+        let [usage, account_usage, socket_usage] = [(); 3].map(|()| Budget::new(usize::MAX));
+        let (budget, has_reached) = (Budget::new(limit), Default::default());
+        Self(Arc::new(Counters { budget, usage, account_usage, socket_usage, has_reached }))
     }
 
     pub fn budget(&self) -> &Budget {
@@ -128,6 +131,25 @@ impl CreditPool {
     /// Returns how many more bytes of floors and links would fit if the pool gave up what it can.
     pub fn count_admissible_bytes(&self) -> usize {
         (self.budget().available() + self.0.usage.reserved()).saturating_sub(self.budget().limit() / 4)
+    }
+
+    /// Counts the part of a client's socket that is also reserved in the budget.
+    pub fn create_socket_usage(&self) -> Reservation {
+        self.0.socket_usage.create_reservation()
+    }
+
+    /// Returns how much the kernel may hold for a client's socket that has reserved `reserved_bytes`.
+    ///
+    /// Such sockets share up to half of the pool, by the same cube as accounts, and a single one gets a quarter. Credit
+    /// gives way as they grow, and they leave it a sixteenth to grant meanwhile.
+    pub fn get_socket_allowance(&self, reserved_bytes: usize) -> usize {
+        let free_bytes = self.budget().available().saturating_sub(self.get_transport_headroom());
+        let socket_bytes = self.0.socket_usage.reserved();
+        let pool_bytes = free_bytes + self.0.usage.reserved() + socket_bytes;
+        let unused_fraction = (1.0 - socket_bytes as f64 / (pool_bytes / 2).max(1) as f64).max(0.0);
+        // The second term lets a few sockets fill long paths, and vanishes once they hold half of what all may.
+        let share = (pool_bytes / 2) as f64 * (unused_fraction.powi(3) / 4.0 + (2.0 * unused_fraction).powi(8) / 2.0);
+        (share as usize).min(reserved_bytes + free_bytes.saturating_sub(pool_bytes / 16) / 2)
     }
 
     pub(super) fn create_usage(&self) -> PoolUsage {
