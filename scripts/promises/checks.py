@@ -221,6 +221,9 @@ def check_deadlines(stream: Stream, faults: list[Fault]) -> Violations:
             for check, subject, delay, limit in measure_delays(stream, fault):
                 if delay > limit:
                     yield check, f"{subject}: {delay:.2f} s after {fault}, limit {limit} s"
+            for end in stream.get_ends():
+                if (delay := end.closed_at - fault.started_at) < fault.hold_seconds:
+                    yield "early_reset", f"{delay:.2f} s after {fault}, held for {fault.hold_seconds} s"
             # Both applications have exchanged keystrokes for SETTLE_SECONDS.
             for event in stream.client_events + stream.connector_events if stream.plan == INTERACTIVE else []:
                 if fault.overlaps(event.time, event.time) and not event.confirmed_offset:

@@ -12,11 +12,11 @@ from pathlib import Path
 
 from .application import HEADER
 from .checks import check_record, is_established
+from .faults import fail_node
 from .harness import Harness
 from .interfaces import Address
 from .load import INTERACTIVE
 from .record import Behavior, Event, Interface, Outcome, Plan, Record, Stream
-from .scenarios import fail_node
 from .servers import join_sockets, start_server
 
 TRANSFER = Plan("transfer", Behavior(size=200_000), Behavior(size=200_000))
@@ -128,6 +128,7 @@ def create_record_faults() -> list[tuple[str, str, Callable[[Record, Stream], ob
         ("false offset after an abort", "false_offset", confirm_after_abort),
         ("reset at another connector's failure", "lost_stream", blame_other_connector),
         ("late stream_reset", "late_reset", edit_log("connector", "stream_reset", delay_event)),
+        ("reset within the lease", "early_reset", lambda record, _: setattr(record.faults[-1], "hold_seconds", 6)),
         ("application not reset", "late_reset", lambda _, it: setattr(it.service_ends[0], "is_reset", False)),
         ("unresolved interruption", "event_order", edit_log("client", "stream_reset", lambda _: None)),
         ("wrong peer", "access_log", edit_log("connector", "stream_opened", lambda it: replace(it, peer="other"))),

@@ -138,6 +138,7 @@ class Fault:
     started_at: float
     timeout_seconds: float = DEADLINE_SECONDS  # Until `outcome`.
     ended_at: float = math.inf
+    hold_seconds: float = 0.0  # No stream is reset sooner.
     has_report: bool = True  # If false, the fault may pass without `stream_interrupted`, but not at one end only.
     is_gradual: bool = False  # It may break a circuit at any time, so log deadlines count from the data's stall.
     may_refuse: bool = False  # Whether new streams may be refused, or wait for its end.
@@ -159,7 +160,10 @@ class Fault:
         if self.outcome in (Outcome.HELD, Outcome.UNSPECIFIED) or is_connector_paused:
             return self.ended_at + DEADLINE_SECONDS
         if self.may_refuse and all(start < end.opened_at for end in stream.service_ends):
-            return min(self.ended_at, start + self.refusal_seconds) + DEADLINE_SECONDS
+            refusal_deadline = min(self.ended_at, start + self.refusal_seconds) + DEADLINE_SECONDS
+            # An open that left before the client had noticed the fault is held like a stream.
+            is_in_transit = start < self.started_at + DEADLINE_SECONDS
+            return max(refusal_deadline, self.started_at + self.timeout_seconds if is_in_transit else 0)
         return self.started_at + self.timeout_seconds
 
     def overlaps(self, start: float, end: float) -> bool:

@@ -8,24 +8,26 @@ import statistics
 import threading
 import time
 from collections.abc import Callable, Iterator
-from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+from signal import SIGCONT, SIGSTOP, SIGTERM
 
 from .degradation import Degradation, cut_connection, degrade_relay, label_relays
+from .faults import (
+    CONNECTOR_HOP,
+    CONTROLLER,
+    OUTAGE_SECONDS,
+    RECONNECT_SECONDS,
+    SIGNALS,
+    STRICT_LEASE_OPTION,
+    fail_node,
+    repair_node,
+)
 from .harness import CANARY, Harness
+from .leases import LEASE_SCENARIOS, SILENT_CONNECTOR_SECONDS
 from .load import DOWNLOAD, IDLE, INTERACTIVE, SOCKET_INTERFACES, STALLED, STALLED_DOWNLOAD, STALLED_UPLOAD
 from .network import Node, wait_until
 from .record import DEADLINE_SECONDS, MIB, Behavior, Fault, Interface, Outcome, Plan
 from .servers import AccessProxy, start_thread
 
-CONTROLLER = "controller-0"
-CONNECTOR_HOP = 3
-SIGNALS = {"kill": SIGKILL, "pause": SIGSTOP, "drain": SIGTERM}
-# Longer than the deadline, so that no repair can help to meet it.
-OUTAGE_SECONDS = DEADLINE_SECONDS + 1
-DRAIN_SECONDS = 3
-ROAMING_SECONDS = 15
-# docs/protocol.md: a session is held for `roaming_timeout` and this long to reconnect.
-RECONNECT_SECONDS = 8
 DEGRADATIONS = {
     "loss": Degradation(loss_percent=5),
     "heavy loss": Degradation(loss_percent=30),
@@ -38,26 +40,6 @@ DEGRADATIONS = {
 # through a delayed relay take 2.4 s.
 AVOIDANCE_SECONDS = 3
 MAX_CANARY_SECONDS = 0.25
-
-
-def fail_node(node: Node, action: str, outage_seconds: float = OUTAGE_SECONDS) -> None:
-    if action == "pause":
-        node.send_signal(SIGSTOP)
-        time.sleep(outage_seconds)
-        node.send_signal(SIGCONT)
-    else:
-        node.stop_process(SIGTERM if action == "drain" else SIGKILL)
-        time.sleep(outage_seconds)
-        node.restart_process()
-    node.wait_until_ready()
-
-
-def repair_node(node: Node, action: str) -> None:
-    if action == "pause":
-        node.send_signal(SIGCONT)
-    else:
-        node.stop_process(SIGKILL if action == "kill" else SIGCONT)
-        node.restart_process()
 
 
 def run_relay_failures(harness: Harness) -> None:
@@ -165,31 +147,9 @@ def run_rolling_restart(harness: Harness) -> None:
     harness.wait_for_recovery()
 
 
-def run_endpoint_failures(harness: Harness) -> None:
-    harness.start_network(f"--clients 2 --connectors 2 --set connector.drain_timeout={DRAIN_SECONDS}s")
-    harness.start_mixed_load()
-    cases = list(itertools.product(["kill", "pause", "drain"], ["client", "connector"]))
-    for action, role in harness.generator.sample(cases, len(cases)):
-        client = harness.generator.choice(harness.get_clients())
-        node = harness.network.nodes[client] if role == "client" else harness.get_hop(client, CONNECTOR_HOP)
-        clients = [client] if role == "client" else harness.select_clients(node)
-        with harness.record_fault(action, node.name, Outcome.RESET, clients) as fault:
-            if (action, role) == ("pause", "client"):
-                fault.outcome, fault.timeout_seconds = Outcome.RESUMED, OUTAGE_SECONDS + DEADLINE_SECONDS
-            elif action == "drain":
-                fault.has_report, fault.timeout_seconds = False, DRAIN_SECONDS + DEADLINE_SECONDS
-            if role == "connector":
-                fault.recovery_seconds = 0.5 if action == "drain" else DEADLINE_SECONDS
-            if (action, role) == ("pause", "connector"):
-                # This request waits in the connector's socket, and can reach the service after its reset.
-                node.send_signal(SIGSTOP)
-                harness.load.start_stream(client, Interface.CONNECT, CANARY, is_repeated=False)
-            fail_node(node, action)
-
-
 def run_unread_data(harness: Harness) -> None:
     """Endpoints die with unread data at each interface, of which only what a kernel accepted may be confirmed."""
-    harness.start_network("--relays 3")
+    harness.start_network(f"--relays 3 {STRICT_LEASE_OPTION}")
     plans = [STALLED_DOWNLOAD, STALLED_UPLOAD, Plan("unread reply", STALLED, Behavior(size=MIB // 2))]
     for interface, plan in itertools.product([*SOCKET_INTERFACES, Interface.HTTP_UPGRADE], plans):
         harness.load.start_stream("client-0", interface, plan)
@@ -213,25 +173,6 @@ def run_brief_stalls(harness: Harness) -> None:
                 fail_node(relay, action, seconds)
             else:
                 proxy.interrupt_network(seconds, has_new_address=False)
-
-
-def run_roaming(harness: Harness) -> None:
-    proxy = AccessProxy()
-    timeouts = (f"--set {role}.roaming_timeout={ROAMING_SECONDS}s" for role in ("client", "connector"))
-    harness.start_network(" ".join([proxy.get_options(), *timeouts, "--set relay.client_link_timeout=30s"]))
-    harness.start_mixed_load()
-    hold_seconds = ROAMING_SECONDS + RECONNECT_SECONDS
-    cases = [
-        ("outage", ROAMING_SECONDS - 2, Outcome.RESUMED),
-        ("address change", 0, Outcome.RESUMED),
-        ("outage and address change", ROAMING_SECONDS - 2, Outcome.RESUMED),
-        ("outage", hold_seconds + OUTAGE_SECONDS, Outcome.RESET),
-    ]
-    for action, seconds, outcome in harness.generator.sample(cases, len(cases)):
-        timeout_seconds = seconds + RECONNECT_SECONDS if outcome is Outcome.RESUMED else hold_seconds + DEADLINE_SECONDS
-        with harness.record_fault(action, "access network", outcome, harness.get_clients(), timeout_seconds) as fault:
-            fault.may_refuse = True
-            proxy.interrupt_network(seconds, has_new_address="address change" in action)
 
 
 def run_revocation_and_disks(harness: Harness) -> None:
@@ -382,11 +323,11 @@ def run_full_relays(harness: Harness) -> None:
 
 
 def may_lose_streams(harness: Harness, node: Node, faults: list[Fault]) -> bool:
-    """Whether the last of `faults`, which is that of `node`, fails an endpoint or leaves fewer than three relays."""
+    """Whether the last of `faults`, which is that of `node`, stops an endpoint or leaves fewer than three relays."""
     if node.role == "relay":
         failed_names = {fault.node for fault in faults if fault.ended_at > time.time()}
         return sum(relay.name not in failed_names for relay in harness.network.select_nodes("relay")) < CONNECTOR_HOP
-    return node.role == "connector" or (node.role == "client" and faults[-1].action != "pause")
+    return node.role in ("client", "connector") and faults[-1].action != "pause"
 
 
 def run_overlapping_faults(harness: Harness) -> None:
@@ -402,12 +343,14 @@ def run_overlapping_faults(harness: Harness) -> None:
                 node, fault = failed.pop(generator.randrange(len(failed)))
                 repair_node(node, fault.action)
                 fault.ended_at = time.time() + DEADLINE_SECONDS
+                if node.role == "connector" and fault.ended_at - fault.started_at > SILENT_CONNECTOR_SECONDS:
+                    fault.outcome = Outcome.UNSPECIFIED
             if index < 30:
                 nodes = [node for node in harness.network.nodes.values() if all(node is not it for it, _ in failed)]
                 (node,) = generator.choices(nodes, [4 if node.role == "relay" else 1 for node in nodes])
                 action = generator.choice(["kill", "pause", "drain"])
                 faults.append(fault := harness.add_fault(action, node.name, Outcome.HELD))
-                fault.ended_at = float("inf")
+                fault.ended_at, fault.may_refuse = float("inf"), node.role == "connector"
                 if may_lose_streams(harness, node, faults):
                     fault.outcome = Outcome.UNSPECIFIED
                 failed.append((node, fault))
@@ -515,13 +458,12 @@ PACKET_SCENARIOS: dict[str, Callable[[Harness], None]] = {
 }
 SCENARIOS: dict[str, Callable[[Harness], None]] = {
     **PACKET_SCENARIOS,
+    **LEASE_SCENARIOS,
     "relay_failures": run_relay_failures,
     "interrupted_drains": run_interrupted_drains,
-    "roaming": run_roaming,
     "successive_failures_5": functools.partial(run_successive_failures, relay_count=5),
     "successive_failures_6": functools.partial(run_successive_failures, relay_count=6),
     "brief_stalls": run_brief_stalls,
-    "endpoint_failures": run_endpoint_failures,
     "unread_data": run_unread_data,
     "no_other_path": run_no_other_path,
     "overlapping_faults": run_overlapping_faults,

@@ -4,6 +4,7 @@ import contextlib
 import socket
 import threading
 import time
+import weakref
 from collections.abc import Callable
 
 from .interfaces import Address, parse_address, read_http_head
@@ -51,24 +52,37 @@ def join_sockets(
 
 
 class AccessProxy:
-    """An HTTP CONNECT proxy that can go silent, and then either resume or abandon its connections."""
+    """An HTTP CONNECT proxy that can go silent, and then resume or abandon its connections, or can close them all."""
 
     def __init__(self) -> None:
         self.online = threading.Event()
         self.online.set()
         self.generation = 0
+        self.is_closing = False
+        self.connections: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+        self.lock = threading.Lock()
         self.address = start_server(self.serve_connection)
 
-    def get_options(self) -> str:
-        """Returns the options of `weir dev` that put every client behind this proxy."""
-        return f"--set client.dialer.proxy=http://127.0.0.1:{self.address[1]} --set client.dialer.mode=proxy"
+    def get_options(self, role: str = "client") -> str:
+        """Returns the options of `weir dev` that put every node of `role` behind this proxy."""
+        return f"--set {role}.dialer.proxy=http://127.0.0.1:{self.address[1]} --set {role}.dialer.mode=proxy"
 
-    def interrupt_network(self, seconds: float, has_new_address: bool) -> None:
+    def interrupt_network(self, seconds: float, has_new_address: bool = False) -> None:
         """With `has_new_address`, the existing connections stay open and silent for good."""
         self.online.clear()
         time.sleep(seconds)
         self.generation += has_new_address
         self.online.set()
+
+    def close_connections(self, seconds: float) -> None:
+        """Closes every connection at both sides, and each new one for `seconds`, as a restarting proxy does."""
+        with self.lock:
+            self.is_closing = True
+            for connection in self.connections:
+                with contextlib.suppress(OSError):
+                    connection.shutdown(socket.SHUT_RDWR)
+        time.sleep(seconds)
+        self.is_closing = False
 
     def serve_connection(self, client: socket.socket, _address: Address) -> None:
         def delay_data(data: bytes) -> bytes:
@@ -81,6 +95,10 @@ class AccessProxy:
             _, port = parse_address(read_http_head(client).decode().split()[1])
             self.online.wait()
             generation = self.generation
-            server = socket.create_connection(("127.0.0.1", port))
+            with self.lock:
+                if self.is_closing:
+                    return
+                server = socket.create_connection(("127.0.0.1", port))
+                self.connections.update((client, server))
             client.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
             join_sockets(client, server, delay_data, delay_data)
