@@ -14,7 +14,7 @@ OUTAGE_SECONDS = DEADLINE_SECONDS + 1
 # From the end of an outage until its streams have resumed.
 RECONNECT_SECONDS = 8
 # With this lease, every interruption that does not resume is a reset within the deadline.
-STRICT_LEASE_OPTION = "--set connector.roaming_timeout=5s"
+STRICT_LEASE_OPTION = "--set topology.roaming_timeout=5s"
 
 
 def fail_node(node: Node, action: str, outage_seconds: float = OUTAGE_SECONDS) -> None:

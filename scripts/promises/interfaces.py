@@ -10,7 +10,8 @@ from .application import Channel, SocketChannel
 from .record import End, Interface, Stream
 
 SERVICE = "check"
-OPEN_TIMEOUT_SECONDS = 60
+# Above the longest outage, which holds an open in transit. `late_data` has the deadline.
+OPEN_TIMEOUT_SECONDS = 120
 UPGRADE_HEADERS = "Connection: upgrade\r\nUpgrade: check\r\n"
 HTTP_REQUESTS = {
     Interface.HTTP: (f"CONNECT {SERVICE}.weir:80 HTTP/1.1\r\n", 200),

@@ -19,8 +19,6 @@ SILENT_CONNECTOR_SECONDS = 30
 # Longer than every timeout of a link, a dial and an open.
 LONG_OUTAGE_SECONDS = 75
 RELAY_START_INTERVAL_SECONDS = 3
-# A node dates a failure by the last answer before it, and a reset is due before its deadline, not at it.
-EARLY_RESET_SECONDS = 2
 
 
 @contextlib.contextmanager
@@ -65,7 +63,7 @@ def run_silent_connector(harness: Harness) -> None:
     connector = harness.get_hop("client-0", CONNECTOR_HOP)
     timeout_seconds = SILENT_CONNECTOR_SECONDS + DEADLINE_SECONDS
     with harness.record_fault("pause", connector.name, Outcome.RESET, ["client-0"], timeout_seconds) as fault:
-        fault.recovery_seconds, fault.hold_seconds = DEADLINE_SECONDS, SILENT_CONNECTOR_SECONDS - EARLY_RESET_SECONDS
+        fault.recovery_seconds, fault.hold_seconds = DEADLINE_SECONDS, SILENT_CONNECTOR_SECONDS
         fail_node(connector, "pause", timeout_seconds + 1)
 
 
@@ -83,7 +81,7 @@ def run_roaming(harness: Harness) -> None:
     for action, seconds, outcome in harness.generator.sample(cases, len(cases)):
         with record_outage(harness, action, "access network", seconds, outcome) as fault:
             if outcome is Outcome.RESET:
-                fault.hold_seconds, fault.timeout_seconds = ROAMING_SECONDS - EARLY_RESET_SECONDS, ROAMING_SECONDS + 1
+                fault.hold_seconds, fault.timeout_seconds = ROAMING_SECONDS, ROAMING_SECONDS + DEADLINE_SECONDS
             proxy.interrupt_network(seconds, has_new_address="address change" in action)
 
 

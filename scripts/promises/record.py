@@ -155,9 +155,10 @@ class Fault:
 
     def get_deadline(self, stream: Stream, start: float) -> float:
         """Returns the end of the stream's longest wait from `start` that the fault explains."""
-        # A paused connector neither serves nor resets its services' sockets.
-        is_connector_paused = self.action == "pause" and self.node in (event.node for event in stream.connector_events)
-        if self.outcome in (Outcome.HELD, Outcome.UNSPECIFIED) or is_connector_paused:
+        # A paused endpoint neither serves nor resets its applications' sockets.
+        endpoints = [event.node for event in stream.connector_events]
+        endpoints += [stream.client] if self.outcome is Outcome.RESET else []
+        if self.outcome in (Outcome.HELD, Outcome.UNSPECIFIED) or (self.action == "pause" and self.node in endpoints):
             return self.ended_at + DEADLINE_SECONDS
         if self.may_refuse and all(start < end.opened_at for end in stream.service_ends):
             refusal_deadline = min(self.ended_at, start + self.refusal_seconds) + DEADLINE_SECONDS

@@ -37,6 +37,10 @@ pub struct Event {
     pub sent_offset: u64,
     pub confirmed_offset: u64,
     pub received_offset: u64,
+    /// In an interruption: the time until the lease resets the stream.
+    pub lease_remaining_ms: Option<u64>,
+    /// In a reset: the `reason` of the interruption before it.
+    pub interrupted_by: Option<String>,
 }
 
 impl From<&StreamReport> for Event {
@@ -51,6 +55,8 @@ impl From<&StreamReport> for Event {
             sent_offset: report.sent_offset,
             confirmed_offset: report.confirmed_offset,
             received_offset: report.received_offset,
+            lease_remaining_ms: report.lease_remaining.map(|it| it.as_millis() as u64),
+            interrupted_by: report.interrupted_by.map(|reason| reason.code().into()),
         }
     }
 }
@@ -95,6 +101,8 @@ impl Reporter {
                     sent_offset = report.sent_offset,
                     confirmed_offset = report.confirmed_offset,
                     received_offset = report.received_offset,
+                    lease_remaining_ms = report.lease_remaining.map(|it| it.as_millis() as u64),
+                    interrupted_by = report.interrupted_by.map(|reason| reason.code()),
                     age_ms = report.age.as_millis() as u64,
                     local_address = addresses.map(|addresses| display(addresses.local)),
                     peer_address = addresses.map(|addresses| display(addresses.peer)),

@@ -7,6 +7,8 @@ use std::{
 
 use weir_endpoint::{Event, ReportKind};
 
+use super::output::format_seconds;
+
 /// Further lines are dropped while standard error is blocked.
 const MAX_QUEUED_LINES: usize = 64;
 
@@ -50,7 +52,8 @@ fn format_event(event: &Event, follows_interruption: bool) -> String {
     let Event { service, stream_id, sent_offset, confirmed_offset, .. } = event;
     let (reason, cause) = (event.reason.as_deref().unwrap_or_default(), event.detail.as_deref().unwrap_or_default());
     let message = if is_interruption(event) {
-        format!("The stream to {service} was interrupted: {cause}. It waits for a new path")
+        let limit = event.lease_remaining_ms.map(|it| format!(" for up to {}", format_seconds(it)));
+        format!("The stream to {service} was interrupted: {cause}. It waits for a path{}", limit.unwrap_or_default())
     } else if follows_interruption {
         format!("The stream to {service} has resumed")
     } else {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use crate::control::{PathStatus, Ping, Status};
+use crate::control::{PathStatus, Ping, Status, StreamStatus};
 
 /// A longer table would push the connection's state off the screen.
 const MAX_ROW_COUNT: usize = 10;
@@ -35,11 +35,11 @@ pub fn format_status(status: &Status, lists_all: bool) -> String {
         [
             stream.stream_id.clone(),
             stream.service.to_string(),
-            if stream.interrupted { "interrupted" } else { "open" }.into(),
+            format_stream_state(stream),
             stream.sent_offset.to_string(),
             stream.confirmed_offset.to_string(),
             stream.received_offset.to_string(),
-            humantime::format_duration(Duration::from_secs(stream.age_ms / 1000)).to_string(),
+            format_seconds(stream.age_ms),
         ]
     });
     let services = status.services.iter().map(|service| {
@@ -49,8 +49,13 @@ pub fn format_status(status: &Status, lists_all: bool) -> String {
     let summarize = |count: usize, noun: &str| {
         (count > MAX_ROW_COUNT && !lists_all).then(|| format!("{count} {noun}; `weir status --all` lists them\n"))
     };
+    let interrupted_count = status.streams.iter().filter(|stream| stream.interrupted).count();
+    let interruptions = status.streams.iter().filter_map(|stream| stream.lease_remaining_ms).min().map(|it| {
+        let (stream_count, lease) = (status.streams.len(), format_seconds(it));
+        format!("{interrupted_count} of {stream_count} streams interrupted; the first lease ends in {lease}\n")
+    });
     let sections = [
-        Some(summary),
+        Some(summary + &interruptions.unwrap_or_default()),
         format_table(["LISTENER", "ADDRESS"], proxies.chain(forwards)),
         format_table(["RELAY", "STATE", "RTT"], relays),
         summarize(status.sites.len(), "sessions").or_else(|| format_table(["SITE", "STATE", "PATH"], paths)),
@@ -66,6 +71,19 @@ pub fn format_ping(ping: &Ping) -> String {
     let rows = positions.into_iter().zip(&ping.hops);
     let rows = rows.map(|(position, hop)| [position.into(), hop.name.to_string(), format_rtt(hop.rtt_ms)]);
     format_table(["HOP", "NAME", "RTT"], rows).unwrap_or_default()
+}
+
+fn format_stream_state(stream: &StreamStatus) -> String {
+    match stream.reason.as_ref().zip(stream.lease_remaining_ms) {
+        Some((reason, lease_ms)) => format!("interrupted ({reason}, held for {})", format_seconds(lease_ms)),
+        None if stream.interrupted => "interrupted".into(),
+        None => "open".into(),
+    }
+}
+
+/// Rounds down to whole seconds.
+pub fn format_seconds(milliseconds: u64) -> String {
+    humantime::format_duration(Duration::from_secs(milliseconds / 1000)).to_string()
 }
 
 fn format_path(PathStatus { relays: [entry, middle, last], connector }: &PathStatus) -> String {

@@ -96,6 +96,10 @@ pub struct StreamStatus {
     pub stream_id: String,
     pub service: Name,
     pub interrupted: bool,
+    /// The code of the interruption's cause.
+    pub reason: Option<String>,
+    /// The time until the lease resets an interrupted stream.
+    pub lease_remaining_ms: Option<u64>,
     pub sent_offset: u64,
     pub confirmed_offset: u64,
     pub received_offset: u64,
@@ -148,6 +152,8 @@ impl Status {
             stream_id: report.stream_id.to_string(),
             service: report.service,
             interrupted: report.kind == ReportKind::Interrupted,
+            reason: report.cause.map(|cause| cause.reason.code().into()),
+            lease_remaining_ms: report.lease_remaining.map(|it| it.as_millis() as u64),
             sent_offset: report.sent_offset,
             confirmed_offset: report.confirmed_offset,
             received_offset: report.received_offset,

@@ -15,8 +15,8 @@ use crate::{
 const SESSIONS: &str = "--idle 32 --circuits 32";
 const SESSION_COUNT: usize = 32;
 
-fn check_endpoint_kill(name: &str, check_delay: impl FnOnce(std::time::Duration) + Send) {
-    run_scenario("", |mut scenario| {
+fn check_endpoint_kill(name: &str, arguments: &str) {
+    run_scenario(arguments, |mut scenario| {
         scenario.add_access_link(0, create_link_config(10.0, 20));
         // A write can consume a reset, so each direction also runs alone.
         let directions = ["--bulk 1 --direction up", "--bulk 1 --direction down", BUSY.0];
@@ -30,7 +30,8 @@ fn check_endpoint_kill(name: &str, check_delay: impl FnOnce(std::time::Duration)
         loads.into_iter().for_each(|load| drop(load.finish()));
 
         let (records, logs) = scenario.collect_history();
-        check_delay(assert_application_resets(&records, stream_count, failed_at));
+        let delay = assert_application_resets(&records, stream_count, failed_at);
+        assert!(delay <= FAILURE_TIMEOUT, "reset after {delay:?}");
         let mut violations = check_history(&records, &logs, FAILURE_TIMEOUT).violations;
         // The killed node logs nothing.
         violations.retain(|violation| violation.kind != ViolationKind::OneSidedInterruption);
@@ -38,15 +39,14 @@ fn check_endpoint_kill(name: &str, check_delay: impl FnOnce(std::time::Duration)
     });
 }
 
-/// The connector cannot tell a killed client from one that is changing networks, so it holds the streams for longer.
 #[test]
-fn a_killed_client_resets_both_applications() {
-    check_endpoint_kill("client-0", drop);
+fn a_killed_client_resets_both_applications_with_a_lease_of_5_s() {
+    check_endpoint_kill("client-0", "--set topology.roaming_timeout=5s");
 }
 
 #[test]
 fn a_killed_connector_resets_both_applications() {
-    check_endpoint_kill("connector-0", |delay| assert!(delay <= FAILURE_TIMEOUT, "reset after {delay:?}"));
+    check_endpoint_kill("connector-0", "");
 }
 
 fn count_streams(scenario: &Scenario<'_>, connector: &str) -> usize {

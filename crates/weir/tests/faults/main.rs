@@ -7,6 +7,7 @@ mod connector_threads;
 mod endpoint_failure;
 mod full_relay;
 mod integrity;
+mod leases;
 mod limits;
 mod link_loss;
 mod load;
