@@ -68,7 +68,7 @@ impl Simulation {
             }
             let has_deferred_work = with_node!(self.workers[worker].machine, node => node.advance(now));
             self.handle_stream_events(worker)?;
-            self.observe_client_streams(worker);
+            self.observe_client_streams(worker)?;
             while let Some(action) = with_node!(self.workers[worker].machine, node => node.links().poll_action()) {
                 self.perform_action(worker, action)?;
             }

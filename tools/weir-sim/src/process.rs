@@ -118,6 +118,8 @@ pub(crate) struct Worker {
     pub unopened_streams: BTreeSet<StreamKey>,
     /// A connector's reports about streams that the service has not accepted yet.
     pub early_reports: BTreeMap<StreamAddress, Vec<(Instant, StreamReport)>>,
+    /// The connections that services have accepted for opens which their clients have withdrawn.
+    pub empty_connections: BTreeMap<StreamAddress, StreamHandle>,
     pub timer_at: Instant,
     pub spin_count: usize,
     /// The time and relay of each recent dial.
@@ -186,6 +188,7 @@ impl Simulation {
                 streams: BTreeMap::new(),
                 unopened_streams: BTreeSet::new(),
                 early_reports: BTreeMap::new(),
+                empty_connections: BTreeMap::new(),
                 timer_at: Instant::NEVER,
                 spin_count: 0,
                 dials: VecDeque::new(),

@@ -79,6 +79,8 @@ pub struct Simulation {
     pub(crate) socket_states: Vec<Option<(usize, SocketState)>>,
     pub(crate) streams: Vec<Stream>,
     pub(crate) handles_by_id: BTreeMap<StreamId, StreamHandle>,
+    /// By stream index, the id of the latest attempt to open it, or `None` while the client has no connector for it.
+    pub(crate) attempt_ids: BTreeMap<usize, Option<StreamId>>,
     pub(crate) disturbances: Vec<Disturbance>,
     pub(crate) record_buffer: Vec<u8>,
     started_at: Instant,
@@ -113,6 +115,7 @@ impl Simulation {
             socket_states: Vec::new(),
             streams: Vec::new(),
             handles_by_id: BTreeMap::new(),
+            attempt_ids: BTreeMap::new(),
             disturbances: Vec::new(),
             record_buffer: vec![0; MAX_RECORD_SIZE],
             started_at,

@@ -33,14 +33,68 @@ impl Simulation {
     }
 
     /// Runs before a client transmits, so that each `Open` that reaches a connector has a known id.
-    pub(crate) fn observe_client_streams(&mut self, worker: usize) {
+    pub(crate) fn observe_client_streams(&mut self, worker: usize) -> Result<(), Failure> {
         let state = &mut self.workers[worker];
-        let Machine::Client(client) = &mut state.machine else { return };
+        let Machine::Client(client) = &mut state.machine else { return Ok(()) };
+        let mut withdrawn_handles = Vec::new();
         for &key in &state.unopened_streams {
-            let id = client.engine().describe_stream(self.clock.now, key).map(|report| report.stream_id);
-            self.handles_by_id.extend(id.map(|id| (id, state.streams[&(0, key)])));
+            let Some(report) = client.engine().describe_stream(self.clock.now, key) else { continue };
+            let handle = state.streams[&(0, key)];
+            self.handles_by_id.insert(report.stream_id, handle);
+            let id = report.peer.map(|_| report.stream_id);
+            if self.attempt_ids.insert(handle.0, id).is_some_and(|previous| previous != id) {
+                withdrawn_handles.push(handle);
+            }
+        }
+        for handle in withdrawn_handles {
+            self.withdraw_service_end(handle)?;
         }
         self.record_exposures(worker);
+        Ok(())
+    }
+
+    /// The client has left the attempt that the service accepted. No byte of it may ever arrive.
+    fn withdraw_service_end(&mut self, handle: StreamHandle) -> Result<(), Failure> {
+        let Some(end) = self.streams[handle.0].service.take() else { return Ok(()) };
+        if end.delivered_bytes > 0 {
+            return Err(self.create_stream_failure(handle, "an open was repeated after the service received data"));
+        }
+        if !end.is_closed() {
+            let (first_worker, address) = (self.get_first_worker(end.worker), (end.session_number, end.key));
+            self.workers[first_worker].streams.remove(&address);
+            self.add_empty_connection(end.worker, handle, address)?;
+        }
+        Ok(())
+    }
+
+    fn add_empty_connection(
+        &mut self,
+        worker: usize,
+        handle: StreamHandle,
+        address: StreamAddress,
+    ) -> Result<(), Failure> {
+        let first_worker = self.get_first_worker(worker);
+        self.workers[first_worker].empty_connections.insert(address, handle);
+        self.check_empty_connection(worker, address)
+    }
+
+    fn check_empty_connection(
+        &mut self,
+        worker: usize,
+        address @ (session_number, key): StreamAddress,
+    ) -> Result<(), Failure> {
+        let Some(&handle) = self.workers[self.get_first_worker(worker)].empty_connections.get(&address) else {
+            return Ok(());
+        };
+        let now = self.clock.now;
+        let has_data = self.workers[worker].machine.use_engine(session_number, |engine| {
+            engine.confirm_delivery(now, key, 0);
+            !engine.peek_stream(key)[0].is_empty()
+        });
+        match has_data {
+            Some(true) => Err(self.create_stream_failure(handle, "a withdrawn open has delivered data")),
+            _ => Ok(()),
+        }
     }
 
     fn get_first_worker(&self, worker: usize) -> usize {
@@ -55,14 +109,16 @@ impl Simulation {
     ) -> Result<(), Failure> {
         let first_worker = self.get_first_worker(worker);
         let (now, stream, machine) = (self.clock.now, &mut self.streams[handle.0], &mut self.workers[worker].machine);
-        if machine.describe_stream(now, address).is_none() {
-            return Ok(());
-        }
+        let Some(report) = machine.describe_stream(now, address) else { return Ok(()) };
         let Machine::Connector(connector) = machine else { unreachable!("only connectors connect") };
         if stream.refused_count < stream.plan.refusal_count {
             stream.refused_count += 1;
             use_session(connector, session_number, |session| session.refuse_stream(now, key, Reason::ServiceDown));
             return Ok(());
+        }
+        if self.attempt_ids.get(&handle.0).is_some_and(|id| *id != Some(report.stream_id)) {
+            use_session(connector, session_number, |session| session.accept_stream(now, key));
+            return self.add_empty_connection(worker, handle, address);
         }
         if stream.service.is_some() {
             return Err(self.create_stream_failure(handle, "the service was connected a second time"));
@@ -80,6 +136,10 @@ impl Simulation {
     /// Any `worker` of the stream's process may do this.
     pub(crate) fn run_application(&mut self, worker: usize, handle: StreamHandle, side: Side) -> Result<(), Failure> {
         let (now, stream) = (self.clock.now, &mut self.streams[handle.0]);
+        // The task of a withdrawn end can outlast it.
+        if side == Side::Service && stream.service.as_ref().is_none_or(|end| end.host != self.workers[worker].host) {
+            return Ok(());
+        }
         let StreamEnd { session_number, delivered_bytes, .. } = *stream.split_ends(side).0;
         let result =
             self.workers[worker].machine.use_engine(session_number, |it| stream.run_application(now, side, it));
@@ -147,6 +207,7 @@ impl Simulation {
                 if let Some(&handle) = state.streams.get(&(session_number, key)) {
                     self.run_application(worker, handle, side)?;
                 }
+                self.check_empty_connection(worker, (session_number, key))?;
             }
             StreamEvent::Report(key, report) => match state.streams.get(&(session_number, key)) {
                 Some(&handle) => self.record_report(handle, side, *report, None)?,
@@ -159,6 +220,7 @@ impl Simulation {
             StreamEvent::Closed(key, outcome, report) => {
                 state.unopened_streams.remove(&key);
                 state.early_reports.remove(&(session_number, key));
+                state.empty_connections.remove(&(session_number, key));
                 if let Some(handle) = state.streams.remove(&(session_number, key)) {
                     self.record_report(handle, side, *report, Some(outcome))?;
                 }

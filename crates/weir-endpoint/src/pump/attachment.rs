@@ -114,20 +114,13 @@ impl Owner {
     /// Returns the socket, unless it has gone back to the owner with a refusal.
     pub(super) fn notify_closed(
         self,
-        mut outcome: Outcome,
+        outcome: Outcome,
         mut report: Box<StreamReport>,
         socket: ApplicationSocket,
     ) -> Option<ApplicationSocket> {
-        if !self.is_open {
-            // A refusal promises that the service got nothing, but data follows an `Open` before it is answered.
-            if report.sent_offset == 0 || matches!(outcome, Outcome::Refused(_)) {
-                report.kind = ReportKind::Refused;
-            }
-            // Whether the `Open` left just before or just after the connector went away makes no difference to a user.
-            if let Outcome::Reset(Reason::ConnectorLinkLost | Reason::ConnectorNotAttached) = outcome {
-                outcome = Outcome::Reset(Reason::SiteOffline);
-                report.cause.iter_mut().for_each(|cause| cause.reason = Reason::SiteOffline);
-            }
+        // A refusal promises that the service got nothing, but data follows an `Open` before it is answered.
+        if !self.is_open && (report.sent_offset == 0 || matches!(outcome, Outcome::Refused(_))) {
+            report.kind = ReportKind::Refused;
         }
         self.send_report(&report);
         match (outcome, self.open_result) {

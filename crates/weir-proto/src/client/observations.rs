@@ -52,6 +52,11 @@ pub(super) struct ConnectorWatch {
 }
 
 impl ConnectorWatch {
+    /// Whether relays have lost the connector, and have had a replica since.
+    pub fn is_replica_only(&self) -> bool {
+        self.replica_only_since.is_some()
+    }
+
     /// Whether no relay has the connector, so that a build would fail.
     pub fn is_connector_absent(&self) -> bool {
         matches!(self.presence, Presence::Unknown | Presence::Lost { .. })

@@ -1,15 +1,16 @@
 //! Keeps an `Open` repeatable for as long as that is safe.
 //!
-//! Once it has left, the service may have accepted it. So it waits while its session is in doubt, and afterwards only the
-//! connector can say that it never arrived.
+//! The bytes that have left with it may have reached the service. So it waits while its session is in doubt, and
+//! afterwards only the connector can say that they never arrived. An `Open` that no byte has followed can be withdrawn
+//! and repeated, which shows the service at most an empty connection.
 
 use std::time::Duration;
 
 use super::Client;
 use crate::{
     Instant,
-    endpoint::{Phase, SessionKey, StreamKey, Subflow},
-    wire::EndedSession,
+    endpoint::{Phase, SessionKey, StreamKey, Subflow, timeouts::RESUME_TIMEOUT},
+    wire::{EndedSession, Reason},
 };
 
 /// How long an answer shows that the connector lives, beyond two round trips. The absence of a teardown does not, since a
@@ -56,6 +57,49 @@ impl Client {
             if std::mem::take(&mut self.engine.streams[stream].is_open_held) {
                 self.engine.schedule_stream(now, stream);
             }
+        }
+    }
+
+    fn is_repeatable(&self, key: StreamKey) -> bool {
+        let stream = &self.engine.streams[key];
+        matches!(stream.phase, Phase::Unsent | Phase::Opening)
+            && !stream.send.has_sent_data()
+            && self.requests.contains_key(key)
+    }
+
+    /// Closes a failed session to new streams, and moves away the unanswered ones of which no byte has left.
+    pub(super) fn withdraw_opens(&mut self, now: Instant, key: SessionKey) {
+        self.sessions[key].is_accepting = false;
+        for stream in self.engine.get_stream_keys(key) {
+            if self.is_repeatable(stream) {
+                let (index, phase) = (self.engine.streams[stream].id.index, self.engine.streams[stream].phase);
+                self.engine.restart_stream(now, stream);
+                // If the session resumes, the connector must release the service's connection.
+                if phase == Phase::Opening {
+                    let _ = self.engine.send_refusal(now, key, index, Reason::OpenWithdrawn);
+                }
+                self.route_stream(now, stream);
+            }
+        }
+    }
+
+    /// Sends an interrupted session's repeatable opens to a replica: at once if relays have lost only its connector,
+    /// and otherwise when it has failed to resume although relays answer. Returns when to check again.
+    pub(super) fn review_opens(&mut self, now: Instant, key: SessionKey) -> Instant {
+        let (session, state) = (&self.engine.sessions[key], &self.sessions[key]);
+        let has_alternative = session.outage().is_some()
+            && self.is_online()
+            && session.streams.values().any(|&stream| self.is_repeatable(stream))
+            && self.get_attached_connectors(&state.route.site).any(|name| Some(name) != session.peer.as_ref());
+        let state = &mut self.sessions[key];
+        state.withdraw_at = has_alternative.then(|| state.withdraw_at.unwrap_or(now + RESUME_TIMEOUT));
+        match state.withdraw_at {
+            Some(time) if now >= time || state.watch.is_replica_only() => {
+                self.stop_accepting(now, key);
+                self.withdraw_opens(now, key);
+                Instant::NEVER
+            }
+            time => time.unwrap_or(Instant::NEVER),
         }
     }
 

@@ -15,6 +15,9 @@ use crate::{
 pub(super) const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 /// A connector's refusal is due this long before `OPEN_TIMEOUT`. After that the client could only report a reset.
 const REFUSAL_MARGIN: Duration = Duration::from_secs(2);
+/// An outage postpones the timeout of an open without data for this long. With `OPEN_TIMEOUT`, that is about as long as
+/// TCP repeats a SYN.
+const MAX_OPEN_OUTAGE: Duration = Duration::from_secs(90);
 /// How long a stream waits while no relay at all can be reached, and the same once several dials have failed.
 const OFFLINE_TIMEOUT: Duration = Duration::from_secs(12);
 pub(super) const KNOWN_OFFLINE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -131,7 +134,7 @@ impl Client {
     }
 
     /// Attaches a stream that has no session, or defers it if its name is not in the directory.
-    fn route_stream(&mut self, now: Instant, key: StreamKey) {
+    pub(super) fn route_stream(&mut self, now: Instant, key: StreamKey) {
         let (target, request) = (self.resolve_target(key), &mut self.requests[key]);
         if request.target != target {
             (request.target, request.attempts) = (target.clone(), Attempts::default());
@@ -286,10 +289,12 @@ impl Client {
                 continue;
             };
             let session = stream.session.and_then(|session| self.engine.sessions.get(session));
-            // The service may have accepted the stream, which then lasts as long as its session, like an open one.
-            // So does one whose probe of an idle session has met the outage.
+            // An open outlasts an outage that it or its probe of an idle session has met. One whose data may have reached
+            // the service lasts as long as its session, like an open stream.
             let has_started = stream.phase == Phase::Opening || (stream.is_open_held && request.precedes_outage);
-            let is_interrupted = has_started && session.is_some_and(|it| it.outage().is_some());
+            let outage = session.and_then(|it| it.outage()).filter(|_| has_started);
+            let is_interrupted =
+                outage.is_some_and(|it| stream.send.has_sent_data() || now - it.failed_at < MAX_OPEN_OUTAGE);
             request.created_at = request.created_at.max(if is_interrupted { now } else { self.resumed_at });
             stream.refusal_deadline = request.get_refusal_deadline();
             // An earlier refusal is the result if a further replica's answer could arrive too late.

@@ -37,6 +37,8 @@ pub(super) struct SessionState {
     /// When builds that find no connector stop being repeated. The first such build sets it.
     pub offline_at: Option<Instant>,
     pub watch: ConnectorWatch,
+    /// When the opens that an outage delays go to a replica.
+    pub withdraw_at: Option<Instant>,
     /// The earlier process whose end this session is to tell its connector, and until when it tries.
     pub predecessor: Option<(u64, Instant)>,
     pub created_at: Instant,
@@ -70,6 +72,7 @@ impl Client {
             copies: CopyPolicy::default(),
             offline_at: None,
             watch: ConnectorWatch::default(),
+            withdraw_at: None,
             predecessor: None,
             created_at: now,
             last_used_at: now,
@@ -101,9 +104,9 @@ impl Client {
         self.fail_pings(key, reason);
     }
 
-    /// Gives up a session whose connector cannot be reached. Streams that no service can have seen start again.
+    /// Gives up a session whose connector cannot be reached. Streams of which no byte has left start again.
     pub(super) fn abandon_session(&mut self, now: Instant, key: SessionKey, reason: Reason) {
-        self.reroute_streams(now, key);
+        self.withdraw_opens(now, key);
         self.remove_session(now, key, reason);
     }
 
@@ -159,7 +162,8 @@ impl Client {
 
     /// Takes the session's next steps, and arms its timer for the one after.
     pub(super) fn maintain_session(&mut self, now: Instant, key: SessionKey) {
-        let steps = [Self::review_lease, Self::check_circuits, Self::select_preferred, Self::plan_builds];
+        let steps =
+            [Self::review_lease, Self::review_opens, Self::check_circuits, Self::select_preferred, Self::plan_builds];
         for step in steps {
             if self.sessions.contains_key(key) {
                 let time = step(self, now, key);
@@ -195,9 +199,9 @@ impl Client {
         }
     }
 
-    /// Resets the session's streams. Those that no service can have seen start again.
+    /// Resets the session's streams. Those of which no byte has left start again.
     fn close_session(&mut self, now: Instant, key: SessionKey, reason: Reason) {
-        self.reroute_streams(now, key);
+        self.withdraw_opens(now, key);
         let session = &mut self.engine.sessions[key];
         let has_connector_state = !matches!(reason, Reason::StreamUnknown | Reason::Refused(_));
         if session.is_closed() || session.streams.is_empty() || !has_connector_state {

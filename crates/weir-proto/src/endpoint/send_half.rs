@@ -64,6 +64,11 @@ impl SendHalf {
         (self.granted - self.returned - self.end()).try_into().unwrap_or(usize::MAX)
     }
 
+    /// Whether a channel has taken a byte.
+    pub fn has_sent_data(&self) -> bool {
+        self.next > 0
+    }
+
     pub fn is_at_limit(&self) -> bool {
         self.credit() == 0 && !self.is_finished()
     }

@@ -132,6 +132,8 @@ pub enum Reason {
     ClientRestarted,
     #[error("the connector needed the interrupted stream's resources for other clients")]
     Evicted,
+    #[error("the client has repeated the open in another session")]
+    OpenWithdrawn,
 }
 
 impl Reason {
@@ -189,6 +191,7 @@ impl Reason {
             Self::StreamUnknown => "stream_unknown",
             Self::ServiceNotConfigured => "service_not_configured",
             Self::AuditLogBlocked => "audit_log_blocked",
+            Self::OpenWithdrawn => "open_withdrawn",
             Self::LeaseExpired => "lease_expired",
             Self::TooFewRelays => "too_few_relays",
             Self::ConnectorClosed => "connector_closed",

@@ -8,6 +8,7 @@ mod hostile_peers;
 mod identity_limits;
 mod offsets;
 mod random_signals;
+mod repeated_opens;
 mod resets;
 mod small_writes;
 mod teardowns;
