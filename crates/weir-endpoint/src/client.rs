@@ -288,6 +288,9 @@ impl Client {
 
     /// Logs that a stream was refused before it had a service. The start of the host stands for that.
     pub fn report_refusal(&self, destination: &Destination, error: &LookupError) {
+        if let LookupError::Port(error) = error {
+            tracing::warn!(event = "port_refused", %destination, %error);
+        }
         let host = destination.host();
         let Some(name) = (1..=host.len()).rev().find_map(|length| host[..length].parse().ok()) else { return };
         let report = StreamReport::for_refusal(name, error.get_reason());

@@ -95,7 +95,8 @@ impl Client {
         self.detect_suspension(now);
         let key =
             self.engine.create_stream(now, service, Phase::Unsent, &self.memory_account).ok_or(Reason::BufferLimit)?;
-        self.engine.streams[key].destination = destination.filter(Destination::may_move).map(Box::new);
+        self.engine.streams[key].destination =
+            destination.filter(|it| it.may_move() || it.port.is_some()).map(Box::new);
         let (target, attempts) = Default::default();
         self.requests.insert(
             key,

@@ -126,7 +126,7 @@ impl ConnectorSession {
             tracing::info!(event = "stream_refused", %peer, %service, reason = reason.code());
             self.shared.services.lock().unadmitted_count += 1;
         })?;
-        self.engine.streams[key].destination = destination;
+        self.engine.streams[key].destination = destination.filter(|it| it.may_move());
         self.engine.streams[key].lease = Some(self.select_lease(Some(&service)));
         self.engine.streams[key].send.apply_grant(granted);
         self.engine.attach_stream(now, key, self.key, index);

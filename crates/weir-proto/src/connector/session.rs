@@ -27,7 +27,7 @@ use crate::{
     Instant,
     budget::Reservation,
     endpoint::{
-        CircuitKey, Engine, MAX_SUBFLOW_COUNT, SessionKey, SignalHandler, StreamKey, timeouts::RECONNECT_TIMEOUT,
+        CircuitKey, Engine, MAX_SUBFLOW_COUNT, Phase, SessionKey, SignalHandler, StreamKey, timeouts::RECONNECT_TIMEOUT,
     },
     link::{Attachment, LinkTable},
     wire::{Introduction, Lane, Lease, Outcome, Payload, Reason, Routing, Signal, Violation, read_message},
@@ -262,11 +262,18 @@ impl ConnectorSession {
         for stream in self.engine.get_stream_keys(self.key) {
             let state = &self.engine.streams[stream];
             // An expired directory admits no circuit, and the streams wait for a newer one within their leases.
-            if let Err(reason) = self.authorize_service(&state.service, state.destination.as_deref())
-                && reason != Reason::Refused(AdmissionError::DirectoryExpired)
-            {
-                self.engine.end_stream(now, stream, Outcome::Reset(reason));
-            }
+            let is_outdated =
+                state.destination.as_ref().is_some_and(|it| directory.is_stream_outdated(it, &state.service));
+            let outcome = match self.authorize_service(&state.service, None) {
+                Err(reason) => Some(Outcome::Reset(reason)),
+                Ok(()) if is_outdated && state.phase == Phase::Opening => {
+                    Some(Outcome::Refused(Reason::UnknownService))
+                }
+                // A pool notices this reset before it sends another request.
+                Ok(()) => (is_outdated && !state.is_peer_passive()).then_some(Outcome::Reset(Reason::UnknownService)),
+            };
+            self.engine.streams[stream].is_outdated = is_outdated;
+            outcome.into_iter().for_each(|outcome| self.engine.end_stream(now, stream, outcome));
         }
         // A credential that is merely outdated loses its circuits. Its streams resume under the renewed one.
         self.destroy_circuits_where(now, |signed| directory.check_revocation(signed).err());

@@ -98,6 +98,10 @@ fn every_interface_refuses_a_port_that_the_service_does_not_have() {
         let output = read_output(&mut client.create_command(&["forward", "add", &destination, "0"]));
         let forward = connect_tcp(output.split(' ').next().unwrap().parse().unwrap());
         assert_eq!(forward.map(|mut it| read_until_reset(&mut it)).unwrap_or_default(), b"");
+        wait_until("the log names the port", || {
+            let events = fixture.get_client_node().read_events("port_refused");
+            events.iter().any(|event| event["error"].as_str().unwrap().contains(&advice))
+        });
     }
     assert!(fixture.app.try_accept_connection().is_none());
     for port in [port, 22, 80] {
@@ -163,7 +167,7 @@ fn every_interface_follows_a_host_to_another_service() {
 }
 
 #[test]
-fn stream_that_is_neither_http_nor_tls_outlives_its_host() {
+fn stream_on_the_port_of_ssh_outlives_its_host() {
     let fixture = Fixture::start(&[]);
     assign_host(&fixture, "shell.example:22", "app");
     let mut streams = [false, true].map(|is_service_first| {
@@ -182,21 +186,63 @@ fn stream_that_is_neither_http_nor_tls_outlives_its_host() {
 }
 
 #[test]
-fn stream_whose_greeting_only_starts_like_http2_survives_the_move_of_its_host() {
+fn stream_that_only_receives_outlives_its_host_until_its_application_sends() {
     let fixture = Fixture::start(&[]);
     assign_host(&fixture, "feed.example:80", "app");
-    let [(mut application, mut service), (mut unused_application, _unused_service)] = [(); 2]
+    let [(mut feed, mut feed_service), (mut download, mut download_service), (mut unused, _unused_service)] = [(); 3]
         .map(|()| (connect_socks(fixture.client.socks, "feed.example", 80).unwrap(), fixture.app.accept_connection()));
+    download.write_all(b"GET /").and_then(|()| download.shutdown(std::net::Shutdown::Write)).unwrap();
+    assert_eq!(std::io::read_to_string(&download_service).unwrap(), "GET /");
     let mut send_samples = || {
-        for _ in 0..2 {
+        for (service, application) in [(&mut feed_service, &mut feed), (&mut download_service, &mut download)] {
             service.write_all(b"\0\0").unwrap();
-            assert_received(&mut application, b"\0\0");
+            assert_received(application, b"\0\0");
         }
     };
     send_samples();
     assign_host(&fixture, "feed.example:80", "other");
-    assert_eq!(read_until_reset(&mut unused_application), b"");
+    assert_eq!(read_until_reset(&mut unused), b"");
     send_samples();
+    feed.write_all(b"PRI * HTTP/2.0\r\n").unwrap();
+    assert_eq!([&mut feed, &mut feed_service].map(read_until_reset), [b"", b""]);
+}
+
+#[test]
+fn keep_streams_overrides_the_port() {
+    let fixture = Fixture::start(&[]);
+    let publish_hosts = |has_hosts: bool| {
+        publish_topology(&fixture, |services| {
+            for (name, host, is_kept) in [("app", "db.example:80", true), ("other", "db.example:22", false)] {
+                let service = services.iter_mut().find(|it| it["name"].as_str() == Some(name)).unwrap();
+                let table = service.as_table_mut().unwrap();
+                table.insert("hosts".into(), Vec::from_iter(has_hosts.then_some(host)).into());
+                table.insert("keep_streams".into(), is_kept.into());
+            }
+        });
+    };
+    publish_hosts(true);
+    let [(mut kept, mut service), (mut reset, _other)] =
+        [(80, &fixture.app), (22, &fixture.other)].map(|(port, server)| {
+            (connect_socks(fixture.client.socks, "db.example", port).unwrap(), server.accept_connection())
+        });
+    publish_hosts(false);
+    assert_eq!(read_until_reset(&mut reset), b"");
+    kept.write_all(b"query").unwrap();
+    assert_received(&mut service, "query");
+}
+
+#[test]
+fn new_port_applies_to_a_client_with_an_older_directory_and_resets_no_stream() {
+    let fixture = Fixture::start(&[]);
+    let (socks, port) = (fixture.client.socks, fixture.app.address().port());
+    let mut streams =
+        ["app", "app.weir"].map(|it| (connect_socks(socks, it, port).unwrap(), fixture.app.accept_connection()));
+    publish_topology(&fixture, |services| services.iter_mut().for_each(|service| service["port"] = 21.into()));
+    assert_eq!(connect_socks(socks, "app.weir", port).err(), Some(4));
+    for (application, service) in &mut streams {
+        application.write_all(b"data").unwrap();
+        assert_received(service, "data");
+    }
 }
 
 #[test]
@@ -279,24 +325,4 @@ fn status_summarizes_many_services() {
         wait_for_value("the client has them", || Some(read_status(&[])).filter(|it| it.contains("1200 services")));
     assert!(status.starts_with("client-0: connected") && status.lines().count() < 24, "{status}");
     assert!(read_status(&["--all"]).contains("service-1196.weir"));
-}
-
-mod known_issues {
-    use super::*;
-
-    /// failover-84: at the move, all that the service has sent is also the start of an HTTP/2 server's first frame.
-    #[test]
-    #[should_panic(expected = "the feed was reset")]
-    fn stream_whose_only_bytes_start_like_http2_survives_the_move_of_its_host() {
-        let fixture = Fixture::start(&[]);
-        assign_host(&fixture, "feed.example:80", "app");
-        let mut application = connect_socks(fixture.client.socks, "feed.example", 80).unwrap();
-        let mut service = fixture.app.accept_connection();
-        service.write_all(b"\0\0").unwrap();
-        assert_received(&mut application, b"\0\0");
-        assign_host(&fixture, "feed.example:80", "other");
-        application.set_read_timeout(Some(std::time::Duration::from_secs(25))).unwrap();
-        let error_kind = application.peek(&mut [0]).unwrap_err().kind();
-        assert_ne!(error_kind, std::io::ErrorKind::ConnectionReset, "the feed was reset");
-    }
 }

@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-use super::{
-    INTERACTIVE_BURST, MIN_SEND_BUFFER, Phase, Stream,
-    web_protocol::{may_be_web_greeting, may_be_web_protocol},
-};
+use super::{INTERACTIVE_BURST, MIN_SEND_BUFFER, Phase, Stream};
 use crate::{
     Instant,
     endpoint::{Engine, StreamKey, timeouts::get_ack_delay},
@@ -63,13 +60,6 @@ impl Engine {
             return stream.release_surplus();
         }
         assert!(size <= stream.send.credit(), "wrote {size} bytes, which exceeds the reserved capacity");
-        let is_greeting = stream.receive.delivered() == 0 && stream.receive.buffered() == 0;
-        if !self.is_client
-            && is_greeting
-            && !may_be_web_greeting(stream.send.end(), stream.send.get_free_space().iter().take(size))
-        {
-            stream.destination = None;
-        }
         let cost = size.max(MIN_WRITE_COST);
         let session = stream.session.and_then(|session| self.sessions.get_mut(session));
         let has_room = cost <= KEYSTROKE_SIZE || session.as_ref().is_none_or(|it| it.has_interactive_room(size));
@@ -148,9 +138,6 @@ impl Engine {
         let Some(stream) = self.streams.get_mut(key).filter(|stream| stream.is_live() && !stream.is_aborting) else {
             return;
         };
-        if !self.is_client && stream.receive.delivered() == 0 && !may_be_web_protocol(stream.receive.peek()[0]) {
-            stream.destination = None;
-        }
         stream.receive.consume(byte_count);
         match byte_count {
             0 => stream.reader.record_blocked(now),

@@ -4,7 +4,6 @@ mod application;
 mod flush;
 mod signals;
 mod timers;
-mod web_protocol;
 
 use std::time::Duration;
 
@@ -66,9 +65,10 @@ pub(crate) struct Stream {
     pub session: Option<SessionKey>,
     pub id: StreamId,
     pub service: Name,
-    /// What `service` was resolved from, if a directory can give that to another service. A connector then resets the
-    /// stream, so it forgets this once the first bytes show a protocol that carries no further requests to that name.
+    /// What `service` was resolved from. A connector keeps it if a directory can give it to another service.
     pub destination: Option<Box<Destination>>,
+    /// Connector only: `destination` has moved, so further data of the application resets the stream.
+    pub is_outdated: bool,
     /// The client can try a replica, so a connector refuses the stream if its probes find the service down.
     pub has_replica: bool,
     /// Client only: when the connector's refusal should arrive, if the service has not accepted by then.
@@ -128,6 +128,12 @@ pub(crate) struct Stream {
 impl Stream {
     pub fn is_live(&self) -> bool {
         !matches!(self.phase, Phase::Ended(_))
+    }
+
+    /// Whether the far application only receives: it has finished sending, or has sent nothing since the service spoke.
+    pub fn is_peer_passive(&self) -> bool {
+        self.receive.has_final_offset()
+            || (self.send.end() > 0 && self.receive.delivered() == 0 && self.receive.buffered() == 0)
     }
 
     /// Forgets an attempt that no service has seen.
@@ -231,6 +237,7 @@ impl Engine {
             id: StreamId::default(),
             service,
             destination: None,
+            is_outdated: false,
             has_replica: false,
             refusal_deadline: Instant::NEVER,
             is_open_held: false,

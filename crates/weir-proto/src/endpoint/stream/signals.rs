@@ -121,6 +121,9 @@ impl Engine {
         let stream = &mut self.streams[key];
         match signal {
             Signal::Data { .. } | Signal::Fin { .. } if stream.is_aborting => {}
+            Signal::Data { .. } if stream.is_outdated && !stream.receive.has_final_offset() => {
+                self.end_stream(now, key, Outcome::Reset(Reason::UnknownService));
+            }
             Signal::Data { offset, .. } => {
                 stream.receive.insert(offset, data)?;
                 if lane == Lane::Interactive {
