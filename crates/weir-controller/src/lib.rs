@@ -17,6 +17,7 @@ mod enrollment;
 mod enrollment_queue;
 mod error;
 mod fleet;
+mod freshness;
 mod http_connection;
 mod identities;
 mod invitation;

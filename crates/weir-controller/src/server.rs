@@ -13,11 +13,11 @@ use tokio::{
     sync::{Semaphore, watch},
     time::timeout,
 };
-use weir_directory::{AdmissionError, Role, Scope, SignedCredential, StateDirectory, VerifyingKey};
+use weir_directory::{AdmissionError, Endorsement, Role, Signed, SignedCredential, StateDirectory, VerifyingKey};
 use weir_enrollment::{
     accept_caller,
     api::{
-        ENROLL_PATH, EnrollRequest, FETCH_PATH, FetchReply, FetchRequest, Grant, MAX_POLL_WAIT, POLL_PATH, PollReply,
+        ENDORSE_PATH, ENROLL_PATH, EnrollRequest, FETCH_PATH, FetchReply, Grant, MAX_POLL_WAIT, POLL_PATH, PollReply,
         PollRequest, RENEW_PATH, REPORT_INTERVAL, REPORT_PATH, Refusal, decode_authorization, has_heartbeats,
     },
     get_unix_seconds,
@@ -31,6 +31,7 @@ use crate::{
     database::check_database_setting,
     enrollment_queue::EnrollmentQueue,
     error::{Error, refuse_input},
+    freshness::CheckSchedule,
     http_connection::{Request, serve_request},
     maintenance::Maintenance,
     metrics::Metrics,
@@ -90,6 +91,7 @@ impl Server {
             metrics,
             enrollments: Default::default(),
             renewals: Default::default(),
+            checks: Default::default(),
             report_writes: Semaphore::new(MAX_REPORT_WRITES),
         });
         let (stop_sender, stop_receiver) = watch::channel(());
@@ -117,6 +119,7 @@ struct Shared {
     metrics: Metrics,
     enrollments: EnrollmentQueue,
     renewals: EnrollmentQueue,
+    checks: CheckSchedule,
     report_writes: Semaphore,
 }
 
@@ -151,6 +154,7 @@ impl Caller<'_> {
             RENEW_PATH => self.respond("renew", NODE_REQUEST_TIMEOUT, self.handle_renew(request)).await,
             POLL_PATH => self.respond("poll", MAX_POLL_WAIT + NODE_REQUEST_TIMEOUT, self.handle_poll(request)).await,
             FETCH_PATH => self.respond("fetch", NODE_REQUEST_TIMEOUT, self.handle_fetch(request)).await,
+            ENDORSE_PATH => self.respond("endorse", NODE_REQUEST_TIMEOUT, self.handle_endorse(request)).await,
             REPORT_PATH => self.respond("report", REPORT_INTERVAL, self.handle_report(request)).await,
             ADMIN_PATH => self.respond("admin", ADMIN_TIMEOUT, self.handle_admin(request)).await,
             path if path.starts_with("/v1/") => {
@@ -217,15 +221,15 @@ impl Caller<'_> {
 
     async fn handle_fetch(&self, request: Request) -> Result<FetchReply, Error> {
         self.authenticate_node(&request)?;
-        let FetchRequest { held_version, max_size } = read_body(request, MAX_ENROLL_REQUEST_SIZE).await?;
-        self.controller.check_caught_up()?;
-        let directory = &self.controller.get_snapshot().directory;
-        if held_version >= directory.version() {
-            return Ok(FetchReply::Unchanged);
+        self.controller.answer_fetch(read_body(request, MAX_ENROLL_REQUEST_SIZE).await?, &self.shared.checks)
+    }
+
+    async fn handle_endorse(&self, request: Request) -> Result<Signed<Endorsement>, Error> {
+        let signed = self.authenticate_node(&request)?;
+        if signed.credential.role != Role::Connector {
+            return Err(AdmissionError::WrongRole.into());
         }
-        let update = directory.create_update(held_version, Scope::Public);
-        let is_too_large = max_size.is_some_and(|size| weir_directory::encode(&update).len() > size as usize);
-        Ok(if is_too_large { FetchReply::TooLarge } else { FetchReply::Changed(Box::new(update)) })
+        self.controller.endorse_connector(&signed.credential).await
     }
 
     async fn handle_poll(&self, request: Request) -> Result<PollReply, Error> {

@@ -9,6 +9,7 @@ mod contents;
 mod credential;
 mod destination;
 mod directory;
+mod endorsement;
 mod enrollment_record;
 mod fingerprint;
 mod hash_tree;
@@ -36,6 +37,7 @@ pub use contents::{Connector, Contents, IdentityOverride, Relay, Scope, Settings
 pub use credential::{AdmissionError, Credential, GroupId, Identity, MAX_CREDENTIAL_SIZE, Role, SignedCredential};
 pub use destination::{DOMAIN_SUFFIX, Destination, DestinationError, PortError, normalize_host};
 pub use directory::{AccessError, Directory, DirectoryError};
+pub use endorsement::Endorsement;
 pub use enrollment_record::{EnrollmentRecord, RecordKey};
 use fingerprint::Fingerprint;
 pub use head::{Head, SignedHead};

@@ -18,7 +18,7 @@ use weir_directory::{
     AccountLease, Credential, Destination, Directory, GroupId, Identity, Name, PortError, Role, StateDirectory,
     path::Path,
 };
-use weir_enrollment::DirectoryFetcher;
+use weir_enrollment::{api::FetchCondition, fetch_directory};
 use weir_proto::{
     Instant, Node,
     client::{ClientConfig, ClientSnapshot, PingResult},
@@ -30,6 +30,7 @@ use weir_transport::{DialError, Dialer, DialerConfig, Mode};
 
 use crate::{
     Event, InputFilter, SocketAdapter, Stream, StreamError,
+    connector_checks::ConnectorChecks,
     endpoint::{Endpoint, SHUTDOWN_POLL_INTERVAL, flush_resets},
     process_files::ProcessFiles,
     pump::{ApplicationSocket, Attachment, Owner, PumpContext},
@@ -44,6 +45,8 @@ const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(60);
 const DIRECTORY_FETCH_DELAY: Duration = Duration::from_secs(15);
 /// The first delay after a failed fetch for held streams.
 const FETCH_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// On a slow link, a larger update would delay the dials that held streams wait for.
+const MAX_FIRST_FETCH_SIZE: u32 = 8 << 10;
 /// While all relays are down, 40,000 clients with held streams then send the controllers 450 requests a second.
 const MAX_FETCH_DELAY: Duration = Duration::from_secs(120);
 /// Short, because no replica serves new streams meanwhile.
@@ -218,6 +221,7 @@ impl Client {
         let mut worker = ClientWorker {
             process_files,
             groups: watch::Sender::new(node.groups().to_vec()),
+            connector_checks: None,
             saved_mode: dialer.get_mode(),
             endpoint: Endpoint::new(node, state, dialer),
             state_directory,
@@ -237,6 +241,7 @@ impl Client {
         if worker.endpoint.node.directory().enrolled_relays().next().is_none() {
             worker.endpoint.state.renew_now.notify_one();
         }
+        worker.connector_checks = worker.state_directory.is_some().then(|| ConnectorChecks::new(&mut worker.endpoint));
         worker.start_measurement();
         let (directory, dialer) = (worker.endpoint.state.directory.subscribe(), worker.endpoint.dialer.clone());
         let (groups, (handle, commands)) = (worker.groups.subscribe(), create_channel());
@@ -526,12 +531,16 @@ async fn poll_controllers(
     identities: watch::Receiver<Arc<Identity>>,
     directories: watch::Sender<Option<Arc<Directory>>>,
 ) {
-    let (mut fetcher, started_at) = (DirectoryFetcher::default(), tokio::time::Instant::now());
+    let (mut condition, started_at) = (FetchCondition::MaxSize(MAX_FIRST_FETCH_SIZE), tokio::time::Instant::now());
     loop {
         let (identity, Some(current)) = (identities.borrow().clone(), directories.borrow().clone()) else { return };
-        let delay = match fetcher.fetch_directory(&dialer, &identity, &current).await {
-            Ok(newer) => {
-                newer.into_iter().for_each(|it| weir_runtime::publish_directory(&directories, &Arc::new(it)));
+        let delay = match fetch_directory(&dialer, &identity, &current, condition, &|| ()).await {
+            Ok(fetched) => {
+                condition = FetchCondition::Always;
+                fetched
+                    .directory
+                    .into_iter()
+                    .for_each(|it| weir_runtime::publish_directory(&directories, &Arc::new(it)));
                 DIRECTORY_FETCH_DELAY
             }
             Err(error) => {
@@ -549,6 +558,8 @@ struct ClientWorker {
     state_directory: Option<StateDirectory>,
     _account_lease: Option<AccountLease>,
     process_files: Option<ProcessFiles>,
+    /// A client that keeps nothing on disk asks no controller.
+    connector_checks: Option<ConnectorChecks>,
     saved_mode: Option<Mode>,
     groups: watch::Sender<Vec<GroupId>>,
     pings: HashMap<u64, oneshot::Sender<PingResult>>,
@@ -572,7 +583,6 @@ impl ClientWorker {
     /// A user is waiting, and may have just enrolled again because the network refused this client.
     fn record_use(&mut self) {
         self.is_relay_needed = true;
-        self.endpoint.state.fetch_request.notify_one();
         if !self.endpoint.node.is_admitted() {
             self.reload_identity();
         }
@@ -640,7 +650,7 @@ impl ClientWorker {
 
     /// Passes on what the background tasks and the protocol have learned.
     fn synchronize_state(&mut self) {
-        let Endpoint { node, state, pump, context: PumpContext { clock, .. }, dialer, .. } = &mut self.endpoint;
+        let Endpoint { node, state, context: PumpContext { clock, .. }, dialer, .. } = &mut self.endpoint;
         if clock.detect_sleep() {
             node.check_all_links(clock.now());
         }
@@ -658,9 +668,6 @@ impl ClientWorker {
             && let Some(record) = node.take_changed_record()
         {
             files.save_record(record, node.has_predecessors());
-        }
-        if !pump.is_empty() {
-            state.fetch_request.notify_one();
         }
         weir_runtime::publish_directory(&state.directory, node.directory());
         if *self.groups.borrow() != node.groups() {
@@ -715,7 +722,9 @@ impl Worker for ClientWorker {
         if let Some(rtts) = self.endpoint.take_region_rtts() {
             self.endpoint.node.set_region_rtts(rtts);
         }
+        self.connector_checks.iter_mut().for_each(|checks| checks.apply_results(&mut self.endpoint));
         let has_more = self.endpoint.run_round();
+        self.connector_checks.iter_mut().for_each(|checks| checks.start_needed_check(&mut self.endpoint));
         while let Some((id, result)) = self.endpoint.node.poll_ping() {
             self.pings.remove(&id).into_iter().for_each(|sender| drop(sender.send(result.clone())));
         }
@@ -729,7 +738,7 @@ impl Worker for ClientWorker {
     }
 
     fn poll_ready(&self, context: &Context<'_>) -> bool {
-        self.endpoint.poll_ready(context)
+        self.endpoint.poll_ready(context) || self.connector_checks.as_ref().is_some_and(|it| it.poll_ready(context))
     }
 
     fn record_load(&mut self, _: u8) {}

@@ -19,6 +19,7 @@
 mod background;
 mod client;
 mod connector;
+mod connector_checks;
 mod endpoint;
 mod events;
 mod metrics;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use data_encoding::BASE64;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use weir_directory::{
-    AdmissionError, KeyChain, Name, NodeReport, PublicKeys, SessionSummary, SignedCredential, Update,
+    AdmissionError, KeyChain, Name, NodeReport, PublicKeys, SessionSummary, SignedCredential, UnixSeconds, Update,
 };
 
 /// [`EnrollRequest`] to [`Grant`].
@@ -21,6 +21,8 @@ pub const RENEW_PATH: &str = "/v3/renew";
 pub const POLL_PATH: &str = "/v3/directory";
 /// [`FetchRequest`] to [`FetchReply`].
 pub const FETCH_PATH: &str = "/v3/public-directory";
+/// `()` to a signed [`weir_directory::Endorsement`] of the calling connector.
+pub const ENDORSE_PATH: &str = "/v3/endorsement";
 /// [`ReportRequest`] to `()`.
 pub const REPORT_PATH: &str = "/v3/report";
 
@@ -72,17 +74,27 @@ pub enum PollReply {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct FetchRequest {
     pub held_version: u64,
-    /// Of the encoded update, in bytes.
-    pub max_size: Option<u32>,
+    pub condition: FetchCondition,
+}
+
+/// When a controller sends a newer directory. Entry relays pace an update behind the streams, and a copy from a
+/// controller can fill a slow link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FetchCondition {
+    Always,
+    /// The encoded update has at most this many bytes.
+    MaxSize(u32),
+    /// The caller's [`weir_directory::Directory::compute_connector_digest`] differs from the controller's.
+    ConnectorsDiffer([u8; 32]),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum FetchReply {
-    Unchanged,
+pub struct FetchReply {
     /// The public part of a newer directory.
-    Changed(Box<Update>),
-    /// The update exceeds `max_size`.
-    TooLarge,
+    pub update: Option<Box<Update>>,
+    pub unix_time: UnixSeconds,
+    /// How long the caller may use connectors without an endorsement before it asks again.
+    pub check_interval: Duration,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -142,7 +154,7 @@ impl Refusal {
 
 /// Whether the controller sends a [`HEARTBEAT`] every [`HEARTBEAT_INTERVAL`] until it has the reply for `path`.
 pub fn has_heartbeats(path: &str) -> bool {
-    [ENROLL_PATH, RENEW_PATH, FETCH_PATH].contains(&path)
+    [ENROLL_PATH, RENEW_PATH, FETCH_PATH, ENDORSE_PATH].contains(&path)
 }
 
 pub fn encode_authorization(credential: &impl Serialize) -> String {

@@ -1,53 +1,47 @@
-//! Fetches a client's directory from a controller, past any relays that withhold it.
+//! The requests that get past relays which withhold a directory: a client's fetch and a connector's endorsement.
 
 use std::time::Duration;
 
-use weir_directory::{Directory, Identity, Scope};
+use weir_directory::{Directory, Endorsement, Identity, Scope, Signed, UnixSeconds};
 use weir_transport::Dialer;
 
 use crate::{
     Client, Error,
-    api::{FETCH_PATH, FetchReply, FetchRequest},
+    api::{ENDORSE_PATH, FETCH_PATH, FetchCondition, FetchReply, FetchRequest},
 };
 
-/// How long relays can withhold a revocation from a client that is in use and reaches a controller.
-const MAX_FETCH_INTERVAL: Duration = Duration::from_secs(300);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_FIRST_FETCH_SIZE: u32 = 8 << 10;
 
-/// Leaves a large update to the entry relays at first. They pace it behind the streams, and a second copy from a
-/// controller would fill a slow link.
-#[derive(Default)]
-pub struct DirectoryFetcher {
-    /// The last reply was [`FetchReply::TooLarge`].
-    has_deferred: bool,
+/// A [`FetchReply`] whose update has been verified and applied.
+#[derive(Debug)]
+pub struct Fetched {
+    pub directory: Option<Directory>,
+    pub unix_time: UnixSeconds,
+    pub check_interval: Duration,
 }
 
-impl DirectoryFetcher {
-    /// Returns the time until the next fetch. It is random, so that clients that start together drift apart.
-    pub fn draw_interval() -> Duration {
-        MAX_FETCH_INTERVAL.mul_f64(rand::random_range(0.8..1.0))
-    }
+/// `record_progress` is as in [`Client::send_observed_request`].
+pub async fn fetch_directory(
+    dialer: &Dialer,
+    identity: &Identity,
+    current: &Directory,
+    condition: FetchCondition,
+    record_progress: &(dyn Fn() + Sync),
+) -> Result<Fetched, Error> {
+    // The route and the distance to a controller say nothing about those to the relays.
+    let dialer = dialer.fork_history();
+    let request = FetchRequest { held_version: current.version(), condition };
+    let client = Client::for_node(&dialer, identity, Some(current));
+    let (FetchReply { update, unix_time, check_interval }, _) =
+        client.send_observed_request(FETCH_PATH, &request, FETCH_TIMEOUT, record_progress).await?;
+    let apply_update = |update: Box<_>| Directory::apply_update(Some(current), &identity.chain, Scope::Public, *update);
+    Ok(Fetched { directory: update.map(apply_update).transpose()?, unix_time, check_interval })
+}
 
-    /// Returns the controller's verified directory, or `None` if it is not newer than `current`. A large update is
-    /// returned only by the next call.
-    pub async fn fetch_directory(
-        &mut self,
-        dialer: &Dialer,
-        identity: &Identity,
-        current: &Directory,
-    ) -> Result<Option<Directory>, Error> {
-        // The route and the distance to a controller say nothing about those to the relays.
-        let (dialer, held_version) = (dialer.fork_history(), current.version());
-        let max_size = (!self.has_deferred).then_some(MAX_FIRST_FETCH_SIZE);
-        let client = Client::for_node(&dialer, identity, Some(current));
-        let reply = client.send_request(FETCH_PATH, &FetchRequest { held_version, max_size }, FETCH_TIMEOUT).await?;
-        self.has_deferred = matches!(reply, FetchReply::TooLarge);
-        match reply {
-            FetchReply::Unchanged | FetchReply::TooLarge => Ok(None),
-            FetchReply::Changed(update) => {
-                Ok(Some(Directory::apply_update(Some(current), &identity.chain, Scope::Public, *update)?))
-            }
-        }
-    }
+pub async fn fetch_endorsement(
+    dialer: &Dialer,
+    identity: &Identity,
+    directory: Option<&Directory>,
+) -> Result<Signed<Endorsement>, Error> {
+    Client::for_node(dialer, identity, directory).send_request(ENDORSE_PATH, &(), FETCH_TIMEOUT).await
 }

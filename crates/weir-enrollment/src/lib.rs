@@ -12,7 +12,7 @@ mod token;
 
 pub use client::Client;
 pub use enroll::{enroll, replace_identity};
-pub use fetch::DirectoryFetcher;
+pub use fetch::{Fetched, fetch_directory, fetch_endorsement};
 pub use poll::poll_directory;
 pub use renewal::{RenewalState, publish_stored_identity, renew_identity, run_observed_renewal, run_renewal};
 pub use report::send_report;

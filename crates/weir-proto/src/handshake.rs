@@ -20,7 +20,7 @@ pub const CONNECTOR_HOP_INDEX: u8 = HOP_COUNT as u8 - 1;
 /// The longest first message, which leaves room for the rest of an `Extend` in a message to a relay.
 pub const MAX_REQUEST_SIZE: usize = 880;
 const _: () = assert!(MAX_REQUEST_SIZE + 80 <= MAX_RELAY_MESSAGE_SIZE);
-pub const MAX_REPLY_SIZE: usize = 128;
+pub const MAX_REPLY_SIZE: usize = 256;
 
 /// A node's X25519 key pair, parsed once, and the fastest cipher that the node offers or accepts.
 #[derive(Clone)]

@@ -8,13 +8,13 @@ use tokio::{
     time::Instant,
 };
 use weir_directory::{
-    Directory, DirectoryError, Identity, Name, NodeReport, PublicKeys, Role, Scope, SessionSummary, StateDirectory,
-    StoreError, Update,
+    Directory, DirectoryError, Endorsement, Identity, Name, NodeReport, PublicKeys, Role, Scope, SessionSummary,
+    Signed, StateDirectory, StoreError, Update,
 };
 use weir_enrollment::{
-    DirectoryFetcher, Error, RenewalState,
+    Error, RenewalState,
     api::{REPORT_INTERVAL, Refusal, ReportRequest, ReportedState},
-    get_unix_seconds, poll_directory, send_report,
+    fetch_endorsement, get_unix_seconds, poll_directory, send_report,
 };
 use weir_transport::Dialer;
 
@@ -28,6 +28,8 @@ const CONTACT_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_POLL_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The first retries come soon, because the controller may only just be starting too.
 const MIN_POLL_RETRY_DELAY: Duration = Duration::from_millis(125);
+/// A client accepts an endorsement for at least 20 s.
+const ENDORSEMENT_INTERVAL: Duration = Duration::from_secs(3);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Each session delays the next list by this much, which holds the lists to about 15 kB/s up to the maximum interval.
 const SESSION_REPORT_COST: Duration = Duration::from_millis(5);
@@ -56,8 +58,6 @@ pub struct NodeState {
     pub directory: watch::Sender<Option<Arc<Directory>>>,
     /// Notified when the network refuses the credential as outdated.
     pub renew_now: Arc<Notify>,
-    /// Notified while a client is in use, which makes it compare its directory with a controller's.
-    pub fetch_request: Arc<Notify>,
     pub renewal: Arc<RenewalState>,
     pub tasks: JoinSet<()>,
     identities: watch::Sender<Arc<Identity>>,
@@ -88,10 +88,7 @@ impl NodeState {
             state.renewal.clone(),
         ));
         state.tasks.spawn(cache.save_changes(state.directory.subscribe()));
-        if role == Role::Client {
-            let (identity, directories) = (state.identity.clone(), state.directory.clone());
-            state.tasks.spawn(fetch_directories(dialer.clone(), identity, directories, state.fetch_request.clone()));
-        } else {
+        if role != Role::Client {
             let (identity, directories) = (state.identity.clone(), state.directory.subscribe());
             state.tasks.spawn(renew_after_rotations(identity, directories, state.renew_now.clone()));
         }
@@ -116,7 +113,6 @@ impl NodeState {
             renewal: Arc::default(),
             directory: watch::Sender::new(directory),
             renew_now: Arc::default(),
-            fetch_request: Arc::default(),
             tasks: JoinSet::new(),
             cache,
         }
@@ -129,25 +125,6 @@ pub fn publish_directory(sender: &watch::Sender<Option<Arc<Directory>>>, directo
     // The first check avoids the write lock, and the second covers a concurrent publisher.
     if is_older(&sender.borrow()) {
         sender.send_if_modified(|held| is_older(held).then(|| *held = Some(directory.clone())).is_some());
-    }
-}
-
-/// Publishes the controller's directory after each notification of `request`, at most once per fetch interval.
-async fn fetch_directories(
-    dialer: Dialer,
-    identities: watch::Receiver<Arc<Identity>>,
-    directories: watch::Sender<Option<Arc<Directory>>>,
-    request: Arc<Notify>,
-) {
-    let mut fetcher = DirectoryFetcher::default();
-    loop {
-        request.notified().await;
-        let (identity, Some(current)) = (identities.borrow().clone(), directories.borrow().clone()) else { continue };
-        match fetcher.fetch_directory(&dialer, &identity, &current).await {
-            Ok(newer) => newer.into_iter().for_each(|it| publish_directory(&directories, &Arc::new(it))),
-            Err(error) => tracing::debug!(event = "controller_unreachable", %error),
-        }
-        tokio::time::sleep(DirectoryFetcher::draw_interval()).await;
     }
 }
 
@@ -264,6 +241,17 @@ impl ControlPlane {
                     (wait, retry_delay) = (Duration::ZERO, (2 * retry_delay).min(MAX_POLL_RETRY_DELAY));
                 }
             }
+        }
+    }
+
+    /// Passes a new endorsement of this connector to `adopt` at an interval, forever.
+    pub async fn renew_endorsements(self, adopt: impl Fn(Signed<Endorsement>)) {
+        let mut contact = self.contact.subscribe();
+        // The poll logs an unreachable controller, and finds out when one is back.
+        while contact.wait_for(|it| *it == Contact::Confirmed).await.is_ok() {
+            let (identity, directory) = (self.identity.borrow().clone(), self.directories.borrow().clone());
+            fetch_endorsement(&self.dialer, &identity, directory.as_deref()).await.into_iter().for_each(&adopt);
+            tokio::time::sleep(ENDORSEMENT_INTERVAL).await;
         }
     }
 

@@ -296,6 +296,14 @@ impl Simulation {
         self.select_machines(host).find_map(|it| if let Machine::Client(client) = it { Some(&**client) } else { None })
     }
 
+    /// Changes a running client as its driver would.
+    pub fn edit_client(&mut self, host: HostId, edit: impl FnOnce(&mut Client, Instant)) -> Result<(), Failure> {
+        let worker = self.processes[host.0].workers.start;
+        let Machine::Client(client) = &mut self.workers[worker].machine else { panic!("{host:?} runs no client") };
+        edit(client, self.clock.now);
+        self.run_worker(worker)
+    }
+
     pub fn get_connector(&self, host: HostId) -> Option<&ConnectorShared> {
         self.select_machines(host)
             .find_map(|it| if let Machine::Connector(node) = it { Some(&**node.shared()) } else { None })

@@ -8,11 +8,11 @@ use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep},
 };
-use weir_directory::Identity;
+use weir_directory::{AdmissionError, Identity};
 use weir_enrollment::{
     Client,
-    api::{Grant, RENEW_PATH, encode_authorization},
-    publish_stored_identity, run_renewal,
+    api::{FetchCondition, Grant, RENEW_PATH, encode_authorization},
+    fetch_directory, fetch_endorsement, publish_stored_identity, run_renewal,
 };
 
 use crate::support::*;
@@ -151,24 +151,44 @@ async fn client_whose_directory_has_expired_gets_one_from_a_controller() {
 }
 
 #[tokio::test]
-async fn client_fetches_a_small_update_at_once_and_a_large_one_at_its_next_request() {
+async fn client_fetches_an_update_only_under_its_condition() {
     let network = Network::start().await;
-    let (_, ada) = (network.add_node("york-0").await, network.add_node("ada").await);
-    let (dialer, mut fetcher) = (create_dialer(), weir_enrollment::DirectoryFetcher::default());
+    let (_, ada, dialer) = (network.add_node("york-0").await, network.add_node("ada").await, create_dialer());
+    let fetch = async |condition| {
+        fetch_directory(&dialer, &ada.identity, &ada.directory, condition, &|| ()).await.map(|it| it.directory)
+    };
+    let (small, connectors) =
+        (FetchCondition::MaxSize(8 << 10), FetchCondition::ConnectorsDiffer(ada.directory.compute_connector_digest()));
+    let format_service = |index| format!("[[service]]\nname = \"service-{index:030}\"\nsite = \"york\"\nport = 80\n");
+    for (count, expected) in [(1, [true, true, false]), (400, [true, false, false])] {
+        network
+            .apply_topology(&format!("{TOPOLOGY}{}", (0..count).map(format_service).collect::<String>()))
+            .await
+            .unwrap();
+        for (condition, expected) in [FetchCondition::Always, small, connectors].into_iter().zip(expected) {
+            assert_eq!(fetch(condition).await.unwrap().is_some(), expected, "{condition:?} with {count} services");
+        }
+    }
     network.run_admin("revoke york-0").await.unwrap();
-    let revoked = fetcher.fetch_directory(&dialer, &ada.identity, &ada.directory).await.unwrap().unwrap();
-    assert!(revoked.get_node("york-0").is_none());
+    assert!(fetch(connectors).await.unwrap().unwrap().get_node("york-0").is_none());
     assert_eq!(dialer.get_mode(), None, "the fetch has changed the dial mode for relays");
 
-    let format_service = |index| format!("[[service]]\nname = \"service-{index:030}\"\nsite = \"york\"\nport = 80\n");
-    network.apply_topology(&format!("{TOPOLOGY}{}", (0..400).map(format_service).collect::<String>())).await.unwrap();
-    assert!(fetcher.fetch_directory(&dialer, &ada.identity, &revoked).await.unwrap().is_none());
-    let newest = fetcher.fetch_directory(&dialer, &ada.identity, &revoked).await.unwrap().unwrap();
-    assert!(newest.contents().services.get(format!("service-{:030}", 399).as_str()).is_some());
-
     network.run_admin("revoke ada").await.unwrap();
-    let result = fetcher.fetch_directory(&dialer, &ada.identity, &revoked).await;
-    assert_eq!(get_refusal(result.map(drop)), weir_directory::AdmissionError::Revoked.into());
+    assert_eq!(get_refusal(fetch(connectors).await.map(drop)), AdmissionError::Revoked.into());
+}
+
+#[tokio::test]
+async fn only_a_listed_connector_gets_an_endorsement_and_only_for_its_own_key() {
+    let network = Network::start().await;
+    let (connector, _, ada) =
+        (network.add_node("york-0").await, network.add_node("york-1").await, network.add_node("ada").await);
+    let fetch = async |node: &Node| fetch_endorsement(&create_dialer(), &node.identity, None).await;
+    let signed = fetch(&connector).await.unwrap();
+    let is_valid = |name: &str| ada.directory.verify_endorsement(&signed, &name.parse().unwrap());
+    assert_eq!(["york-0", "york-1"].map(is_valid), [true, false]);
+    assert_eq!(get_refusal(fetch(&ada).await), AdmissionError::WrongRole.into());
+    network.run_admin("revoke york-0").await.unwrap();
+    assert_eq!(get_refusal(fetch(&connector).await), AdmissionError::Revoked.into());
 }
 
 #[tokio::test]

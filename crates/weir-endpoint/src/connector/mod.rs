@@ -106,6 +106,8 @@ impl Connector {
         let update_threads = threads.clone();
         let adopt = move |update| ready(update_threads.use_worker(0, |worker| worker.adopt_update(update)));
         state.tasks.spawn(control_plane.clone().follow_controller(adopt));
+        let endorsed = shared.clone();
+        state.tasks.spawn(control_plane.clone().renew_endorsements(move |signed| endorsed.set_endorsement(signed)));
         let (report_shared, sessions_shared) = (shared.clone(), shared.clone());
         let get_report = move || ready(Some(report_shared.create_report()));
         let get_sessions = move || summarize_sessions(sessions_shared.clone());

@@ -5,6 +5,7 @@ mod builder;
 mod copies;
 mod credentials;
 mod degradation;
+mod endorsements;
 mod entries;
 mod failures;
 mod inspect;
@@ -28,6 +29,7 @@ use weir_directory::{Directory, GroupId, Identity, Name, StatusTable};
 
 use self::{
     builder::CircuitState,
+    endorsements::Endorsements,
     entries::Entries,
     failures::add_transit_time,
     inspect::Ping,
@@ -111,6 +113,7 @@ pub struct Client {
     /// Streams without a session, whose refusal a relay's newer directory may prevent.
     unresolved_streams: Vec<StreamKey>,
     lookups: Lookups,
+    endorsements: Endorsements,
     isolation: Isolation,
     relay_reports: RelayReports,
     /// Relays and connectors to avoid, and until when.
@@ -179,6 +182,7 @@ impl Client {
             requests: SecondaryMap::new(),
             unresolved_streams: Vec::new(),
             lookups: Lookups::default(),
+            endorsements: Endorsements::default(),
             isolation: Isolation::default(),
             relay_reports: RelayReports::default(),
             penalties: BTreeMap::new(),
@@ -288,6 +292,10 @@ impl Client {
                 Message::Unknown => {}
                 // Only the connector's layer may speak about the session.
                 _ if !is_from_connector => return Err(Violation::UnexpectedMessage.into()),
+                Message::Endorsement(signed) if let Some(session) = self.circuits.get(key).map(|it| it.session) => {
+                    self.record_endorsement(now, session, signed.as_deref());
+                    self.release_opens(now, session);
+                }
                 message => self.handle_message(now, key, lane, message, data)?,
             }
         }

@@ -18,7 +18,8 @@ use crate::{
 const ANSWER_LIFETIME: Duration = Duration::from_secs(5);
 
 impl Client {
-    /// Attaches the stream, and holds its `Open` unless a subflow is known to work. Returns whether the session is
+    /// Attaches the stream, and holds its `Open` unless a subflow is known to work and the connector is confirmed.
+    /// Returns whether the session is
     /// interrupted or in doubt for another reason than having been idle.
     pub(super) fn attach_stream(&mut self, now: Instant, stream: StreamKey, key: SessionKey) -> bool {
         let session = &self.engine.sessions[key];
@@ -33,15 +34,22 @@ impl Client {
         // `Open`s must leave in the order of their indexes.
         let is_held =
             self.has_held_opens(key) || is_doubtful || is_unproven(now - (ANSWER_LIFETIME + 2 * session.rtt()));
-        let probed: Vec<_> = session.subflows.iter().filter(|_| is_held).map(|subflow| subflow.circuit).collect();
+        let is_held = is_held || !self.is_connector_confirmed(now, key);
         self.engine.streams[stream].is_open_held = is_held;
         self.engine.attach_stream(now, stream, key, session.next_stream_index);
-        for circuit in probed {
+        if is_held {
+            self.probe_session(now, key);
+        }
+        is_doubtful
+    }
+
+    /// An answer releases the held `Open`s.
+    pub(super) fn probe_session(&mut self, now: Instant, key: SessionKey) {
+        for circuit in self.engine.sessions[key].subflows.iter().map(|subflow| subflow.circuit).collect::<Vec<_>>() {
             self.engine.probe_subflow(now, circuit);
             self.links.check_liveness(now, self.circuits[circuit].link);
             self.wake_session(key, now);
         }
-        is_doubtful
     }
 
     pub(super) fn has_held_opens(&self, key: SessionKey) -> bool {
@@ -50,7 +58,10 @@ impl Client {
 
     /// The connector has answered on one of the session's circuits.
     pub(super) fn release_opens(&mut self, now: Instant, key: SessionKey) {
-        if self.engine.sessions.get(key).is_none_or(|it| it.outage().is_some()) || !self.has_held_opens(key) {
+        if self.engine.sessions.get(key).is_none_or(|it| it.outage().is_some())
+            || !self.has_held_opens(key)
+            || !self.is_connector_confirmed(now, key)
+        {
             return;
         }
         for stream in self.engine.get_stream_keys(key) {

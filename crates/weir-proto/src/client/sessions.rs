@@ -162,8 +162,14 @@ impl Client {
 
     /// Takes the session's next steps, and arms its timer for the one after.
     pub(super) fn maintain_session(&mut self, now: Instant, key: SessionKey) {
-        let steps =
-            [Self::review_lease, Self::review_opens, Self::check_circuits, Self::select_preferred, Self::plan_builds];
+        let steps = [
+            Self::review_lease,
+            Self::review_opens,
+            Self::review_endorsement,
+            Self::check_circuits,
+            Self::select_preferred,
+            Self::plan_builds,
+        ];
         for step in steps {
             if self.sessions.contains_key(key) {
                 let time = step(self, now, key);

@@ -110,7 +110,13 @@ impl Connector {
             .use_session(&handle, |session| Some((session.token, session.engine.sessions.get(session.key)?.lease)))
             .ok_or(Reason::Busy)?;
         let ended = self.shared.registry.lock().ended_sessions.get(&id);
-        let acceptance = Acceptance { token, ended, process: self.shared.process, lease };
+        let acceptance = Acceptance {
+            token,
+            ended,
+            process: self.shared.process,
+            lease,
+            endorsement: self.shared.get_endorsement(),
+        };
         let (layer, reply) = responder.finish(&weir_directory::encode(&acceptance))?;
         let worker_index = self.worker_index;
         let add_circuit = |session: &mut super::ConnectorSession| {

@@ -30,7 +30,7 @@ use crate::{
         CircuitKey, Engine, MAX_SUBFLOW_COUNT, Phase, SessionKey, SignalHandler, StreamKey, timeouts::RECONNECT_TIMEOUT,
     },
     link::{Attachment, LinkTable},
-    wire::{Introduction, Lane, Lease, Outcome, Payload, Reason, Routing, Signal, Violation, read_message},
+    wire::{Introduction, Lane, Lease, Message, Outcome, Payload, Reason, Routing, Signal, Violation, read_message},
 };
 
 /// Names a session for [`super::Connector::use_session`].
@@ -181,7 +181,12 @@ impl ConnectorSession {
             }
             let mut rest = &*body.bytes;
             while let Some((message, bytes)) = read_message(&mut rest)? {
-                self.handle_message(now, key, lane, message, bytes)?;
+                match message {
+                    Message::EndorsementRequest => {
+                        self.engine.send_to_hop(key, 0, &Message::Endorsement(self.shared.get_endorsement()));
+                    }
+                    message => self.handle_message(now, key, lane, message, bytes)?,
+                }
             }
         }
         Ok(())

@@ -12,7 +12,9 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
-use weir_directory::{Directory, DirectoryError, Identity, Name, Scope, SignedCredential, UnixSeconds, Update};
+use weir_directory::{
+    Directory, DirectoryError, Endorsement, Identity, Name, Scope, Signed, SignedCredential, UnixSeconds, Update,
+};
 
 use super::{
     ConnectorConfig, SessionHandle,
@@ -32,6 +34,9 @@ use crate::{
     handshake::StaticKey,
     wire::{Reason, Teardown},
 };
+
+/// The room in a handshake's reply. An endorsement without records has 103 bytes.
+const MAX_ENDORSEMENT_SIZE: usize = 144;
 
 type DirectoryObserver = Box<dyn Fn(&Arc<Directory>) + Send + Sync>;
 
@@ -59,6 +64,7 @@ pub struct ConnectorShared {
     pub(super) synchronization: Mutex<Synchronization>,
     directory: RwLock<Option<Arc<Directory>>>,
     directory_observer: OnceLock<DirectoryObserver>,
+    endorsement: RwLock<Option<Box<Signed<Endorsement>>>>,
     is_draining: AtomicBool,
     /// `Some` once the drain has no stream left: the indexes of the workers whose clients have all replied.
     pub(super) drained_workers: Mutex<Option<BTreeSet<u8>>>,
@@ -127,6 +133,7 @@ impl ConnectorShared {
             synchronization: Mutex::new(Synchronization::new(now, None)),
             directory: RwLock::new(directory),
             directory_observer: OnceLock::new(),
+            endorsement: RwLock::default(),
             is_draining: AtomicBool::new(false),
             drained_workers: Mutex::default(),
             unix_time: AtomicU64::new(now.as_micros() / 1_000_000),
@@ -141,6 +148,16 @@ impl ConnectorShared {
 
     pub fn get_directory(&self) -> Option<Arc<Directory>> {
         self.directory.read().clone()
+    }
+
+    pub(super) fn get_endorsement(&self) -> Option<Box<Signed<Endorsement>>> {
+        self.endorsement.read().clone()
+    }
+
+    /// Clients get `signed` from now on, unless it exceeds `MAX_ENDORSEMENT_SIZE`.
+    pub fn set_endorsement(&self, signed: Signed<Endorsement>) {
+        let is_sendable = weir_directory::encode(&signed).len() <= MAX_ENDORSEMENT_SIZE;
+        *self.endorsement.write() = is_sendable.then(|| Box::new(signed));
     }
 
     /// Calls `observer` with each directory that the connector adopts, on the thread that adopts it. It must not block.

@@ -4,7 +4,7 @@
 //! item of an unknown kind and the unknown fields at the end of a known one.
 
 use serde::{Deserialize, Serialize};
-use weir_directory::{Destination, Name, SignedCredential};
+use weir_directory::{Destination, Endorsement, Name, Signed, SignedCredential};
 
 use super::{Capabilities, Lane, Lease, Outcome, Teardown, Violation};
 
@@ -41,6 +41,9 @@ pub enum Message<'a> {
         flow: u64,
         is_last: bool,
     },
+    /// The client asks the connector for its newest endorsement.
+    EndorsementRequest,
+    Endorsement(Option<Box<Signed<Endorsement>>>),
     #[serde(other)]
     Unknown,
 }
@@ -178,7 +181,7 @@ impl Introduction {
 }
 
 /// The payload of the connector's reply.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Acceptance {
     pub token: u64,
     /// The connector's earlier state of the same session, if it remembers one.
@@ -187,6 +190,7 @@ pub struct Acceptance {
     pub process: u64,
     /// For a stream until its `Signal::Lease` arrives.
     pub lease: Lease,
+    pub endorsement: Option<Box<Signed<Endorsement>>>,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

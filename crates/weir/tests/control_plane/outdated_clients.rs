@@ -73,7 +73,7 @@ fn first_fetch_for_a_held_stream_leaves_a_large_update_to_the_next() {
         metrics.filter(|(series, _)| series.contains(r#"endpoint="fetch""#)).map(|(_, count)| count).sum::<f64>()
     };
     let _stream = network.open_echo_stream(0);
-    wait_until("the stream's open has caused a fetch", || count_fetches() == 1.0);
+    let previous_count = count_fetches();
     client.pause();
     network.select_nodes("relay").iter().for_each(|relay| relay.pause());
     let version = network.apply_topology(|topology| {
@@ -84,7 +84,7 @@ fn first_fetch_for_a_held_stream_leaves_a_large_update_to_the_next() {
     std::thread::sleep(std::time::Duration::from_secs(6));
     client.resume();
     client.wait_for_saved_directory(version);
-    assert!(count_fetches() >= 3.0, "the first fetch after the sleep returned the update");
+    assert!(count_fetches() >= previous_count + 2.0, "the first fetch after the sleep returned the update");
 }
 
 #[test]

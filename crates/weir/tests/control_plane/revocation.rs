@@ -137,12 +137,43 @@ fn start_withholding_network() -> (DevNetwork, UdpSocket) {
 }
 
 #[test]
-fn a_client_in_use_learns_from_a_controller_that_its_connector_is_revoked() {
-    let (network, _lock) = start_withholding_network();
+fn connector_without_an_endorsement_gets_no_stream_after_its_revocation() {
+    let (mut network, _lock) = start_withholding_network();
+    network.get_node(CONNECTOR).kill();
+    network.restart_node(CONNECTOR);
+    let connector = network.get_node(CONNECTOR);
+    wait_until("the connector serves", || connector.read_role_metric("synchronized") == 1);
     let version = network.change_directory(&["revoke", CONNECTOR]);
-    wait_until("streams are refused as offline", || network.open_stream(0, "echo").err() == Some(SITE_OFFLINE));
+    assert_eq!(network.open_stream(0, "echo").err(), Some(SITE_OFFLINE));
     network.get_node("client-0").wait_for_saved_directory(version);
-    assert!(network.get_node(CONNECTOR).read_role_metric("directory_version") < version);
+    assert!(connector.read_role_metric("directory_version") < version);
+    assert_eq!(connector.read_events("stream_opened"), Vec::<serde_json::Value>::new());
+}
+
+#[test]
+fn client_asks_no_controller_while_its_connector_is_endorsed() {
+    let mut network = start_network(&["--relays=3"]);
+    let controller = network.get_node(CONTROLLER).clone();
+    let count_requests = |endpoint: &str| {
+        let metrics = controller.read_metrics().into_iter();
+        metrics.filter(|(series, _)| series.contains(&format!("endpoint=\"{endpoint}\""))).map(|it| it.1).sum::<f64>()
+    };
+    wait_until("the connector has asked again", || count_requests("endorse") >= 2.0);
+    network.get_node("client-0").kill();
+    let fetch_count = count_requests("fetch");
+    network.restart_node("client-0");
+    network.wait_for_echo_stream(0);
+    assert_eq!(count_requests("fetch"), fetch_count);
+}
+
+#[test]
+fn connector_without_an_endorsement_serves_while_the_controller_is_frozen() {
+    let (mut network, _lock) = start_withholding_network();
+    network.get_node(CONNECTOR).kill();
+    network.restart_node(CONNECTOR);
+    wait_until("the connector serves", || network.get_node(CONNECTOR).read_role_metric("synchronized") == 1);
+    network.get_node(CONTROLLER).pause();
+    network.open_echo_stream(0);
 }
 
 mod known_issues {
@@ -150,15 +181,12 @@ mod known_issues {
 
     use super::*;
 
-    /// X24: the client asks a controller only every 5 minutes.
+    /// X24: an endorsement lasts at least 20 s, and a check with a controller 30 s.
     #[test]
     #[should_panic(expected = "the stream outlasts the revocation")]
     fn a_connector_is_cut_off_within_five_seconds_although_relays_withhold_its_revocation() {
         let (network, _lock) = start_withholding_network();
         let mut stream = network.wait_for_echo_stream(0);
-        wait_until("the client has asked the controller", || {
-            network.get_node(CONTROLLER).read_metrics().keys().any(|series| series.contains(r#"endpoint="fetch""#))
-        });
         network.change_directory(&["revoke", CONNECTOR]);
         stream.set_read_timeout(Some(ENFORCEMENT_DEADLINE)).unwrap();
         let error_kind = stream.read(&mut [0]).map_err(|error| error.kind());

@@ -3,6 +3,7 @@
 mod buffers;
 mod connector_workers;
 mod duplicates;
+mod endorsements;
 mod full_budget;
 mod hostile_peers;
 mod identity_limits;

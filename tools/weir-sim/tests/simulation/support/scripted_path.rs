@@ -192,6 +192,7 @@ impl ScriptedPath {
                 ended: None,
                 process: 0,
                 lease: weir_proto::wire::Lease::DEFAULT,
+                endorsement: None,
             }))
             .unwrap();
         layers.push(layer);
