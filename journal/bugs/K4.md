@@ -1,17 +1,24 @@
 # K4: opens that race a connector's death fail as `site_offline`
 
-Status: partly fixed
+Status: fixed, except for an open whose data has left, which is a limit
 
 **Found by** a model-run load test (docs/performance/network.md). 11 and 3 opens failed when a connector was killed. The promise sends new streams to a replica.
 
-**Cause.** `Open`s were written to a session until it had lost every subflow, which takes seconds if the connector hangs.
+**Cause.** The promise was one connection for each stream. Once an `Open` had left, the service might have accepted it, so it could not be repeated. Holding `Open`s while a session is in doubt ([failover-7](failover-7.md), [failover-89](failover-89.md)) only narrowed that window. The driver also renamed the connector's loss to `site_offline`.
 
-**Fix.** They now wait once the session is interrupted or all its replies are overdue ([failover-7](failover-7.md)), or the connector has not answered for 5 s ([failover-89](failover-89.md)), and then go to a replica.
+**Fix.** The promise is now about bytes. An `Open` that no data has followed is withdrawn and repeated, so a service may see an empty connection first. That covers every open through SOCKS5 or CONNECT whose application waits for the reply, and protocols in which the service speaks first.
 
-An `Open` that leaves within 5 s of the connector's last answer, and before any sign of its death, still fails, and no design avoids that. The client sees the same if the connector died before it read the `Open`, or after the service accepted. A second attempt would break "at most once". A further handshake only moves that window to its last message.
+| Observation in an interrupted session | Such an open |
+|---|---|
+| Relays have lost the connector, and have a replica | Goes to the replica at once |
+| A replica is attached, and the session has not resumed although relays have answered for 4.5 s | Goes to the replica |
+| The connector has restarted, or the session is reset | Starts again |
+| None of these | Times out after about 2 minutes, like a SYN, and not with the lease |
 
-**Test.** The simulator's `routing::streams_go_to_a_replica_as_soon_as_a_connector_has_left_a_reply_overdue` and `routing::an_open_on_an_idle_session_reaches_a_replica_just_after_its_connector_fails` fail without the fix. `endpoints::duplicates::a_request_is_not_repeated_after_a_connector_restart` shows the case that must fail, and `routing::known_issues` has the remaining window as an expected failure.
+Withdrawing at every interruption was rejected: a relay's failure would then rebuild sessions that resume within a round trip, and connect their services twice.
 
-**Rerun.** The load test was not repeated. On real processes, 16 idle clients opened a stream just as one of two replicas hung or was killed: 9 failed without the probe, and none with it.
+**Limit.** An open whose data has left, as through a forward, is reset with the session and its real reason. The client sees the same if the connector died before it read that data or after the service did. Sending data only after the service has accepted would cost every request a round trip.
 
-**Cost.** That of failover-7 and failover-89.
+**Test.** The simulator's `endpoints::repeated_opens`, which crashes, pauses and cuts off a connector under 64 opens at every stage. The simulator fails a run in which a withdrawn attempt delivers a byte. `endpoints::duplicates` and `routing::known_issues` show the limit.
+
+**Cost.** An empty connection at the service for each withdrawn open that had arrived.
