@@ -12,7 +12,7 @@ start_stage() {
   # Job control gives the stage a process group. Without it, the stage would also inherit an ignored SIGINT.
   set -m
   (
-    set +m
+    set +em
     TIMEFORMAT='%0R s, %0U s user, %0S s system'
     { time "${@:2}" </dev/null >"$stage_directory/$name.log" 2>&1; } 2>"$stage_directory/$name.time"
   ) &
