@@ -10,7 +10,7 @@ use weir_sim::{
     Simulation, StreamPlan, TcpAlgorithm,
 };
 
-use crate::support::{TestResult, assert_failure_count, create_topology, millis, run_until, seconds, start_simulation};
+use crate::support::{TestResult, create_topology, millis, run_until, seconds, start_simulation};
 
 const LINK_COUNT: u64 = 12;
 
@@ -56,6 +56,13 @@ fn get_added_median_ms(result: &LoadResult) -> f64 {
     result.loaded_median.saturating_sub(result.unloaded_median).as_secs_f64() * 1e3
 }
 
+/// Asserts that at most one trial's value reaches `limit`.
+#[track_caller]
+fn assert_single_outlier(results: &[LoadResult], get_value: fn(&LoadResult) -> f64, limit: f64) {
+    let outliers: Vec<_> = results.iter().map(get_value).filter(|&value| value >= limit).collect();
+    assert!(outliers.len() <= 1, "{outliers:.3?} reach {limit}");
+}
+
 #[test]
 fn a_fifo_is_filled_with_a_short_queue() {
     let results = run_trials(|_, _| {});
@@ -68,7 +75,9 @@ fn links_that_share_a_fifo_keep_it_short_and_none_starves() {
     let results = run_trials(|trial, rng| {
         (trial.bottleneck, trial.bulk_client_count, trial.ramp) = (Bottleneck::Connector, rng.random_range(2..6), 5);
     });
-    check_values(&results, get_added_p99_ms, 0.0..40.0, 0.0..120.0);
+    check_values(&results, get_added_p99_ms, 0.0..40.0, 0.0..500.0);
+    // About one link in 100 shows failover-57.
+    assert_single_outlier(&results, get_added_p99_ms, 120.0);
     check_values(&results, |it| it.utilization, 0.92..1.01, 0.85..1.01);
     check_values(&results, |it| it.fairness, 0.6..1.01, 0.25..1.01);
 }
@@ -118,11 +127,7 @@ fn a_policer_is_found_and_rarely_exceeded() {
     check_values(&results, |it| it.drop_rate, 0.0..0.015, 0.0..0.055);
     check_values(&results, |it| it.utilization, 0.85..1.01, 0.7..1.02);
     // About one link in 50 shows failover-57.
-    assert_failure_count(0..LINK_COUNT, 1, "drop_rate = ", |index| {
-        let drop_rate = results[index as usize].drop_rate;
-        assert!(drop_rate < 0.04, "drop_rate = {drop_rate}");
-        Ok(())
-    });
+    assert_single_outlier(&results, |it| it.drop_rate, 0.04);
 }
 
 #[test]

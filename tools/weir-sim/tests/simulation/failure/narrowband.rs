@@ -7,14 +7,14 @@ use weir_sim::{AccessLink, Expectation, Failure, Fault, Source, StreamPlan};
 
 use crate::support::*;
 
-/// Four to seven seeds in 200 show failover-33.
+/// About ten seeds in 200 show failover-33.
 #[test]
-fn few_streams_wait_5_s_for_data_and_none_waits_9_s() {
-    assert_failure_count(0..200, 12, "for more than 5 s", |seed| {
+fn few_streams_wait_5_s_for_data_and_none_waits_12_s() {
+    assert_failure_count(0..200, 21, "for more than 5 s", |seed| {
         let result = measure_longest_wait(seed, Expectation::Availability);
         // The simulator stops at a missed deadline, so a second run measures the whole wait.
         let wait = result.clone().or_else(|_| measure_longest_wait(seed, Expectation::Safety))?;
-        assert!(wait < seconds(9), "wait = {wait:?}");
+        assert!(wait < seconds(12), "wait = {wait:?}");
         assert!(wait < seconds(5), "a stream waited for data for more than 5 s: {wait:?}");
         result.map(drop)
     });

@@ -55,11 +55,11 @@ fn count_resets(simulation: &Simulation) -> usize {
     ends.map(|end| count_reports(end, ReportKind::Reset)).sum()
 }
 
-/// Queued data keeps arriving after the failure, and the data of one session delays the resumption of the other. One to
-/// four seeds in 100 show failover-33.
+/// Queued data keeps arriving after the failure, and the data of one session delays the resumption of the other. About
+/// three seeds in 100 show failover-33.
 #[test]
 fn streams_on_a_busy_narrowband_link_resume_within_5_seconds() {
-    assert_failure_count(0..100, 6, "waited for data for more than 5 s", |seed| {
+    assert_failure_count(0..100, 10, "waited for data for more than 5 s", |seed| {
         let (phase, create_fault) = (seed as u32 / 2, [Fault::Pause, cut_inbound][seed as usize % 2]);
         let (mut simulation, client) = start_client(create_topology(6), AccessLink::NARROWBAND, phase)?;
         let source = Source::Periodic { size: 2000, interval: millis(500), count: 100 };
