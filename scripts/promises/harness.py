@@ -143,6 +143,7 @@ class Harness:
         """A client may move at any time, also between `weir status` and a relay's fault, and a move is no break."""
         relay_names = [relay.name for relay in self.network.select_nodes("relay")]
         faults = [it for it in self.record.faults if it.node in relay_names and it.outcome is Outcome.RESUMED]
+        late_move_count = 0
         for client in self.get_clients():
             changes = self.network.nodes[client].read_path_changes()
             events = self.network.nodes[client].read_stream_events()
@@ -150,6 +151,12 @@ class Harness:
             for fault in faults:
                 if has_left_relay(changes, fault) if client in fault.clients else has_used_relay(changes, fault, times):
                     fault.moved_clients.append(client)
+                    if fault.has_report and client in fault.clients:
+                        late_move_count += not has_left_relay(
+                            [it for it in changes if it.time < fault.started_at], fault
+                        )
+        # Only the client's own log says that such a move was planned, so more would excuse a missing report.
+        self.add_bound("no_coverage", "planned moves off a relay that had already failed", late_move_count, 1)
         missed = [set(fault.clients) <= set(fault.moved_clients) for fault in faults if fault.has_report]
         self.add_bound("no_coverage", "relay faults that raced a move", sum(missed), math.ceil(len(missed) / 4))
 

@@ -234,10 +234,7 @@ fn the_library_reports_a_break_with_its_confirmed_offset() {
 
             let error = stream.read(&mut [0]).await.unwrap_err().downcast::<StreamError>().unwrap();
             let report = error.report.unwrap();
-            assert_eq!(
-                (error.reason, report.sent_offset, report.confirmed_offset),
-                (Reason::RelayLinkLost, 1500, 1000)
-            );
+            assert_eq!((error.reason, report.sent_offset, report.confirmed_offset), (Reason::TooFewRelays, 1500, 1000));
             for expected in [INTERRUPTED, RESET] {
                 let event = events.recv().await.unwrap();
                 assert_eq!((&*event.event, event.sent_offset, event.confirmed_offset), (expected, 1500, 1000));

@@ -484,7 +484,7 @@ fn connect_reports_a_break_and_a_killed_connect_is_a_reset() {
 
 #[test]
 fn connect_reports_offsets_if_its_data_left_with_an_unanswered_open() {
-    let fixture = Fixture::start(&[]);
+    let fixture = Fixture::start(&["--set=topology.roaming_timeout=5s"]);
     // Unanswered data would make the session suspect, and the client would then hold the open back and refuse it.
     let mut idle_connect = ConnectProcess::start(&fixture);
     idle_connect.exchange_data();

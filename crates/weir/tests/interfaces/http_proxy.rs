@@ -282,7 +282,7 @@ fn start_endless_exchange(fixture: &Fixture, headers: &str) -> (TcpStream, TcpSt
 #[test]
 fn confirmed_offset_counts_only_what_the_application_can_read() {
     for headers in [ENDLESS_LENGTH_HEADER, UPGRADE_HEADERS] {
-        let fixture = Fixture::start(&[]);
+        let fixture = Fixture::start(&["--set=topology.roaming_timeout=5s"]);
         let (mut application, mut service) = start_endless_exchange(&fixture, headers);
         fill_buffers(&mut service);
         fixture.get_client_node().kill();

@@ -8,7 +8,8 @@ use std::time::{Duration, SystemTime};
 use super::{Node, wait_for_value};
 
 pub const CLIENT_DEBUG_LOG_OPTION: &str = "--set=client.log.level=debug";
-const MAX_ATTEMPT_COUNT: usize = 5;
+/// A race is rare, so a second one suggests that the client disguises a failover as a planned move.
+const MAX_ATTEMPT_COUNT: usize = 2;
 /// Heartbeats confirm a silent relay's failure in this time.
 const DETECTION_TIME: Duration = Duration::from_secs(3);
 /// The loss of a path that a session has left is a break until the connector has acknowledged the move.
@@ -16,12 +17,11 @@ const MOVE_ACKNOWLEDGEMENT_TIME: Duration = Duration::from_millis(500);
 /// A client moves to a path that has answered within 1 s and a reply timeout.
 const MAX_ANSWER_AGE: Duration = Duration::from_secs(2);
 
-/// A `circuit_activated` line.
+/// A `circuit_activated` line of a move.
 #[derive(Debug, Clone)]
 pub struct PathChange {
     time: SystemTime,
     relays: Vec<String>,
-    /// `None` for a session's first path, and after the loss of a path.
     reason: String,
 }
 
@@ -42,7 +42,8 @@ impl Node {
             relays: serde_json::from_str(line["relays"].as_str().unwrap()).unwrap(),
             reason: line["reason"].as_str().unwrap().into(),
         };
-        self.read_events("circuit_activated").into_iter().map(parse_line).collect()
+        // The reason is `None` for a session's first path, and after the loss of a path.
+        self.read_events("circuit_activated").into_iter().map(parse_line).filter(|it| it.reason != "None").collect()
     }
 
     /// Waits until the client logs an interruption. The error is a move off `relay` that the fault has not caused: one
@@ -57,7 +58,7 @@ impl Node {
             if !self.read_events("stream_interrupted").is_empty() {
                 return Some(Ok(()));
             }
-            last_change.filter(|it| it.reason != "None" && !it.relays.contains(&relay.name)).map(Err)
+            last_change.filter(|it| !it.relays.contains(&relay.name)).map(Err)
         })
     }
 
