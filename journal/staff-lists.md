@@ -38,3 +38,9 @@ exports, a disabled account kept its access and another got a token.
 - **Grants.** `--yes` limits the names that gain a group, joiners included. A network's first list is exempt, because nothing
   exists to compare it with. A token that replaces an expired one is no grant: counting those would stop a nightly job, and its
   revocations, whenever enough people had not enrolled within a week.
+
+## What an independent test changed
+
+A model tester ran 41 spellings of an inactive row, and 32 kept their access. See [staff-list-signs](bugs/staff-list-signs.md).
+The first rules knew a status only by a whole title or a whole value. A part of a title, or `Active` beside an unknown value,
+now refuses the file. Honoring those was rejected, for the same reason as `MFA status`.

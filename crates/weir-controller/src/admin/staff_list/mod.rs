@@ -35,7 +35,7 @@ pub struct StaffList {
     pub inactive_names: Vec<Name>,
     /// Unlisted words above the header, in the name column, with their lines.
     title_names: Vec<(Name, u64)>,
-    /// The final invitees, if their rows have nothing but one word or number.
+    /// The invitees whose rows may be a footer or a heading.
     footer_names: Vec<(Name, u64)>,
 }
 
@@ -44,7 +44,7 @@ impl StaffList {
     /// returned error.
     pub fn parse(text: &str, options: &ColumnOptions, common_groups: &[Name]) -> Result<Self, Refusal> {
         let mut table = find_table(text, options)?;
-        table.rows.retain(|row| row.fields != table.header.fields);
+        table.rows.retain(|row| !row.is_repetition_of(&table.header));
         let header_error = |message| refuse_input(Some(table.header.line), message);
         let schema = Schema::new(&table, options).map_err(header_error)?;
         if schema.group_columns.is_empty() && common_groups.is_empty() {
@@ -82,8 +82,10 @@ impl StaffList {
         }
         for (name, line) in std::mem::take(&mut self.footer_names) {
             if !identities.contains_key(&name) {
-                let message =
-                    format!("{name:?} may be a footer; delete this row, or move it up if it is a technician's");
+                let message = format!(
+                    "{name:?} may be a footer or a heading; list only technicians, or run `weir admin invite` for this \
+                     name first if it is one"
+                );
                 self.add_error(line, message);
             }
         }
@@ -131,7 +133,8 @@ impl StaffList {
         }
     }
 
-    /// A lowercase word is an account, unless the accounts are email addresses.
+    /// A lowercase word is an account, unless the accounts are email addresses. Among those, a capitalized word is a
+    /// heading in any row, and the rows below one such as `Leavers` may not be staff.
     fn find_footer_names(&mut self, rows: &[&Row], schema: &Schema) {
         let has_addresses = rows.iter().any(|row| row.get(schema.name_column).contains('@'));
         let is_footer = |row: &Row| {
@@ -145,8 +148,11 @@ impl StaffList {
         };
         // In a list of only such rows, nothing sets a footer apart.
         let Some(last_row) = rows.iter().rfind(|row| !is_footer(row)) else { return };
+        let is_heading = |row: &Row| has_addresses && row.get(schema.name_column).starts_with(char::is_uppercase);
+        let footers = rows.iter().filter(|row| row.line > last_row.line || (is_heading(row) && is_footer(row)));
+        let lines: HashSet<_> = footers.map(|row| row.line).collect();
         let names = self.roster.invitees.iter().filter_map(|it| Some((it.name.clone(), it.line?)));
-        self.footer_names = names.filter(|(_, line)| *line > last_row.line).collect();
+        self.footer_names = names.filter(|(_, line)| lines.contains(line)).collect();
     }
 
     fn add_error(&mut self, line: u64, message: String) {

@@ -79,8 +79,24 @@ pub(super) fn find_table(text: &str, options: &ColumnOptions) -> Result<Table, R
         };
         return Err(refuse_input(Some(1), message));
     };
-    let (titles, mut rows): (_, Vec<_>) = source.read_rows(delimiter).partition(|row| row.line < header.line);
+    let (titles, mut rows): (Vec<_>, Vec<_>) = source.read_rows(delimiter).partition(|row| row.line < header.line);
     rows.remove(0);
+    // Below the unknown header `login,role`, the row `ada,Technician` has a name title.
+    let is_marker = |field: &str| {
+        let title = normalize_text(field);
+        is_group_title(field) || (NAME_TITLES.contains(&title.as_str()) && !JOB_TITLES.contains(&title.as_str()))
+    };
+    if selected_title.is_none() && header.fields.len() > 1 && !header.iter().any(is_marker) {
+        let is_rival =
+            |row: &&Row| row.iter().filter(|field| !field.is_empty()).count() == header.fields.len() && !is_label(row);
+        if let Some(rival) = titles.iter().find(is_rival) {
+            let message = format!(
+                "this row or line {} could be the header; pass the title of the names as --name-column",
+                rival.line
+            );
+            return Err(refuse_input(Some(header.line), message));
+        }
+    }
     Ok(Table { delimiter: delimiter.into(), titles, header, rows })
 }
 

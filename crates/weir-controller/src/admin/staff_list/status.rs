@@ -28,7 +28,7 @@ const QUALIFIERS: [&str; 13] = [
 /// Each is a status, and the title of a column in which `true` means active.
 const ACTIVE_WORDS: [&str; 3] = ["active", "enabled", "employed"];
 /// Each is a status, and the title of a column in which `true` means inactive.
-const INACTIVE_WORDS: [&str; 15] = [
+const INACTIVE_WORDS: [&str; 16] = [
     "inactive",
     "disabled",
     "suspended",
@@ -44,11 +44,12 @@ const INACTIVE_WORDS: [&str; 15] = [
     "resigned",
     "retired",
     "offboarded",
+    "revoked",
 ];
 /// Further statuses of a person who still works for the company.
 const OTHER_ACTIVE_STATUSES: [&str; 5] = ["fulltime", "parttime", "recovery", "passwordreset", "passwordexpired"];
 /// Parts of the titles of columns that may hold a status in a form that is not known.
-const UNKNOWN_STATUS_TITLES: [&str; 10] = [
+const UNKNOWN_STATUS_TITLES: [&str; 12] = [
     "status",
     "accountcontrol",
     "accountexpir",
@@ -57,7 +58,9 @@ const UNKNOWN_STATUS_TITLES: [&str; 10] = [
     "enddate",
     "exitdate",
     "leavedate",
-    "leavingdate",
+    "leaving",
+    "termdate",
+    "separation",
     "lastday",
 ];
 const TRUE_WORDS: [&str; 4] = ["true", "yes", "y", "1"];
@@ -104,7 +107,7 @@ impl<'a> StatusColumns<'a> {
                 active_values[column].extend_from_slice(values);
             }
         }
-        let mut columns = Vec::new();
+        let (mut columns, mut other_columns) = (Vec::new(), Vec::new());
         for (column, values) in active_values.into_iter().enumerate() {
             let is_explained = column == schema.name_column
                 || schema.group_columns.contains(&column)
@@ -118,9 +121,12 @@ impl<'a> StatusColumns<'a> {
             } else if !is_explained && rows.iter().any(|row| !row.get(column).is_empty()) {
                 match find_format(header.get(column)) {
                     Some(format) => columns.push((column, format)),
-                    None => check_unrelated_column(header, rows, column)?,
+                    None => other_columns.push(column),
                 }
             }
+        }
+        for column in other_columns {
+            check_unrelated_column(header, rows, column, !columns.is_empty())?;
         }
         Ok(Self { header, columns })
     }
@@ -179,12 +185,25 @@ fn find_format(title: &str) -> Option<Format> {
 }
 
 /// Refuses a column whose title or values suggest a status, unless all of its values are active.
-fn check_unrelated_column(header: &Row, rows: &[&Row], column: usize) -> Result<(), String> {
+///
+/// Exports have flags such as `DirSyncEnabled` beside their status, so a status word within a title counts only without
+/// `has_status_column`.
+fn check_unrelated_column(header: &Row, rows: &[&Row], column: usize, has_status_column: bool) -> Result<(), String> {
     let title = normalize_text(header.get(column));
-    let has_status_title = UNKNOWN_STATUS_TITLES.iter().any(|part| title.contains(part));
+    let has_title_part = |parts: &[&str]| parts.iter().any(|part| title.contains(part));
+    let has_status_values = rows.iter().any(|row| ACTIVE_WORDS.contains(&normalize_text(row.get(column)).as_str()));
+    let may_be_status = has_status_values || has_title_part(&UNKNOWN_STATUS_TITLES);
+    let is_inactive_flag = |value: &str, word: &str| match has_title_part(&INACTIVE_WORDS) {
+        // `Date left` has dates, and `Days left` has numbers.
+        true => TRUE_WORDS.contains(&word) || (!FALSE_WORDS.contains(&word) && value.parse::<f64>().is_err()),
+        false => has_title_part(&ACTIVE_WORDS) && FALSE_WORDS.contains(&word),
+    };
     let may_be_inactive = |row: &&&Row| {
-        let word = normalize_text(row.get(column));
-        parse_status(&word).map_or(has_status_title && !word.is_empty(), |is_active| !is_active)
+        let (value, word) = (row.get(column), normalize_text(row.get(column)));
+        match parse_status(&word) {
+            Some(is_active) => !is_active,
+            None => !word.is_empty() && (may_be_status || (!has_status_column && is_inactive_flag(value, &word))),
+        }
     };
     let Some(row) = rows.iter().find(may_be_inactive) else { return Ok(()) };
     Err(format!(

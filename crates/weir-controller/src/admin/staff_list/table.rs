@@ -33,6 +33,12 @@ impl Row {
         self.fields.iter().map(str::trim)
     }
 
+    /// Returns whether this row repeats `header`, as in joined exports. A single field that only resembles it may be a name.
+    pub fn is_repetition_of(&self, header: &Self) -> bool {
+        self.fields == header.fields
+            || (header.fields.len() > 1 && self.iter().map(normalize_text).eq(header.iter().map(normalize_text)))
+    }
+
     /// Names a column of this header in a message.
     pub fn describe_column(&self, column: usize) -> String {
         format!("column {} ({:?})", column + 1, self.get(column))

@@ -45,6 +45,9 @@ fn ordinary_files_give_the_same_list() {
         "name,groups,note\nada,field ops,\"The \"\"Mill\"\"\"\nbo,it,3.5\" disk\n",
         ",user,groups,\n0,ada,field ops,\n1,bo,it,\n",
         "user,email,groups,State,Last active\nada,ADA,field ops,NY,today\nbo,bo,it,CA,never\n",
+        "user,groups,Days left,Contract,Active (Y/N)\nada,field ops,12,Full-time,Y\nbo,it,0,Agency,Y\n",
+        "user,groups,accountEnabled,DirSyncEnabled\nada,field ops,True,True\nbo,it,True,False\n",
+        "\u{feff}user,groups\nada,field ops\n\u{feff}User,Groups\nbo,it\n",
         "user,groups\nada,field ops\nuser,groups\nbo,it\nSubtotal,1\n,Totals\nGrand total: 2\n",
     ] {
         assert_eq!(read_list(text, &[]), Ok(vec!["ada: field ops".into(), "bo: it".into()]), "{text:?}");
@@ -77,6 +80,32 @@ fn rows_that_do_not_match_the_header_are_refused() {
         ],
     );
     assert_refused(&["--group=it"], &[("User,jsmith\nID,Email\n1001,ada\n", "line 2: this row is a second header")]);
+}
+
+#[test]
+fn job_title_below_an_unknown_header_is_no_header() {
+    let text = "login,role\ncy,Lead\nada,Technician\nbo,Lead\n";
+    for arguments in [&["--group=it"][..], &["--group=it", "--name-column=1"]] {
+        assert_refused(arguments, &[(text, "line 3: this row or line 1 could be the header")]);
+    }
+    assert_eq!(read_list(text, &["--group=it", "--name-column=login"]).unwrap().len(), 3);
+    for title in ["Staff list,", "Exported:,2027-01-09"] {
+        assert_eq!(read_list(&format!("{title}\nTechnician,Van\nada,1\n"), &["--group=it"]).unwrap(), ["ada: it"]);
+    }
+}
+
+#[test]
+fn repeated_header_is_not_invited() {
+    let arguments = ["--group=it", "--name-column=upn"];
+    assert_eq!(read_list("UPN,team\nada,a\nupn,Team\nbo,b\n", &arguments).unwrap(), ["ada: it", "bo: it"]);
+}
+
+#[test]
+fn heading_between_email_addresses_is_refused() {
+    let expected = "line 4: \"leavers\" may be a footer or a heading";
+    assert_refused(&[], &[("email,groups\nada@example.com,field\n,\nLeavers,\nbo@example.com,field\n", expected)]);
+    assert_refused(&["--group=it"], &[("email\nada@example.com\n\nLeavers\nbo@example.com\n", expected)]);
+    assert_eq!(read_list("email\nKnown\ncy\nada@example.com\n", &["--group=it"]).unwrap().len(), 3);
 }
 
 #[test]
@@ -134,6 +163,7 @@ fn known_status_column_is_honored() {
         ("Account state", "enabled", "disabled"),
         ("is_active", "1", "0"),
         ("Left?", "", "yes"),
+        ("Revoked", "no", "yes"),
     ] {
         let text = format!("user,groups,{title}\nada,field,{active}\nbo,field,{inactive}\n,,{inactive}\n");
         assert_eq!(read_list(&text, &[]).unwrap(), ["ada: field"], "{title}");
@@ -155,6 +185,16 @@ fn unknown_status_needs_an_option() {
         ("State", "Active", "Suspended", "line 1: column 3 (\"State\") may be a status"),
         ("userAccountControl", "512", "514", "line 1: column 3"),
         ("Termination Date", "", "2026-12-31", "line 1: column 3"),
+        ("Term Date", "", "2026-12-31", "line 1: column 3"),
+        ("Date of leaving", "", "31/12/2026", "line 1: column 3"),
+        ("Date left", "", "31/12/2026", "line 1: column 3"),
+        ("suspended_at", "", "2026-12-31T09:00:00Z", "line 1: column 3"),
+        ("Suspended (Y/N)", "N", "Y", "line 1: column 3"),
+        ("Active (Y/N)", "Y", "N", "line 1: column 3"),
+        ("Active employee", "1", "0", "line 1: column 3"),
+        ("AD enabled", "True", "False", "line 1: column 3"),
+        ("State", "Active", "Locked", "line 1: column 3"),
+        ("Employment", "Active", "Terminated - voluntary", "line 1: column 3"),
     ] {
         let text = format!("user,groups,{title}\nada,field,{active}\nbo,field,{inactive}\n");
         assert_refused(&[], &[(&text, expected)]);
