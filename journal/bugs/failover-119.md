@@ -1,6 +1,6 @@
 # failover-119: nine of 200,000 random scenarios fail outside the known classes
 
-Status: open
+Status: partly fixed
 
 Found by a model developer, with the simulator's seeds from 700000000. None was shown on real processes.
 
@@ -14,6 +14,8 @@ Found by a model developer, with the simulator's seeds from 700000000. None was 
 | 700160966 | An interruption is 0.1 s too long | At 128 kbit/s and 600 ms, the failure takes all circuits and builds of a session, and the next build needs over 2.7 s |
 | 700090445 | 26 dials in 10 s, where 25 are allowed | A connector that holds a session probes a crashed relay every 0.3 to 0.4 s |
 
-**No fix was tried.** For the first, a client would have to wait beyond the 5 s in which it must report a dead connector. The second needs a teardown reason that tells a replaced circuit from an ended session.
+**Fix.** With [leases](../leases.md), neither one relay's report nor a `Finished` teardown resets a stream, and a connector no longer probes relays. The three resets and the flood of dials are gone.
 
-**Test.** The simulator's `seeds::known_issues::no_random_scenario_fails_outside_the_known_classes` is an expected failure.
+**Still open.** 700040292 and 700144730 have the same delays as before. The other three delays are within their classes or gone, by a change of timing only.
+
+**Test.** The simulator's `seeds::known_issues::no_random_scenario_fails_outside_the_known_classes` asserts which of the nine seeds fail.

@@ -322,7 +322,11 @@ impl Simulation {
         };
         // A stream that opens during an outage is first reported with its reset, which `check_loss` judges.
         let is_lease_end = cause.is_some_and(|it| it.reason == Reason::LeaseExpired);
+        // The client tells a connector that returns, however late.
+        let is_told = side == Side::Service
+            && stream.client.as_ref().and_then(|end| end.outcome) == Some(Outcome::Reset(Reason::ConnectorSilent));
         is_late_open
+            || is_told
             || is_lease_end
             || self.disturbances.iter().any(has_lost_idle_link)
             || self.select_exposures(handle, now).next().is_some()

@@ -16,7 +16,7 @@ use weir_proto::{
     endpoint::{StreamId, StreamReport},
     link::Connection,
     relay::Relay,
-    wire::{MAX_RECORD_SIZE, TAG_SIZE},
+    wire::{Lease, MAX_RECORD_SIZE, TAG_SIZE},
 };
 
 use crate::{
@@ -171,8 +171,10 @@ impl Simulation {
     /// Runs until every stream has closed, and then until every node has released its streams, circuits and credit.
     pub fn run_until_idle(&mut self, timeout: Duration) -> Result<(), Failure> {
         self.run_until_closed(timeout)?;
-        let config = &self.topology.client_config;
-        let deadline = self.clock.now + self.get_lease() + config.idle_circuit_timeout + IDLE_MARGIN;
+        // A restarted client does not know its predecessor's lease, and tries to end its sessions for the default one.
+        let lease = if self.process_records.is_empty() { Duration::ZERO } else { Lease::DEFAULT.duration() };
+        let retention = self.get_lease().max(lease).max(self.topology.relay_config.client_link_timeout);
+        let deadline = self.clock.now + retention + self.topology.client_config.idle_circuit_timeout + IDLE_MARGIN;
         while let Err(failure) = self.check_idle() {
             if self.clock.now >= deadline {
                 return Err(failure);
