@@ -1,0 +1,75 @@
+# Journal
+
+Each entry is one design decision: the problem, every option with its numbers, and what failed. The figures are those of the code at the time. [bugs/](bugs) has the cause, fix and test of each bug, and [docs/known-issues.md](../docs/known-issues.md) ranks the open ones.
+
+## Sessions and failure
+
+- [Leases](leases.md)
+- [Stream resumption](stream-resumption.md)
+- [A session over several subflows](subflows.md)
+- [Subflows of an address that the client has left](stale-subflows.md)
+- [Copies of keystrokes on lossy links](copies.md)
+- [Detecting and dating a failure](failure-detection.md)
+- [The first seconds after a relay fails](failover-storm.md)
+- [Paths that stay short, and standbys that share a region](path-selection.md)
+- [How relays find degraded relays and links](link-health.md)
+- [Overload control: refuse early, and let clients wait](overload-control.md)
+
+## Credit, queues and rates
+
+- [Per-hop credit](credit.md)
+- [Memory for streams at an endpoint](stream-credit.md)
+- [Scheduling circuits on a link](scheduler.md)
+- [Shares by identity](identity-shares.md)
+- [Sharing a relay's bandwidth limit](bandwidth-limit.md)
+- [Rate control](congestion-control.md)
+- [How many TCP connections a link has](bulk-connection.md)
+- [Waiting behind a session's own transfers](bulk-window.md)
+- [Priorities within a round, and a saturated relay](round-priorities.md)
+- [Counting kernel socket memory at a relay](socket-memory.md)
+- [Memory after a peak](memory-release.md)
+- [What 0.1.0 cost on a slow or metered link](metered-links.md)
+
+## Cells and cryptography
+
+- [Cell format and size](cell-format.md)
+- [Layer cipher](layer-cipher.md)
+- [Handshake primitives](handshake-primitives.md)
+- [TLS records](tls-records.md)
+
+## Relays and endpoints
+
+- [Event loop and kernel TCP](event-loop.md)
+- [The forwarding path](forwarding-path.md)
+- [Cost per packet](packet-cost.md)
+- [One stream through the endpoints](endpoint-data-path.md)
+- [A connector with several workers](connector-workers.md)
+- [A connector's dependencies: DNS, services, descriptors and its log](connector-targets.md)
+- [Stream opens at a connector](stream-opens.md)
+- [Local interfaces](local-interfaces.md)
+
+## Dialing
+
+- [The dialer and the listener](dialer.md)
+- [Routes that complete a handshake and carry nothing](path-checks.md)
+- [When to repeat a rejected proxy password](proxy-logins.md)
+
+## Control plane
+
+- [The controller](controller.md)
+- [Distributing the directory](directory-distribution.md)
+- [Signed bytes, typed records and a Merkle trie](signed-records.md)
+- [Proving that a connector is not revoked](endorsements.md)
+- [Staff lists: a schema instead of guesses](staff-lists.md)
+
+## Tests and measurements
+
+- [Simulator](simulator.md)
+- [Network emulator](network-emulator.md)
+- [One scenario runner](scenario-runner.md)
+- [Fuzzing state machines, not only parsers](fuzzing.md)
+- [The baseline, its peers and the tuned relay](baseline.md)
+- [One relay at 30,000 circuits](scale.md)
+- [What grows faster than the network](growth.md)
+- [The whole load on separate machines](separate-machines.md)
+- [What the fixes of 0.2.0 cost](cost-of-fixes.md)
