@@ -56,7 +56,14 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
     let signed_credential = NETWORK.get_first_identity().signed_credential.clone();
     let capabilities = Capabilities { has_datagrams: true };
     seeds.push(encode(&Introduction { capabilities, ..Introduction::new(signed_credential.clone(), [1; 16], 0) }));
-    seeds.push(encode(&Acceptance { token: 1, ended: None, process: 2, lease: Lease::DEFAULT, endorsement: None }));
+    seeds.push(encode(&Acceptance {
+        token: 1,
+        ended: None,
+        process: 2,
+        lease: Lease::DEFAULT,
+        endorsement: None,
+        capabilities,
+    }));
     seeds.push(Hello { signed_credential, purpose: Purpose::Link { worker_index: None } }.encode());
     let fragment = &encode(&Gossip { update: Some(NETWORK.create_update(0)), ..Gossip::default() });
     seeds.push(Frame::Gossip { is_last: true, fragment }.encode_record());

@@ -175,7 +175,7 @@ impl Client {
 
     /// Makes the circuit a subflow, if the connector still has the session that `token` names.
     fn finish_build(&mut self, now: Instant, circuit: CircuitKey, acceptance: Acceptance) {
-        let Acceptance { token, ended, process, lease, endorsement } = acceptance;
+        let Acceptance { token, ended, process, lease, endorsement, .. } = acceptance;
         let state = &self.circuits[circuit];
         let (key, rtt, Some(path)) = (state.session, now - state.stage_started_at, &state.path) else { return };
         let delay = self.create_model(now, Vec::new(), false, false).rate_path(path).delay

@@ -17,7 +17,9 @@ use crate::{
     handshake_queue::{HandshakeRequest, HandshakeTurn},
     link::LinkId,
     time::to_u32,
-    wire::{Acceptance, CircuitId, CloseReason, Introduction, Reason, Teardown, Violation, decode_prefix},
+    wire::{
+        Acceptance, Capabilities, CircuitId, CloseReason, Introduction, Reason, Teardown, Violation, decode_prefix,
+    },
 };
 
 /// Beyond this many circuits that have not joined, the oldest is destroyed. A client needs one round trip.
@@ -116,6 +118,7 @@ impl Connector {
             process: self.shared.process,
             lease,
             endorsement: self.shared.get_endorsement(),
+            capabilities: introduction.capabilities.intersect(Capabilities::SUPPORTED),
         };
         let (layer, reply) = responder.finish(&weir_directory::encode(&acceptance))?;
         let worker_index = self.worker_index;

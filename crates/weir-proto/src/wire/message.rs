@@ -191,6 +191,8 @@ pub struct Acceptance {
     /// For a stream until its `Signal::Lease` arrives.
     pub lease: Lease,
     pub endorsement: Option<Box<Signed<Endorsement>>>,
+    /// The part of the client's offer that the connector supports. The session may use only these.
+    pub capabilities: Capabilities,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

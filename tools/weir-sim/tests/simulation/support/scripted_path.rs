@@ -193,6 +193,7 @@ impl ScriptedPath {
                 process: 0,
                 lease: weir_proto::wire::Lease::DEFAULT,
                 endorsement: None,
+                capabilities: Default::default(),
             }))
             .unwrap();
         layers.push(layer);
