@@ -87,6 +87,36 @@ fn stream_survives_forced_retirements_in_quick_succession() {
     }
 }
 
+/// The nodes named `late_names` sleep through a forced retirement, and then find the controller frozen.
+fn check_stream_survives_late_renewals(late_names: &[&str]) {
+    let network = start_network(&["--relays=3"]);
+    let mut stream = network.open_echo_stream(0);
+    let (late_nodes, other_nodes): (Vec<_>, Vec<_>) =
+        select_enrolled_nodes(&network).into_iter().partition(|node| late_names.contains(&node.name.as_str()));
+    late_nodes.iter().for_each(|node| node.pause());
+    network.run_admin(&["rotate-key"]);
+    let version = network.change_directory(&["retire-keys", "--force"]);
+    other_nodes.iter().filter(|node| node.role == "relay").for_each(|node| node.wait_for_saved_directory(version));
+    network.get_node(CONTROLLER).pause();
+    late_nodes.iter().for_each(|node| node.resume());
+    // Longer than any failure that resets a stream before its lease ends takes to do so.
+    stream.set_read_timeout(Some(Duration::from_secs(8))).unwrap();
+    assert_eq!(stream.peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    network.get_node(CONTROLLER).resume();
+    assert_echo(&mut stream, b"after the renewals");
+}
+
+#[test]
+fn stream_survives_a_forced_retirement_while_its_connector_cannot_renew() {
+    check_stream_survives_late_renewals(&[CONNECTOR]);
+}
+
+#[test]
+fn stream_survives_a_forced_retirement_while_relays_and_its_client_cannot_renew() {
+    check_stream_survives_late_renewals(&["relay-1", "relay-2", "client-0"]);
+}
+
 /// Starts `client` with the wall clock that `specification` describes to libfaketime.
 fn start_with_fake_clock(client: &Node, specification: &str) -> Process {
     let mut libraries =
