@@ -14,4 +14,4 @@ Status: partly fixed
 
 **Cost.** One status query for each such refusal during an update.
 
-**Still open.** With later changes merged, the first refusal took 6.2 to 7.8 s at 128 kbit/s, in 13 of 13 runs. That stream needs a new circuit to the replica and two attempts at each connector, and each round trip waits about 0.5 s behind the update's smallest window of 8 KiB. That window also fills the script's queue: with one ten times as deep, the refusal took 4.8 s instead of 7.6 s. A smaller window was not tried. That case is an expected failure in tests/known-issues.
+**Still open.** With later changes merged, the first refusal took 6.2 to 7.8 s at 128 kbit/s, in 13 of 13 runs. That stream needs a new circuit to the replica and two attempts at each connector, and each round trip waits about 0.5 s behind the update's smallest window of 8 KiB. That window also fills the script's queue: with one ten times as deep, the refusal took 4.8 s instead of 7.6 s. A smaller window was not tried. Its case in tests/known-issues allows 10 s.

@@ -8,4 +8,4 @@ Found by a model developer, in a rerun of the fault scripts.
 
 **Cause.** Not traced, and no fix was tried.
 
-**Test.** `repeated_pauses.py` of tests/known-issues is an expected failure. It failed 5 of 12 runs.
+**Test.** `repeated_pauses.py` of tests/known-issues requires 3 Mbit/s of downloads that are unfinished after 25 s. In 9 runs on five CPUs, five finished at 38 to 44 Mbit/s and four continued at 16 to 17 Mbit/s. One on an overloaded machine had 5.1 Mbit/s.

@@ -25,6 +25,8 @@ from .scenarios import PACKET_SCENARIOS, SCENARIOS
 
 PLANTED = "planted_faults"
 EXAMPLE_COUNT = 3
+# A scenario uses about half a CPU.
+MIN_JOB_COUNT = 2
 MAX_JOB_COUNT = 10
 RATE_CHECKS = ("unfair_share", "rate_limit", "unused_limit")
 
@@ -85,8 +87,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description="Checks Weir's promises under faults. See docs/promises.md.")
     parser.add_argument("--binary", type=Path, default=Path(__file__).parents[2] / "target/release/weir")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 32), help="default: random")
-    job_count = min(max(len(os.sched_getaffinity(0)) // 2, 1), MAX_JOB_COUNT)
-    parser.add_argument("--jobs", type=int, default=job_count, help="scenarios at once (default: one per two CPUs)")
+    job_count = min(max(len(os.sched_getaffinity(0)) // 2, MIN_JOB_COUNT), MAX_JOB_COUNT)
+    parser.add_argument("--jobs", type=int, default=job_count, help="scenarios at once (default: %(default)s)")
     parser.add_argument("--scenarios", nargs="+", choices=names, default=names, metavar="NAME", help=", ".join(names))
     options = parser.parse_args()
     if not options.binary.is_file():
