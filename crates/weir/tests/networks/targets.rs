@@ -382,6 +382,33 @@ fn new_hosts_entry_moves_a_target_during_a_dns_outage() {
     wait_until("the entry is used", || client.open_stream("echo", ECHO_PORT).is_ok());
 }
 
+/// The lookup that has missed the entry lasts for 150 s, and cannot be interrupted.
+#[test]
+fn hosts_entry_that_returns_is_used_while_dns_is_silent() {
+    require_lab!();
+    let mut deployment = start_deployment(3);
+    let is_queried = Arc::new(Mutex::new(false));
+    let query_flag = is_queried.clone();
+    serve_dns(&deployment.connector, "127.0.0.1", move |name, _| {
+        *query_flag.lock().unwrap() |= name.starts_with(b"\x04dual");
+        None
+    });
+    let settings = "nameserver 127.0.0.1\noptions timeout:30 attempts:5\n";
+    deployment.connector.host.run(|| fs::write("/etc/resolv.conf", settings)).unwrap();
+    add_dual_stack_name(&deployment);
+    set_echo_target(&mut deployment, &format!("dual.example:{ECHO_PORT}"));
+    let client = deployment.start_client("laptop");
+    open_echo_stream(&client);
+    deployment.publish_names(&deployment.connector.host);
+    expire_answers(&deployment);
+    thread::scope(|scope| {
+        scope.spawn(|| drop(client.open_stream("echo", ECHO_PORT)));
+        wait_until("the connector asks DNS", || *is_queried.lock().unwrap());
+        add_dual_stack_name(&deployment);
+        wait_until("the entry is used", || client.open_stream("echo", ECHO_PORT).is_ok());
+    });
+}
+
 #[test]
 fn earlier_search_domain_that_gains_the_name_takes_the_target() {
     require_lab!();
