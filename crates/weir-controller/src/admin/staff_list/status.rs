@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use super::{
     schema::{ColumnOptions, Schema, select_columns},
-    table::{Row, normalize_text},
+    table::{Row, normalize_text, normalize_value},
 };
 
 /// Words that may precede a title, as in `accountEnabled` or `Employment Status`.
@@ -28,7 +28,7 @@ const QUALIFIERS: [&str; 13] = [
 /// Each is a status, and the title of a column in which `true` means active.
 const ACTIVE_WORDS: [&str; 3] = ["active", "enabled", "employed"];
 /// Each is a status, and the title of a column in which `true` means inactive.
-const INACTIVE_WORDS: [&str; 16] = [
+const INACTIVE_WORDS: [&str; 18] = [
     "inactive",
     "disabled",
     "suspended",
@@ -45,6 +45,8 @@ const INACTIVE_WORDS: [&str; 16] = [
     "retired",
     "offboarded",
     "revoked",
+    "disable",
+    "nsaccountlock",
 ];
 /// Further statuses of a person who still works for the company.
 const OTHER_ACTIVE_STATUSES: [&str; 5] = ["fulltime", "parttime", "recovery", "passwordreset", "passwordexpired"];
@@ -152,7 +154,7 @@ impl<'a> StatusColumns<'a> {
 
 impl Format {
     fn is_active(&self, value: &str) -> Option<bool> {
-        let word = normalize_text(value);
+        let word = normalize_value(value);
         match self {
             Self::ActiveValues(values) => Some(values.contains(&value.to_lowercase())),
             Self::Status => parse_status(&word),
@@ -191,7 +193,7 @@ fn find_format(title: &str) -> Option<Format> {
 fn check_unrelated_column(header: &Row, rows: &[&Row], column: usize, has_status_column: bool) -> Result<(), String> {
     let title = normalize_text(header.get(column));
     let has_title_part = |parts: &[&str]| parts.iter().any(|part| title.contains(part));
-    let has_status_values = rows.iter().any(|row| ACTIVE_WORDS.contains(&normalize_text(row.get(column)).as_str()));
+    let has_status_values = rows.iter().any(|row| ACTIVE_WORDS.contains(&normalize_value(row.get(column)).as_str()));
     let may_be_status = has_status_values || has_title_part(&UNKNOWN_STATUS_TITLES);
     let is_inactive_flag = |value: &str, word: &str| match has_title_part(&INACTIVE_WORDS) {
         // `Date left` has dates, and `Days left` has numbers.
@@ -199,7 +201,7 @@ fn check_unrelated_column(header: &Row, rows: &[&Row], column: usize, has_status
         false => has_title_part(&ACTIVE_WORDS) && FALSE_WORDS.contains(&word),
     };
     let may_be_inactive = |row: &&&Row| {
-        let (value, word) = (row.get(column), normalize_text(row.get(column)));
+        let (value, word) = (row.get(column), normalize_value(row.get(column)));
         match parse_status(&word) {
             Some(is_active) => !is_active,
             None => !word.is_empty() && (may_be_status || (!has_status_column && is_inactive_flag(value, &word))),

@@ -78,8 +78,13 @@ impl Source {
     }
 }
 
-/// Reduces a title or a status to its lowercase letters and digits, without a remark such as `[Required]`.
+/// Reduces a title to its lowercase letters and digits, without a remark such as `[Required]`.
 pub(super) fn normalize_text(text: &str) -> String {
     let text = text.split_once('[').filter(|(start, _)| !start.is_empty()).map_or(text, |(start, _)| start);
+    normalize_value(text)
+}
+
+/// Reduces a status to its lowercase letters and digits. A remark stays, since it may reverse the status.
+pub(super) fn normalize_value(text: &str) -> String {
     text.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }

@@ -164,6 +164,8 @@ fn known_status_column_is_honored() {
         ("is_active", "1", "0"),
         ("Left?", "", "yes"),
         ("Revoked", "no", "yes"),
+        ("ACCOUNTDISABLE", "0", "1"),
+        ("nsAccountLock", "FALSE", "TRUE"),
     ] {
         let text = format!("user,groups,{title}\nada,field,{active}\nbo,field,{inactive}\n,,{inactive}\n");
         assert_eq!(read_list(&text, &[]).unwrap(), ["ada: field"], "{title}");
@@ -179,6 +181,7 @@ fn known_status_column_is_honored() {
 fn unknown_status_needs_an_option() {
     for (title, active, inactive, expected) in [
         ("Status", "Active", "Garden leave", "line 3: \"Garden leave\" in column 3 (\"Status\") is not a known status"),
+        ("Status", "Active", "Active [suspended]", "line 3: \"Active [suspended]\" in column 3"),
         ("Enabled", "True", "", "line 3: \"\" in column 3"),
         ("Status", "1", "0", "line 2: \"1\" in column 3"),
         ("Kontostatus", "aktiv", "gesperrt", "line 1: column 3 (\"Kontostatus\") may be a status"),
