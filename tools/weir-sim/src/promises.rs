@@ -397,12 +397,12 @@ impl Simulation {
                 let rtt = self.topology.hosts[self.streams[handle.0].plan.client_host.0].access.rtt;
                 let is_slow = |exposure: &Exposure| {
                     let kind = self.disturbances[exposure.disturbance_index].kind;
-                    rtt > MAX_REBUILD_RTT
-                        || !exposure.had_standby
+                    !exposure.had_standby
                         || matches!(kind, DisturbanceKind::Degradation | DisturbanceKind::ConnectionLoss)
                 };
                 disturbances.any(|(it, _)| it.kind != DisturbanceKind::Drain)
                     || self.has_lacked_relays(|_| true)
+                    || (rtt > MAX_REBUILD_RTT && self.disturbances.iter().any(|it| since <= it.ended_at + AFTEREFFECT))
                     || self.select_exposures(handle, since).any(is_slow)
             }
             Reason::LeaseExpired => {

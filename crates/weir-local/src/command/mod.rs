@@ -139,8 +139,9 @@ impl CommandRun {
             Command::Connect { mut service, port } => {
                 service.port = port.or(service.port);
                 let control = self.locate_or_start_client().await?;
-                connect::copy_standard_streams(&control, &service, self.embedded_client.is_some(), wait_for_hangup())
-                    .await?;
+                let client = self.embedded_client.as_ref();
+                let copy = connect::copy_standard_streams(&control, &service, client.is_some(), wait_for_hangup());
+                copy_until_terminated(copy, client).await?;
                 true
             }
             Command::Status { all, json } => {
@@ -211,23 +212,58 @@ impl CommandRun {
 /// ssh sends SIGHUP as it exits, with its last message possibly unread. The grace lets the stream finish cleanly.
 async fn wait_for_hangup() {
     #[cfg(unix)]
-    if !is_hangup_ignored()
-        && let Ok(mut signals) = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::hangup())
     {
         const HANGUP_GRACE: std::time::Duration = std::time::Duration::from_secs(2);
+        wait_for_signal(libc::SIGHUP).await;
+        tokio::time::sleep(HANGUP_GRACE).await;
+    }
+    #[cfg(not(unix))]
+    std::future::pending().await
+}
+
+/// Lets an embedded client reset its stream before SIGTERM or SIGINT ends the process. The connector would otherwise hold
+/// the service's connection for the lease.
+async fn copy_until_terminated<T>(copy: impl Future<Output = T>, embedded_client: Option<&Client>) -> T {
+    let copy = std::pin::pin!(copy);
+    #[cfg(not(unix))]
+    let _ = embedded_client;
+    #[cfg(unix)]
+    if let Some(client) = embedded_client {
+        let signal = tokio::select! {
+            result = copy => return result,
+            signal = wait_for_signal(libc::SIGTERM) => signal,
+            signal = wait_for_signal(libc::SIGINT) => signal,
+        };
+        client.shutdown().await;
+        // SAFETY: neither call takes a pointer, and the default action of `signal` ends the process.
+        unsafe {
+            libc::signal(signal, libc::SIG_DFL);
+            libc::raise(signal);
+        }
+        std::process::exit(128 + signal);
+    }
+    copy.await
+}
+
+/// Returns `signal` once it has arrived.
+#[cfg(unix)]
+async fn wait_for_signal(signal: libc::c_int) -> libc::c_int {
+    if !is_signal_ignored(signal)
+        && let Ok(mut signals) = tokio::signal::unix::signal(signal.into())
+    {
         signals.recv().await;
-        return tokio::time::sleep(HANGUP_GRACE).await;
+        return signal;
     }
     std::future::pending().await
 }
 
-/// Whether the parent, such as `nohup`, has made this process ignore SIGHUP. A handler would undo that.
+/// Whether the parent, such as `nohup`, has made this process ignore `signal`. A handler would undo that.
 #[cfg(unix)]
-fn is_hangup_ignored() -> bool {
+fn is_signal_ignored(signal: libc::c_int) -> bool {
     // SAFETY: zero is valid for every field, and without a new action the call only writes the current one.
     unsafe {
         let mut action: libc::sigaction = std::mem::zeroed();
-        libc::sigaction(libc::SIGHUP, std::ptr::null(), &raw mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
+        libc::sigaction(signal, std::ptr::null(), &raw mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
     }
 }
 

@@ -70,7 +70,7 @@ enum Presence {
     Attached,
     /// No relay has it, and none has seen it leave.
     Unknown,
-    /// No relay has it. The fields describe the last link that one has lost.
+    /// No relay has it. `lost_at` is of its last link, and `is_closed` holds for all.
     Lost { lost_at: Instant, is_closed: bool },
     /// Another process has its name.
     Restarted,
@@ -122,10 +122,10 @@ impl StatusView<'_> {
             Some((time - Duration::from_millis(loss.age_ms.into()), loss.is_closed))
         });
         // A relay remembers a loss although the connector has worked since, through others.
-        match losses.max().filter(|&(lost_at, _)| lost_at + DATING_ERROR >= signed_at.max(answered_at)) {
-            Some((lost_at, is_closed)) => Presence::Lost { lost_at, is_closed },
-            None => Presence::Unknown,
-        }
+        let losses: Vec<_> =
+            losses.filter(|&(lost_at, _)| lost_at + DATING_ERROR >= signed_at.max(answered_at)).collect();
+        let is_closed = losses.iter().all(|&(_, is_closed)| is_closed);
+        losses.into_iter().max().map_or(Presence::Unknown, |(lost_at, _)| Presence::Lost { lost_at, is_closed })
     }
 }
 
@@ -161,7 +161,7 @@ impl Client {
             }
             let replicas = self.directory.mesh().get_connectors(&state.route.site);
             let has_replica = |signed_since| replicas.iter().any(|replica| view.is_attached(replica, signed_since));
-            let is_replica_only = matches!(watch.presence, Presence::Lost { .. }) && has_replica(Instant::ZERO);
+            let is_replica_only = watch.is_connector_absent() && has_replica(Instant::ZERO);
             watch.is_replica_confirmed = has_replica(outage.failed_at);
             let since = watch.replica_only_since.filter(|_| now - watch.answered_at < MAX_ANSWER_GAP);
             let first_time = if session.is_parked() { now } else { outage.failed_at };

@@ -4,13 +4,15 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::{RngExt, rngs::StdRng};
-use weir_directory::{ConnectorStatus, Directory, DirectoryError, Name, Scope, SignedStatus, Status, StatusBody};
+use weir_directory::{
+    AdmissionError, ConnectorStatus, Directory, DirectoryError, Name, Scope, SignedStatus, Status, StatusBody,
+};
 
 use super::{Connector, ConnectorShared, LinkCircuitKey};
 use crate::{
     Instant,
     endpoint::{
-        reset_rule::{ShortageReport, find_relay_shortage},
+        reset_rule::{Observations, ShortageReport, find_relay_shortage},
         timeouts::UNKNOWN_RTT,
     },
     gossip::{MAX_GOSSIP_SIZE, STATUS_REFRESH_INTERVAL},
@@ -49,6 +51,8 @@ struct RelayState {
     shortage: Option<ShortageReport>,
     /// The relay has closed its last link only because this connector's credential was outdated.
     needs_renewal: bool,
+    /// The relay has closed its last link because this connector is revoked.
+    has_revoked: bool,
     is_draining: bool,
     /// Spreads the connectors of a region over its relays.
     random_cost: Duration,
@@ -128,10 +132,18 @@ impl Attachments {
             .for_each(|relay| relay.backoff = Backoff::default());
     }
 
-    pub fn find_relay_shortage(&self, now: Instant) -> Option<Instant> {
+    /// Returns what the relays have said that concerns every session.
+    pub fn collect_observations(&self, now: Instant) -> Observations {
+        // One relay with a wrong directory must not end anything. Every network has this many.
+        let is_revoked = self.relays.values().filter(|relay| relay.has_revoked).count() >= PATH_RELAY_COUNT
+            && !self.relays.values().any(RelayState::has_usable_link);
         let heard = self.relays.iter().filter(|(_, it)| it.has_usable_link() && now - it.answered_at <= MAX_ANSWER_AGE);
         let names: Vec<_> = heard.clone().map(|(name, _)| name).collect();
-        find_relay_shortage(&names, heard.map(|(_, relay)| relay.shortage.as_ref()))
+        Observations {
+            end_reason: is_revoked.then_some(Reason::Refused(AdmissionError::Revoked)),
+            relay_shortage_since: find_relay_shortage(&names, heard.map(|(_, relay)| relay.shortage.as_ref())),
+            ..Observations::default()
+        }
     }
 
     /// Returns whether a link must be dialed or closed.
@@ -201,6 +213,7 @@ impl Attachments {
                 answered_at: Instant::ZERO,
                 shortage: None,
                 needs_renewal: false,
+                has_revoked: false,
                 is_draining: false,
                 random_cost: Duration::from_micros(rng.random_range(0..1000)),
                 sent_sequence: 0,
@@ -314,6 +327,7 @@ impl Connector {
         if relay.links.iter().all(Option::is_none) {
             (relay.links, relay.is_draining, relay.shortage) = (vec![None], false, None);
         }
+        relay.has_revoked = reason == CloseReason::Refused(AdmissionError::Revoked);
         relay.needs_renewal =
             matches!(reason, CloseReason::Refused(error) if Reason::Refused(error).is_outdated_credential());
         match reason {

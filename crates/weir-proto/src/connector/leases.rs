@@ -1,19 +1,24 @@
 //! Decides the leases of a connector's streams, and holds, parks and ends their sessions.
 
+use std::collections::BTreeMap;
+
 use weir_directory::Name;
 
 use super::{Connector, ConnectorSession, parking::ParkedSession};
 use crate::{
     Instant,
-    endpoint::{reset_rule::Observations, timeouts::RECONNECT_TIMEOUT},
+    endpoint::{Session, timeouts::RECONNECT_TIMEOUT},
     wire::{EndedSession, Lease, Reason},
 };
 
 impl Connector {
-    /// Lets every session decide again when the relays start to report that too few of them work.
-    pub(super) fn observe_relay_shortage(&mut self, now: Instant) {
-        let since = self.shared.attachments.lock().find_relay_shortage(now);
-        if std::mem::replace(&mut *self.shared.relay_shortage_since.lock(), since).is_none() && since.is_some() {
+    /// Lets every session decide again when the relays start to report a reason for a reset.
+    pub(super) fn update_observations(&mut self, now: Instant) {
+        let current = self.shared.attachments.lock().collect_observations(now);
+        let previous = std::mem::replace(&mut *self.shared.observations.lock(), current);
+        if (current.end_reason.is_some() && previous.end_reason.is_none())
+            || (current.relay_shortage_since.is_some() && previous.relay_shortage_since.is_none())
+        {
             self.use_all_sessions(|session| session.review_at = now);
         }
     }
@@ -62,11 +67,9 @@ impl ConnectorSession {
         let Some(session) = self.engine.sessions.get(self.key) else { return };
         let Some(outage) = session.outage() else { return self.review_unused_session(now) };
         let is_superseded = self.superseded_at.is_some_and(|time| outage.answered_at < time);
-        let observations = Observations {
-            end_reason: end_reason.or(is_superseded.then_some(Reason::ClientRestarted)),
-            relay_shortage_since: *self.shared.relay_shortage_since.lock(),
-            ..Observations::default()
-        };
+        let mut observations = *self.shared.observations.lock();
+        observations.end_reason =
+            observations.end_reason.or(end_reason).or(is_superseded.then_some(Reason::ClientRestarted));
         match self.engine.review_outage(now, self.key, &observations) {
             Ok(review_at) => self.review_at = review_at,
             Err(reason) => self.end_session(now, reason),
@@ -94,19 +97,18 @@ impl ConnectorSession {
             return;
         }
         let mut parking = self.shared.parking.lock();
-        // A session that is missing there is being evicted.
-        let is_evicted = previous.is_some_and(|(key, _)| parking.remove(key).is_none());
+        let is_evicted = previous.is_some_and(|(key, _)| parking.remove(key));
         let Some((key, session)) = parked.filter(|_| !is_evicted) else { return };
         let streams = session.streams.values().map(|&key| &self.engine.streams[key]).filter(|it| it.is_live());
-        let mut services: Vec<_> = streams.map(|stream| stream.service.clone()).collect();
-        services.sort_unstable();
-        services.dedup();
+        let mut services = BTreeMap::<_, usize>::new();
+        streams.for_each(|stream| *services.entry(stream.service.clone()).or_default() += 1);
+        let services = services.into_iter().collect();
         let (address, identity) = (self.address.clone(), self.signed_credential.credential.name.clone());
         let reserved_bytes = self.engine.count_reserved_bytes(self.key);
         parking.insert(key, ParkedSession { address, identity, services, stream_count, reserved_bytes });
     }
 
-    fn count_live_streams(&self, session: &crate::endpoint::Session) -> usize {
+    fn count_live_streams(&self, session: &Session) -> usize {
         session.streams.values().filter(|&&key| self.engine.streams[key].is_live()).count()
     }
 

@@ -251,7 +251,7 @@ impl Connector {
     fn maintain_shared_state(&mut self, now: Instant) {
         let directory = self.shared.get_directory();
         self.shared.synchronization.lock().update(now, directory.as_deref());
-        self.observe_relay_shortage(now);
+        self.update_observations(now);
         self.expire_unjoined_circuits(now);
     }
 

@@ -34,8 +34,8 @@ pub struct ParkingStatistics {
 pub(super) struct ParkedSession {
     pub address: Arc<SessionAddress>,
     pub identity: Name,
-    /// Those of its streams, each once.
-    pub services: Vec<Name>,
+    /// Each with its number of streams.
+    pub services: Vec<(Name, usize)>,
     pub stream_count: usize,
     pub reserved_bytes: usize,
 }
@@ -52,6 +52,8 @@ pub(super) struct Parking {
     /// The streams, live and parked, for which the process has descriptors to spare.
     stream_capacity: usize,
     sessions: BTreeMap<ParkingKey, ParkedSession>,
+    /// Their workers have yet to end them, and what they hold counts as free.
+    evicted: BTreeMap<ParkingKey, ParkedSession>,
     by_identity: BTreeMap<Name, IdentityUsage>,
     by_service: BTreeMap<Name, BTreeSet<ParkingKey>>,
     /// At most `2 * IDENTITY_SHARE_DIVISOR` identities exceed their share.
@@ -61,10 +63,10 @@ pub(super) struct Parking {
 
 impl Parking {
     pub fn new(budget: Budget, descriptor_limit: usize) -> Self {
-        let (sessions, by_identity, by_service, large_identities, statistics) = Default::default();
+        let (sessions, evicted, by_identity, by_service, large_identities, statistics) = Default::default();
         // Links, probes and the streams whose eviction is under way have the rest.
         let stream_capacity = descriptor_limit / 4 * 3 - (descriptor_limit / 4).min(128);
-        Self { budget, stream_capacity, sessions, by_identity, by_service, large_identities, statistics }
+        Self { budget, stream_capacity, sessions, evicted, by_identity, by_service, large_identities, statistics }
     }
 
     pub fn statistics(&self) -> ParkingStatistics {
@@ -76,7 +78,7 @@ impl Parking {
         usage.keys.insert(key);
         usage.stream_count += session.stream_count;
         usage.reserved_bytes += session.reserved_bytes;
-        session.services.iter().for_each(|name| _ = self.by_service.entry(name.clone()).or_default().insert(key));
+        session.services.iter().for_each(|(name, _)| _ = self.by_service.entry(name.clone()).or_default().insert(key));
         self.statistics.session_count += 1;
         self.statistics.stream_count += session.stream_count;
         self.statistics.reserved_bytes += session.reserved_bytes;
@@ -85,13 +87,19 @@ impl Parking {
         while self.statistics.reserved_bytes > self.budget.limit() / 8 * 7 && self.evict_oldest() {}
     }
 
-    pub fn remove(&mut self, key: ParkingKey) -> Option<ParkedSession> {
+    /// Returns whether the session was being evicted.
+    pub fn remove(&mut self, key: ParkingKey) -> bool {
+        self.take_session(key);
+        self.evicted.remove(&key).is_some()
+    }
+
+    fn take_session(&mut self, key: ParkingKey) -> Option<ParkedSession> {
         let session = self.sessions.remove(&key)?;
         let usage = self.by_identity.get_mut(&session.identity).expect("`insert` has listed the session");
         usage.keys.remove(&key);
         usage.stream_count -= session.stream_count;
         usage.reserved_bytes -= session.reserved_bytes;
-        session.services.iter().for_each(|name| _ = self.by_service.get_mut(name).map(|keys| keys.remove(&key)));
+        session.services.iter().for_each(|(name, _)| _ = self.by_service.get_mut(name).map(|keys| keys.remove(&key)));
         self.statistics.session_count -= 1;
         self.statistics.stream_count -= session.stream_count;
         self.statistics.reserved_bytes -= session.reserved_bytes;
@@ -115,7 +123,9 @@ impl Parking {
 
     /// Keeps memory and descriptors ready for further streams. `stream_count` includes the parked ones.
     pub fn make_room(&mut self, stream_count: usize) {
-        let (available, limit) = (self.budget.available(), self.budget.limit());
+        let stream_count = stream_count.saturating_sub(self.count_evicted(|session| session.stream_count));
+        let available = self.budget.available() + self.count_evicted(|session| session.reserved_bytes);
+        let limit = self.budget.limit();
         let (parked_bytes, parked_count) = (self.statistics.reserved_bytes, self.statistics.stream_count);
         // Few parked sessions are not what has filled the budget, so they stay until an admission is about to fail.
         let headroom = if parked_bytes > limit / 4 { limit / 8 } else { limit / 32 };
@@ -126,15 +136,24 @@ impl Parking {
         {}
     }
 
-    /// Evicts the oldest session that has a stream to `service`. Returns whether there was one.
-    pub fn evict_from_service(&mut self, service: &Name) -> bool {
-        self.evict_session(self.by_service.get(service).and_then(|keys| keys.first().copied()))
+    fn count_evicted(&self, measure: impl Fn(&ParkedSession) -> usize) -> usize {
+        self.evicted.values().map(measure).sum()
     }
 
-    /// Evicts the oldest session of `identity` that has a stream. Returns whether there was one.
-    pub fn evict_from_identity(&mut self, identity: &Name) -> bool {
+    /// Makes room for a stream to `service`, which has `excess_count` streams beyond its limit. Returns whether it could.
+    pub fn evict_from_service(&mut self, service: &Name, excess_count: usize) -> bool {
+        let count_streams =
+            |it: &ParkedSession| it.services.iter().find(|(name, _)| name == service).map_or(0, |it| it.1);
+        self.count_evicted(count_streams) > excess_count
+            || self.evict_session(self.by_service.get(service).and_then(|keys| keys.first().copied()))
+    }
+
+    /// Like [`Self::evict_from_service`], for the limit of `identity`.
+    pub fn evict_from_identity(&mut self, identity: &Name, excess_count: usize) -> bool {
         let mut keys = self.by_identity.get(identity).into_iter().flat_map(|usage| &usage.keys);
-        self.evict_session(keys.find(|key| self.sessions[key].stream_count > 0).copied())
+        let oldest = keys.find(|key| self.sessions[key].stream_count > 0).copied();
+        self.count_evicted(|it| if it.identity == *identity { it.stream_count } else { 0 }) > excess_count
+            || self.evict_session(oldest)
     }
 
     fn evict_oldest(&mut self) -> bool {
@@ -144,9 +163,10 @@ impl Parking {
 
     /// The caller may hold another session's lock, so this one's worker ends it.
     fn evict_session(&mut self, key: Option<ParkingKey>) -> bool {
-        let Some(ParkedSession { address, .. }) = key.and_then(|key| self.remove(key)) else { return false };
+        let Some((key, session)) = key.and_then(|key| Some((key, self.take_session(key)?))) else { return false };
         self.statistics.evicted_session_count += 1;
-        address.get_inbox().post_message(Message::Evict(address.session.clone()));
+        session.address.get_inbox().post_message(Message::Evict(session.address.session.clone()));
+        self.evicted.insert(key, session);
         true
     }
 }

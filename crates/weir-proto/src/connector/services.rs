@@ -168,10 +168,13 @@ impl ConnectorSession {
             return Err(Reason::AuditLogBlocked);
         } else if has_replica && is_unresponsive {
             return Err(Reason::ServiceUnhealthy);
-        } else if state.stream_count >= limits.max_streams && !parking.evict_from_service(service) {
+        } else if let Some(excess_count) = state.stream_count.checked_sub(limits.max_streams)
+            && !parking.evict_from_service(service, excess_count)
+        {
             return Err(Reason::ServiceLimit);
-        } else if account.count_streams() >= self.shared.config.max_streams_per_identity
-            && !parking.evict_from_identity(identity)
+        } else if let Some(excess_count) =
+            account.count_streams().checked_sub(self.shared.config.max_streams_per_identity)
+            && !parking.evict_from_identity(identity, excess_count)
         {
             return Err(Reason::IdentityLimit);
         }

@@ -29,7 +29,7 @@ use crate::{
     Instant,
     allowance::AllowanceSource,
     budget::Budget,
-    endpoint::MemoryAccount,
+    endpoint::{MemoryAccount, reset_rule::Observations},
     gossip::Synchronization,
     handshake::StaticKey,
     wire::{Reason, Teardown},
@@ -56,8 +56,8 @@ pub struct ConnectorShared {
     pub(super) attachments: Mutex<Attachments>,
     pub(super) services: Mutex<Services>,
     pub(super) parking: Mutex<Parking>,
-    /// Since when the relays have reported that fewer than three of them work.
-    pub(super) relay_shortage_since: Mutex<Option<Instant>>,
+    /// Those that concern every session.
+    pub(super) observations: Mutex<Observations>,
     /// Tells this process from others of the same connector.
     pub(super) process: u64,
     pub(super) unjoined_circuits: Mutex<UnjoinedCircuits>,
@@ -127,7 +127,7 @@ impl ConnectorShared {
             registry: Mutex::default(),
             attachments: Mutex::default(),
             services: Mutex::new(Services::new(std::mem::take(&mut config.services))),
-            relay_shortage_since: Mutex::default(),
+            observations: Mutex::default(),
             process: now.as_micros(),
             unjoined_circuits: Mutex::default(),
             synchronization: Mutex::new(Synchronization::new(now, None)),

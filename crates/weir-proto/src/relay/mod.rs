@@ -151,6 +151,8 @@ pub struct Relay {
     peer_search: PeerSearch,
     publication: Publication,
     witness: Witness,
+    /// The last time at which three relays, this one included, are known to have worked.
+    path_seen_at: Instant,
     statistics: RelayStatistics,
     is_draining: bool,
     /// The last sweep found that circuits should move to other relays.
@@ -181,6 +183,7 @@ impl Relay {
             handshakes: HandshakeQueue::new(HANDSHAKE_COST),
             peer_search: PeerSearch::default(),
             publication: Publication::default(),
+            path_seen_at: Instant::ZERO,
             witness: Witness::Uninformed { since: Instant::ZERO },
             statistics: RelayStatistics::default(),
             is_draining: false,

@@ -68,6 +68,8 @@ pub(super) struct Neighbor {
     pub link: Option<LinkId>,
     /// The last link or dial failed. Until one succeeds, extensions fail at once instead of waiting for a timeout.
     pub is_down: bool,
+    /// When it went down, if it did so by silence, as it would behind a partition.
+    pub silent_since: Option<Instant>,
     /// How its last admitted link ended, until it has another.
     pub loss: Option<LinkLoss>,
     backoff: Backoff,
@@ -374,14 +376,17 @@ impl Relay {
             self.infrastructure_links.iter().copied().find(|&id| self.links.get(id).is_some_and(is_alternative));
         if neighbor.link.is_some() {
             // Nothing is dialed while there is a link, so no later event would clear this.
-            (neighbor.is_down, neighbor.loss) = (false, None);
+            (neighbor.is_down, neighbor.silent_since, neighbor.loss) = (false, None, None);
         } else if reason != CloseReason::Idle {
-            neighbor.is_down = true;
+            let waited = if closed.is_connected() { closed.get_ping_age(now) } else { now - closed.created_at() };
+            let is_silent = reason == CloseReason::Silent || waited >= MIN_SILENT_PING_AGE;
+            if !std::mem::replace(&mut neighbor.is_down, true) {
+                neighbor.silent_since = is_silent.then_some(now);
+            }
             if closed.is_welcomed() {
                 let failed_at = now - closed.create_teardown(now, Reason::RelayLinkLost, reason).silence();
-                let is_closed = is_remote
-                    && matches!(reason, CloseReason::ConnectionLost | CloseReason::Shutdown)
-                    && closed.get_ping_age(now) < MIN_SILENT_PING_AGE;
+                let is_closed =
+                    is_remote && !is_silent && matches!(reason, CloseReason::ConnectionLost | CloseReason::Shutdown);
                 neighbor.loss = Some(LinkLoss { failed_at, is_closed });
             }
             if was_silent {

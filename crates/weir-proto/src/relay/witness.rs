@@ -2,6 +2,7 @@
 //!
 //! A relay that has just started, was paused or was cut off finds few others too, although they may all be about to
 //! return. So it reports only a fall that it has witnessed: it has seen three relays work, and has heard a peer ever since.
+//! Three or more that go silent together may be working behind a partition, so it does not report those either.
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use weir_directory::{Directory, Name, Role};
 use super::Relay;
 use crate::{
     Instant,
-    link::SERVER_HEARTBEAT,
+    link::{Link, SERVER_HEARTBEAT},
     time::to_u32,
     wire::{PATH_RELAY_COUNT, RelayShortage},
 };
@@ -63,13 +64,16 @@ impl Relay {
     /// Runs on every tick.
     pub(super) fn observe_relays(&mut self, now: Instant) {
         let Some(directory) = self.directory.clone() else { return };
-        let links = self.infrastructure_links.iter().filter_map(|&id| self.links.get(id)).filter(|it| it.is_welcomed());
-        let heard_at = links.map(|link| link.last_received_at()).max().unwrap_or_default();
+        self.path_seen_at = self.path_seen_at.max(self.get_path_answer_time());
+        let relays = directory.enrolled_relays().filter_map(|(name, _)| self.neighbors.get(name));
+        let silent_count = relays.filter(|neighbor| neighbor.silent_since > Some(self.path_seen_at)).count();
         self.witness = match self.witness {
-            Witness::Observing { checked_at } if now - checked_at.min(heard_at) > MAX_OBSERVATION_GAP => {
+            Witness::Observing { checked_at }
+                if now - checked_at > MAX_OBSERVATION_GAP || self.is_isolated(now, silent_count) =>
+            {
                 Witness::Uninformed { since: now }
             }
-            Witness::Uninformed { since } if self.count_answering_relays(since) + 1 < PATH_RELAY_COUNT => self.witness,
+            Witness::Uninformed { since } if self.path_seen_at <= since => self.witness,
             _ => Witness::Observing { checked_at: now },
         };
         let working_relays: Vec<_> =
@@ -78,7 +82,9 @@ impl Relay {
             self.watch_relays(now, &working_relays);
         }
         let mut shortage = self.shared.shortage.lock();
-        let is_short = working_relays.len() < PATH_RELAY_COUNT && matches!(self.witness, Witness::Observing { .. });
+        let is_short = working_relays.len() < PATH_RELAY_COUNT
+            && silent_count < PATH_RELAY_COUNT
+            && matches!(self.witness, Witness::Observing { .. });
         *shortage = is_short.then(|| {
             let relays = directory.enrolled_relays().filter_map(|(name, _)| self.neighbors.get(name));
             let last_loss_at = relays.filter_map(|neighbor| neighbor.loss).map(|loss| loss.failed_at).max();
@@ -94,10 +100,21 @@ impl Relay {
         });
     }
 
-    /// Counts the other relays that have answered a ping that was sent from `since` on.
-    fn count_answering_relays(&self, since: Instant) -> usize {
+    /// Returns the latest time from which on two other relays have each answered a ping.
+    fn get_path_answer_time(&self) -> Instant {
         let links = self.neighbors.values().filter_map(|neighbor| self.links.get(neighbor.link?));
-        links.filter(|link| link.peer().role == Role::Relay && link.get_answered_ping_time() >= Some(since)).count()
+        let relay_links = links.filter(|link| link.peer().role == Role::Relay);
+        let mut times: Vec<_> = relay_links.filter_map(|link| link.get_answered_ping_time()).collect();
+        times.sort_unstable();
+        times.into_iter().nth_back(PATH_RELAY_COUNT - 2).unwrap_or_default()
+    }
+
+    /// Whether no relay or connector answers. Links that are idle, or that their peers have closed, do not show that.
+    fn is_isolated(&self, now: Instant, silent_count: usize) -> bool {
+        let links = self.infrastructure_links.iter().filter_map(|&id| self.links.get(id)).filter(|it| it.is_welcomed());
+        let is_unanswered =
+            |link: &Link<_>| now - link.last_received_at() > MAX_OBSERVATION_GAP && !link.get_ping_age(now).is_zero();
+        (silent_count > 0 || links.clone().next().is_some()) && links.clone().all(is_unanswered)
     }
 
     /// Keeps a link with a short heartbeat to each of `relays`, so that its failure is known in time.

@@ -243,8 +243,9 @@ fn get_first_handle(simulation: &Simulation) -> StreamHandle {
 
 #[test]
 fn both_ends_are_reset_within_5_seconds_when_several_relays_fail_and_leave_two() -> TestResult {
-    for (seed, relay_count) in (0..12).zip([4, 5].into_iter().cycle()) {
-        for create_fault in [cut, Fault::Pause, Fault::Crash] {
+    for (seed, relay_count) in (0..12).zip([4, 6, 4, 12].into_iter().cycle()) {
+        // Three silent relays may be working behind a partition.
+        for create_fault in [Fault::Crash, cut, Fault::Pause].into_iter().take(if relay_count == 4 { 3 } else { 1 }) {
             let (mut simulation, client) = start_workload(create_topology(relay_count), create_access_link(), seed)?;
             let [entry, _, last, connector] = simulation.get_path(get_first_handle(&simulation)).unwrap();
             let mut relays = simulation.topology().select_hosts(Role::Relay);
@@ -413,5 +414,66 @@ fn a_replica_on_other_relays_counts_after_about_30_seconds_too() -> TestResult {
         simulation.run_for(seconds(36))?;
         assert_eq!(list_outcomes(&simulation, client), create_resets(Reason::ConnectorSilent), "seed {seed}");
     }
+    Ok(())
+}
+
+#[test]
+fn streams_survive_a_partition_that_leaves_an_endpoint_one_or_two_relays() -> TestResult {
+    for (seed, role) in (0..8).flat_map(|seed| [(seed, Role::Client), (seed, Role::Connector)]) {
+        let (mut simulation, client) =
+            start_workload(create_topology(5 + seed as usize / 2), create_access_link(), seed)?;
+        let [entry, middle, last, connector] = simulation.get_path(get_first_handle(&simulation)).unwrap();
+        let mut group = if role == Role::Client { vec![client, entry, middle] } else { vec![connector, last, middle] };
+        group.truncate(2 + seed as usize % 2);
+        let hosts = [simulation.topology().select_hosts(Role::Relay), vec![client, connector]].concat();
+        for (&inner, &outer) in
+            hosts.iter().filter(|it| !group.contains(it)).flat_map(|it| group.iter().map(move |host| (host, it)))
+        {
+            simulation.inject_fault(Fault::CutPair(inner, outer))?;
+            simulation.inject_fault(Fault::CutPair(outer, inner))?;
+        }
+        simulation.run_for(seconds(25))?;
+        inject_faults(&mut simulation, &hosts, Fault::Recover)?;
+        simulation.run_until_closed(seconds(45))?;
+        assert!(simulation.streams().iter().all(|stream| stream.is_complete()), "seed {seed}, {role}");
+    }
+    Ok(())
+}
+
+#[test]
+fn streams_survive_a_silent_site_of_which_one_link_is_closed() -> TestResult {
+    let (mut simulation, _) = start_workload(create_topology(6), create_access_link(), 1)?;
+    let [.., last, connector] = simulation.get_path(get_first_handle(&simulation)).unwrap();
+    simulation.inject_fault(cut(connector))?;
+    simulation.run_for(millis(300))?;
+    simulation.find_connections(last, connector).into_iter().for_each(|(socket, _)| simulation.reset_socket(socket));
+    simulation.schedule_fault(seconds(20), Fault::Recover(connector));
+    simulation.run_until_closed(seconds(45))?;
+    assert!(simulation.streams().iter().all(|stream| stream.is_complete()));
+    Ok(())
+}
+
+#[test]
+fn a_connector_that_no_relay_has_seen_leave_counts_as_silent_beside_a_replica() -> TestResult {
+    let mut topology = create_topology(6);
+    topology.add_connector(0, 0);
+    let (mut simulation, client) = start_workload(topology, create_access_link(), 1)?;
+    let connector = simulation.get_path(get_first_handle(&simulation)).unwrap()[3];
+    let relays = simulation.topology().select_hosts(Role::Relay);
+    inject_faults(&mut simulation, &[&relays[..], &[connector]].concat(), Fault::Crash)?;
+    simulation.run_for(seconds(10))?;
+    inject_faults(&mut simulation, &relays, Fault::Recover)?;
+    simulation.run_for(seconds(40))?;
+    assert_eq!(list_outcomes(&simulation, client), create_resets(Reason::ConnectorSilent));
+    Ok(())
+}
+
+#[test]
+fn a_revoked_connector_resets_its_services_within_5_seconds() -> TestResult {
+    let (mut simulation, _) = start_workload(create_topology(6), create_access_link(), 1)?;
+    let connector = simulation.topology().select_hosts(Role::Connector)[0];
+    simulation.inject_fault(Fault::Revoke(connector))?;
+    simulation.run_for(seconds(5))?;
+    assert_eq!(list_outcomes(&simulation, connector), create_resets(Reason::Refused(AdmissionError::Revoked)));
     Ok(())
 }

@@ -195,3 +195,30 @@ fn a_thousand_parked_sessions_return_at_once() -> TestResult {
 fn a_hundred_thousand_parked_sessions_return_at_once() -> TestResult {
     park_and_resume(1000, seconds(30))
 }
+
+#[test]
+fn a_burst_of_opens_evicts_no_more_sessions_than_it_needs() -> TestResult {
+    for is_service_limited in [false, true] {
+        let mut topology = create_network(6);
+        let limits = ServiceLimits { max_streams: 60, ..ServiceLimits::default() };
+        if is_service_limited {
+            topology.connector_config.services.insert(get_service_name(0), limits);
+        } else {
+            topology.connector_config.descriptor_limit = 120;
+        }
+        let (mut simulation, clients) = start_network(topology)?;
+        let add_streams = |simulation: &mut Simulation, client, count| {
+            (0..count).for_each(|_| _ = simulation.add_stream(StreamPlan::keystrokes(client, 0, seconds(60), 2)));
+            simulation.run_for(seconds(2))
+        };
+        for &client in &clients[..5] {
+            add_streams(&mut simulation, client, 12)?;
+            simulation.inject_fault(Fault::Crash(client))?;
+        }
+        simulation.run_for(seconds(6))?;
+        add_streams(&mut simulation, clients[5], 20)?;
+        assert_eq!(get_statistics(&simulation).evicted_session_count, 2, "is_service_limited = {is_service_limited}");
+        assert!(simulation.streams()[60..].iter().all(|stream| stream.service.is_some() && !stream.is_closed()));
+    }
+    Ok(())
+}
