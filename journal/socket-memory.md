@@ -36,4 +36,18 @@ Runs alternated. The links have 300 Mbit/s.
 The run at 6 Mbit/s is not explained. An earlier series had one at 34 with the limit and one at 29 without. At 512 MiB the allowance is
 over 100 MB, and these paths hold under 8 MB.
 
+**On a quiet machine** of 32 cores, de75b2e and a449dfe alternated three times, with the `quick` profile and the cases side by side on
+separate CPUs. a449dfe also has the leases and protocol 3. Its third run waited 37 s for the host's CPUs, and no other more than 3 s.
+
+| Case | de75b2e | a449dfe |
+|---|---|---|
+| `long-link`, one stream at 100 ms, Mbit/s | 388, 388, 383 | 386, 393, 374 |
+| The same at 250 ms | 146, 123, 146 | 153, 138, 139 |
+| `throughput`, 16 downloads, Gbit per relay CPU second | 7.0, 7.3, 6.5 | 7.6, 7.4, 5.9 |
+| One upload, likewise | 7.5, 7.8, 6.3 | 7.2, 7.1, 5.5 |
+| `access-link`, hotel, added p99 beside the same client's downloads, ms | 8.4, 8.8, 10.1 | 8.9, 9.6, 15.4 |
+| Beside other clients' downloads | 38, 47, 17 | 19, 18, 23 |
+
+Only the upload may have become dearer, by about 6%.
+
 **Cost.** A relay whose pool is below four times a client's bandwidth-delay product now slows that client, where it used to exceed its limit.
