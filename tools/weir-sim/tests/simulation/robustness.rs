@@ -166,6 +166,8 @@ fn random_messages_from_a_path_do_not_panic_the_client() {
         }
         (0..40).for_each(|_| path.run_client(seconds(1)));
         (0..30).for_each(|_| path.run_client(seconds(30)));
+        // Each long step counts as a sleep, which restarts the timeout of an open that the end of the lease has withdrawn.
+        (0..40).for_each(|_| path.run_client(seconds(1)));
         assert_eq!((path.client.engine().stream_count(), path.client.engine().budget().reserved()), (0, 0));
     }
     assert!(accepted_count > 200, "only {accepted_count} cells got past the first checks");

@@ -88,6 +88,10 @@ impl Session {
                 let sender = &mut self.channels[INTERACTIVE].sender;
                 sender.push_signal(&Signal::End { stream, outcome: Outcome::Refused(reason), confirmed: 0 });
                 self.urgent_end = sender.end();
+                // The connector holds a connection to the service until this arrives.
+                if reason == Reason::OpenWithdrawn {
+                    self.last_end_offset = sender.end();
+                }
             }
             self.deferred.refusals[0].0.start += 1;
             self.deferred.refusals.pop_front_if(|(range, _)| range.is_empty());
