@@ -10,7 +10,7 @@ segments of 4 KiB, which take 1.7 s each.
 **Fix.** A path that cannot deliver the minimum window within its target delay gets segments of 1 KiB. 4 of 200 seeds still fail: 124, 148, 153 and 187, at up to 6.8 s.
 In the two that were traced, a second subflow's queue kept the link busy for seconds. Removing that needs a way to recall cells from relays, which was not tried.
 
-**Test.** `failure::narrowband::few_streams_wait_5_s_for_data_and_none_waits_12_s` bounds the failures among 200 seeds. With the random values since [failover-57](failover-57.md), about ten fail, at up to 9.8 s.
+**Test.** `failure::narrowband::few_streams_wait_5_s_for_data_and_none_waits_11_s` bounds the failures among 200 seeds, and `known_issues::no_stream_waits_5_s_for_data` beside it is an expected failure. With the random values since [failover-57](failover-57.md), about ten fail, at up to 9.8 s.
 
 **Cost.** About 5% more bytes on such paths, by calculation.
 

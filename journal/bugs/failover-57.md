@@ -4,17 +4,19 @@ Status: partly fixed
 
 A model found it together with failover-56. The simulator had a setting, `client_rng_offset`, that skipped one random value so that recorded seeds replayed. With other values some tests failed, so they passed only by the choice of their seeds.
 
-**Fix.** The setting is deleted. Each test that then failed now runs many seeds and asserts today's result:
+**Fix.** The setting is deleted. That showed the rest of [interface-38](interface-38.md), which is now fixed, and four rare failures that de75b2e has too. Their tests now run many seeds:
 
-| Test | Result | Bug | Assertion |
+| Case | de75b2e | da7ebab | Limit in the test |
 |---|---|---|---|
-| `failure::narrowband` | In four builds, 4, 7, 15 and 14 of 200 seeds wait 5 s or more, and at most 9.8 s | [failover-33](failover-33.md) | At most 21 of 200, and none waits 12 s |
-| `streams_on_a_busy_narrowband_link_resume_within_5_seconds` | 33 of 1,200 runs are late, and 0 to 7 of each 100 | [failover-33](failover-33.md) | At most 10 of 100 |
-| `a_session_that_is_removed_at_the_circuit_limit_has_delivered_its_last_signals` | 3 of 24 seeds log a complete stream as reset | [interface-38](interface-38.md) | At most 4 of 12 |
-| `keystrokes_pass_the_small_writes_that_queued_during_an_outage` | Its one seed passed, but 10 of 12 fail | [failover-123](failover-123.md) | The exact seeds |
-| `a_policer_is_found_and_rarely_exceeded` | 2 of 96 links drop over 4% of their packets, and at most 4.7% | This one | At most 1 of 12, and none drops 5.5% |
-| `links_that_share_a_fifo_keep_it_short_and_none_starves` | 1 of 180 links adds 399 ms at p99, and an earlier one added 157 ms | This one | At most 1 of 12 adds 120 ms, and none 500 ms |
+| A wait of 5 s after a crash at 128 kbit/s ([failover-33](failover-33.md)) | 49 of 1,000 runs, at most 10.6 s | 64 of 1,000, at most 13.8 s | 17 of 200, and none waits 11 s |
+| The same after a pause or a cut, with two sessions | 30 of 1,000 | 33 of 1,000 | 8 of 100 |
+| Links that share a connector's queue add 120 ms at p99 | 3 of 360, at most 444 ms | 4 of 360, at most 839 ms | 4 of 120 |
+| A policed link drops over 3.5% of its packets | 2 of 240, at most about 4% | 2 of 240, at most about 6% | 1 of 12 drops 4%, and none 5.5% |
 
-**Wrong guesses.** Exact sets for the rare races too. An unrelated change of the wire format altered one within minutes, so a race asserts a count. The first counts, 12 and 6, came from too few samples, and the next change of timing exceeded both, although 424 and 600 runs of each build showed no clear difference. Each limit is now exceeded by chance about once in 1,000 builds, if failures are a Poisson process.
+Each of the first three counts is the 99th percentile of a Poisson distribution with de75b2e's rate, rounded up by at most one. Those three also have an expected failure with the promise's own limit. No difference between the builds' counts is significant: the first is 1.4 standard deviations.
 
-**Still open.** The policer's drops and the shared queue's delay were not traced.
+**Wrong guesses.** Exact failing sets for these races: an unrelated change of the wire format altered one within minutes. Then counts from one or two samples, which the next change of timing exceeded, and then counts from the current build, which would have hidden a regression.
+
+**Cause of the shared queue's delay.** A trace of `Baseline::finish_observation` on 36 trials shows it in all four failing ones, and in one that passed. A link backs off, sees a queue of 18 to 31 ms that its siblings still hold, and takes it for TCP's. It then tolerates four times that queue. In three trials, links went on to take the longer queue for TCP's in turn: 18, 85 and 282 ms within 8 s.
+
+**Still open.** Links that share a bottleneck need one baseline and one decision to compete. No fix was tried. The policer's drops were not traced, and have only their bound as a test.

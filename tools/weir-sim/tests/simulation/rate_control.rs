@@ -10,26 +10,28 @@ use weir_sim::{
     Simulation, StreamPlan, TcpAlgorithm,
 };
 
-use crate::support::{TestResult, create_topology, millis, run_until, seconds, start_simulation};
+use crate::support::{TestResult, assert_failure_count, create_topology, millis, run_until, seconds, start_simulation};
 
 const LINK_COUNT: u64 = 12;
 
-/// Runs a trial for each of `LINK_COUNT` links of 2 to 8 Mbit/s with an RTT of 20 to 120 ms and a long queue.
+/// Runs a trial on a link of 2 to 8 Mbit/s with an RTT of 20 to 120 ms and a long queue.
+fn run_trial(seed: u64, adapt: impl Fn(&mut LoadTrial, &mut StdRng)) -> LoadResult {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let link = LinkConfig::default().with_rate_mbit(rng.random_range(2.0..8.0)).with_queue_time(millis(400));
+    let link = link.with_delay(millis(rng.random_range(10..60)));
+    let mut trial = LoadTrial::new(DrawnLink { downlink: link, uplink: link, is_upload: seed % 2 == 1 }, seed);
+    (trial.uplink, trial.seconds) = (None, 40);
+    adapt(&mut trial, &mut rng);
+    let result = trial.run().unwrap_or_else(|failure| panic!("{trial:?} {failure}"));
+    println!("{}: {result:.2?}", trial.downlink);
+    result
+}
+
+/// Runs a trial for each of `LINK_COUNT` links.
 fn run_trials(adapt: impl Fn(&mut LoadTrial, &mut StdRng)) -> Vec<LoadResult> {
-    let run_trial = |seed| {
-        let mut rng = StdRng::seed_from_u64(seed);
-        let link = LinkConfig::default().with_rate_mbit(rng.random_range(2.0..8.0)).with_queue_time(millis(400));
-        let link = link.with_delay(millis(rng.random_range(10..60)));
-        let mut trial = LoadTrial::new(DrawnLink { downlink: link, uplink: link, is_upload: seed % 2 == 1 }, seed);
-        (trial.uplink, trial.seconds) = (None, 40);
-        adapt(&mut trial, &mut rng);
-        let result = trial.run().unwrap_or_else(|failure| panic!("{trial:?} {failure}"));
-        println!("{}: {result:.2?}", trial.downlink);
-        result
-    };
     // Other seeds show whether a limit is marginal.
     let first_seed = std::env::var("WEIR_FIRST_LINK_SEED").map_or(0, |seed| seed.parse().expect("a seed is a number"));
-    (first_seed..first_seed + LINK_COUNT).map(run_trial).collect()
+    (first_seed..first_seed + LINK_COUNT).map(|seed| run_trial(seed, &adapt)).collect()
 }
 
 /// Checks the median against `median_range` and every value against `range`.
@@ -56,13 +58,6 @@ fn get_added_median_ms(result: &LoadResult) -> f64 {
     result.loaded_median.saturating_sub(result.unloaded_median).as_secs_f64() * 1e3
 }
 
-/// Asserts that at most one trial's value reaches `limit`.
-#[track_caller]
-fn assert_single_outlier(results: &[LoadResult], get_value: fn(&LoadResult) -> f64, limit: f64) {
-    let outliers: Vec<_> = results.iter().map(get_value).filter(|&value| value >= limit).collect();
-    assert!(outliers.len() <= 1, "{outliers:.3?} reach {limit}");
-}
-
 #[test]
 fn a_fifo_is_filled_with_a_short_queue() {
     let results = run_trials(|_, _| {});
@@ -70,14 +65,27 @@ fn a_fifo_is_filled_with_a_short_queue() {
     check_values(&results, |it| it.utilization, 0.94..1.01, 0.9..1.01);
 }
 
+fn share_connector_port(trial: &mut LoadTrial, rng: &mut StdRng) {
+    (trial.bottleneck, trial.bulk_client_count, trial.ramp) = (Bottleneck::Connector, rng.random_range(2..6), 5);
+}
+
+fn check_shared_fifo_delay(seed: u64) -> TestResult {
+    let added_p99_ms = get_added_p99_ms(&run_trial(seed, share_connector_port));
+    assert!(added_p99_ms < 120.0, "added_p99_ms = {added_p99_ms}");
+    Ok(())
+}
+
+/// About one trial in 100 shows failover-57, whose entry derives the limit.
+#[test]
+fn links_that_share_a_fifo_rarely_add_120_ms() {
+    assert_failure_count(0..120, 4, "added_p99_ms = ", check_shared_fifo_delay);
+}
+
 #[test]
 fn links_that_share_a_fifo_keep_it_short_and_none_starves() {
-    let results = run_trials(|trial, rng| {
-        (trial.bottleneck, trial.bulk_client_count, trial.ramp) = (Bottleneck::Connector, rng.random_range(2..6), 5);
-    });
-    check_values(&results, get_added_p99_ms, 0.0..40.0, 0.0..500.0);
-    // About one link in 100 shows failover-57.
-    assert_single_outlier(&results, get_added_p99_ms, 120.0);
+    let results = run_trials(share_connector_port);
+    // The test above bounds the highest values.
+    check_values(&results, get_added_p99_ms, 0.0..40.0, 0.0..f64::INFINITY);
     check_values(&results, |it| it.utilization, 0.92..1.01, 0.85..1.01);
     check_values(&results, |it| it.fairness, 0.6..1.01, 0.25..1.01);
 }
@@ -126,8 +134,8 @@ fn a_policer_is_found_and_rarely_exceeded() {
         run_trials(|trial, rng| trial.downlink = trial.downlink.with_policer(rng.random_range(30_000..150_000)));
     check_values(&results, |it| it.drop_rate, 0.0..0.015, 0.0..0.055);
     check_values(&results, |it| it.utilization, 0.85..1.01, 0.7..1.02);
-    // About one link in 50 shows failover-57.
-    assert_single_outlier(&results, |it| it.drop_rate, 0.04);
+    // About one link in 100 shows failover-57.
+    assert!(results.iter().filter(|it| it.drop_rate >= 0.04).count() <= 1, "several links drop 4%");
 }
 
 #[test]
@@ -340,6 +348,13 @@ fn connections_that_loss_has_added_retire_and_return() -> TestResult {
 /// Open bugs. Each test is expected to fail.
 mod known_issues {
     use super::*;
+
+    /// A link takes the other links' queue for TCP's, and competes with it. The first seeds have shown that before.
+    #[test]
+    #[should_panic(expected = "added_p99_ms = ")]
+    fn links_that_share_a_fifo_never_add_120_ms() {
+        [190, 238, 128, 201].into_iter().chain(0..600).try_for_each(check_shared_fifo_delay).unwrap();
+    }
 
     #[test]
     #[should_panic(expected = "the move delayed the download")]

@@ -7,14 +7,14 @@ use weir_sim::{AccessLink, Expectation, Failure, Fault, Source, StreamPlan};
 
 use crate::support::*;
 
-/// About ten seeds in 200 show failover-33.
+/// About one seed in 20 shows failover-33. `journal/bugs/failover-57.md` derives the limits.
 #[test]
-fn few_streams_wait_5_s_for_data_and_none_waits_12_s() {
-    assert_failure_count(0..200, 21, "for more than 5 s", |seed| {
+fn few_streams_wait_5_s_for_data_and_none_waits_11_s() {
+    assert_failure_count(0..200, 17, "for more than 5 s", |seed| {
         let result = measure_longest_wait(seed, Expectation::Availability);
         // The simulator stops at a missed deadline, so a second run measures the whole wait.
         let wait = result.clone().or_else(|_| measure_longest_wait(seed, Expectation::Safety))?;
-        assert!(wait < seconds(12), "wait = {wait:?}");
+        assert!(wait < seconds(11), "wait = {wait:?}");
         assert!(wait < seconds(5), "a stream waited for data for more than 5 s: {wait:?}");
         result.map(drop)
     });
@@ -47,4 +47,18 @@ fn measure_longest_wait(seed: u64, expectation: Expectation) -> Result<Duration,
         }
     }
     Ok(progress.into_iter().map(|(.., longest_wait)| longest_wait).max().unwrap())
+}
+
+mod known_issues {
+    use super::*;
+
+    /// This stops at the first failing seed. The test above bounds the others.
+    #[test]
+    #[should_panic(expected = "for more than 5 s")]
+    fn no_stream_waits_5_s_for_data() {
+        for seed in 0..200 {
+            let wait = measure_longest_wait(seed, Expectation::Availability).unwrap();
+            assert!(wait < seconds(5), "a stream waited for data for more than 5 s: {wait:?}");
+        }
+    }
 }

@@ -55,21 +55,23 @@ fn count_resets(simulation: &Simulation) -> usize {
     ends.map(|end| count_reports(end, ReportKind::Reset)).sum()
 }
 
-/// Queued data keeps arriving after the failure, and the data of one session delays the resumption of the other. About
-/// three seeds in 100 show failover-33.
+/// Queued data keeps arriving after the failure, and the data of one session delays the resumption of the other.
+fn check_busy_narrowband_failover(seed: u64) -> TestResult {
+    let (phase, create_fault) = (seed as u32 / 2, [Fault::Pause, cut_inbound][seed as usize % 2]);
+    let (mut simulation, client) = start_client(create_topology(6), AccessLink::NARROWBAND, phase)?;
+    let source = Source::Periodic { size: 2000, interval: millis(500), count: 100 };
+    let plan = StreamPlan::new(client, 0, source, source);
+    let handles = [0, 1].map(|isolation_key| simulation.add_stream(StreamPlan { isolation_key, ..plan.clone() }));
+    simulation.run_for(seconds(25) + PHASE_STEP * phase)?;
+    fail_relay(&mut simulation, handles[0], 0, create_fault)?;
+    assert!(count_interruptions(&simulation) > 0 && count_resets(&simulation) == 0, "phase {phase}");
+    Ok(())
+}
+
+/// About three seeds in 100 show failover-33. `journal/bugs/failover-57.md` derives the limit.
 #[test]
-fn streams_on_a_busy_narrowband_link_resume_within_5_seconds() {
-    assert_failure_count(0..100, 10, "waited for data for more than 5 s", |seed| {
-        let (phase, create_fault) = (seed as u32 / 2, [Fault::Pause, cut_inbound][seed as usize % 2]);
-        let (mut simulation, client) = start_client(create_topology(6), AccessLink::NARROWBAND, phase)?;
-        let source = Source::Periodic { size: 2000, interval: millis(500), count: 100 };
-        let plan = StreamPlan::new(client, 0, source, source);
-        let handles = [0, 1].map(|isolation_key| simulation.add_stream(StreamPlan { isolation_key, ..plan.clone() }));
-        simulation.run_for(seconds(25) + PHASE_STEP * phase)?;
-        fail_relay(&mut simulation, handles[0], 0, create_fault)?;
-        assert!(count_interruptions(&simulation) > 0 && count_resets(&simulation) == 0, "phase {phase}");
-        Ok(())
-    });
+fn few_streams_on_a_busy_narrowband_link_wait_5_seconds_for_data() {
+    assert_failure_count(0..100, 8, "waited for data for more than 5 s", check_busy_narrowband_failover);
 }
 
 /// No other relay watches the entry, and the standby is ready only after the connector's deadline has begun. The
@@ -376,4 +378,13 @@ fn congestion_on_both_circuits_resets_no_stream() -> TestResult {
         assert!(count_interruptions(&simulation) > 0 && simulation.get_stream(handle).is_complete(), "phase {phase}");
     }
     Ok(())
+}
+
+mod known_issues {
+    /// This stops at the first failing seed. `few_streams_on_a_busy_narrowband_link_wait_5_seconds_for_data` bounds them.
+    #[test]
+    #[should_panic(expected = "waited for data for more than 5 s")]
+    fn streams_on_a_busy_narrowband_link_resume_within_5_seconds() {
+        (0..300).try_for_each(super::check_busy_narrowband_failover).unwrap();
+    }
 }
