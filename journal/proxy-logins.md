@@ -20,6 +20,16 @@ So a limit on the rate is not enough: a threshold of 3 permits two failures, and
 - A dial that the direct route wins cancels its CONNECT, and the proxy counts that failure all the same. A separate task reads the reply.
 - Tinyproxy answered a wrong password with 401 until its pull request 549.
 
-**Costs.** A login backend that is down for over 30 s costs 31 minutes, unless `proxy-logins` is deleted. The second of two simultaneous
-dials waits one CONNECT round trip. A rejection that takes longer than the reply timeout, or that arrives after the process has exited,
-can add failures. A password that expires within 2 s of an accepted login fails in all concurrent requests.
+**Slow rejections**, measured with a mock proxy and a real client:
+
+| Case | First version | Change | Now |
+|---|---|---|---|
+| The backend is down for 3 s, and rejects after 2 s | Three overlapping requests counted separately: 31 minutes offline, which is longer than a lease | They count once if the password worked last time | Streams resume after 32 s |
+| A wrong password is rejected after 12 s, later than a dial's timeout | Never recorded: 15 failures a minute, and `doctor` said `port_blocked` | The reply is read for 60 s | 4 failures, and `proxy_authentication` |
+
+A rejection is also ignored if the proxy has accepted the password since that request left. The first change costs a password that has
+expired, and is rejected in more than 1 s, one more failure.
+
+**Costs.** A login backend that is down for over 30 s costs 31 minutes, and so the streams that were interrupted, unless `proxy-logins` is deleted. The second of two simultaneous
+dials waits one CONNECT round trip. A slow rejection looks like an unreachable target, so it adds a failure for each 4 s that it takes, or
+each 1 s if the password worked last time. So does one that arrives after the process has exited. A password that expires within 2 s of an accepted login fails in all concurrent requests.

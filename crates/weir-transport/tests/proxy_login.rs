@@ -2,7 +2,10 @@
 
 mod support;
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use support::{mock::*, *};
@@ -97,6 +100,19 @@ async fn rejection_of_a_cancelled_dial_is_recorded() {
         result = dialer.measure_rtt(&addresses) => panic!("the dial ended with {result:?}"),
         () = wait_until(|| proxy.count_failures() == 1) => {}
     }
+    proxy.is_replying.send_replace(true);
+    assert_rejected(&dialer).await;
+    assert_eq!(proxy.count_failures(), 1);
+}
+
+#[tokio::test]
+async fn rejection_that_arrives_after_the_step_timeout_is_recorded() {
+    let proxy = LoginProxy::start(CHALLENGE).await;
+    let dialer = proxy.build_dialer("old");
+    let short_timeout_dialer = dialer.clone().with_step_timeout(Duration::from_millis(200));
+    proxy.is_replying.send_replace(false);
+    let error = short_timeout_dialer.measure_rtt(&[PROXY_TARGET.into()]).await.unwrap_err();
+    assert!(matches!(error, DialError::TimedOut { .. }), "{error}");
     proxy.is_replying.send_replace(true);
     assert_rejected(&dialer).await;
     assert_eq!(proxy.count_failures(), 1);

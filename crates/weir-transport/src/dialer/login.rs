@@ -49,8 +49,8 @@ pub enum LoginResult {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct LoginPermit {
     issued_at: Duration,
-    /// Issued within [`ACCEPTANCE_LIFETIME`], without waiting for other requests.
-    is_concurrent: bool,
+    /// The proxy's last answer had accepted the password.
+    was_accepted: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -81,25 +81,26 @@ impl LoginRecord {
             Some(_) => KNOWN_PASSWORD_REPLY_TIMEOUT,
             None => NEW_PASSWORD_REPLY_TIMEOUT,
         };
-        let is_concurrent = is_within(self.accepted_at, ACCEPTANCE_LIFETIME);
         if now < self.rejected_at + self.get_retry_delay() {
             return Decision::Withhold;
         }
-        if !is_concurrent {
+        if !is_within(self.accepted_at, ACCEPTANCE_LIFETIME) {
             if is_within(self.pending_since, reply_timeout) {
                 return Decision::Wait;
             }
             self.pending_since = Some(now);
         }
-        Decision::Send(LoginPermit { issued_at: now, is_concurrent })
+        Decision::Send(LoginPermit { issued_at: now, was_accepted: self.accepted_at.is_some() })
     }
 
     fn record_result(&mut self, now: Duration, permit: LoginPermit, result: LoginResult) {
         self.pending_since.take_if(|start| *start == permit.issued_at);
         match result {
             LoginResult::Accepted => *self = Self { accepted_at: Some(now), ..Self::default() },
-            // One failure of the login backend rejects all concurrent requests, and must leave the early retry.
-            LoginResult::Rejected if permit.is_concurrent && self.rejection_count > 0 => {}
+            // One failure of the login backend rejects all overlapping requests, and must leave the early retry.
+            LoginResult::Rejected if permit.was_accepted && self.rejection_count > 0 => {}
+            // The backend has accepted the password since this request left.
+            LoginResult::Rejected if self.accepted_at.is_some_and(|it| permit.issued_at < it && it <= now) => {}
             LoginResult::Rejected => {
                 (self.accepted_at, self.rejected_at) = (None, now);
                 self.rejection_count = self.rejection_count.saturating_add(1);
@@ -288,6 +289,27 @@ mod tests {
         }
         assert_eq!(record.decide_login(now), Decision::Withhold);
         take_permit(&mut record, now + FIRST_LOGIN_RETRY_DELAY);
+    }
+
+    #[test]
+    fn slow_rejections_of_overlapping_requests_leave_the_early_retry_only_to_a_password_that_has_worked() {
+        for (accepted_at, expected_delay) in [(Some(START / 2), FIRST_LOGIN_RETRY_DELAY), (None, LOGIN_RETRY_INTERVAL)]
+        {
+            let mut record = LoginRecord { accepted_at, ..LoginRecord::default() };
+            for permit in [0, 1].map(|index| take_permit(&mut record, START + index * NEW_PASSWORD_REPLY_TIMEOUT)) {
+                record.record_result(permit.issued_at + 2 * NEW_PASSWORD_REPLY_TIMEOUT, permit, LoginResult::Rejected);
+            }
+            assert_eq!(record.get_retry_delay(), expected_delay);
+        }
+    }
+
+    #[test]
+    fn slow_rejection_does_not_override_the_acceptance_of_a_later_request() {
+        let (mut record, now) = (LoginRecord::default(), START + NEW_PASSWORD_REPLY_TIMEOUT);
+        let (slow_permit, later_permit) = (take_permit(&mut record, START), take_permit(&mut record, now));
+        record.record_result(now, later_permit, LoginResult::Accepted);
+        record.record_result(now, slow_permit, LoginResult::Rejected);
+        take_permit(&mut record, now);
     }
 
     #[test]

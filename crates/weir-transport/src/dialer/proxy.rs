@@ -19,6 +19,9 @@ use super::{
 };
 use crate::http;
 
+/// How long the reply to a password is awaited in the background. A proxy whose login backend is slow rejects late.
+const LOGIN_REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+
 pub struct Proxy {
     pub address: Address,
     pub login: Option<Login>,
@@ -71,13 +74,13 @@ impl Proxy {
             Some(login) => login.acquire_permit().await,
             None => None,
         };
-        let (proxy, target) = (self.clone(), target.clone());
+        let timeout_error = DialError::TimedOut { address: target.to_string() };
+        let (proxy, target, late_error) = (self.clone(), target.clone(), timeout_error.clone());
         let exchange = async move {
             let (login, start) = (proxy.login.as_ref().zip(permit), Instant::now());
             let request = proxy.request_tunnel(&mut stream, &target, login.map(|(login, _)| login));
-            let result = timeout(reply_timeout, request).await;
-            let (result, reply_time) =
-                (result.unwrap_or_else(|_| Err(DialError::TimedOut { address: target.to_string() })), start.elapsed());
+            let result = timeout(reply_timeout.max(LOGIN_REPLY_TIMEOUT), request).await;
+            let (result, reply_time) = (result.unwrap_or(Err(late_error)), start.elapsed());
             if let Some((login, permit)) = login {
                 let login_result = match result {
                     Ok(()) => LoginResult::Accepted,
@@ -88,11 +91,16 @@ impl Proxy {
             }
             result.map(|()| (stream, reply_time))
         };
-        match permit {
-            // The proxy counts a failed login even if this dial is cancelled, so a task of its own reads the reply.
-            Some(_) => tokio::spawn(exchange).await.unwrap_or_else(|error| Err(self.build_unreachable_error(error))),
-            None => exchange.await,
-        }
+        let reply = async {
+            match permit {
+                // The proxy counts a failed login even after this dial has ended, so a task of its own reads the reply.
+                Some(_) => {
+                    tokio::spawn(exchange).await.unwrap_or_else(|error| Err(self.build_unreachable_error(error)))
+                }
+                None => exchange.await,
+            }
+        };
+        timeout(reply_timeout, reply).await.unwrap_or(Err(timeout_error))
     }
 
     async fn request_tunnel(
