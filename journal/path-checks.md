@@ -29,6 +29,10 @@ another probe, and the headers take only 6% more of the link.
   ran. Closing a link that still waits for a pong now counts too, and the first page then took 7.3 s.
 - The first lab test dropped large packets in the sender's `postrouting` hook. That sees them before segmentation, so small segments
   never passed either. The rules are now at the receiver.
+- That one comparison tells a bad route from bad luck. At 10% loss and 700 ms, and with outages of 1 to 4 s at 5% loss, the plain probe
+  stalled twice while another passed. In 2 of 8 runs of 100 s the client then closed its links and kept a WebSocket or small segments.
+  The stalled route is now probed again as soon as another has passed: 0 of 8 runs, which is too few to give a rate. That probe overlaps
+  the first one's timeout, so 200 kB through a black hole took 5.8 to 7.8 s, against 5.6 to 7.6 s before.
 
 **Limits.** Each process finds the workaround again, so a `weir connect` without a running client pays about 6 s each time. A firewall
 that cuts after more than 129 KiB is not recognized. `doctor` probes as far as the entry relay, not the site's uplink.

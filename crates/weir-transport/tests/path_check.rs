@@ -6,7 +6,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
 };
 
@@ -82,6 +82,20 @@ async fn mode_that_stalls_gives_way_until_a_recheck_finds_it_working() {
     is_active.store(false, Ordering::Relaxed);
     assert_eq!(dialer.recheck_workarounds(&check, &route).await, Ok(direct_route));
     assert_eq!(dialer.get_mode(), Some(Mode::Direct));
+}
+
+#[tokio::test]
+async fn route_that_stalls_by_chance_is_kept_if_it_passes_after_another_has() {
+    // The link, the first probe, and the comparison's probes with both segment sizes.
+    const STALLED_COUNT: usize = 4;
+    let link_count = Arc::new(AtomicUsize::new(0));
+    let is_limited =
+        move |hello: &[u8]| is_link_hello(hello) && link_count.fetch_add(1, Ordering::Relaxed) < STALLED_COUNT;
+    let filter = start_filter(start_node().await.address, is_limited).await;
+    let (dialer, check) = (build_dialer(ModeSetting::Auto, None), create_check(&[filter.address], FLOW_LIMIT));
+    let route = dial_route(&build_dialer(ModeSetting::Direct, None), &check).await;
+    assert_eq!(dialer.check_route(&check, &route).await, Ok(route));
+    assert_eq!(dialer.get_workaround_version(), 0);
 }
 
 #[tokio::test]

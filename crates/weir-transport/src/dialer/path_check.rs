@@ -10,7 +10,10 @@ use futures_util::{
     future::join_all,
     stream::{FuturesOrdered, FuturesUnordered},
 };
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 use weir_directory::VerifyingKey;
 
 use super::{
@@ -96,14 +99,29 @@ impl Dialer {
             ModeSetting::Auto | ModeSetting::Proxy => &[false, true],
         };
         let mut probes = FuturesOrdered::new();
+        // Packet loss or a short outage stalls any probe. So `route` is probed again once the path has carried one.
+        let (pass_sender, pass_receiver) = watch::channel(());
+        let report_pass = move |result: &Result<Route, DialError>| {
+            if result.is_ok() {
+                pass_sender.send_replace(());
+            }
+        };
         for &uses_websocket in websocket_choices {
             for has_small_segments in [false, true] {
                 let mode = Mode::new(route.mode.uses_proxy(), uses_websocket);
                 let variant = Route { hop: route.hop.clone(), mode, has_small_segments };
-                probes.push_back(self.probe_route(check, variant).boxed());
+                probes.push_back(self.probe_route(check, variant.clone()).inspect(report_pass.clone()).boxed());
+                if variant == *route {
+                    let mut pass_receiver = pass_receiver.clone();
+                    let repeat_probe = async move {
+                        pass_receiver.changed().await.or(Err(DialError::NoAddresses))?;
+                        self.probe_route(check, variant).await
+                    };
+                    probes.push_back(repeat_probe.boxed());
+                }
             }
         }
-        probes.push_back(self.probe_other_hops(check, route).boxed());
+        probes.push_back(self.probe_other_hops(check, route).inspect(report_pass).boxed());
         let mut error = DialError::NoAddresses;
         while let Some(result) = probes.next().await {
             match result {
