@@ -34,21 +34,24 @@ So the dialer delayed these streams, and the verdict lost them.
 A witness must notice in time, and an idle link between relays has a heartbeat of 5 s. So among few relays each watches all the others every 0.5 s.
 
 - Watching only the link in use missed the deadline in 1 of 3,000 seeds. Relays that dial each other at once have a second link, which took over and was found dead 1.7 s later.
-- Watching among up to 8 relays also made the health monitor faster, and a download among 6 relays then moved for 50 ms of extra delay. The limit is 5. The cost: when 4 of 6 relays hung at once, a reset came after 5 s in the ninth case of the test.
+- Watching among up to 8 relays also made the health monitor faster, and a download among 6 relays then moved for 50 ms of extra delay. The limit is 5.
 
-**A closed connector.** Each relay signs how and when it lost a connector's link. The client takes the latest loss, if no reachable relay has the connector. A connector that hears nothing closes its links too, so a close counts only if the link had been answering. Records from before the connector's last status or answer are ignored, since a relay keeps one after the connector has moved elsewhere. This replaces status extension 16.
+A minority cannot tell the others' failure from its own isolation. A model tester cut off a site together with one or two of six relays, and the connector reset its streams although four relays worked. Resetting for 4 of 6 hung relays and keeping those streams cannot both be had. So silence counts only for one or two relays at a time, which could not form a path behind the partition either. Closed links count in any number.
+
+**A closed connector.** Each relay signs how and when it lost a connector's link. If no reachable relay has the connector, the client requires that every loss was a close. Taking only the latest let one RST outvote five silent links, since a silence is dated back. A connector that hears nothing closes its links too, so a close counts only if the link had been answering. Records from before the connector's last status or answer are ignored, since a relay keeps one after the connector has moved elsewhere. This replaces status extension 16.
 
 **A silent connector.** The 30 s count from when the client first sees a replica without its connector. Counted from the failure, the replica that returns first from a site's outage would end the other's sessions.
 
 **A restarted client.** Its identity is not enough, because `weir connect` runs many processes of one identity. A lock on a file proves that a process has ended, and the file names its connectors, so the successor need not open a stream or choose the same replica. A copied state directory defeats the lock, so the connector also probes the sessions, and keeps those that answer.
 
-**Quotas.** A fixed quota below the budget would evict during a site's outage, when nobody needs the memory. So the fixed one is 7/8, and the others apply when a new stream needs room. An eviction takes another session's lock and so runs later. The new stream is admitted at once, from the headroom.
+**Quotas.** A fixed quota below the budget would evict during a site's outage, when nobody needs the memory. So the fixed one is 7/8, and the others apply when a new stream needs room. An eviction takes another session's lock and so runs later. The new stream is admitted at once, from the headroom. What is being evicted must count as free: without that, 20 opens at once evicted 120 streams instead of 12.
 
 ## Wrong guesses
 
 - `ClientSilent` was dated 2 s back, and its heartbeat takes up to 3.2 s. That did not matter with a hold of 68 s, and made a lease of 5 s late.
 - A client resumed at the handshake reply, and with a lease of 5 s the connector expired before the circuit's first cell. The client's reset then took another build: 8 s at an RTT of 700 ms. Near the end of a lease it now waits for the connector's reply.
 - A parked session first read nothing. A second of echoes is then one read of over 256 bytes, which counts as bulk data. At 128 kbit/s the worst wait of 200 seeds was 11.6 s, against 9.8 s when it fills the 4 KiB that it has reserved anyway.
+- The old verdict also ended the streams of a revoked connector, and of an embedded client that got SIGTERM. Nothing else did, so both waited for the lease until the tester found them.
 - Three statistical tests at 128 kbit/s changed their counts, and parking, the `Lease` signal and the relays' watch were each suspected and switched off, with no change. Over more seeds the builds are alike: 87 against 83 long waits in 424, and 13 against 20 in 600.
 
 ## Results
@@ -63,8 +66,10 @@ On real processes, with an unoptimized build on four shared CPUs, one run each. 
 | A site is cut off for 5, 10 or 40 s | All | 0 of 4 each |
 | A site is cut off for 10 s, under load | 8,104 of 8,104 | 0 of 4,104 |
 | A connector pauses, under load | 4,082 after 6 s | 0 of 4,104 after 10 s |
-| All relays are cut off for 10 s, under load | All | 0 of 4,104 |
+| All relays are cut off for 10 s, under load | All | 0 of 4,104, but keystrokes were still slow 20 s later. Optimized: 0 of 8,104, and normal after 20 s |
 | All relays are killed for 10 s, under load | Not run | 0 of 4,104 |
+
+In the simulator, `failure::parking::a_hundred_thousand_parked_sessions_return_at_once` cuts off the site of 1,000 clients with 100 sessions each for 30 s. All 100,000 were parked at one connector with 4 workers, reserving 20 KiB each, and none was evicted. All had resumed 4.5 s after its return, in virtual time, which has no cost for CPU. Real processes were not run at that size.
 
 ## Cost
 

@@ -136,11 +136,9 @@ impl Connector {
                 attachment,
                 signed_credential,
                 subflow,
-                is_fresh: Some(subflow) > session.highest_subflow,
                 created_at,
                 reservation,
             });
-            session.highest_subflow = session.highest_subflow.max(Some(subflow));
             session.shared.unjoined_circuits.lock().insert((now, session.number, key), session.address.clone());
             // Another worker may have enforced a newer directory before this circuit could be found.
             if session.shared.get_directory().is_some_and(|current| !Arc::ptr_eq(&current, &directory)) {

@@ -54,7 +54,6 @@ pub struct ConnectorSession {
     pub(super) circuits: Vec<SessionCircuit>,
     /// A circuit has joined at some time.
     pub(super) has_joined: bool,
-    pub(super) highest_subflow: Option<u32>,
     pub(super) last_used_at: Instant,
     /// These two are from the first [`Introduction`].
     pub(super) client_process: u64,
@@ -85,8 +84,6 @@ pub(super) struct SessionCircuit {
     pub attachment: Attachment,
     pub signed_credential: Arc<SignedCredential>,
     pub subflow: u32,
-    /// The handshake had a higher `subflow` than all before it, so it was no replay. Joining clears it.
-    pub is_fresh: bool,
     pub created_at: Instant,
     /// Of its identity's circuit count. It is empty until the circuit joins.
     pub reservation: Reservation,
@@ -118,7 +115,6 @@ impl SessionHandle {
                 token,
                 circuits: Vec::new(),
                 has_joined: false,
-                highest_subflow: None,
                 client_process: introduction.process,
                 client_lease_limit: introduction.lease_limit,
                 superseded_at: None,
@@ -199,7 +195,6 @@ impl ConnectorSession {
         if !circuit.reservation.try_resize(1, 0) && !may_replace {
             return Err(Reason::IdentityLimit);
         }
-        circuit.is_fresh = false;
         self.shared.unjoined_circuits.lock().remove(&(circuit.created_at, self.number, key));
         (self.signed_credential, self.has_joined) = (circuit.signed_credential.clone(), true);
         self.engine.add_subflow(self.key, key, circuit.subflow, now - circuit.created_at);

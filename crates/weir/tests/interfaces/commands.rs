@@ -450,6 +450,19 @@ fn connect_ignores_a_hangup_under_nohup_and_otherwise_reports_its_offset() {
 }
 
 #[test]
+fn an_embedded_client_resets_its_stream_before_a_signal_ends_it() {
+    let fixture = Fixture::start(&[]);
+    fixture.get_client_node().kill();
+    for signal in [Signal::TERM, Signal::INT] {
+        let mut connect = ConnectProcess::start_with_signal_option(&fixture, "--default-signal=INT");
+        connect.exchange_data();
+        connect.process.send_signal(signal);
+        assert_eq!(read_until_reset(&mut connect.service), b"");
+        assert_eq!(connect.wait_for_exit().0, None, "{signal:?} must remain the cause of the exit");
+    }
+}
+
+#[test]
 fn hangup_ends_connect_although_the_service_is_still_reading_its_input() {
     let fixture = Fixture::start(&[]);
     let mut connect = ConnectProcess::start_with_signal_option(&fixture, "--default-signal=HUP");
