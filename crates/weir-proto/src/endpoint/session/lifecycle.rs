@@ -139,8 +139,15 @@ impl Engine {
             if now < park_at {
                 return Ok(review_at.min(park_at));
             }
+            let cause = outage.cause.clone();
             session.state = SessionState::Parked(outage.clone());
-            session.streams.values().for_each(|&stream| self.streams[stream].memory.finish_transfer());
+            for stream in self.get_stream_keys(key) {
+                self.streams[stream].memory.finish_transfer();
+                // The loss of a subflow that has been reported before starts an outage without a further report.
+                if self.streams[stream].phase == Phase::Open {
+                    self.interrupt_stream(now, stream, &cause);
+                }
+            }
         }
         Ok(review_at)
     }
