@@ -30,3 +30,5 @@ its cause is not known. One of the reruns below reported 4 interruptions at one 
 | 60 such clients, RTT 600 ms, 4 MiB relays | 57 s | 33 s, and 15 s for 57 of them |
 
 **Cost.** A flood of silent connections holds up to 192 more descriptors of a relay or controller, and never more than a sixteenth of its limit.
+
+**With [leases](../leases.md).** `client_link_lost` no longer resets a stream. Four runs on four CPUs lost no stream, and the three of them whose other figures were kept had no failed open and no one-sided report. Of two runs by another model developer on five CPUs, one lost 18 streams while the machine's load was 150, and the other none, but 369 of its opens failed and 24 interruptions were reported at one end only. The reason of the 18 resets was not recorded, so the bug stays open.
