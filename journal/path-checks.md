@@ -36,6 +36,8 @@ another probe, and the headers take only 6% more of the link.
 
 **Limits.** Each process finds the workaround again, so a `weir connect` without a running client pays about 6 s each time. A firewall
 that cuts after more than 129 KiB is not recognized. `doctor` probes as far as the entry relay, not the site's uplink.
+A black hole between a proxy and the relays has no workaround, since the proxy chooses that connection's segment size: streams stall, and
+`doctor` says `connection_stalls`. With one between all pairs of six relays, each pair needs its own check, and 200 kB took 28 and 35 s.
 
 **The portal.** `doctor` asks port 80 of three relays for a page that no operator serves. A well-known third party's page, as browsers
 use, would tell that party about each technician.
